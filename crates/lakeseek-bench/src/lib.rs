@@ -1,0 +1,1 @@
+//! Table generator, load generator and answer oracle for lakeseek.

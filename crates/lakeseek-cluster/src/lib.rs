@@ -1,0 +1,1 @@
+//! Leader election, version publication, leases and membership for lakeseek.

@@ -1,0 +1,1 @@
+//! S3 emulator with latency profiles and fault injection.

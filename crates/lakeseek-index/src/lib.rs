@@ -1,0 +1,1 @@
+//! Segment formats, probing and merging of the lakeseek index.

@@ -1,0 +1,1 @@
+//! Parquet page scanning, footerless decoding and clustered writing for lakeseek.

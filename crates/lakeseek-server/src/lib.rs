@@ -1,0 +1,1 @@
+//! The lakeseek node: lookup path, indexer, merger and HTTP API.

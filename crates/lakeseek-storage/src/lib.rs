@@ -1,0 +1,1 @@
+//! Object storage for lakeseek: hedged range reads and conditional writes.

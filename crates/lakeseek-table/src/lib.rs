@@ -1,0 +1,1 @@
+//! Iceberg catalogs, snapshot diffs, deletes, projection and commits for lakeseek.

@@ -1,0 +1,1 @@
+//! Keys, index entries, shard placement and wire types of lakeseek.

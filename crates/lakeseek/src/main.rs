@@ -1,0 +1,3 @@
+//! The `lakeseek` command.
+
+fn main() {}
