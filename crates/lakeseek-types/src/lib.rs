@@ -1,1 +1,18 @@
 //! Keys, index entries, shard placement and wire types of lakeseek.
+
+mod columns;
+mod entry;
+mod key;
+mod location;
+mod order;
+mod placement;
+mod row_set;
+pub mod wire;
+
+pub use columns::{KeyColumn, UnsupportedColumnType, read_order_values};
+pub use entry::{Entry, FileId, FileRecord, KeyDelete, ProbeHit, RowDelete, Version};
+pub use key::{InvalidKey, Key, KeyType};
+pub use location::{ByteRange, ColumnPages, Location, PageRun, PagedRowGroup, SmallRowGroup};
+pub use order::{InvalidOrderBound, OrderBounds, OrderRange, OrderType};
+pub use placement::{NodeId, NodeInfo, REPLICA_COUNT, Roles, Shard, place_shard};
+pub use row_set::RowSet;

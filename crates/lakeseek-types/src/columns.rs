@@ -1,0 +1,112 @@
+//! Reads keys and order values from Arrow arrays of the table's output types.
+
+use arrow::array::{
+    Array, AsArray, BinaryArray, Decimal128Array, FixedSizeBinaryArray, Int64Array, StringArray,
+};
+use arrow::datatypes::{
+    DataType, Date32Type, Int32Type, Int64Type, Time64MicrosecondType, TimeUnit,
+    TimestampMicrosecondType, TimestampNanosecondType,
+};
+
+use crate::Key;
+
+/// An array whose type cannot be a key or order column.
+#[derive(Debug, thiserror::Error)]
+#[error("a column of type {data_type} cannot be the {setting}")]
+pub struct UnsupportedColumnType {
+    pub(crate) data_type: DataType,
+    pub(crate) setting: &'static str,
+}
+
+/// A view of an array as keys.
+pub enum KeyColumn<'a> {
+    Integer(Int64Array),
+    String(&'a StringArray),
+    Binary(&'a BinaryArray),
+    Fixed(&'a FixedSizeBinaryArray),
+    Decimal(&'a Decimal128Array),
+}
+
+impl<'a> KeyColumn<'a> {
+    pub fn new(array: &'a dyn Array) -> Result<Self, UnsupportedColumnType> {
+        Ok(match array.data_type() {
+            DataType::Int32 | DataType::Int64 | DataType::Date32 => {
+                Self::Integer(read_order_values(array)?)
+            }
+            DataType::Utf8 => Self::String(array.as_string()),
+            DataType::Binary => Self::Binary(array.as_binary()),
+            DataType::FixedSizeBinary(_) => Self::Fixed(array.as_fixed_size_binary()),
+            DataType::Decimal128(..) => Self::Decimal(array.as_primitive()),
+            other => {
+                return Err(UnsupportedColumnType {
+                    data_type: other.clone(),
+                    setting: "key_column",
+                });
+            }
+        })
+    }
+
+    /// Returns the key at `row`, or `None` if it is null.
+    #[inline]
+    pub fn get(&self, row: usize) -> Option<Key> {
+        match self {
+            Self::Integer(array) => array.is_valid(row).then(|| Key::from_i64(array.value(row))),
+            Self::String(array) => array
+                .is_valid(row)
+                .then(|| Key::from_bytes(array.value(row).as_bytes())),
+            Self::Binary(array) => array
+                .is_valid(row)
+                .then(|| Key::from_bytes(array.value(row))),
+            Self::Fixed(array) => array
+                .is_valid(row)
+                .then(|| Key::from_bytes(array.value(row))),
+            Self::Decimal(array) => array
+                .is_valid(row)
+                .then(|| Key::from_decimal(array.value(row))),
+        }
+    }
+
+    /// Returns whether every row holds `key`.
+    pub fn contains_only(&self, key: &Key) -> bool {
+        let expected = Some(key.as_bytes());
+        match self {
+            Self::Integer(array) => {
+                let expected = key.as_bytes().try_into().ok().map(i64::from_le_bytes);
+                array.null_count() == 0
+                    && array.values().iter().all(|value| Some(*value) == expected)
+            }
+            Self::String(array) => array
+                .iter()
+                .all(|value| value.map(str::as_bytes) == expected),
+            Self::Binary(array) => array.iter().all(|value| value == expected),
+            Self::Fixed(array) => array.iter().all(|value| value == expected),
+            Self::Decimal(array) => array
+                .iter()
+                .all(|value| value.map(Key::from_decimal).as_ref() == Some(key)),
+        }
+    }
+}
+
+/// Returns an int, long, date, time or timestamp array as `i64` values in the column's own unit.
+pub fn read_order_values(array: &dyn Array) -> Result<Int64Array, UnsupportedColumnType> {
+    Ok(match array.data_type() {
+        DataType::Int32 => array.as_primitive::<Int32Type>().unary(i64::from),
+        DataType::Date32 => array.as_primitive::<Date32Type>().unary(i64::from),
+        DataType::Int64 => array.as_primitive::<Int64Type>().clone(),
+        DataType::Time64(TimeUnit::Microsecond) => array
+            .as_primitive::<Time64MicrosecondType>()
+            .reinterpret_cast(),
+        DataType::Timestamp(TimeUnit::Microsecond, _) => array
+            .as_primitive::<TimestampMicrosecondType>()
+            .reinterpret_cast(),
+        DataType::Timestamp(TimeUnit::Nanosecond, _) => array
+            .as_primitive::<TimestampNanosecondType>()
+            .reinterpret_cast(),
+        other => {
+            return Err(UnsupportedColumnType {
+                data_type: other.clone(),
+                setting: "order_column",
+            });
+        }
+    })
+}

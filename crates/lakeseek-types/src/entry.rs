@@ -1,0 +1,98 @@
+//! The records of the index.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Location, OrderBounds, RowSet};
+
+/// Names one table snapshot and schema. Only increases, and is never reused.
+pub type Version = u64;
+
+/// Names one indexing of one data file. Never reused within an incarnation.
+pub type FileId = u64;
+
+/// What a lookup needs to know about a data file.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FileRecord {
+    pub file_id: FileId,
+    /// As recorded in the table, before path mappings.
+    pub path: Arc<str>,
+    /// The Iceberg data sequence number.
+    pub sequence_number: i64,
+    /// Partition spec id and partition tuple, encoded canonically by `lakeseek-table`: two files
+    /// are in the same partition exactly when these bytes are equal.
+    pub partition_values: Bytes,
+    /// Parquet schema and codecs, encoded by `lakeseek-parquet`. Equal for most files of a table.
+    pub physical_schema: Bytes,
+}
+
+/// Some rows of one key in one row group. A key's entries never share a row.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Entry {
+    pub file_id: FileId,
+    /// Not empty.
+    pub rows: RowSet,
+    pub location: Location,
+    pub order_bounds: OrderBounds,
+    /// False once rows were removed: `order_bounds` then contains the rows but may be wider.
+    pub has_exact_bounds: bool,
+    /// Sums of the index's `sum_columns` over exactly `rows`, encoded by the server; or empty.
+    pub sums: Bytes,
+    /// The values of exactly `rows`, encoded by the server; or empty.
+    pub covering_rows: Bytes,
+}
+
+impl Entry {
+    /// Removes `deleted`, and with it the covering values that counted any of those rows.
+    /// The caller drops an entry that has no rows left.
+    pub fn remove_rows(&mut self, deleted: &RowSet) {
+        let rows = self.rows.difference(deleted);
+        if rows != self.rows {
+            self.rows = rows;
+            self.has_exact_bounds = false;
+            self.sums = Bytes::new();
+            self.covering_rows = Bytes::new();
+        }
+    }
+}
+
+/// Rows of one key that are deleted from `version` on.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RowDelete {
+    pub version: Version,
+    pub file_id: FileId,
+    pub rows: RowSet,
+}
+
+/// An equality delete on the key column alone, in force from `version` on.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct KeyDelete {
+    pub version: Version,
+    /// The delete file's data sequence number.
+    pub sequence_number: i64,
+    /// Files with this id or a higher one were indexed with their deletes already subtracted.
+    pub file_id_limit: FileId,
+    /// As `FileRecord::partition_values`; `None` applies to every partition.
+    pub partition_values: Option<Bytes>,
+}
+
+impl KeyDelete {
+    /// Returns whether the key's rows in `file` are deleted.
+    pub fn applies_to(&self, file: &FileRecord) -> bool {
+        file.file_id < self.file_id_limit
+            && file.sequence_number < self.sequence_number
+            && self
+                .partition_values
+                .as_ref()
+                .is_none_or(|values| *values == file.partition_values)
+    }
+}
+
+/// An entry of a live file, with the probed version's deletes applied.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ProbeHit {
+    pub file: Arc<FileRecord>,
+    pub entry: Entry,
+}

@@ -1,0 +1,187 @@
+//! Keys in canonical form, and their text form in requests.
+
+use std::fmt;
+
+use arrow::datatypes::{Decimal128Type, DecimalType};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use chrono::NaiveDate;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// A non-null key value, as the bytes that Iceberg's bucket transform hashes.
+///
+/// The form does not change when `int` is promoted to `long` or a decimal is widened.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Key(SmallVec<[u8; 16]>);
+
+impl Key {
+    /// Builds a string (UTF-8), binary, fixed or UUID (big-endian) key, or any key from `as_bytes`.
+    pub fn from_bytes(bytes: &[u8]) -> Self {
+        Self(SmallVec::from_slice(bytes))
+    }
+
+    /// Builds an int, long or date (days since 1970) key.
+    pub fn from_i64(value: i64) -> Self {
+        Self::from_bytes(&value.to_le_bytes())
+    }
+
+    /// Builds a decimal key: the shortest big-endian two's complement of the unscaled value.
+    pub fn from_decimal(unscaled: i128) -> Self {
+        let sign_bit_count = if unscaled < 0 { !unscaled } else { unscaled }.leading_zeros();
+        Self::from_bytes(&unscaled.to_be_bytes()[(sign_bit_count as usize - 1) / 8..])
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    /// Returns Iceberg's 31-bit bucket hash: `bucket[N]` is this value modulo N.
+    pub fn bucket_hash(&self) -> u32 {
+        Self::hash_bytes(&self.0)
+    }
+
+    /// Returns `bucket_hash` of the key whose canonical form is `bytes`.
+    pub fn hash_bytes(mut bytes: &[u8]) -> u32 {
+        murmur3::murmur3_32(&mut bytes, 0).expect("reading a slice cannot fail") & 0x7fff_ffff
+    }
+}
+
+/// Omits the value, which is personal data.
+impl fmt::Debug for Key {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Key({} bytes)", self.0.len())
+    }
+}
+
+/// The type of a key column.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum KeyType {
+    Int,
+    Long,
+    String,
+    Binary,
+    Fixed { length: u32 },
+    Uuid,
+    Date,
+    Decimal { scale: u8 },
+}
+
+/// Text that is not a value of the key column's type.
+#[derive(Debug, thiserror::Error)]
+#[error("key is not {expected}")]
+pub struct InvalidKey {
+    expected: String,
+}
+
+impl KeyType {
+    /// Parses a key as requests spell it, which is how JSON rows spell the column.
+    pub fn parse_key(self, text: &str) -> Result<Key, InvalidKey> {
+        let decode_base64 = || {
+            BASE64_STANDARD
+                .decode(text)
+                .ok()
+                .map(|bytes| Key(bytes.into()))
+        };
+        let key = match self {
+            Self::Int | Self::Long => text.parse().ok().map(Key::from_i64),
+            Self::String => Some(Key::from_bytes(text.as_bytes())),
+            Self::Binary => decode_base64(),
+            Self::Fixed { length } => decode_base64().filter(|key| key.0.len() == length as usize),
+            Self::Uuid => uuid::Uuid::parse_str(text)
+                .ok()
+                .map(|uuid| Key::from_bytes(uuid.as_bytes())),
+            Self::Date => text
+                .parse::<NaiveDate>()
+                .ok()
+                .map(|date| Key::from_i64(date.to_epoch_days().into())),
+            Self::Decimal { scale } => parse_decimal(text, scale.into()).map(Key::from_decimal),
+        };
+        key.ok_or_else(|| InvalidKey {
+            expected: self.describe_text_form(),
+        })
+    }
+
+    /// The inverse of `parse_key`. Returns `None` if `key` is not of this type.
+    pub fn format_key(self, key: &Key) -> Option<String> {
+        let bytes = key.as_bytes();
+        let integer = bytes.try_into().ok().map(i64::from_le_bytes);
+        Some(match self {
+            Self::Int | Self::Long => integer?.to_string(),
+            Self::String => str::from_utf8(bytes).ok()?.to_owned(),
+            Self::Binary | Self::Fixed { .. } => BASE64_STANDARD.encode(bytes),
+            Self::Uuid => uuid::Uuid::from_slice(bytes).ok()?.to_string(),
+            Self::Date => NaiveDate::from_epoch_days(integer?.try_into().ok()?)?.to_string(),
+            Self::Decimal { scale } => {
+                let sign = i128::from(*bytes.first()? as i8 >> 7);
+                let unscaled = bytes
+                    .iter()
+                    .fold(sign, |value, byte| value << 8 | i128::from(*byte));
+                Decimal128Type::format_decimal(unscaled, Decimal128Type::MAX_PRECISION, scale as i8)
+            }
+        })
+    }
+
+    fn describe_text_form(self) -> String {
+        match self {
+            Self::Int | Self::Long => "a signed integer of at most 64 bits".into(),
+            Self::String => "a string".into(),
+            Self::Binary => "base64".into(),
+            Self::Fixed { length } => format!("the base64 of {length} bytes"),
+            Self::Uuid => "a UUID".into(),
+            Self::Date => "a date (YYYY-MM-DD)".into(),
+            Self::Decimal { scale } => format!("a decimal with at most {scale} fractional digits"),
+        }
+    }
+}
+
+/// Parses without rounding, so that a key never matches a neighbouring value.
+fn parse_decimal(text: &str, scale: usize) -> Option<i128> {
+    let (integer, fraction) = text.split_once('.').unwrap_or((text, ""));
+    let fraction = fraction.trim_end_matches('0');
+    let is_valid = fraction.len() <= scale
+        && fraction.bytes().all(|byte| byte.is_ascii_digit())
+        && text.bytes().any(|byte| byte.is_ascii_digit());
+    format!("{integer}{fraction:0<scale$}")
+        .parse()
+        .ok()
+        .filter(|_| is_valid)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hashes_match_the_iceberg_specification() {
+        let cases = [
+            (KeyType::Int, "34", 2017239379_i32),
+            (KeyType::Decimal { scale: 2 }, "14.20", -500754589),
+            (KeyType::Date, "2017-11-16", -653330422),
+            (KeyType::String, "iceberg", 1210000089),
+            (
+                KeyType::Uuid,
+                "f79c3e09-677c-4bbd-a479-3f349cb785e7",
+                1488055340,
+            ),
+            (KeyType::Fixed { length: 4 }, "AAECAw==", -188683207),
+        ];
+        for (key_type, text, expected) in cases {
+            let key = key_type.parse_key(text).unwrap();
+            assert_eq!(key.bucket_hash(), (expected & i32::MAX) as u32, "{text}");
+            assert_eq!(key_type.format_key(&key).unwrap(), text);
+        }
+    }
+
+    #[test]
+    fn decimals_are_minimal_and_never_rounded() {
+        assert_eq!(Key::from_decimal(0).as_bytes(), [0]);
+        assert_eq!(Key::from_decimal(128).as_bytes(), [0, 128]);
+        assert_eq!(Key::from_decimal(-128).as_bytes(), [128]);
+        assert_eq!(parse_decimal("-0.5", 2), Some(-50));
+        assert_eq!(parse_decimal("7.000", 1), Some(70));
+        for text in ["1.234", "", ".", ".-5", "1e2"] {
+            assert_eq!(parse_decimal(text, 2), None, "{text}");
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Where rows lie in a Parquet file: all that a decoder needs in place of the footer.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// Bytes of a data file, with the CRC-32 that they had when the file was indexed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ByteRange {
+    pub offset: u64,
+    pub length: u32,
+    pub checksum: u32,
+}
+
+impl ByteRange {
+    /// Describes `bytes`, found at `offset`. Returns `None` for 4 GiB or more.
+    pub fn from_bytes(offset: u64, bytes: &[u8]) -> Option<Self> {
+        Some(Self {
+            offset,
+            length: bytes.len().try_into().ok()?,
+            checksum: crc32fast::hash(bytes),
+        })
+    }
+
+    pub fn end(&self) -> u64 {
+        self.offset.saturating_add(self.length.into())
+    }
+
+    /// Returns whether `bytes` has this range's length and checksum.
+    pub fn matches(&self, bytes: &[u8]) -> bool {
+        Self::from_bytes(self.offset, bytes) == Some(*self)
+    }
+}
+
+/// The byte ranges of one row group.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Location {
+    /// Read whole, as one range.
+    RowGroup(SmallRowGroup),
+    /// Read by page. Shared by many keys; identified by file id and `first_row`.
+    Pages(Arc<PagedRowGroup>),
+}
+
+impl Location {
+    /// The file position of the row group's first row.
+    pub fn first_row(&self) -> u64 {
+        match self {
+            Self::RowGroup(group) => group.first_row,
+            Self::Pages(group) => group.first_row,
+        }
+    }
+
+    pub fn row_count(&self) -> u64 {
+        match self {
+            Self::RowGroup(group) => group.row_count,
+            Self::Pages(group) => group.row_count,
+        }
+    }
+}
+
+/// A row group whose column chunks all lie in one range.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SmallRowGroup {
+    /// A file position.
+    pub first_row: u64,
+    pub row_count: u64,
+    pub range: ByteRange,
+    /// Column chunk boundaries, encoded by `lakeseek-parquet`. Empty in the usual case, where
+    /// walking the page headers finds them.
+    pub column_layout: Bytes,
+}
+
+/// The page directory of a row group.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PagedRowGroup {
+    /// A file position.
+    pub first_row: u64,
+    pub row_count: u64,
+    /// One item per leaf column, in the file's order.
+    pub columns: Vec<ColumnPages>,
+}
+
+/// The pages of one column chunk. Ranges include page headers.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ColumnPages {
+    pub dictionary: Option<ByteRange>,
+    /// In row order; the row counts add up to the row group's.
+    pub pages: Vec<PageRun>,
+}
+
+/// One or more consecutive data pages that start and end at row boundaries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PageRun {
+    pub range: ByteRange,
+    pub row_count: u64,
+}

@@ -1,0 +1,229 @@
+//! Values of the order column: bounds of entries, ranges of requests and their text form.
+
+use arrow::datatypes::{DataType, TimeUnit};
+use chrono::{DateTime, NaiveDate, NaiveDateTime, NaiveTime, Timelike, Utc};
+use serde::{Deserialize, Serialize};
+
+use crate::UnsupportedColumnType;
+
+const NANOSECONDS_PER_SECOND: i128 = 1_000_000_000;
+
+/// Inclusive bounds of the non-null order values of some rows. `min > max` means there are none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct OrderBounds {
+    pub min: i64,
+    pub max: i64,
+    /// Whether a row has a null order value. Always true in an index without an order column.
+    pub has_nulls: bool,
+}
+
+impl OrderBounds {
+    /// The bounds of no rows.
+    pub const EMPTY: Self = Self {
+        min: i64::MAX,
+        max: i64::MIN,
+        has_nulls: false,
+    };
+    /// The bounds of rows that have no order value.
+    pub const ALL_NULL: Self = Self {
+        has_nulls: true,
+        ..Self::EMPTY
+    };
+
+    pub fn has_values(&self) -> bool {
+        self.min <= self.max
+    }
+
+    /// Widens the bounds to include `value`.
+    #[inline]
+    pub fn insert(&mut self, value: Option<i64>) {
+        match value {
+            Some(value) => {
+                self.min = self.min.min(value);
+                self.max = self.max.max(value);
+            }
+            None => self.has_nulls = true,
+        }
+    }
+
+    pub fn union(self, other: Self) -> Self {
+        Self {
+            min: self.min.min(other.min),
+            max: self.max.max(other.max),
+            has_nulls: self.has_nulls || other.has_nulls,
+        }
+    }
+}
+
+/// A range of order values. Null order values match only the range without bounds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct OrderRange {
+    /// Inclusive.
+    pub from: Option<i64>,
+    /// Exclusive.
+    pub to: Option<i64>,
+}
+
+impl OrderRange {
+    pub const ALL: Self = Self {
+        from: None,
+        to: None,
+    };
+
+    #[inline]
+    pub fn contains(&self, value: Option<i64>) -> bool {
+        match value {
+            Some(value) => {
+                self.from.is_none_or(|from| value >= from) && self.to.is_none_or(|to| value < to)
+            }
+            None => *self == Self::ALL,
+        }
+    }
+
+    /// Returns whether a row within `bounds` can match.
+    pub fn overlaps(&self, bounds: &OrderBounds) -> bool {
+        *self == Self::ALL
+            || bounds.has_values()
+                && self.from.is_none_or(|from| bounds.max >= from)
+                && self.to.is_none_or(|to| bounds.min < to)
+    }
+
+    /// Returns whether every row within `bounds` matches.
+    pub fn covers(&self, bounds: &OrderBounds) -> bool {
+        *self == Self::ALL
+            || !bounds.has_nulls
+                && self.contains(Some(bounds.min))
+                && self.contains(Some(bounds.max))
+    }
+}
+
+/// How requests spell values of an order column.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OrderType {
+    Integer,
+    /// Microseconds since midnight.
+    Time,
+    /// A date or timestamp: a count of units since 1970.
+    Instant {
+        unit_nanoseconds: i64,
+    },
+}
+
+/// Text that is not a bound on the order column.
+#[derive(Debug, thiserror::Error)]
+#[error("{text:?} is not {expected}")]
+pub struct InvalidOrderBound {
+    text: String,
+    expected: &'static str,
+}
+
+impl TryFrom<&DataType> for OrderType {
+    type Error = UnsupportedColumnType;
+
+    fn try_from(data_type: &DataType) -> Result<Self, Self::Error> {
+        let unit_nanoseconds = match data_type {
+            DataType::Int32 | DataType::Int64 => return Ok(Self::Integer),
+            DataType::Time64(TimeUnit::Microsecond) => return Ok(Self::Time),
+            DataType::Date32 => 86_400 * NANOSECONDS_PER_SECOND as i64,
+            DataType::Timestamp(TimeUnit::Microsecond, _) => 1_000,
+            DataType::Timestamp(TimeUnit::Nanosecond, _) => 1,
+            other => {
+                return Err(UnsupportedColumnType {
+                    data_type: other.clone(),
+                    setting: "order_column",
+                });
+            }
+        };
+        Ok(Self::Instant { unit_nanoseconds })
+    }
+}
+
+impl OrderType {
+    /// Parses `from` or `to`. A bound between two column values rounds up, which is exact for both.
+    pub fn parse_bound(self, text: &str) -> Result<i64, InvalidOrderBound> {
+        let (bound, expected) = match self {
+            Self::Integer => (text.parse().ok(), "an integer"),
+            Self::Time => (
+                text.parse::<NaiveTime>().ok().map(|time| {
+                    round_up_to_unit(
+                        time.num_seconds_from_midnight().into(),
+                        time.nanosecond(),
+                        1_000,
+                    )
+                }),
+                "a time of day (HH:MM:SS)",
+            ),
+            Self::Instant { unit_nanoseconds } => (
+                parse_instant(text).map(|instant| {
+                    round_up_to_unit(instant.timestamp(), instant.nanosecond(), unit_nanoseconds)
+                }),
+                "an RFC 3339 timestamp or a date (YYYY-MM-DD); in a URL, write + as %2B",
+            ),
+        };
+        bound.ok_or_else(|| InvalidOrderBound {
+            text: text.chars().take(64).collect(),
+            expected,
+        })
+    }
+}
+
+fn parse_instant(text: &str) -> Option<DateTime<Utc>> {
+    text.parse()
+        .or_else(|_| {
+            text.replacen(' ', "T", 1)
+                .parse::<NaiveDateTime>()
+                .map(|time| time.and_utc())
+        })
+        .or_else(|_| {
+            text.parse::<NaiveDate>()
+                .map(|date| NaiveDateTime::from(date).and_utc())
+        })
+        .ok()
+}
+
+fn round_up_to_unit(seconds: i64, nanoseconds: u32, unit_nanoseconds: i64) -> i64 {
+    let total = i128::from(seconds) * NANOSECONDS_PER_SECOND + i128::from(nanoseconds);
+    let unit = i128::from(unit_nanoseconds);
+    (total + unit - 1)
+        .div_euclid(unit)
+        .clamp(i64::MIN.into(), i64::MAX.into()) as i64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn bounds_between_values_round_up() {
+        let date = OrderType::try_from(&DataType::Date32).unwrap();
+        assert_eq!(date.parse_bound("1970-01-02").unwrap(), 1);
+        assert_eq!(date.parse_bound("1970-01-02T00:00:01Z").unwrap(), 2);
+        assert_eq!(date.parse_bound("1969-12-31 12:00:00").unwrap(), 0);
+        let timestamp = OrderType::Instant {
+            unit_nanoseconds: 1_000,
+        };
+        assert_eq!(
+            timestamp
+                .parse_bound("1970-01-01T01:00:00.0000001+01:00")
+                .unwrap(),
+            1
+        );
+        assert!(timestamp.parse_bound("01/02/2019").is_err());
+    }
+
+    #[test]
+    fn null_values_match_only_the_unbounded_range() {
+        let range = OrderRange {
+            from: Some(0),
+            to: None,
+        };
+        let mixed = OrderBounds {
+            min: 1,
+            max: 2,
+            has_nulls: true,
+        };
+        assert!(range.overlaps(&mixed) && !range.covers(&mixed));
+        assert!(!range.overlaps(&OrderBounds::ALL_NULL));
+        assert!(OrderRange::ALL.covers(&OrderBounds::ALL_NULL));
+    }
+}

@@ -1,0 +1,299 @@
+//! Bodies and headers of the HTTP API.
+
+use std::collections::BTreeMap;
+
+use chrono::{DateTime, Utc};
+use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::Value;
+
+use crate::{KeyType, NodeId, NodeInfo, Version};
+
+pub const ARROW_CONTENT_TYPE: &str = "application/vnd.apache.arrow.stream";
+
+/// Response header names. A header whose value would be null is absent.
+pub mod headers {
+    pub const SNAPSHOT_ID: &str = "lakeseek-snapshot-id";
+    /// Milliseconds since 1970.
+    pub const SNAPSHOT_TIMESTAMP_MS: &str = "lakeseek-snapshot-timestamp-ms";
+    pub const VERSION: &str = "lakeseek-version";
+    pub const STALE: &str = "lakeseek-stale";
+    pub const STALE_REASON: &str = "lakeseek-stale-reason";
+    pub const LAG_MS: &str = "lakeseek-lag-ms";
+    pub const ROW_COUNT: &str = "lakeseek-row-count";
+    pub const NEXT_CURSOR: &str = "lakeseek-next-cursor";
+}
+
+/// The direction of the order column. Null values come last in both.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Order {
+    #[default]
+    Asc,
+    Desc,
+}
+
+/// A key in text form. JSON bodies may also give an integer.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct KeyText(pub String);
+
+impl<'de> Deserialize<'de> for KeyText {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        match Value::deserialize(deserializer)? {
+            Value::String(text) => Ok(Self(text)),
+            Value::Number(number) if !number.is_f64() => Ok(Self(number.to_string())),
+            _ => Err(serde::de::Error::custom(
+                "a key must be a string or an integer",
+            )),
+        }
+    }
+}
+
+/// Column names: a list, or one comma-separated string.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(
+    untagged,
+    expecting = "columns must be a comma-separated string or a list of strings"
+)]
+pub enum Columns {
+    CommaSeparated(String),
+    List(Vec<String>),
+}
+
+impl Columns {
+    pub fn names(&self) -> Vec<&str> {
+        match self {
+            Self::CommaSeparated(text) => text.split(',').map(str::trim).collect(),
+            Self::List(names) => names.iter().map(String::as_str).collect(),
+        }
+    }
+}
+
+/// The parameters of `rows` and `summary` (with `key`) and of `rows:batch` (with `keys`).
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LookupRequest {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub key: Option<KeyText>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub keys: Option<Vec<KeyText>>,
+    #[serde(
+        default,
+        deserialize_with = "deserialize_bound",
+        skip_serializing_if = "Option::is_none"
+    )]
+    pub from: Option<String>,
+    #[serde(
+        default,
+        deserialize_with = "deserialize_bound",
+        skip_serializing_if = "Option::is_none"
+    )]
+    pub to: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub columns: Option<Columns>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub order: Option<Order>,
+    /// In a batch, it applies to each key.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub limit: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cursor: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub min_version: Option<Version>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_lag_ms: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub timeout_ms: Option<u64>,
+    /// Adds `explain` to a JSON answer, and bypasses the result cache.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub explain: Option<bool>,
+}
+
+fn deserialize_bound<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<String>, D::Error> {
+    let bound = Option::<KeyText>::deserialize(deserializer)
+        .map_err(|_| serde::de::Error::custom("from and to must be strings or integers"))?;
+    Ok(bound.map(|text| text.0))
+}
+
+/// The snapshot that an answer is exact for, and its freshness.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotInfo {
+    pub snapshot_id: Option<String>,
+    pub snapshot_timestamp: Option<DateTime<Utc>>,
+    pub version: Version,
+    pub stale: bool,
+    /// A snake_case code.
+    pub stale_reason: Option<String>,
+    pub lag_ms: u64,
+}
+
+pub type JsonRow = serde_json::Map<String, Value>;
+
+/// The JSON answer of `rows`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RowsResponse {
+    #[serde(flatten)]
+    pub snapshot: SnapshotInfo,
+    pub row_count: u64,
+    pub next_cursor: Option<String>,
+    pub rows: Vec<JsonRow>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub explain: Option<Explain>,
+}
+
+/// The JSON answer of `rows:batch`. The Arrow answer has one record batch per requested key.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BatchResponse {
+    #[serde(flatten)]
+    pub snapshot: SnapshotInfo,
+    pub row_count: u64,
+    /// In the order of the request's `keys`.
+    pub results: Vec<BatchResult>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BatchResult {
+    pub key: String,
+    pub row_count: u64,
+    /// Continues this key through `rows`.
+    pub next_cursor: Option<String>,
+    pub rows: Vec<JsonRow>,
+}
+
+/// The answer of `summary`. Values are spelled as in JSON rows.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SummaryResponse {
+    #[serde(flatten)]
+    pub snapshot: SnapshotInfo,
+    pub row_count: u64,
+    /// The lowest order value, or null.
+    pub min: Value,
+    /// The highest order value, or null.
+    pub max: Value,
+    pub sums: BTreeMap<String, Value>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub explain: Option<Explain>,
+}
+
+/// How a lookup ran. Times are milliseconds since the request arrived.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Explain {
+    pub shard: String,
+    /// True if the node had no lease and confirmed the version with the index store.
+    pub confirmed_version: bool,
+    pub entry_count: u64,
+    pub probe_end_ms: f64,
+    pub read_end_ms: f64,
+    pub total_ms: f64,
+    pub reads: Vec<ExplainRead>,
+}
+
+/// One request to object storage.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ExplainRead {
+    pub path: String,
+    pub offset: u64,
+    pub length: u64,
+    /// `primary`, `hedge`, `retry` or `shared`.
+    pub kind: String,
+    pub start_ms: f64,
+    /// Null if the request was still in flight when the lookup ended.
+    pub end_ms: Option<f64>,
+    /// Whether the answer used this request's bytes.
+    pub used: bool,
+}
+
+/// The body of every refusal.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ErrorResponse {
+    pub error: ErrorDetail,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ErrorDetail {
+    pub code: String,
+    pub message: String,
+}
+
+/// The answer of `GET /v1/topology`: what a client needs to route a key to a replica.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Topology {
+    pub nodes: Vec<NodeInfo>,
+    /// The indexes that have a version.
+    pub indexes: BTreeMap<String, IndexRouting>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexRouting {
+    pub key_type: KeyType,
+    pub shard_bits: u8,
+    /// For each shard, `place_shard` over `Topology::nodes`.
+    pub replicas: Vec<Vec<usize>>,
+}
+
+/// The answer of `GET /v1/status`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    /// The node that answered.
+    pub node_id: NodeId,
+    pub leader_id: Option<NodeId>,
+    pub nodes: Vec<NodeInfo>,
+    pub indexes: Vec<IndexStatus>,
+}
+
+/// The answer of `GET /v1/indexes/{index}`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct IndexStatus {
+    pub name: String,
+    /// Whether the answering node can serve lookups.
+    pub ready: bool,
+    /// Absent while `ready` is false.
+    #[serde(flatten)]
+    pub snapshot: Option<SnapshotInfo>,
+    pub key_column: String,
+    pub order_column: Option<String>,
+    pub schema: Vec<ColumnInfo>,
+    pub file_count: u64,
+    pub table_bytes: u64,
+    pub shard_count: u64,
+    pub segments: SegmentStatus,
+    /// Progress of a backfill or a large commit.
+    pub progress: Option<IndexingProgress>,
+    /// Why the table's current snapshot is not being indexed.
+    pub blocked: Option<BlockedStatus>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ColumnInfo {
+    pub id: i32,
+    pub name: String,
+    /// The Iceberg type.
+    #[serde(rename = "type")]
+    pub type_name: String,
+    pub required: bool,
+}
+
+/// The part of an index that the answering node holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentStatus {
+    pub local_shard_count: u64,
+    pub segment_count: u64,
+    pub max_segments_per_shard: u64,
+    pub segment_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexingProgress {
+    pub completed_bytes: u64,
+    pub total_bytes: u64,
+    pub estimated_remaining_seconds: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockedStatus {
+    /// The code that answers carry as `stale_reason`.
+    pub reason: String,
+    pub message: String,
+    pub file: Option<String>,
+}
