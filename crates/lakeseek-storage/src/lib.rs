@@ -1,1 +1,23 @@
-//! Object storage for lakeseek: hedged range reads and conditional writes.
+//! Object storage for lakeseek.
+//!
+//! [`Storage`] is the general interface: whole objects, listings and conditional writes.
+//! [`RangeReader`] is the read path of lookups: verified, hedged byte-range reads.
+//!
+//! Both address objects by URL: `s3://`, `s3a://`, `s3n://`, `file://` or a bare path.
+//! As in Iceberg metadata, URLs are literal: percent signs are part of the object's name.
+
+mod config;
+mod error;
+mod local;
+mod object_url;
+mod reader;
+mod s3;
+mod storage;
+
+pub use config::{PathMapping, Secret, StorageConfig};
+pub use error::{Result, StorageError};
+pub use object_url::join_url;
+pub use reader::{
+    AttemptOutcome, AttemptTrace, RangeReader, ReadOptions, ReadRequest, ReadTrace, ReaderConfig,
+};
+pub use storage::{ETag, ObjectInfo, PutCondition, PutOutcome, Storage};

@@ -1,0 +1,103 @@
+//! The `[storage]` section of the configuration file.
+
+use std::borrow::Cow;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// How to reach object storage. Unset values come from the `AWS_*` environment variables.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct StorageConfig {
+    /// An S3-compatible endpoint, addressed path-style. The default is AWS.
+    pub endpoint: Option<String>,
+    pub region: Option<String>,
+    pub access_key_id: Option<String>,
+    pub secret_access_key: Option<Secret>,
+    pub session_token: Option<Secret>,
+    /// Prefix replacements for relocated tables. The longest matching prefix applies.
+    pub path_mappings: Vec<PathMapping>,
+}
+
+/// Replaces the URL prefix `from`, which must end at a path separator, with `to`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PathMapping {
+    pub from: String,
+    pub to: String,
+}
+
+/// A string that `Debug` does not print.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Secret(String);
+
+impl Secret {
+    pub fn expose(&self) -> &str {
+        &self.0
+    }
+}
+
+impl<T: Into<String>> From<T> for Secret {
+    fn from(value: T) -> Self {
+        Self(value.into())
+    }
+}
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("<redacted>")
+    }
+}
+
+impl StorageConfig {
+    /// Returns a configuration with placeholder keys, for a server that accepts any credentials.
+    pub fn with_placeholder_keys(endpoint: impl Into<String>) -> Self {
+        Self {
+            endpoint: Some(endpoint.into()),
+            region: Some("us-east-1".into()),
+            access_key_id: Some("placeholder".into()),
+            secret_access_key: Some("placeholder".into()),
+            ..Self::default()
+        }
+    }
+
+    /// Applies the longest matching entry of `path_mappings` to `url`.
+    pub fn map_url<'a>(&self, url: &'a str) -> Cow<'a, str> {
+        self.path_mappings
+            .iter()
+            .filter_map(|mapping| {
+                let suffix = url.strip_prefix(mapping.from.trim_end_matches('/'))?;
+                (suffix.is_empty() || suffix.starts_with('/')).then_some((mapping, suffix))
+            })
+            .min_by_key(|(_, suffix)| suffix.len())
+            .map_or(Cow::Borrowed(url), |(mapping, suffix)| {
+                Cow::Owned(format!("{}{suffix}", mapping.to.trim_end_matches('/')))
+            })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn longest_mapping_applies_at_path_separators() {
+        let mappings = [("hdfs://old/a", "s3://one/"), ("hdfs://old/a/b/", "/two")];
+        let config = StorageConfig {
+            path_mappings: Vec::from(mappings.map(|(from, to)| PathMapping {
+                from: from.into(),
+                to: to.into(),
+            })),
+            ..StorageConfig::default()
+        };
+        assert_eq!(config.map_url("hdfs://old/a/x"), "s3://one/x");
+        assert_eq!(config.map_url("hdfs://old/a/b/x"), "/two/x");
+        assert_eq!(config.map_url("hdfs://old/ab/x"), "hdfs://old/ab/x");
+    }
+
+    #[test]
+    fn debug_output_omits_secrets() {
+        assert!(!format!("{:?}", Secret::from("password")).contains("password"));
+    }
+}

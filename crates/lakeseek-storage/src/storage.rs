@@ -1,0 +1,323 @@
+//! General object operations, on `object_store`.
+//!
+//! Writes are atomic and durable. Every operation except [`Storage::put_if`] retries transient
+//! S3 failures a few times. Callers that need a bound on the time apply their own timeout.
+
+use std::fmt;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use chrono::{DateTime, Utc};
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::aws::AwsCredentialProvider;
+use object_store::buffered::BufWriter;
+use object_store::local::LocalFileSystem;
+use object_store::path::Path as ObjectPath;
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
+use tokio::io::{AsyncWriteExt, BufReader};
+
+use crate::object_url::ObjectUrl;
+use crate::s3::{Retries, S3Clients};
+use crate::{Result, StorageConfig, StorageError, join_url, local};
+
+const TRANSFER_PART_BYTES: usize = 16 << 20;
+const TRANSFER_CONCURRENCY: usize = 4;
+
+/// Identifies the content of an object. Equal content may have an equal tag.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct ETag(pub String);
+
+/// The state that an object must be in for [`Storage::put_if`] to write it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum PutCondition {
+    Absent,
+    Matches(ETag),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+#[must_use]
+pub enum PutOutcome {
+    Written(ETag),
+    /// Nothing was written: the condition was false, or a concurrent write interfered. Read the
+    /// object again; it may be unchanged or absent.
+    Conflict,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ObjectInfo {
+    /// Starts with the URL that was passed to [`Storage::list`].
+    pub url: String,
+    pub size: u64,
+    pub last_modified: DateTime<Utc>,
+}
+
+/// A handle to object storage. Cheap to clone, and usable from several runtimes.
+#[derive(Clone)]
+pub struct Storage {
+    config: Arc<StorageConfig>,
+    backend: Backend,
+}
+
+#[derive(Clone)]
+enum Backend {
+    Standard(Arc<S3Clients>),
+    Custom(Arc<dyn ObjectStore>),
+}
+
+impl fmt::Debug for Storage {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_tuple("Storage")
+            .field(&self.config)
+            .finish()
+    }
+}
+
+impl Storage {
+    /// Validates `config`. Sends no request.
+    pub fn new(config: StorageConfig) -> Result<Self> {
+        let backend = Backend::Standard(Arc::new(S3Clients::new(&config, None)?));
+        Ok(Self {
+            config: Arc::new(config),
+            backend,
+        })
+    }
+
+    /// Like [`Storage::new`], but signs with `credentials`, such as those that a catalog vends.
+    /// The provider is called for every request, so it must cache.
+    pub fn with_credentials(
+        config: StorageConfig,
+        credentials: AwsCredentialProvider,
+    ) -> Result<Self> {
+        let backend = Backend::Standard(Arc::new(S3Clients::new(&config, Some(credentials))?));
+        Ok(Self {
+            config: Arc::new(config),
+            backend,
+        })
+    }
+
+    /// Serves `s3://BUCKET/KEY` from the path `BUCKET/KEY` of `store`, for tests and simulations.
+    pub fn with_object_store(store: Arc<dyn ObjectStore>) -> Self {
+        Self {
+            config: Arc::default(),
+            backend: Backend::Custom(store),
+        }
+    }
+
+    /// Returns an empty store that holds `s3://` objects in memory.
+    pub fn in_memory() -> Self {
+        Self::with_object_store(Arc::new(object_store::memory::InMemory::new()))
+    }
+
+    pub fn config(&self) -> &StorageConfig {
+        &self.config
+    }
+
+    pub async fn get(&self, url: &str) -> Result<Bytes> {
+        let (store, path) = self.resolve_store(url, Retries::Enabled)?;
+        store
+            .get(&path)
+            .await
+            .with_url(url)?
+            .bytes()
+            .await
+            .with_url(url)
+    }
+
+    /// Returns exactly the bytes of `range`. A range past the end of the object is an error.
+    pub async fn get_range(&self, url: &str, range: Range<u64>) -> Result<Bytes> {
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        let (store, path) = self.resolve_store(url, Retries::Enabled)?;
+        let bytes = store.get_range(&path, range.clone()).await.with_url(url)?;
+        if bytes.len() as u64 != range.end - range.start {
+            let reason = format!("range {range:?} has only {} bytes", bytes.len());
+            return Err(StorageError::Rejected {
+                url: url.into(),
+                reason,
+            });
+        }
+        Ok(bytes)
+    }
+
+    pub async fn get_size(&self, url: &str) -> Result<u64> {
+        let (store, path) = self.resolve_store(url, Retries::Enabled)?;
+        Ok(store.head(&path).await.with_url(url)?.size)
+    }
+
+    /// Returns the object with the tag that [`Storage::put_if`] takes, or `None` if it is absent.
+    pub async fn get_tagged(&self, url: &str) -> Result<Option<(Bytes, ETag)>> {
+        let (store, path) = self.resolve_store(url, Retries::Enabled)?;
+        let response = match store.get(&path).await {
+            Err(object_store::Error::NotFound { .. }) => return Ok(None),
+            result => result.with_url(url)?,
+        };
+        let reported_etag = response.meta.e_tag.clone();
+        let bytes = response.bytes().await.with_url(url)?;
+        let etag = match self.resolve_url(url)? {
+            ObjectUrl::Local(_) => local::compute_etag(&bytes),
+            ObjectUrl::S3 { .. } => require_etag(url, reported_etag)?,
+        };
+        Ok(Some((bytes, etag)))
+    }
+
+    pub async fn put(&self, url: &str, bytes: Bytes) -> Result<()> {
+        let (store, path) = self.resolve_store(url, Retries::Enabled)?;
+        store.put(&path, bytes.into()).await.with_url(url).map(drop)
+    }
+
+    /// Writes the object if `condition` holds. Sends one request and never retries.
+    ///
+    /// After an error the outcome is unknown: the write may have happened, or may still happen.
+    pub async fn put_if(
+        &self,
+        url: &str,
+        bytes: Bytes,
+        condition: PutCondition,
+    ) -> Result<PutOutcome> {
+        use object_store::Error::{AlreadyExists, Precondition};
+        if let ObjectUrl::Local(path) = self.resolve_url(url)? {
+            return tokio::task::spawn_blocking(move || local::write_if(&path, &bytes, &condition))
+                .await
+                .unwrap_or_else(|error| Err(error.into()))
+                .map_err(|error| StorageError::unavailable(url, error));
+        }
+        let mode = match condition {
+            PutCondition::Absent => PutMode::Create,
+            PutCondition::Matches(ETag(etag)) => PutMode::Update(UpdateVersion {
+                e_tag: Some(etag),
+                version: None,
+            }),
+        };
+        let (store, path) = self.resolve_store(url, Retries::Disabled)?;
+        match store.put_opts(&path, bytes.into(), mode.into()).await {
+            Err(AlreadyExists { .. } | Precondition { .. }) => Ok(PutOutcome::Conflict),
+            result => require_etag(url, result.with_url(url)?.e_tag).map(PutOutcome::Written),
+        }
+    }
+
+    /// Uploads the local file `source_path`, in parts if it is large.
+    pub async fn upload_file(&self, url: &str, source_path: &Path) -> Result<()> {
+        let (store, path) = self.resolve_store(url, Retries::Enabled)?;
+        let file = tokio::fs::File::open(source_path)
+            .await
+            .map_err(|error| StorageError::unavailable(&source_path.to_string_lossy(), error))?;
+        let mut reader = BufReader::with_capacity(1 << 20, file);
+        let mut writer = BufWriter::with_capacity(store, path, TRANSFER_PART_BYTES)
+            .with_max_concurrency(TRANSFER_CONCURRENCY);
+        if let Err(error) = tokio::io::copy_buf(&mut reader, &mut writer).await {
+            // The copy error is the one to report; a failed abort only leaves unused parts.
+            let _ = writer.abort().await;
+            return Err(StorageError::unavailable(url, error));
+        }
+        writer
+            .shutdown()
+            .await
+            .map_err(|error| StorageError::unavailable(url, error))
+    }
+
+    /// Downloads an immutable object to `destination_path` and returns its size. The file is not
+    /// synced, and is incomplete after an error.
+    pub async fn download_file(&self, url: &str, destination_path: &Path) -> Result<u64> {
+        let convert_error =
+            |error| StorageError::unavailable(&destination_path.to_string_lossy(), error);
+        let size = self.get_size(url).await?;
+        let mut file = tokio::fs::File::create(destination_path)
+            .await
+            .map_err(convert_error)?;
+        let mut parts = stream::iter((0..size).step_by(TRANSFER_PART_BYTES))
+            .map(|start| self.get_range(url, start..size.min(start + TRANSFER_PART_BYTES as u64)))
+            .buffered(TRANSFER_CONCURRENCY);
+        while let Some(part) = parts.try_next().await? {
+            file.write_all(&part).await.map_err(convert_error)?;
+        }
+        file.flush().await.map_err(convert_error)?;
+        Ok(size)
+    }
+
+    /// Lists all objects below `directory_url`, recursively, sorted by URL.
+    pub async fn list(&self, directory_url: &str) -> Result<Vec<ObjectInfo>> {
+        let (store, prefix) = self.resolve_store(directory_url, Retries::Enabled)?;
+        let listing: Vec<_> = store
+            .list(Some(&prefix))
+            .try_collect()
+            .await
+            .with_url(directory_url)?;
+        let mut objects: Vec<_> = listing
+            .into_iter()
+            .filter_map(|object| {
+                let relative_path = object.location.as_ref().strip_prefix(prefix.as_ref())?;
+                Some(ObjectInfo {
+                    url: join_url(directory_url, relative_path),
+                    size: object.size,
+                    last_modified: object.last_modified,
+                })
+            })
+            .collect();
+        objects.sort_unstable_by(|left, right| left.url.cmp(&right.url));
+        Ok(objects)
+    }
+
+    /// Deletes the object. Deleting an absent object succeeds.
+    pub async fn delete(&self, url: &str) -> Result<()> {
+        let (store, path) = self.resolve_store(url, Retries::Enabled)?;
+        match store.delete(&path).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(()),
+            result => result.with_url(url),
+        }
+    }
+
+    pub(crate) fn resolve_url(&self, url: &str) -> Result<ObjectUrl> {
+        ObjectUrl::parse(&self.config.map_url(url))
+    }
+
+    /// Returns `None` if `s3://` URLs are served by a custom `ObjectStore`.
+    pub(crate) fn get_s3_clients(&self) -> Option<&S3Clients> {
+        match &self.backend {
+            Backend::Standard(clients) => Some(clients),
+            Backend::Custom(_) => None,
+        }
+    }
+
+    fn resolve_store(
+        &self,
+        url: &str,
+        retries: Retries,
+    ) -> Result<(Arc<dyn ObjectStore>, ObjectPath)> {
+        let (store, path): (Arc<dyn ObjectStore>, _) = match (self.resolve_url(url)?, &self.backend)
+        {
+            (ObjectUrl::Local(path), _) => (
+                Arc::new(LocalFileSystem::new().with_fsync(true)),
+                ObjectPath::from_absolute_path(path),
+            ),
+            (ObjectUrl::S3 { bucket, key }, Backend::Standard(clients)) => {
+                (clients.get_client(bucket, retries)?, ObjectPath::parse(key))
+            }
+            (ObjectUrl::S3 { bucket, key }, Backend::Custom(store)) => {
+                (store.clone(), ObjectPath::parse(format!("{bucket}/{key}")))
+            }
+        };
+        Ok((
+            store,
+            path.map_err(|error| StorageError::invalid_url(url, error))?,
+        ))
+    }
+}
+
+fn require_etag(url: &str, etag: Option<String>) -> Result<ETag> {
+    etag.map(ETag)
+        .ok_or_else(|| StorageError::unavailable(url, "the response has no ETag"))
+}
+
+trait WithUrl<T> {
+    fn with_url(self, url: &str) -> Result<T>;
+}
+
+impl<T> WithUrl<T> for object_store::Result<T> {
+    fn with_url(self, url: &str) -> Result<T> {
+        self.map_err(|error| StorageError::from_object_store(url, error))
+    }
+}
