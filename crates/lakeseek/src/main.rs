@@ -1,3 +1,74 @@
-//! The `lakeseek` command.
+//! The `lakeseek` command: process setup and dispatch to a subcommand.
 
-fn main() {}
+mod commands;
+
+use std::io::{self, IsTerminal};
+use std::process::ExitCode;
+
+use clap::{Parser, ValueEnum};
+use tracing_subscriber::EnvFilter;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Exact key lookups from Iceberg tables in object storage.
+#[derive(Parser)]
+#[command(name = "lakeseek", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: commands::Command,
+    /// Format of the log on standard error. RUST_LOG sets its levels.
+    #[arg(
+        long,
+        global = true,
+        env = "LAKESEEK_LOG_FORMAT",
+        default_value = "text",
+        display_order = 1000
+    )]
+    log_format: LogFormat,
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+fn main() -> ExitCode {
+    let cli = Cli::parse();
+    initialize_logging(cli.log_format);
+    // Every read in flight holds a connection, so the usual soft limit of 1,024 is too low.
+    if let Err(error) = rlimit::increase_nofile_limit(1 << 20) {
+        tracing::warn!(%error, "cannot raise the open-file limit");
+    }
+    match cli.command.run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {}", format_error(&error));
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn initialize_logging(format: LogFormat) {
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "warn,lakeseek=info".into());
+    let subscriber = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal());
+    match format {
+        LogFormat::Text => subscriber.with_target(false).init(),
+        LogFormat::Json => subscriber.json().flatten_event(true).init(),
+    }
+}
+
+/// Joins an error with its causes, omitting those that an outer message already includes.
+fn format_error(error: &anyhow::Error) -> String {
+    let mut message = error.to_string();
+    for cause in error.chain().skip(1).map(ToString::to_string) {
+        if !message.contains(&cause) {
+            message = format!("{message}: {cause}");
+        }
+    }
+    message
+}
