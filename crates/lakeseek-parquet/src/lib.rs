@@ -1,1 +1,23 @@
-//! Parquet page scanning, footerless decoding and clustered writing for lakeseek.
+//! Parquet page scanning, footerless decoding and clustered writing.
+//!
+//! An indexer opens a file with [`FileScanner`] and stores its physical schema and each row
+//! group's location. A lookup parses that schema with [`FileSchema`], selects columns to get a
+//! [`RowDecoder`], reads the ranges that the decoder lists, and decodes one key's rows from them.
+
+mod compression;
+mod decode;
+mod encoding;
+mod error;
+mod format;
+mod layout;
+mod scan;
+mod schema;
+
+pub use decode::RowDecoder;
+pub use error::{DecodeError, ScanError, SourceError};
+pub use format::footer::RowGroupInfo;
+pub use scan::{
+    BatchReader, Batches, ByteSource, FileScanner, MAX_SMALL_ROW_GROUP_BYTES, RowGroupScan,
+    ScannedRowGroup,
+};
+pub use schema::FileSchema;

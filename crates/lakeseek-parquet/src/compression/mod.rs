@@ -1,0 +1,223 @@
+//! On-demand page decompression into reused buffers.
+//!
+//! Decoders ask a [`PageData`] for the prefix that they need. A page of which nothing is needed
+//! is never decompressed, and a large zstd page is decompressed only up to that prefix.
+
+mod whole_page;
+
+use zstd::zstd_safe::{self, DCtx, InBuffer, OutBuffer, ResetDirective};
+
+use crate::error::{DecodeError, Result, decode_error, ensure_valid};
+
+/// zstd decodes whole blocks, so a prefix of a page of this size saves nothing.
+const ZSTD_BLOCK_BYTES: usize = 128 << 10;
+/// The least progress of one incremental step, which amortizes the call.
+const MIN_STEP_BYTES: usize = 4 << 10;
+/// The most progress of one step, so that a corrupt size cannot allocate ahead of real output.
+const MAX_STEP_BYTES: usize = 2 << 20;
+
+/// The discriminants are the specification's codec ids.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Codec {
+    Uncompressed = 0,
+    Snappy = 1,
+    Gzip = 2,
+    Brotli = 4,
+    /// Deprecated, and used by writers for three different framings.
+    Lz4 = 5,
+    Zstd = 6,
+    Lz4Raw = 7,
+}
+
+impl Codec {
+    pub fn from_id(codec_id: u8) -> Result<Self> {
+        match codec_id {
+            0 => Ok(Self::Uncompressed),
+            1 => Ok(Self::Snappy),
+            2 => Ok(Self::Gzip),
+            3 => Err(decode_error!(Unsupported, "the LZO codec")),
+            4 => Ok(Self::Brotli),
+            5 => Ok(Self::Lz4),
+            6 => Ok(Self::Zstd),
+            7 => Ok(Self::Lz4Raw),
+            _ => Err(decode_error!(Unsupported, "codec {codec_id}")),
+        }
+    }
+}
+
+/// The decompression state of one page at a time.
+#[derive(Default)]
+pub struct PageBuffer {
+    /// Initialized beyond `output_length`, so that reuse costs no zeroing.
+    output: Vec<u8>,
+    output_length: usize,
+    input_offset: usize,
+    /// The address of the current input, by which `open` recognizes it.
+    input_address: Option<usize>,
+    zstd_context: Option<DCtx<'static>>,
+}
+
+impl PageBuffer {
+    /// Starts on `input`, which decompresses to `length` bytes, or resumes if it is the current
+    /// input. Call [`Self::reset`] before reusing the buffer after an input has been freed.
+    #[inline]
+    pub fn open<'a>(&'a mut self, codec: Codec, input: &'a [u8], length: usize) -> PageData<'a> {
+        let address = Some(input.as_ptr().addr());
+        if self.input_address != address {
+            (self.input_address, self.input_offset, self.output_length) = (address, 0, 0);
+        }
+        let length = if codec == Codec::Uncompressed {
+            input.len()
+        } else {
+            length
+        };
+        PageData {
+            buffer: self,
+            codec,
+            input,
+            start: 0,
+            end: length,
+        }
+    }
+
+    /// Forgets the current page.
+    #[inline]
+    pub fn reset(&mut self) {
+        self.input_address = None;
+    }
+
+    pub fn capacity_bytes(&self) -> usize {
+        self.output.capacity() + self.zstd_context.as_ref().map_or(0, DCtx::sizeof)
+    }
+}
+
+/// Returns the first `length` bytes of `output`, growing it if necessary.
+fn reserve_output(output: &mut Vec<u8>, length: usize) -> &mut [u8] {
+    if output.len() < length {
+        output.resize(length, 0);
+    }
+    &mut output[..length]
+}
+
+/// The uncompressed bytes of a page, from a movable start offset.
+pub struct PageData<'a> {
+    buffer: &'a mut PageBuffer,
+    codec: Codec,
+    input: &'a [u8],
+    start: usize,
+    end: usize,
+}
+
+impl PageData<'_> {
+    /// Returns at least the first `length` bytes.
+    #[inline]
+    pub fn get_prefix(&mut self, length: usize) -> Result<&[u8]> {
+        if length > self.end - self.start {
+            return Err(DecodeError::Truncated);
+        }
+        if self.codec == Codec::Uncompressed {
+            return Ok(&self.input[self.start..]);
+        }
+        if self.start + length > self.buffer.output_length {
+            self.decompress_until(self.start + length)?;
+        }
+        Ok(&self.buffer.output[self.start..self.buffer.output_length])
+    }
+
+    #[inline]
+    pub fn get_all(&mut self) -> Result<&[u8]> {
+        self.get_prefix(self.end - self.start)
+    }
+
+    /// Returns the first `length` bytes and moves the start past them.
+    #[inline]
+    pub fn take_prefix(&mut self, length: usize) -> Result<&[u8]> {
+        self.get_prefix(length)?;
+        let range = self.start..self.start + length;
+        self.start = range.end;
+        Ok(match self.codec {
+            Codec::Uncompressed => &self.input[range],
+            _ => &self.buffer.output[range],
+        })
+    }
+
+    /// Returns the little-endian 32-bit length at `offset`.
+    #[inline]
+    pub fn read_length(&mut self, offset: usize) -> Result<usize> {
+        let bytes = &self.get_prefix(offset + 4)?[offset..offset + 4];
+        Ok(u32::from_le_bytes([bytes[0], bytes[1], bytes[2], bytes[3]]) as usize)
+    }
+
+    /// Takes a section that starts with its 32-bit length.
+    #[inline]
+    pub fn take_section(&mut self) -> Result<&[u8]> {
+        let length = self.read_length(0)?;
+        Ok(&self.take_prefix(4 + length)?[4..])
+    }
+
+    #[inline(never)]
+    fn decompress_until(&mut self, required_length: usize) -> Result<()> {
+        while self.buffer.output_length < required_length {
+            let previous_length = self.buffer.output_length;
+            let target_length = required_length
+                .clamp(
+                    previous_length + MIN_STEP_BYTES,
+                    previous_length + MAX_STEP_BYTES,
+                )
+                .min(self.end);
+            self.buffer.output_length = match self.codec {
+                Codec::Zstd => self.decompress_zstd(target_length)?,
+                codec => {
+                    whole_page::decompress(codec, self.input, &mut self.buffer.output, self.end)?;
+                    self.end
+                }
+            };
+        }
+        Ok(())
+    }
+
+    /// Decompresses at least `target_length` bytes, of any number of frames, and returns the count.
+    fn decompress_zstd(&mut self, target_length: usize) -> Result<usize> {
+        let convert_error =
+            |code| decode_error!(Corrupt, "zstd: {}", zstd_safe::get_error_name(code));
+        let buffer = &mut *self.buffer;
+        let context = buffer.zstd_context.get_or_insert_with(DCtx::create);
+        if self.end <= ZSTD_BLOCK_BYTES {
+            let output = reserve_output(&mut buffer.output, self.end);
+            let length = context
+                .decompress(output, self.input)
+                .map_err(convert_error)?;
+            return check_length(length, self.end).map(|()| length);
+        }
+        if buffer.input_offset == 0 {
+            context
+                .reset(ResetDirective::SessionOnly)
+                .map_err(convert_error)?;
+        }
+        let mut input = InBuffer {
+            src: self.input,
+            pos: buffer.input_offset,
+        };
+        let output = reserve_output(&mut buffer.output, target_length);
+        let mut output = OutBuffer::around_pos(output, buffer.output_length);
+        while output.pos() < target_length {
+            let previous_offsets = (input.pos, output.pos());
+            context
+                .decompress_stream(&mut output, &mut input)
+                .map_err(convert_error)?;
+            if (input.pos, output.pos()) == previous_offsets {
+                return Err(DecodeError::Truncated);
+            }
+        }
+        buffer.input_offset = input.pos;
+        Ok(target_length)
+    }
+}
+
+fn check_length(actual_length: usize, expected_length: usize) -> Result<()> {
+    ensure_valid!(
+        actual_length == expected_length,
+        "a page decompressed to {actual_length} bytes, but its header states {expected_length}"
+    );
+    Ok(())
+}

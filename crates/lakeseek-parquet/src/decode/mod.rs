@@ -1,0 +1,313 @@
+//! Decodes selected rows from byte ranges, without the file's footer.
+//!
+//! Every leaf column goes through [`LeafReader`], which materializes only the selected rows.
+//! Primitive columns then become Arrow arrays directly, and the library assembles the others.
+
+mod assembly;
+mod flat;
+mod leaf;
+
+use std::cell::RefCell;
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
+use lakeseek_types::{ByteRange, ColumnPages, Location, PagedRowGroup, RowSet};
+
+use self::assembly::Assembler;
+pub(crate) use self::assembly::catch_library_panic;
+pub(crate) use self::leaf::{LeafReader, Selection};
+use crate::compression::Codec;
+use crate::error::{Result, decode_error};
+use crate::format::page::parse_pages;
+use crate::layout::LeafPages;
+use crate::schema::FileSchema;
+
+/// A thread frees its buffers after a call that leaves them larger than this.
+const MAX_RETAINED_BYTES: usize = 24 << 20;
+
+thread_local! {
+    static SHARED_READER: RefCell<LeafReader> = RefCell::default();
+}
+
+/// The readers for the leaves of one batch.
+enum LeafReaders<'a> {
+    /// One reader for all leaves in turn.
+    Shared(&'a mut LeafReader),
+    /// Indexed by leaf. They keep their state between the batches of a row group.
+    PerLeaf(&'a mut [LeafReader]),
+}
+
+/// The inputs of one batch.
+struct BatchInput<'a> {
+    schema: &'a FileSchema,
+    codecs: &'a [Codec],
+    pages: &'a LeafPages<'a>,
+    selection: Selection<'a>,
+    readers: LeafReaders<'a>,
+}
+
+impl BatchInput<'_> {
+    fn read_leaf(&mut self, leaf_index: usize) -> Result<leaf::LeafData<'_>> {
+        let reader = match &mut self.readers {
+            LeafReaders::PerLeaf(readers) => &mut readers[leaf_index],
+            LeafReaders::Shared(reader) => {
+                reader.reset();
+                reader
+            }
+        };
+        let (leaf, codec) = (&self.schema.leaves[leaf_index], self.codecs[leaf_index]);
+        reader.read_rows(
+            leaf,
+            codec,
+            self.pages.get_pages(leaf_index),
+            self.selection,
+        )
+    }
+}
+
+/// A selected top-level column.
+#[derive(Debug)]
+struct Column {
+    leaves: Range<usize>,
+    /// `None` if the array is built directly.
+    assembler: Option<Box<Assembler>>,
+}
+
+/// Decodes chosen columns of files that share a physical schema. Cheap to clone; cache it.
+#[derive(Clone, Debug)]
+pub struct RowDecoder {
+    file_schema: FileSchema,
+    output_schema: SchemaRef,
+    columns: Arc<[Column]>,
+    /// Whether each leaf is selected, up to the last one that is.
+    leaf_mask: Arc<[bool]>,
+}
+
+impl RowDecoder {
+    pub(crate) fn new(file_schema: FileSchema, column_indexes: &[usize]) -> Result<Self> {
+        let output_schema = file_schema
+            .arrow_schema()
+            .project(column_indexes)
+            .map_err(|error| decode_error!(InvalidRequest, "{error}"))?;
+        let leaf_ranges = file_schema.list_leaf_ranges();
+        let (mut columns, mut leaf_mask) = (Vec::new(), Vec::new());
+        for (&index, field) in column_indexes.iter().zip(output_schema.fields()) {
+            let leaves = leaf_ranges[index].clone();
+            leaf_mask.resize(leaf_mask.len().max(leaves.end), false);
+            leaf_mask[leaves.clone()].fill(true);
+            let assembler = match flat::is_supported(field.data_type()) {
+                true => None,
+                false => Some(Box::new(Assembler::new(
+                    &file_schema.root.get_fields()[index],
+                )?)),
+            };
+            columns.push(Column { leaves, assembler });
+        }
+        Ok(Self {
+            file_schema,
+            output_schema: Arc::new(output_schema),
+            columns: columns.into(),
+            leaf_mask: leaf_mask.into(),
+        })
+    }
+
+    /// The schema of decoded batches.
+    pub fn arrow_schema(&self) -> SchemaRef {
+        self.output_schema.clone()
+    }
+
+    /// Returns the ranges that [`Self::decode`] needs for `rows`, which are file positions.
+    pub fn list_ranges(&self, location: &Location, rows: &RowSet) -> Vec<ByteRange> {
+        match location {
+            _ if rows.is_empty() || self.columns.is_empty() => Vec::new(),
+            Location::RowGroup(group) => vec![group.range],
+            Location::Pages(group) => std::iter::zip(&group.columns, self.leaf_mask.iter())
+                .filter(|&(_, &is_selected)| is_selected)
+                .flat_map(|(column, _)| select_page_runs(column, group.first_row, rows))
+                .map(|(_, range)| range)
+                .collect(),
+        }
+    }
+
+    /// Decodes exactly `rows`, in file order.
+    ///
+    /// `buffers` holds the bytes of each range of [`Self::list_ranges`], in that order. The caller
+    /// verifies their checksums. Corrupt bytes give an error or wrong values, never a panic.
+    pub fn decode(
+        &self,
+        location: &Location,
+        rows: &RowSet,
+        buffers: &[Bytes],
+    ) -> Result<RecordBatch> {
+        let selection = validate_rows(location, rows)?;
+        if rows.is_empty() {
+            return Ok(RecordBatch::new_empty(self.arrow_schema()));
+        }
+        let pages = match (location, buffers) {
+            _ if self.columns.is_empty() => LeafPages::with_capacity(0),
+            (Location::RowGroup(group), [bytes]) => {
+                LeafPages::parse(group, bytes, self.leaf_mask.len())?
+            }
+            (Location::RowGroup(_), _) => {
+                return Err(decode_error!(
+                    InvalidRequest,
+                    "expected 1 buffer, got {}",
+                    buffers.len()
+                ));
+            }
+            (Location::Pages(group), _) => self.parse_page_runs(group, rows, buffers)?,
+        };
+        self.decode_pages(location.first_row(), &pages, selection)
+    }
+
+    fn parse_page_runs<'a>(
+        &self,
+        group: &PagedRowGroup,
+        rows: &RowSet,
+        buffers: &'a [Bytes],
+    ) -> Result<LeafPages<'a>> {
+        let mut parsed = LeafPages::with_capacity(self.columns.len());
+        let mut buffers = buffers.iter();
+        for (leaf_index, &is_selected) in self.leaf_mask.iter().enumerate() {
+            let Some(column) = group.columns.get(leaf_index) else {
+                return Err(decode_error!(
+                    InvalidRequest,
+                    "the location has no leaf column {leaf_index}"
+                ));
+            };
+            if is_selected {
+                for (first_row, range) in select_page_runs(column, group.first_row, rows) {
+                    let bytes = buffers
+                        .next()
+                        .filter(|bytes| bytes.len() == range.length as usize);
+                    let bytes = bytes.ok_or_else(|| {
+                        decode_error!(InvalidRequest, "no buffer matches {range:?}")
+                    })?;
+                    parse_pages(bytes, Some(first_row), &mut parsed.pages)?;
+                }
+            }
+            parsed.finish_leaf();
+        }
+        match buffers.len() {
+            0 => Ok(parsed),
+            extra_count => Err(decode_error!(
+                InvalidRequest,
+                "{extra_count} buffers match no range"
+            )),
+        }
+    }
+
+    pub(crate) fn is_leaf_selected(&self, leaf_index: usize) -> bool {
+        self.leaf_mask.get(leaf_index) == Some(&true)
+    }
+
+    /// Decodes pages of the row group at `first_row` with this thread's buffers.
+    pub(crate) fn decode_pages(
+        &self,
+        first_row: u64,
+        pages: &LeafPages,
+        selection: Selection,
+    ) -> Result<RecordBatch> {
+        SHARED_READER.with_borrow_mut(|reader| {
+            let result = self.build_batch(first_row, pages, selection, LeafReaders::Shared(reader));
+            if reader.capacity_bytes() > MAX_RETAINED_BYTES {
+                *reader = LeafReader::default();
+            }
+            result
+        })
+    }
+
+    /// Decodes one of several batches of a row group. `readers` has one reader per leaf, used
+    /// for no other row group.
+    pub(crate) fn decode_next_batch(
+        &self,
+        first_row: u64,
+        pages: &LeafPages,
+        selection: Selection,
+        readers: &mut [LeafReader],
+    ) -> Result<RecordBatch> {
+        self.build_batch(first_row, pages, selection, LeafReaders::PerLeaf(readers))
+    }
+
+    fn build_batch<'a>(
+        &'a self,
+        first_row: u64,
+        pages: &'a LeafPages,
+        selection: Selection<'a>,
+        readers: LeafReaders<'a>,
+    ) -> Result<RecordBatch> {
+        let codecs = self.file_schema.get_codecs(first_row)?;
+        let mut input = BatchInput {
+            schema: &self.file_schema,
+            codecs,
+            pages,
+            selection,
+            readers,
+        };
+        let mut arrays: Vec<ArrayRef> = Vec::with_capacity(self.columns.len());
+        for (column, field) in self.columns.iter().zip(self.output_schema.fields()) {
+            arrays.push(match &column.assembler {
+                None => {
+                    flat::build_array(field.data_type(), input.read_leaf(column.leaves.start)?)?
+                }
+                Some(assembler) => {
+                    let encode_leaf =
+                        |leaf_index| assembly::encode_page(input.read_leaf(leaf_index)?);
+                    let pages = column
+                        .leaves
+                        .clone()
+                        .map(encode_leaf)
+                        .collect::<Result<_>>()?;
+                    assembler.assemble(pages, selection.row_count)?
+                }
+            });
+        }
+        let options = RecordBatchOptions::new().with_row_count(Some(selection.row_count));
+        Ok(RecordBatch::try_new_with_options(
+            self.arrow_schema(),
+            arrays,
+            &options,
+        )?)
+    }
+}
+
+/// Checks that the runs of `rows`, which may have been deserialized, ascend within the row group.
+fn validate_rows<'a>(location: &Location, rows: &'a RowSet) -> Result<Selection<'a>> {
+    let group_rows =
+        location.first_row()..location.first_row().saturating_add(location.row_count());
+    let mut previous_end = group_rows.start;
+    for run in rows.runs() {
+        if run.is_empty() || run.start < previous_end || run.end > group_rows.end {
+            return Err(decode_error!(
+                InvalidRequest,
+                "rows {run:?} are out of order or outside the row group {group_rows:?}"
+            ));
+        }
+        previous_end = run.end;
+    }
+    Ok(Selection {
+        runs: rows.runs(),
+        row_count: rows.row_count() as usize,
+    })
+}
+
+/// Returns the first row and the range of the dictionary and of each page run with any of `rows`.
+fn select_page_runs(
+    column: &ColumnPages,
+    first_row: u64,
+    rows: &RowSet,
+) -> impl Iterator<Item = (u64, ByteRange)> {
+    let mut pending_runs = rows.runs();
+    let mut end_row = first_row;
+    let data_runs = column.pages.iter().map_while(move |page_run| {
+        let start_row = end_row;
+        end_row = start_row.saturating_add(page_run.row_count);
+        pending_runs = &pending_runs[pending_runs.partition_point(|run| run.end <= start_row)..];
+        Some((pending_runs.first()?.start < end_row).then_some((start_row, page_run.range)))
+    });
+    let dictionary = column.dictionary.map(|range| (first_row, range));
+    dictionary.into_iter().chain(data_runs.flatten())
+}

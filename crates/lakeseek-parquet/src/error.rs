@@ -1,0 +1,87 @@
+//! Errors of scanning and decoding. Messages never contain column values.
+
+use arrow::error::ArrowError;
+use parquet::errors::ParquetError;
+
+/// The error of a [`ByteSource`](crate::ByteSource).
+pub type SourceError = Box<dyn std::error::Error + Send + Sync>;
+
+pub(crate) type Result<T, E = DecodeError> = std::result::Result<T, E>;
+
+/// Bytes could not be decoded. Retrying with the same input gives the same error.
+#[derive(Debug, thiserror::Error)]
+pub enum DecodeError {
+    #[error("corrupt Parquet data: a structure extends past the end of its bytes")]
+    Truncated,
+    #[error("corrupt Parquet data: {0}")]
+    Corrupt(Box<str>),
+    #[error("unsupported Parquet feature: {0}")]
+    Unsupported(Box<str>),
+    /// The columns, rows, location or buffers do not belong together.
+    #[error("invalid decode request: {0}")]
+    InvalidRequest(Box<str>),
+}
+
+/// Builds a [`DecodeError`] variant from a format string.
+macro_rules! decode_error {
+    ($variant:ident, $($argument:tt)*) => {
+        $crate::error::DecodeError::$variant(format!($($argument)*).into())
+    };
+}
+
+/// Returns [`DecodeError::Corrupt`] unless the condition holds.
+macro_rules! ensure_valid {
+    ($condition:expr, $($argument:tt)*) => {
+        if !$condition {
+            return Err($crate::error::decode_error!(Corrupt, $($argument)*));
+        }
+    };
+}
+
+pub(crate) use {decode_error, ensure_valid};
+
+impl From<ParquetError> for DecodeError {
+    fn from(error: ParquetError) -> Self {
+        decode_error!(Corrupt, "{error}")
+    }
+}
+
+impl From<ArrowError> for DecodeError {
+    fn from(error: ArrowError) -> Self {
+        decode_error!(Corrupt, "{error}")
+    }
+}
+
+/// A file could not be scanned.
+#[derive(Debug, thiserror::Error)]
+pub enum ScanError {
+    /// The source failed; a retry may succeed.
+    #[error("cannot read {path}: {cause}")]
+    Read { path: String, cause: SourceError },
+    /// The file is corrupt or unsupported.
+    #[error("cannot decode {path}: {cause}")]
+    Decode { path: String, cause: DecodeError },
+}
+
+/// Attaches the file's path to an error.
+pub(crate) trait WithPath<T> {
+    fn with_path(self, path: &str) -> Result<T, ScanError>;
+}
+
+impl<T> WithPath<T> for Result<T, DecodeError> {
+    fn with_path(self, path: &str) -> Result<T, ScanError> {
+        self.map_err(|cause| ScanError::Decode {
+            path: path.to_owned(),
+            cause,
+        })
+    }
+}
+
+impl<T> WithPath<T> for Result<T, SourceError> {
+    fn with_path(self, path: &str) -> Result<T, ScanError> {
+        self.map_err(|cause| ScanError::Read {
+            path: path.to_owned(),
+            cause,
+        })
+    }
+}

@@ -1,0 +1,157 @@
+//! The file footer, reduced to the schema, codecs and column chunk ranges.
+//!
+//! A file of 16 KB row groups has a footer of megabytes. This parser keeps 16 bytes per column
+//! chunk and allocates nothing for statistics, paths or encodings.
+
+use std::ops::Range;
+
+use super::reader::ByteReader;
+use super::thrift::{BINARY, I32, I64, LIST, STRUCT};
+use crate::compression::Codec;
+use crate::error::{DecodeError, Result, decode_error, ensure_valid};
+
+/// The footer's length and the magic number.
+pub const TRAILER_BYTES: usize = 8;
+
+/// A non-empty row group of a file.
+#[derive(Clone, Debug)]
+pub struct RowGroupInfo {
+    /// The file positions of its rows.
+    pub rows: Range<u64>,
+    /// The bytes of each leaf column's chunk.
+    pub chunks: Vec<Range<u64>>,
+}
+
+/// The codec of each leaf column, from `first_row` until the next span.
+#[derive(Debug)]
+pub struct CodecSpan {
+    pub first_row: u64,
+    pub codecs: Vec<Codec>,
+}
+
+#[derive(Default)]
+pub struct Footer<'a> {
+    /// The Thrift list of schema elements.
+    pub schema: &'a [u8],
+    pub codec_spans: Vec<CodecSpan>,
+    pub row_groups: Vec<RowGroupInfo>,
+}
+
+fn make_encryption_error() -> DecodeError {
+    decode_error!(Unsupported, "encryption")
+}
+
+/// Returns the size of the footer and trailer, given the last bytes of a file.
+pub fn parse_trailer(tail: &[u8]) -> Result<usize> {
+    match tail {
+        &[.., a, b, c, d, b'P', b'A', b'R', b'1'] => {
+            Ok(u32::from_le_bytes([a, b, c, d]) as usize + TRAILER_BYTES)
+        }
+        [.., b'P', b'A', b'R', b'E'] => Err(make_encryption_error()),
+        _ => Err(decode_error!(
+            Corrupt,
+            "the file does not end with the magic number PAR1"
+        )),
+    }
+}
+
+impl<'a> Footer<'a> {
+    /// Parses a footer that starts at file offset `footer_offset`.
+    pub fn parse(bytes: &'a [u8], footer_offset: u64) -> Result<Self> {
+        let mut footer = Self::default();
+        ByteReader::new(bytes).read_struct(|reader, field_id, field_type| {
+            match (field_id, field_type) {
+                (2, LIST) => {
+                    let start = reader.remaining;
+                    reader.skip_field(LIST)?;
+                    footer.schema = &start[..start.len() - reader.remaining.len()];
+                    Ok(())
+                }
+                (4, LIST) => {
+                    reader.read_struct_list(|reader| footer.parse_row_group(reader, footer_offset))
+                }
+                (8, STRUCT) => Err(make_encryption_error()),
+                _ => reader.skip_field(field_type),
+            }
+        })?;
+        Ok(footer)
+    }
+
+    fn parse_row_group(&mut self, reader: &mut ByteReader, footer_offset: u64) -> Result<()> {
+        let previous = self.row_groups.last();
+        let first_row = previous.map_or(0, |group| group.rows.end);
+        let leaf_count = previous.map_or(0, |group| group.chunks.len());
+        let mut chunks = Vec::with_capacity(leaf_count);
+        let mut codecs = Vec::with_capacity(leaf_count);
+        let mut row_count = 0_u32;
+        reader.read_struct(
+            |reader, field_id, field_type| match (field_id, field_type) {
+                (1, LIST) => reader.read_struct_list(|reader| {
+                    let (chunk, codec) = parse_column_chunk(reader)?;
+                    chunks.push(chunk);
+                    codecs.push(codec);
+                    Ok(())
+                }),
+                (3, I64) => reader.read_integer().map(|count| row_count = count),
+                _ => reader.skip_field(field_type),
+            },
+        )?;
+        if row_count == 0 {
+            return Ok(());
+        }
+        ensure_valid!(
+            !chunks.is_empty()
+                && chunks
+                    .iter()
+                    .all(|chunk| !chunk.is_empty() && chunk.end <= footer_offset),
+            "a column chunk of the row group at row {first_row} is missing or outside the file"
+        );
+        if self
+            .codec_spans
+            .last()
+            .is_none_or(|span| span.codecs != codecs)
+        {
+            self.codec_spans.push(CodecSpan { first_row, codecs });
+        }
+        let rows = first_row..first_row + u64::from(row_count);
+        self.row_groups.push(RowGroupInfo { rows, chunks });
+        Ok(())
+    }
+}
+
+fn parse_column_chunk(reader: &mut ByteReader) -> Result<(Range<u64>, Codec)> {
+    let mut chunk = None;
+    reader.read_struct(
+        |reader, field_id, field_type| match (field_id, field_type) {
+            (1, BINARY) => match reader.read_binary()? {
+                [] => Ok(()),
+                _ => Err(decode_error!(Unsupported, "column chunks in another file")),
+            },
+            (3, STRUCT) => parse_column_metadata(reader).map(|parsed| chunk = Some(parsed)),
+            (8, STRUCT) => Err(make_encryption_error()),
+            _ => reader.skip_field(field_type),
+        },
+    )?;
+    chunk.ok_or_else(|| decode_error!(Corrupt, "a column chunk has no metadata"))
+}
+
+fn parse_column_metadata(reader: &mut ByteReader) -> Result<(Range<u64>, Codec)> {
+    let (mut codec_id, mut length) = (u8::MAX, 0_u64);
+    let (mut data_offset, mut dictionary_offset) = (0_u64, 0_i64);
+    reader.read_struct(|reader, field_id, field_type| {
+        match (field_id, field_type) {
+            (4, I32) => codec_id = reader.read_integer()?,
+            (7, I64) => length = reader.read_integer()?,
+            (9, I64) => data_offset = reader.read_integer()?,
+            (11, I64) => dictionary_offset = reader.read_zigzag()?,
+            _ => reader.skip_field(field_type)?,
+        }
+        Ok(())
+    })?;
+    // Some writers store 0 or -1 as the offset of an absent dictionary.
+    let offset = match dictionary_offset {
+        ..=0 => data_offset,
+        _ => data_offset.min(dictionary_offset as u64),
+    };
+    Ok((offset..offset + length, Codec::from_id(codec_id)?))
+}

@@ -1,0 +1,79 @@
+//! A bounds-checked cursor over bytes, and variable-length integers.
+
+use crate::error::{DecodeError, Result, decode_error};
+
+#[derive(Clone)]
+pub struct ByteReader<'a> {
+    pub remaining: &'a [u8],
+}
+
+impl<'a> ByteReader<'a> {
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self { remaining: bytes }
+    }
+
+    #[inline(always)]
+    pub fn read_bytes(&mut self, length: usize) -> Result<&'a [u8]> {
+        let Some((bytes, remaining)) = self.remaining.split_at_checked(length) else {
+            return Err(DecodeError::Truncated);
+        };
+        self.remaining = remaining;
+        Ok(bytes)
+    }
+
+    #[inline(always)]
+    pub fn read_byte(&mut self) -> Result<u8> {
+        Ok(self.read_bytes(1)?[0])
+    }
+
+    /// Advances by `length` bytes, or to the end if fewer remain.
+    #[inline]
+    pub fn skip_up_to(&mut self, length: usize) {
+        self.remaining = self.remaining.get(length..).unwrap_or_default();
+    }
+
+    #[inline(always)]
+    pub fn read_varint(&mut self) -> Result<u64> {
+        let mut value = 0;
+        for index in 0..10 {
+            let byte = self.read_byte()?;
+            value |= u64::from(byte & 0x7f) << (7 * index);
+            if byte < 0x80 {
+                return Ok(value);
+            }
+        }
+        Err(make_range_error())
+    }
+
+    #[inline(always)]
+    pub fn read_zigzag(&mut self) -> Result<i64> {
+        let value = self.read_varint()?;
+        Ok((value >> 1) as i64 ^ -((value & 1) as i64))
+    }
+
+    /// Reads a varint below 2^32, so that products with bit widths cannot overflow.
+    #[inline(always)]
+    pub fn read_count(&mut self) -> Result<usize> {
+        let count = u32::try_from(self.read_varint()?).map_err(|_| make_range_error())?;
+        Ok(count as usize)
+    }
+
+    /// Reads a zigzag varint that must fit in `T`.
+    #[inline(always)]
+    pub fn read_integer<T: TryFrom<i64>>(&mut self) -> Result<T> {
+        T::try_from(self.read_zigzag()?).map_err(|_| make_range_error())
+    }
+}
+
+#[cold]
+fn make_range_error() -> DecodeError {
+    decode_error!(Corrupt, "a variable-length integer is out of range")
+}
+
+pub fn write_varint(output: &mut Vec<u8>, mut value: u64) {
+    while value >= 0x80 {
+        output.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    output.push(value as u8);
+}

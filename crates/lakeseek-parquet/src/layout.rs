@@ -1,0 +1,125 @@
+//! Finds the column chunks of a small row group.
+//!
+//! `SmallRowGroup::column_layout` is empty if the chunks are contiguous, in schema order, and end
+//! with their last value, and no column is repeated: then value counts in page headers give the
+//! boundaries. Otherwise it holds two varints per leaf: the chunk's offset in the range, and its
+//! length. The physical schema's format version covers this encoding.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use lakeseek_types::SmallRowGroup;
+use smallvec::SmallVec;
+
+use crate::error::{DecodeError, Result, ensure_valid};
+use crate::format::page::{Page, parse_pages};
+use crate::format::reader::{ByteReader, write_varint};
+use crate::schema::Leaf;
+
+/// Parsed pages of a row group's leaf columns, added in leaf order.
+pub struct LeafPages<'a> {
+    pub pages: Vec<Page<'a>>,
+    /// Leaf `i` has `pages[bounds[i]..bounds[i + 1]]`.
+    bounds: SmallVec<[usize; 32]>,
+}
+
+impl<'a> LeafPages<'a> {
+    pub fn with_capacity(leaf_count: usize) -> Self {
+        Self {
+            pages: Vec::with_capacity(2 * leaf_count),
+            bounds: smallvec::smallvec![0],
+        }
+    }
+
+    /// Assigns the pages added since the last call to the next leaf.
+    pub fn finish_leaf(&mut self) {
+        self.bounds.push(self.pages.len());
+    }
+
+    pub fn get_pages(&self, leaf_index: usize) -> &[Page<'a>] {
+        &self.pages[self.bounds[leaf_index]..self.bounds[leaf_index + 1]]
+    }
+
+    /// Parses the page headers of the first `leaf_count` leaves in the bytes of `group`.
+    pub fn parse(group: &SmallRowGroup, bytes: &'a [u8], leaf_count: usize) -> Result<Self> {
+        let mut parsed = Self::with_capacity(leaf_count);
+        let mut reader = ByteReader::new(bytes);
+        let mut layout = ByteReader::new(&group.column_layout);
+        for _ in 0..leaf_count {
+            if group.column_layout.is_empty() {
+                parsed.parse_flat_chunk(&mut reader, group)?;
+            } else {
+                let (offset, length) = (layout.read_count()?, layout.read_count()?);
+                let chunk = bytes
+                    .get(offset..offset + length)
+                    .ok_or(DecodeError::Truncated)?;
+                parse_pages(chunk, Some(group.first_row), &mut parsed.pages)?;
+            }
+            parsed.finish_leaf();
+        }
+        Ok(parsed)
+    }
+
+    #[inline]
+    fn parse_flat_chunk(
+        &mut self,
+        reader: &mut ByteReader<'a>,
+        group: &SmallRowGroup,
+    ) -> Result<()> {
+        let (mut first_row, mut row_count) = (Some(group.first_row), 0);
+        while row_count < group.row_count {
+            let page = Page {
+                first_row: first_row.take(),
+                ..Page::parse(reader)?
+            };
+            row_count += count_levels(&page);
+            self.pages.push(page);
+        }
+        Ok(())
+    }
+
+    /// Checks the writer's page checksums, and the row count of leaves that are not repeated.
+    pub fn verify(&self, leaves: &[Leaf], row_count: u64) -> Result<()> {
+        for (leaf_index, leaf) in leaves.iter().enumerate() {
+            if leaf.max_repetition_level == 0 {
+                check_row_count(
+                    self.get_pages(leaf_index).iter().map(count_levels).sum(),
+                    row_count,
+                )?;
+            }
+        }
+        self.pages.iter().try_for_each(Page::verify_checksum)
+    }
+
+    /// Returns whether an empty `column_layout` gives these same pages.
+    pub fn is_layout_implicit(&self, leaves: &[Leaf], chunks: &[Range<u64>]) -> bool {
+        chunks.windows(2).all(|pair| pair[0].end == pair[1].start)
+            && leaves.iter().enumerate().all(|(leaf_index, leaf)| {
+                let last_page = self.get_pages(leaf_index).last();
+                leaf.max_repetition_level == 0
+                    && last_page.is_some_and(|page| page.header.has_data())
+            })
+    }
+}
+
+fn count_levels(page: &Page) -> u64 {
+    u64::from(page.header.has_data()) * u64::from(page.header.value_count)
+}
+
+pub fn check_row_count(actual_count: u64, expected_count: u64) -> Result<()> {
+    ensure_valid!(
+        actual_count == expected_count,
+        "a column chunk has {actual_count} rows, but its row group has {expected_count}"
+    );
+    Ok(())
+}
+
+/// Encodes the explicit layout of `chunks` in a range that starts at `range_offset`.
+pub fn encode_column_layout(chunks: &[Range<u64>], range_offset: u64) -> Bytes {
+    let mut layout = Vec::with_capacity(6 * chunks.len());
+    for chunk in chunks {
+        write_varint(&mut layout, chunk.start - range_offset);
+        write_varint(&mut layout, chunk.end - chunk.start);
+    }
+    layout.into()
+}

@@ -1,0 +1,127 @@
+//! Decodes the chosen columns of a scanned row group, one batch at a time.
+
+use std::ops::Range;
+
+use arrow::array::RecordBatch;
+
+use super::FileScanner;
+use super::chunk::RetainedChunk;
+use crate::decode::{LeafReader, RowDecoder, Selection};
+use crate::error::{Result, ScanError, WithPath};
+use crate::format::page::{Page, parse_pages};
+use crate::layout::LeafPages;
+
+pub const MAX_BATCH_ROWS: u64 = 32 << 10;
+/// Batches of wide rows are cut at about this many stored bytes.
+const TARGET_BATCH_BYTES: u64 = 4 << 20;
+
+/// All rows of a row group, in order. The iteration ends after an error.
+pub struct Batches(State);
+
+enum State {
+    Decoded(Option<RecordBatch>),
+    Stored(Box<StoredRowGroup>),
+}
+
+struct StoredRowGroup {
+    file: FileScanner,
+    decoder: RowDecoder,
+    /// Indexed by leaf, and empty for leaves that are not selected.
+    chunks: Vec<RetainedChunk>,
+    readers: Vec<LeafReader>,
+    remaining_rows: Range<u64>,
+    batch_row_count: u64,
+}
+
+impl Batches {
+    pub(super) fn from_batch(batch: RecordBatch) -> Self {
+        Self(State::Decoded(Some(batch)))
+    }
+
+    pub(super) fn from_chunks(
+        file: &FileScanner,
+        decoder: &RowDecoder,
+        rows: Range<u64>,
+        chunks: Vec<RetainedChunk>,
+    ) -> Self {
+        let runs = chunks.iter().flat_map(|chunk| &chunk.runs);
+        let stored_bytes: u64 = runs
+            .flat_map(|(_, parts)| parts)
+            .map(|bytes| bytes.len() as u64)
+            .sum();
+        let row_bytes = (stored_bytes / (rows.end - rows.start)).max(1);
+        Self(State::Stored(Box::new(StoredRowGroup {
+            file: file.clone(),
+            decoder: decoder.clone(),
+            readers: chunks.iter().map(|_| LeafReader::default()).collect(),
+            chunks,
+            remaining_rows: rows,
+            batch_row_count: (TARGET_BATCH_BYTES / row_bytes).clamp(1, MAX_BATCH_ROWS),
+        })))
+    }
+}
+
+impl Iterator for Batches {
+    type Item = Result<RecordBatch, ScanError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        match &mut self.0 {
+            State::Decoded(batch) => batch.take().map(Ok),
+            State::Stored(group) => {
+                let result = group.decode_batch().with_path(group.file.path());
+                if result.is_err() || group.remaining_rows.is_empty() {
+                    self.0 = State::Decoded(None);
+                }
+                Some(result)
+            }
+        }
+    }
+}
+
+impl StoredRowGroup {
+    fn decode_batch(&mut self) -> Result<RecordBatch> {
+        let first_row = self.remaining_rows.start;
+        let rows = first_row
+            ..self
+                .remaining_rows
+                .end
+                .min(first_row + self.batch_row_count);
+        self.remaining_rows.start = rows.end;
+        let mut parsed = LeafPages::with_capacity(self.chunks.len());
+        for chunk in &self.chunks {
+            parse_chunk(chunk, &rows, &mut parsed.pages)?;
+            parsed.finish_leaf();
+        }
+        self.decoder.decode_next_batch(
+            first_row,
+            &parsed,
+            Selection::from(&rows),
+            &mut self.readers,
+        )
+    }
+}
+
+/// Appends the dictionary and the pages of the runs that overlap `rows`.
+fn parse_chunk<'a>(
+    chunk: &'a RetainedChunk,
+    rows: &Range<u64>,
+    pages: &mut Vec<Page<'a>>,
+) -> Result<()> {
+    if let Some(bytes) = &chunk.dictionary {
+        parse_pages(bytes, None, pages)?;
+    }
+    let start = chunk
+        .runs
+        .partition_point(|(first_row, _)| *first_row <= rows.start)
+        .saturating_sub(1);
+    let end = chunk
+        .runs
+        .partition_point(|(first_row, _)| *first_row < rows.end);
+    for (first_row, parts) in &chunk.runs[start..end] {
+        let mut first_row = Some(*first_row);
+        for bytes in parts {
+            parse_pages(bytes, first_row.take(), pages)?;
+        }
+    }
+    Ok(())
+}

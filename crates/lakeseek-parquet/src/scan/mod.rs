@@ -1,0 +1,167 @@
+//! Scans a Parquet file once, to find and checksum the byte ranges of every row group.
+//!
+//! Memory holds the parsed footer, up to 32 MiB of blocks, and the compressed chunks of the chosen
+//! columns in one row group. Other columns pass through one page at a time.
+
+mod batches;
+mod chunk;
+mod prefetch;
+mod row_groups;
+mod source;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
+
+pub use self::batches::Batches;
+use self::prefetch::{Block, PrefetchReader};
+pub use self::row_groups::{BatchReader, MAX_SMALL_ROW_GROUP_BYTES, RowGroupScan, ScannedRowGroup};
+pub use self::source::ByteSource;
+use self::source::read_exact;
+use crate::error::{Result, ScanError, WithPath, ensure_valid};
+use crate::format::footer::{Footer, RowGroupInfo, parse_trailer};
+use crate::schema::{FileSchema, encode_physical_schema};
+
+/// The size of the first read, which covers most footers and the whole of a small file.
+const TAIL_BYTES: u64 = 1 << 20;
+const MAX_FOOTER_BYTES: u64 = 512 << 20;
+
+/// An open Parquet file. Cheap to clone. Needs a tokio runtime.
+#[derive(Clone)]
+pub struct FileScanner(Arc<OpenFile>);
+
+struct OpenFile {
+    source: Arc<dyn ByteSource>,
+    size_bytes: u64,
+    tail: Block,
+    physical_schema: Bytes,
+    schema: FileSchema,
+    row_groups: Vec<RowGroupInfo>,
+}
+
+impl FileScanner {
+    /// Reads the footer. A correct `size_hint` saves a request, and a wrong one is corrected.
+    pub async fn open(source: impl ByteSource, size_hint: Option<u64>) -> Result<Self, ScanError> {
+        let source: Arc<dyn ByteSource> = Arc::new(source);
+        let mut hint_error = None;
+        if let Some(size_bytes) = size_hint {
+            match Self::open_with_size(source.clone(), size_bytes).await {
+                Ok(scanner) => return Ok(scanner),
+                Err(error) => hint_error = Some(error),
+            }
+        }
+        let size_bytes = source.get_size().await.with_path(source.path())?;
+        match hint_error {
+            Some(error) if size_hint == Some(size_bytes) => Err(error),
+            _ => Self::open_with_size(source, size_bytes).await,
+        }
+    }
+
+    async fn open_with_size(
+        source: Arc<dyn ByteSource>,
+        size_bytes: u64,
+    ) -> Result<Self, ScanError> {
+        let path = source.path();
+        let offset = size_bytes.saturating_sub(TAIL_BYTES);
+        let tail = Block {
+            offset,
+            bytes: read_exact(source.as_ref(), offset..size_bytes).await?,
+        };
+        let footer_offset = find_footer_offset(&tail.bytes, size_bytes).with_path(path)?;
+        let footer_bytes = match footer_offset.checked_sub(tail.offset) {
+            Some(offset) => tail.bytes.slice(offset as usize..),
+            None => {
+                let head = read_exact(source.as_ref(), footer_offset..tail.offset).await?;
+                [head, tail.bytes.clone()].concat().into()
+            }
+        };
+        let footer = Footer::parse(&footer_bytes, footer_offset).with_path(path)?;
+        let physical_schema = encode_physical_schema(&footer);
+        let schema = FileSchema::parse(&physical_schema).with_path(path)?;
+        Ok(Self(Arc::new(OpenFile {
+            source,
+            size_bytes,
+            tail,
+            physical_schema,
+            schema,
+            row_groups: footer.row_groups,
+        })))
+    }
+
+    pub fn path(&self) -> &str {
+        self.0.source.path()
+    }
+
+    pub fn size_bytes(&self) -> u64 {
+        self.0.size_bytes
+    }
+
+    /// The sum of the row groups' row counts.
+    pub fn row_count(&self) -> u64 {
+        self.row_groups().last().map_or(0, |group| group.rows.end)
+    }
+
+    pub fn row_groups(&self) -> &[RowGroupInfo] {
+        &self.0.row_groups
+    }
+
+    /// The input of [`FileSchema::parse`]. Equal for files with the same schema and codecs.
+    pub fn physical_schema(&self) -> Bytes {
+        self.0.physical_schema.clone()
+    }
+
+    pub fn file_schema(&self) -> &FileSchema {
+        &self.0.schema
+    }
+
+    /// See [`FileSchema::arrow_schema`].
+    pub fn arrow_schema(&self) -> SchemaRef {
+        self.0.schema.arrow_schema()
+    }
+
+    /// Reads the whole file, and yields each row group's location with its values of the
+    /// top-level `columns`, in the order given.
+    pub fn scan(&self, columns: &[usize]) -> Result<RowGroupScan, ScanError> {
+        let decoder = self.file_schema().select(columns).with_path(self.path())?;
+        Ok(RowGroupScan::new(
+            self,
+            decoder,
+            (0..self.row_groups().len()).collect(),
+            true,
+        ))
+    }
+
+    /// Reads only the top-level `columns`, in the order given, of the row groups for whose range
+    /// of file positions `is_needed` returns true.
+    pub fn read(
+        &self,
+        columns: &[usize],
+        mut is_needed: impl FnMut(Range<u64>) -> bool,
+    ) -> Result<BatchReader, ScanError> {
+        let decoder = self.file_schema().select(columns).with_path(self.path())?;
+        let groups = self.row_groups();
+        let group_indexes =
+            (0..groups.len()).filter(|&index| is_needed(groups[index].rows.clone()));
+        Ok(BatchReader::new(RowGroupScan::new(
+            self,
+            decoder,
+            group_indexes.collect(),
+            false,
+        )))
+    }
+
+    fn start_reading(&self, ranges: impl Iterator<Item = Range<u64>>) -> PrefetchReader {
+        PrefetchReader::new(self.0.source.clone(), self.0.tail.clone(), ranges)
+    }
+}
+
+fn find_footer_offset(tail: &[u8], size_bytes: u64) -> Result<u64> {
+    let footer_bytes = parse_trailer(tail)? as u64;
+    ensure_valid!(
+        footer_bytes <= size_bytes.min(MAX_FOOTER_BYTES),
+        "a footer of {footer_bytes} bytes exceeds the file's size or {MAX_FOOTER_BYTES} bytes"
+    );
+    Ok(size_bytes - footer_bytes)
+}

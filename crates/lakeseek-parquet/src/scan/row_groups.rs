@@ -1,0 +1,205 @@
+//! Reads a file's row groups in order.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use bytes::Bytes;
+use lakeseek_types::{ByteRange, Location, PagedRowGroup, SmallRowGroup};
+
+use super::FileScanner;
+use super::batches::{Batches, MAX_BATCH_ROWS};
+use super::chunk::{ChunkScanner, RetainedChunk};
+use super::prefetch::PrefetchReader;
+use crate::compression::PageBuffer;
+use crate::decode::{RowDecoder, Selection};
+use crate::error::{DecodeError, Result, ScanError, WithPath};
+use crate::format::footer::RowGroupInfo;
+use crate::layout::{LeafPages, encode_column_layout};
+
+/// A row group of at most this size is a [`Location::RowGroup`], which is read as one range.
+pub const MAX_SMALL_ROW_GROUP_BYTES: u64 = 128 << 10;
+
+/// One row group of a [`RowGroupScan`].
+pub struct ScannedRowGroup {
+    pub location: Location,
+    /// The chosen columns of all its rows, starting at `location.first_row()`.
+    pub batches: Batches,
+}
+
+/// See [`FileScanner::scan`]. After an error or a cancelled call, discard the scan.
+pub struct RowGroupScan {
+    file: FileScanner,
+    decoder: RowDecoder,
+    /// If false, a large row group's location lists only the selected leaves.
+    reads_all_leaves: bool,
+    group_indexes: std::vec::IntoIter<usize>,
+    reader: PrefetchReader,
+    level_buffer: PageBuffer,
+}
+
+impl RowGroupScan {
+    pub(super) fn new(
+        file: &FileScanner,
+        decoder: RowDecoder,
+        group_indexes: Vec<usize>,
+        reads_all_leaves: bool,
+    ) -> Self {
+        let list_ranges = |&group_index: &usize| {
+            let group = &file.row_groups()[group_index];
+            let small_range = get_small_range(group);
+            let (is_large, decoder) = (small_range.is_none(), &decoder);
+            let chunks = group
+                .chunks
+                .iter()
+                .enumerate()
+                .filter(move |&(leaf_index, _)| {
+                    is_large && (reads_all_leaves || decoder.is_leaf_selected(leaf_index))
+                });
+            chunks.map(|(_, chunk)| chunk.clone()).chain(small_range)
+        };
+        let reader = file.start_reading(group_indexes.iter().flat_map(list_ranges));
+        Self {
+            file: file.clone(),
+            decoder,
+            reads_all_leaves,
+            group_indexes: group_indexes.into_iter(),
+            reader,
+            level_buffer: PageBuffer::default(),
+        }
+    }
+
+    /// Returns the next non-empty row group, or `None` at the end of the file.
+    pub async fn next_row_group(&mut self) -> Result<Option<ScannedRowGroup>, ScanError> {
+        // Buffered row groups never wait, which would starve other tasks of this thread.
+        tokio::task::coop::consume_budget().await;
+        let Some(group_index) = self.group_indexes.next() else {
+            return Ok(None);
+        };
+        let file = self.file.clone();
+        let group = &file.row_groups()[group_index];
+        let Some(range) = get_small_range(group) else {
+            return self.scan_large_group(group).await.map(Some);
+        };
+        let bytes = self.reader.read(range.clone()).await?;
+        self.scan_small_group(group, range.start, &bytes)
+            .map(Some)
+            .with_path(file.path())
+    }
+
+    fn scan_small_group(
+        &self,
+        group: &RowGroupInfo,
+        offset: u64,
+        bytes: &Bytes,
+    ) -> Result<ScannedRowGroup> {
+        let leaves = &self.file.file_schema().leaves;
+        let mut location = SmallRowGroup {
+            first_row: group.rows.start,
+            row_count: group.rows.end - group.rows.start,
+            range: ByteRange::from_bytes(offset, bytes).ok_or(DecodeError::Truncated)?,
+            column_layout: encode_column_layout(&group.chunks, offset),
+        };
+        let pages = LeafPages::parse(&location, bytes, leaves.len())?;
+        pages.verify(leaves, location.row_count)?;
+        if pages.is_layout_implicit(leaves, &group.chunks) {
+            location.column_layout = Bytes::new();
+        }
+        let batches = if location.row_count <= MAX_BATCH_ROWS {
+            Batches::from_batch(self.decoder.decode_pages(
+                location.first_row,
+                &pages,
+                Selection::from(&group.rows),
+            )?)
+        } else {
+            let retain_chunk = |chunk: &Range<u64>| {
+                let chunk =
+                    bytes.slice((chunk.start - offset) as usize..(chunk.end - offset) as usize);
+                RetainedChunk {
+                    dictionary: None,
+                    runs: vec![(group.rows.start, vec![chunk])],
+                }
+            };
+            let chunks = group.chunks.iter().map(retain_chunk).collect();
+            Batches::from_chunks(&self.file, &self.decoder, group.rows.clone(), chunks)
+        };
+        Ok(ScannedRowGroup {
+            location: Location::RowGroup(location),
+            batches,
+        })
+    }
+
+    async fn scan_large_group(
+        &mut self,
+        group: &RowGroupInfo,
+    ) -> Result<ScannedRowGroup, ScanError> {
+        let schema = self.file.file_schema();
+        let codecs = schema
+            .get_codecs(group.rows.start)
+            .with_path(self.file.path())?;
+        let (mut columns, mut chunks) = (Vec::new(), Vec::new());
+        for (leaf_index, chunk) in group.chunks.iter().enumerate() {
+            let is_selected = self.decoder.is_leaf_selected(leaf_index);
+            let mut retained = RetainedChunk::default();
+            if is_selected || self.reads_all_leaves {
+                let scanner = ChunkScanner {
+                    leaf: &schema.leaves[leaf_index],
+                    codec: codecs[leaf_index],
+                    rows: group.rows.clone(),
+                    retained: is_selected.then_some(&mut retained),
+                    buffer: &mut self.level_buffer,
+                };
+                columns.push(scanner.scan(&mut self.reader, chunk.clone()).await?);
+            }
+            chunks.push(retained);
+        }
+        let row_count = group.rows.end - group.rows.start;
+        Ok(ScannedRowGroup {
+            location: Location::Pages(Arc::new(PagedRowGroup {
+                first_row: group.rows.start,
+                row_count,
+                columns,
+            })),
+            batches: Batches::from_chunks(&self.file, &self.decoder, group.rows.clone(), chunks),
+        })
+    }
+}
+
+/// Returns the range that spans all of the group's chunks, if it is small.
+fn get_small_range(group: &RowGroupInfo) -> Option<Range<u64>> {
+    let start = group.chunks.iter().map(|chunk| chunk.start).min()?;
+    let end = group.chunks.iter().map(|chunk| chunk.end).max()?;
+    (end - start <= MAX_SMALL_ROW_GROUP_BYTES).then_some(start..end)
+}
+
+/// See [`FileScanner::read`]. After an error or a cancelled call, discard the reader.
+pub struct BatchReader {
+    scan: RowGroupScan,
+    batches: Option<Batches>,
+    next_row: u64,
+}
+
+impl BatchReader {
+    pub(super) fn new(scan: RowGroupScan) -> Self {
+        Self {
+            scan,
+            batches: None,
+            next_row: 0,
+        }
+    }
+
+    /// Returns the file position of the next batch's first row, and the batch.
+    pub async fn next_batch(&mut self) -> Result<Option<(u64, RecordBatch)>, ScanError> {
+        loop {
+            if let Some(batch) = self.batches.as_mut().and_then(Iterator::next).transpose()? {
+                let first_row = self.next_row;
+                self.next_row += batch.num_rows() as u64;
+                return Ok(Some((first_row, batch)));
+            }
+            let Some(group) = self.scan.next_row_group().await? else {
+                return Ok(None);
+            };
+            (self.next_row, self.batches) = (group.location.first_row(), Some(group.batches));
+        }
+    }
+}
