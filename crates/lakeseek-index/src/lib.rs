@@ -1,1 +1,33 @@
-//! Segment formats, probing and merging of the lakeseek index.
+//! The segment format of the lakeseek index, with probing and merging.
+//!
+//! A segment is an immutable multimap from keys to entries and deletes. Deltas and merged segments
+//! have the same format, described in `docs/formats.md`. Keys are sorted by *position*, the
+//! bit-reversed bucket hash, so every shard at every shard count is one contiguous run of blocks.
+//!
+//! The crate is synchronous and reads only through [`SegmentSource`].
+
+mod blocks;
+mod builder;
+mod codec;
+mod entry_codec;
+mod error;
+mod file_cache;
+mod file_table;
+mod filter;
+mod key_records;
+mod merge;
+mod metadata;
+mod position;
+mod probe;
+mod segment;
+mod source;
+mod writer;
+
+pub use builder::SegmentBuilder;
+pub use error::{IndexError, Result};
+pub use file_cache::FileCache;
+pub use merge::{Floor, MergeOptions, combine_segments, merge_segments, select_merge_start};
+pub use metadata::{FORMAT_VERSION, SegmentInfo, SegmentRef};
+pub use probe::{ProbeQuery, probe_segments};
+pub use segment::Segment;
+pub use source::SegmentSource;

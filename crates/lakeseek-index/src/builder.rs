@@ -1,0 +1,120 @@
+//! Builds a delta segment in memory from records in any order.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lakeseek_types::{Entry, FileRecord, Key, KeyDelete, Location, RowDelete};
+use roaring::RoaringTreemap;
+
+use crate::codec::{Decoder, Encoder};
+use crate::error::{IndexError, Result};
+use crate::file_table::{Item, ItemKey, encode_directory};
+use crate::key_records::{Deletes, KeyRecords};
+use crate::metadata::SegmentInfo;
+use crate::position::{Position, compute_position};
+use crate::writer::SegmentWriter;
+
+/// One added record in the arena: its length-prefixed key, then its body.
+struct RecordSlot {
+    position: Position,
+    start: usize,
+    end: usize,
+}
+
+/// Collects records in encoded form. Callers bound its size with `memory_bytes`.
+#[derive(Default)]
+pub struct SegmentBuilder {
+    arena: Vec<u8>,
+    slots: Vec<RecordSlot>,
+    file_table: BTreeMap<ItemKey, Item>,
+    file_table_bytes: usize,
+    referenced_files: RoaringTreemap,
+}
+
+impl SegmentBuilder {
+    /// Adds a file record. Every file that an entry of this builder refers to needs one.
+    pub fn add_file(&mut self, file: Arc<FileRecord>) {
+        let size_bytes = size_of::<FileRecord>() + file.path.len() + file.partition_values.len();
+        let key = ItemKey { file_id: file.file_id, first_row: None };
+        if self.file_table.insert(key, Item::File(file)).is_none() {
+            self.file_table_bytes += size_bytes;
+        }
+    }
+
+    /// Adds `entry`, unless it has no rows.
+    pub fn add_entry(&mut self, key: &Key, entry: &Entry) {
+        if entry.rows.is_empty() {
+            return;
+        }
+        self.referenced_files.insert(entry.file_id);
+        if let Location::Pages(group) = &entry.location {
+            let item_key = ItemKey { file_id: entry.file_id, first_row: Some(group.first_row) };
+            self.file_table.entry(item_key).or_insert_with(|| {
+                let directory = encode_directory(group);
+                self.file_table_bytes += directory.len();
+                Item::Directory(directory)
+            });
+        }
+        self.add_record(key, |arena| KeyRecords::write_single_entry(arena, entry));
+    }
+
+    pub fn add_row_delete(&mut self, key: &Key, delete: RowDelete) {
+        self.add_deletes(key, Deletes { rows: vec![delete], keys: Vec::new() });
+    }
+
+    pub fn add_key_delete(&mut self, key: &Key, delete: KeyDelete) {
+        self.add_deletes(key, Deletes { rows: Vec::new(), keys: vec![delete] });
+    }
+
+    fn add_deletes(&mut self, key: &Key, deletes: Deletes) {
+        self.add_record(key, |arena| KeyRecords { entries: Vec::new(), deletes }.write_body(arena));
+    }
+
+    fn add_record(&mut self, key: &Key, write_body: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.arena.len();
+        self.arena.write_bytes(key.as_bytes());
+        write_body(&mut self.arena);
+        self.slots.push(RecordSlot { position: compute_position(key.as_bytes()), start, end: self.arena.len() });
+    }
+
+    /// Returns whether no entry or delete was added.
+    pub fn is_empty(&self) -> bool {
+        self.slots.is_empty()
+    }
+
+    /// The approximate memory in use. The finished segment is smaller.
+    pub fn memory_bytes(&self) -> usize {
+        self.arena.len() + size_of_val(&self.slots[..]) + self.file_table_bytes
+    }
+
+    pub fn finish(mut self) -> Result<(Bytes, SegmentInfo)> {
+        let lacks_record = |file_id: &u64| !self.file_table.contains_key(&ItemKey { file_id: *file_id, first_row: None });
+        if let Some(file_id) = self.referenced_files.iter().find(lacks_record) {
+            return Err(IndexError::MissingFile(file_id));
+        }
+        self.slots.sort_unstable_by_key(|slot| (slot.position, slot.start));
+        let mut output = Vec::new();
+        let mut writer = SegmentWriter::new(&mut output, false);
+        let mut records = KeyRecords::default();
+        let mut keyed_bodies = Vec::new();
+        for slots in self.slots.chunk_by(|left, right| left.position == right.position) {
+            keyed_bodies.clear();
+            for slot in slots {
+                let mut input = Decoder(&self.arena[slot.start..slot.end]);
+                keyed_bodies.push((input.read_bytes()?, input.0));
+            }
+            keyed_bodies.sort_by_key(|(key, _)| *key);
+            for bodies in keyed_bodies.chunk_by(|left, right| left.0 == right.0) {
+                records.clear();
+                for (_, body) in bodies {
+                    records.read_body(body, 0)?;
+                }
+                writer.write_key(slots[0].position, bodies[0].0, &mut records)?;
+            }
+        }
+        let items = self.file_table.into_iter().filter(|(key, _)| self.referenced_files.contains(key.file_id));
+        let info = writer.finish(items.map(Ok))?;
+        Ok((output.into(), info))
+    }
+}

@@ -1,0 +1,221 @@
+//! The encoding of one entry, relative to the previous entry of its key.
+
+use bytes::Bytes;
+use lakeseek_types::{ByteRange, Entry, FileId, Location, OrderBounds, RowSet, SmallRowGroup};
+
+use crate::codec::{Decoder, Encoder, decode_difference, encode_difference};
+use crate::error::{IndexError, Result, ensure_valid};
+
+const IS_PAGED: u8 = 1;
+const HAS_ONE_ROW: u8 = 1 << 1;
+const HAS_ONE_RUN: u8 = 1 << 2;
+const HAS_ORDER_MIN: u8 = 1 << 3;
+const HAS_ORDER_SPAN: u8 = 1 << 4;
+const HAS_NULLS: u8 = 1 << 5;
+const HAS_EXACT_BOUNDS: u8 = 1 << 6;
+const HAS_BYTE_FIELDS: u8 = 1 << 7;
+
+/// An entry as a key block stores it.
+pub(crate) struct StoredEntry {
+    pub entry: Entry,
+    /// If true, `entry.location` is a placeholder for a page directory in the file table.
+    pub is_paged: bool,
+}
+
+pub(crate) fn get_first_row(entry: &Entry) -> u64 {
+    entry.rows.runs().first().map_or(0, |run| run.start)
+}
+
+/// The order of a key's entries, in segments and in probe results.
+pub(crate) fn get_sort_key(entry: &Entry) -> (i64, FileId, u64) {
+    (entry.order_bounds.min, entry.file_id, get_first_row(entry))
+}
+
+/// The fields of the previous entry that the next one is encoded against.
+pub(crate) struct EntryCodec {
+    file_id: FileId,
+    order_min: u64,
+    flags: u8,
+}
+
+impl Default for EntryCodec {
+    /// Starts with the flags of a typical entry of a clustered table.
+    fn default() -> Self {
+        Self { file_id: 0, order_min: 0, flags: HAS_ONE_RUN | HAS_ORDER_MIN | HAS_ORDER_SPAN | HAS_EXACT_BOUNDS }
+    }
+}
+
+impl EntryCodec {
+    fn has_flag(&self, flag: u8) -> bool {
+        self.flags & flag != 0
+    }
+
+    pub fn write_entry(&mut self, output: &mut Vec<u8>, entry: &Entry, is_paged: bool) {
+        let row_group = match &entry.location {
+            Location::RowGroup(group) if !is_paged => Some(group),
+            _ => None,
+        };
+        let column_layout = row_group.map_or(&[][..], |group| &group.column_layout);
+        let flags = compute_flags(entry, row_group.is_none(), column_layout);
+        output.write_flagged(encode_difference(entry.file_id, self.file_id), flags != self.flags);
+        if flags != self.flags {
+            output.push(flags);
+        }
+        (self.file_id, self.flags) = (entry.file_id, flags);
+
+        let first_row = get_first_row(entry);
+        if self.has_flag(HAS_ONE_RUN) {
+            output.write_varint(first_row);
+            if !self.has_flag(HAS_ONE_ROW) {
+                output.write_varint(entry.rows.row_count());
+            }
+        } else {
+            write_row_set(output, &entry.rows);
+        }
+        if self.has_flag(HAS_ORDER_MIN) {
+            output.write_difference(entry.order_bounds.min as u64, self.order_min);
+            self.order_min = entry.order_bounds.min as u64;
+        }
+        if self.has_flag(HAS_ORDER_SPAN) {
+            output.write_varint(entry.order_bounds.max.abs_diff(entry.order_bounds.min));
+        }
+        if let Some(group) = row_group {
+            output.write_varint(first_row.wrapping_sub(group.first_row));
+            output.write_varint(group.row_count);
+            output.write_varint(group.range.offset);
+            write_range_content(output, &group.range);
+        }
+        if self.has_flag(HAS_BYTE_FIELDS) {
+            output.write_bytes(column_layout);
+            output.write_bytes(&entry.sums);
+            output.write_bytes(&entry.covering_rows);
+        }
+    }
+
+    #[inline]
+    pub fn read_entry(&mut self, input: &mut Decoder) -> Result<StoredEntry> {
+        let (file_id_difference, has_new_flags) = input.read_flagged()?;
+        self.file_id = decode_difference(file_id_difference, self.file_id);
+        if has_new_flags {
+            self.flags = input.read_u8()?;
+        }
+        let rows = self.read_rows(input)?;
+        let order_bounds = self.read_order_bounds(input)?;
+        let mut group = SmallRowGroup {
+            first_row: 0,
+            row_count: 0,
+            range: ByteRange { offset: 0, length: 0, checksum: 0 },
+            column_layout: Bytes::new(),
+        };
+        if !self.has_flag(IS_PAGED) {
+            group.first_row = rows.runs()[0].start.wrapping_sub(input.read_varint()?);
+            group.row_count = input.read_varint()?;
+            let offset = input.read_varint()?;
+            group.range = read_range_content(input, offset)?;
+        }
+        let (mut sums, mut covering_rows) = (Bytes::new(), Bytes::new());
+        if self.has_flag(HAS_BYTE_FIELDS) {
+            group.column_layout = input.read_owned_bytes()?;
+            sums = input.read_owned_bytes()?;
+            covering_rows = input.read_owned_bytes()?;
+        }
+        let entry = Entry {
+            file_id: self.file_id,
+            rows,
+            location: Location::RowGroup(group),
+            order_bounds,
+            has_exact_bounds: self.has_flag(HAS_EXACT_BOUNDS),
+            sums,
+            covering_rows,
+        };
+        Ok(StoredEntry { entry, is_paged: self.has_flag(IS_PAGED) })
+    }
+
+    #[inline]
+    fn read_rows(&self, input: &mut Decoder) -> Result<RowSet> {
+        let rows = if self.has_flag(HAS_ONE_RUN) {
+            let start = input.read_varint()?;
+            let row_count = if self.has_flag(HAS_ONE_ROW) { 1 } else { input.read_varint()? };
+            RowSet::from(start..add_rows(start, row_count)?)
+        } else {
+            read_row_set(input)?
+        };
+        ensure_valid(!rows.is_empty(), "entry without rows")?;
+        Ok(rows)
+    }
+
+    #[inline]
+    fn read_order_bounds(&mut self, input: &mut Decoder) -> Result<OrderBounds> {
+        let mut bounds = OrderBounds { has_nulls: self.has_flag(HAS_NULLS), ..OrderBounds::EMPTY };
+        if self.has_flag(HAS_ORDER_MIN) {
+            self.order_min = input.read_difference(self.order_min)?;
+            bounds.insert(Some(self.order_min as i64));
+        }
+        if self.has_flag(HAS_ORDER_SPAN) {
+            bounds.max = bounds.min.wrapping_add_unsigned(input.read_varint()?);
+        }
+        Ok(bounds)
+    }
+}
+
+fn compute_flags(entry: &Entry, is_paged: bool, column_layout: &[u8]) -> u8 {
+    let bounds = &entry.order_bounds;
+    let has_byte_fields = !(column_layout.is_empty() && entry.sums.is_empty() && entry.covering_rows.is_empty());
+    [
+        (IS_PAGED, is_paged),
+        (HAS_ONE_ROW, entry.rows.row_count() == 1),
+        (HAS_ONE_RUN, entry.rows.runs().len() == 1),
+        (HAS_ORDER_MIN, bounds.has_values()),
+        (HAS_ORDER_SPAN, bounds.min < bounds.max),
+        (HAS_NULLS, bounds.has_nulls),
+        (HAS_EXACT_BOUNDS, entry.has_exact_bounds),
+        (HAS_BYTE_FIELDS, has_byte_fields),
+    ]
+    .into_iter()
+    .map(|(flag, is_set)| flag * u8::from(is_set))
+    .sum()
+}
+
+#[inline]
+fn add_rows(row: u64, row_count: u64) -> Result<u64> {
+    match row.checked_add(row_count) {
+        Some(sum) => Ok(sum),
+        None => Err(IndexError::Corrupt("row position exceeds 64 bits")),
+    }
+}
+
+/// Writes the length and checksum of `range`.
+pub(crate) fn write_range_content(output: &mut Vec<u8>, range: &ByteRange) {
+    output.write_varint(range.length.into());
+    output.write_u32(range.checksum);
+}
+
+#[inline]
+pub(crate) fn read_range_content(input: &mut Decoder, offset: u64) -> Result<ByteRange> {
+    Ok(ByteRange { offset, length: input.read_varint_u32()?, checksum: input.read_u32()? })
+}
+
+pub(crate) fn write_row_set(output: &mut Vec<u8>, rows: &RowSet) {
+    output.write_varint(rows.runs().len() as u64);
+    let mut previous_end = 0;
+    for run in rows.runs() {
+        let row_count = run.end - run.start;
+        output.write_flagged(run.start - previous_end, row_count > 1);
+        if row_count > 1 {
+            output.write_varint(row_count);
+        }
+        previous_end = run.end;
+    }
+}
+
+pub(crate) fn read_row_set(input: &mut Decoder) -> Result<RowSet> {
+    let mut rows = RowSet::default();
+    let mut end = 0;
+    for _ in 0..input.read_length()? {
+        let (gap, has_row_count) = input.read_flagged()?;
+        let start = add_rows(end, gap)?;
+        end = add_rows(start, if has_row_count { input.read_varint()? } else { 1 })?;
+        rows.push_run(start..end);
+    }
+    Ok(rows)
+}

@@ -1,0 +1,26 @@
+//! Errors of this crate. Callers add the object's path.
+
+use lakeseek_types::FileId;
+
+pub type Result<T, E = IndexError> = std::result::Result<T, E>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum IndexError {
+    #[error("corrupt segment: {0}")]
+    Corrupt(&'static str),
+    #[error("segment format version {0} is not supported; expected {expected}", expected = crate::FORMAT_VERSION)]
+    UnsupportedFormat(u32),
+    #[error("segment has entries of file id {0}, but not its file record or page directory")]
+    MissingFile(FileId),
+    /// A partial source lacks a requested range. The caller fetches it and repeats the operation.
+    #[error("a segment byte range has not been fetched")]
+    NotFetched,
+    #[error("segment I/O failed: {0}")]
+    Io(#[from] std::io::Error),
+}
+
+/// Returns `IndexError::Corrupt(problem)` unless `condition` holds.
+#[inline]
+pub(crate) fn ensure_valid(condition: bool, problem: &'static str) -> Result<()> {
+    if condition { Ok(()) } else { Err(IndexError::Corrupt(problem)) }
+}

@@ -1,0 +1,168 @@
+//! Blocks of the file table: file records and page directories, sorted by file id.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lakeseek_types::{ByteRange, ColumnPages, FileId, FileRecord, PageRun, PagedRowGroup};
+
+use crate::codec::{Decoder, Encoder};
+use crate::entry_codec::{read_range_content, write_range_content};
+use crate::error::{IndexError, Result, ensure_valid};
+
+/// The sort key of the file table. A file's record precedes its page directories.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ItemKey {
+    pub file_id: FileId,
+    /// The first row of a page directory's row group; `None` for the file record.
+    pub first_row: Option<u64>,
+}
+
+impl ItemKey {
+    pub fn write(self, output: &mut Vec<u8>, previous_file_id: FileId) {
+        output.write_flagged(self.file_id.wrapping_sub(previous_file_id), self.first_row.is_some());
+        if let Some(first_row) = self.first_row {
+            output.write_varint(first_row);
+        }
+    }
+
+    pub fn read(input: &mut Decoder, previous_file_id: FileId) -> Result<Self> {
+        let (difference, is_directory) = input.read_flagged()?;
+        Ok(Self {
+            file_id: previous_file_id.wrapping_add(difference),
+            first_row: is_directory.then(|| input.read_varint()).transpose()?,
+        })
+    }
+}
+
+pub(crate) enum Item {
+    File(Arc<FileRecord>),
+    /// The output of `encode_directory`, which merges copy without decoding.
+    Directory(Bytes),
+}
+
+/// Encodes items, interning physical schemas across blocks.
+#[derive(Default)]
+pub(crate) struct ItemWriter {
+    previous_file_id: FileId,
+    previous_path: Arc<str>,
+    schema_indexes: HashMap<Bytes, usize>,
+    pub physical_schemas: Vec<Bytes>,
+}
+
+impl ItemWriter {
+    pub fn write_item(&mut self, block: &mut Vec<u8>, key: ItemKey, item: &Item) {
+        if block.is_empty() {
+            (self.previous_file_id, self.previous_path) = Default::default();
+        }
+        key.write(block, self.previous_file_id);
+        self.previous_file_id = key.file_id;
+        match item {
+            Item::Directory(bytes) => block.write_bytes(bytes),
+            Item::File(file) => {
+                let prefix_length = file.path.bytes().zip(self.previous_path.bytes()).take_while(|(left, right)| left == right).count();
+                block.write_varint(prefix_length as u64);
+                block.write_bytes(&file.path.as_bytes()[prefix_length..]);
+                block.write_varint(file.sequence_number as u64);
+                block.write_varint(self.intern_schema(&file.physical_schema) as u64);
+                block.write_bytes(&file.partition_values);
+                self.previous_path = file.path.clone();
+            }
+        }
+    }
+
+    fn intern_schema(&mut self, schema: &Bytes) -> usize {
+        // Comparing is much cheaper than hashing, and most files have the newest schema.
+        if self.physical_schemas.last() == Some(schema) {
+            return self.physical_schemas.len() - 1;
+        }
+        *self.schema_indexes.entry(schema.clone()).or_insert_with(|| {
+            self.physical_schemas.push(schema.clone());
+            self.physical_schemas.len() - 1
+        })
+    }
+}
+
+/// Returns the items of `block` whose keys satisfy `is_selected`.
+pub(crate) fn read_items(block: &Bytes, physical_schemas: &[Bytes], is_selected: impl Fn(ItemKey) -> bool) -> Result<Vec<(ItemKey, Item)>> {
+    let mut input = Decoder(block);
+    let (mut items, mut path, mut file_id) = (Vec::new(), Vec::new(), 0);
+    while !input.is_empty() {
+        let key = ItemKey::read(&mut input, file_id)?;
+        file_id = key.file_id;
+        if key.first_row.is_some() {
+            let directory = input.read_bytes()?;
+            if is_selected(key) {
+                items.push((key, Item::Directory(block.slice_ref(directory))));
+            }
+            continue;
+        }
+        let prefix_length = input.read_varint()?;
+        ensure_valid(prefix_length <= path.len() as u64, "path prefix exceeds the previous path")?;
+        path.truncate(prefix_length as usize);
+        path.extend_from_slice(input.read_bytes()?);
+        let (sequence_number, schema_index) = (input.read_varint()? as i64, input.read_varint()?);
+        let partition_values = input.read_bytes()?;
+        if is_selected(key) {
+            let schema = physical_schemas.get(schema_index as usize);
+            let file = FileRecord {
+                file_id,
+                path: str::from_utf8(&path).map_err(|_| IndexError::Corrupt("path is not UTF-8"))?.into(),
+                sequence_number,
+                partition_values: Bytes::copy_from_slice(partition_values),
+                physical_schema: schema.ok_or(IndexError::Corrupt("physical schema index out of range"))?.clone(),
+            };
+            items.push((key, Item::File(Arc::new(file))));
+        }
+    }
+    Ok(items)
+}
+
+/// Encodes a page directory. Each offset is relative to the end of the previous range.
+pub(crate) fn encode_directory(group: &PagedRowGroup) -> Bytes {
+    let mut previous_end = 0;
+    let mut write_range = |output: &mut Vec<u8>, range: &ByteRange| {
+        output.write_difference(range.offset, previous_end);
+        write_range_content(output, range);
+        previous_end = range.end();
+    };
+    let mut output = Vec::new();
+    output.write_varint(group.row_count);
+    output.write_varint(group.columns.len() as u64);
+    for column in &group.columns {
+        output.push(column.dictionary.is_some().into());
+        if let Some(range) = &column.dictionary {
+            write_range(&mut output, range);
+        }
+        output.write_varint(column.pages.len() as u64);
+        let mut previous_row_count = group.row_count;
+        for page in &column.pages {
+            output.write_difference(page.row_count, previous_row_count);
+            write_range(&mut output, &page.range);
+            previous_row_count = page.row_count;
+        }
+    }
+    output.into()
+}
+
+pub(crate) fn decode_directory(bytes: &[u8], first_row: u64) -> Result<PagedRowGroup> {
+    let mut previous_end = 0;
+    let mut read_range = |input: &mut Decoder| -> Result<ByteRange> {
+        let offset = input.read_difference(previous_end)?;
+        let range = read_range_content(input, offset)?;
+        previous_end = range.end();
+        Ok(range)
+    };
+    let mut input = Decoder(bytes);
+    let row_count = input.read_varint()?;
+    let columns = input.read_list(|input| {
+        let dictionary = (input.read_u8()? != 0).then(|| read_range(input)).transpose()?;
+        let mut page_row_count = row_count;
+        let pages = input.read_list(|input| {
+            page_row_count = input.read_difference(page_row_count)?;
+            Ok(PageRun { range: read_range(input)?, row_count: page_row_count })
+        })?;
+        Ok(ColumnPages { dictionary, pages })
+    })?;
+    Ok(PagedRowGroup { first_row, row_count, columns })
+}

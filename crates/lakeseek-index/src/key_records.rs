@@ -1,0 +1,168 @@
+//! The entries and deletes of one key, and their encoding as the body of a key record.
+
+use lakeseek_types::{Entry, FileId, FileRecord, KeyDelete, Location, OrderBounds, OrderRange, RowDelete, Version};
+
+use crate::codec::{Decoder, Encoder};
+use crate::entry_codec::{EntryCodec, StoredEntry, get_sort_key, read_row_set, write_row_set};
+use crate::error::Result;
+
+/// A key with more entries stores them in groups of this size, which a probe skips by order bounds.
+const GROUP_ENTRY_COUNT: usize = 32;
+
+/// The deletes of one key.
+#[derive(Default)]
+pub(crate) struct Deletes {
+    /// Sorted by file id.
+    pub rows: Vec<RowDelete>,
+    pub keys: Vec<KeyDelete>,
+}
+
+impl Deletes {
+    pub fn is_empty(&self) -> bool {
+        self.rows.is_empty() && self.keys.is_empty()
+    }
+
+    /// Removes the rows that are deleted at `version` from `entry`.
+    pub fn remove_deleted_rows(&self, entry: &mut Entry, version: Version) {
+        let file_id = entry.file_id;
+        let first_index = self.rows.partition_point(|delete| delete.file_id < file_id);
+        self.rows[first_index..]
+            .iter()
+            .take_while(|delete| delete.file_id == file_id)
+            .filter(|delete| delete.version <= version)
+            .for_each(|delete| entry.remove_rows(&delete.rows));
+    }
+
+    /// Returns whether all of the key's rows in `file` are deleted at `version`.
+    pub fn is_key_deleted(&self, file: &FileRecord, version: Version) -> bool {
+        self.keys.iter().any(|delete| delete.version <= version && delete.applies_to(file))
+    }
+
+    fn write(&self, output: &mut Vec<u8>) {
+        output.write_varint(self.rows.len() as u64);
+        for delete in &self.rows {
+            output.write_varint(delete.version);
+            output.write_varint(delete.file_id);
+            write_row_set(output, &delete.rows);
+        }
+        output.write_varint(self.keys.len() as u64);
+        for delete in &self.keys {
+            output.write_flagged(delete.version, delete.partition_values.is_some());
+            output.write_varint(delete.sequence_number as u64);
+            output.write_varint(delete.file_id_limit);
+            if let Some(values) = &delete.partition_values {
+                output.write_bytes(values);
+            }
+        }
+    }
+
+    fn extend_from_encoded(&mut self, input: &mut Decoder) -> Result<()> {
+        for _ in 0..input.read_length()? {
+            self.rows.push(RowDelete { version: input.read_varint()?, file_id: input.read_varint()?, rows: read_row_set(input)? });
+        }
+        self.rows.sort_by_key(|delete| delete.file_id);
+        for _ in 0..input.read_length()? {
+            let (version, has_partition) = input.read_flagged()?;
+            self.keys.push(KeyDelete {
+                version,
+                sequence_number: input.read_varint()? as i64,
+                file_id_limit: input.read_varint()?,
+                partition_values: has_partition.then(|| input.read_owned_bytes()).transpose()?,
+            });
+        }
+        Ok(())
+    }
+}
+
+/// The records of one key, collected from one or more segments.
+#[derive(Default)]
+pub(crate) struct KeyRecords {
+    /// Each entry with the index of the segment whose file table describes it.
+    pub entries: Vec<(usize, StoredEntry)>,
+    pub deletes: Deletes,
+}
+
+impl KeyRecords {
+    pub fn record_count(&self) -> usize {
+        self.entries.len() + self.deletes.rows.len() + self.deletes.keys.len()
+    }
+
+    pub fn clear(&mut self) {
+        self.entries.clear();
+        self.deletes.rows.clear();
+        self.deletes.keys.clear();
+    }
+
+    /// Writes the body of a key that has only `entry`.
+    pub fn write_single_entry(output: &mut Vec<u8>, entry: &Entry) {
+        output.write_flagged(1, false);
+        EntryCodec::default().write_entry(output, entry, matches!(entry.location, Location::Pages(_)));
+    }
+
+    /// Sorts the entries and writes the body.
+    pub fn write_body(&mut self, output: &mut Vec<u8>) {
+        if !self.entries.is_sorted_by_key(|(_, stored)| get_sort_key(&stored.entry)) {
+            self.entries.sort_by_cached_key(|(_, stored)| get_sort_key(&stored.entry));
+        }
+        output.write_flagged(self.entries.len() as u64, !self.deletes.is_empty());
+        if !self.deletes.is_empty() {
+            self.deletes.write(output);
+        }
+        if self.entries.len() <= GROUP_ENTRY_COUNT {
+            write_group(output, &self.entries);
+            return;
+        }
+        let mut group_bytes = Vec::new();
+        for group in self.entries.chunks(GROUP_ENTRY_COUNT) {
+            let bounds = group.iter().fold(OrderBounds::EMPTY, |bounds, (_, stored)| bounds.union(stored.entry.order_bounds));
+            output.write_difference(bounds.min as u64, 0);
+            output.write_difference(bounds.max as u64, bounds.min as u64);
+            group_bytes.clear();
+            write_group(&mut group_bytes, group);
+            output.write_bytes(&group_bytes);
+        }
+    }
+
+    /// Adds every record of `body`.
+    pub fn read_body(&mut self, body: &[u8], segment_index: usize) -> Result<()> {
+        self.read_matching(body, segment_index, OrderRange::ALL, |_| true)
+    }
+
+    /// Adds all deletes of `body`, and the entries of live files that overlap `range`.
+    pub fn read_matching(&mut self, body: &[u8], segment_index: usize, range: OrderRange, is_live: impl Fn(FileId) -> bool) -> Result<()> {
+        let mut input = Decoder(body);
+        let (entry_count, has_deletes) = input.read_flagged()?;
+        if has_deletes {
+            self.deletes.extend_from_encoded(&mut input)?;
+        }
+        let mut read_group = |mut group: Decoder| {
+            let mut codec = EntryCodec::default();
+            while !group.is_empty() {
+                let stored = codec.read_entry(&mut group)?;
+                if range.overlaps(&stored.entry.order_bounds) && is_live(stored.entry.file_id) {
+                    self.entries.push((segment_index, stored));
+                }
+            }
+            Ok(())
+        };
+        if entry_count <= GROUP_ENTRY_COUNT as u64 {
+            return read_group(input);
+        }
+        while !input.is_empty() {
+            let min = input.read_difference(0)?;
+            let max = input.read_difference(min)?;
+            let group = input.read_bytes()?;
+            if range.overlaps(&OrderBounds { min: min as i64, max: max as i64, has_nulls: true }) {
+                read_group(Decoder(group))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn write_group(output: &mut Vec<u8>, entries: &[(usize, StoredEntry)]) {
+    let mut codec = EntryCodec::default();
+    for (_, stored) in entries {
+        codec.write_entry(output, &stored.entry, stored.is_paged);
+    }
+}

@@ -1,0 +1,187 @@
+//! Streaming k-way merge of segments, and the policy that chooses what to merge.
+//!
+//! A merge holds a few blocks per input, the records of one key, the ids of the referenced files
+//! and the metadata of its output.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
+use std::io::Write;
+use std::ops::{Range, RangeInclusive};
+
+use bytes::Bytes;
+use itertools::Itertools;
+use lakeseek_types::{Key, Shard, Version};
+use roaring::RoaringTreemap;
+
+use crate::codec::Decoder;
+use crate::error::Result;
+use crate::file_table::{Item, ItemKey};
+use crate::key_records::KeyRecords;
+use crate::metadata::SegmentInfo;
+use crate::position::{Position, compute_position, compute_position_range};
+use crate::segment::Segment;
+use crate::writer::SegmentWriter;
+
+const READ_AHEAD_BLOCK_COUNT: usize = 16;
+
+/// Lets a merge drop what is invisible at `version` and later. The output must not be probed at an
+/// earlier version, and the inputs must hold no delta of a later one.
+#[derive(Clone, Copy)]
+pub struct Floor<'a> {
+    pub version: Version,
+    /// The ids of the files that are live at `version`.
+    pub live_files: &'a RoaringTreemap,
+    /// Whether the inputs hold every delta up to `version`, so that applied deletes can be dropped.
+    pub is_full_merge: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct MergeOptions<'a> {
+    /// Keeps only the keys of this shard.
+    pub shard: Option<Shard>,
+    pub floor: Option<Floor<'a>>,
+    /// Whether the output gets a Bloom filter, which costs 1.6 bytes of memory per key.
+    pub has_filter: bool,
+}
+
+/// Merges `inputs` into one segment, written to `output`.
+pub fn merge_segments(inputs: &[Segment], options: MergeOptions, output: impl Write) -> Result<SegmentInfo> {
+    let positions = options.shard.map_or(0..=Position::MAX, compute_position_range);
+    let mut cursors: Vec<_> = inputs.iter().map(|segment| KeyCursor::new(segment, positions.clone())).collect();
+    let mut heap = BinaryHeap::new();
+    for (input_index, cursor) in cursors.iter_mut().enumerate() {
+        heap.extend(cursor.read_next_key()?.map(|sort_key| Reverse((sort_key, input_index))));
+    }
+    let mut writer = SegmentWriter::new(output, options.has_filter);
+    let mut referenced_files = vec![RoaringTreemap::new(); inputs.len()];
+    let mut records = KeyRecords::default();
+    while let Some(Reverse((sort_key, _))) = heap.peek().cloned() {
+        records.clear();
+        while let Some(mut top) = heap.peek_mut().filter(|top| top.0.0 == sort_key) {
+            let input_index = top.0.1;
+            records.read_body(cursors[input_index].body(), input_index)?;
+            match cursors[input_index].read_next_key()? {
+                Some(next_key) => top.0.0 = next_key,
+                None => drop(PeekMut::pop(top)),
+            }
+        }
+        if let Some(floor) = options.floor {
+            apply_floor(&mut records, inputs, floor)?;
+        }
+        for (input_index, stored) in &records.entries {
+            referenced_files[*input_index].insert(stored.entry.file_id);
+        }
+        writer.write_key(sort_key.0, sort_key.1.as_bytes(), &mut records)?;
+    }
+    writer.finish(merge_file_tables(inputs, &referenced_files))
+}
+
+/// Merges in-memory deltas into one, keeping every record.
+pub fn combine_segments(deltas: Vec<Bytes>) -> Result<(Bytes, SegmentInfo)> {
+    let mut output = Vec::with_capacity(deltas.iter().map(Bytes::len).sum());
+    let inputs: Vec<_> = deltas.into_iter().map(Segment::from_bytes).try_collect()?;
+    let info = merge_segments(&inputs, MergeOptions::default(), &mut output)?;
+    Ok((output.into(), info))
+}
+
+/// Given segment sizes from oldest to newest, returns the index from which to merge them into one.
+///
+/// Afterwards there are at most `max_count` segments, and the last unmerged segment is more than
+/// `size_ratio` times as large as the merged ones together. The last index means no merge.
+pub fn select_merge_start(sizes: &[u64], max_count: usize, size_ratio: u64) -> usize {
+    let mut start = sizes.len().min(max_count).saturating_sub(1);
+    while start > 0 && sizes[start - 1] <= size_ratio.saturating_mul(sizes[start..].iter().sum()) {
+        start -= 1;
+    }
+    start
+}
+
+fn apply_floor(records: &mut KeyRecords, inputs: &[Segment], floor: Floor) -> Result<()> {
+    let KeyRecords { entries, deletes } = records;
+    entries.retain(|(_, stored)| floor.live_files.contains(stored.entry.file_id));
+    if deletes.is_empty() {
+        return Ok(());
+    }
+    for (input_index, stored) in entries.iter_mut() {
+        let entry = &mut stored.entry;
+        deletes.remove_deleted_rows(entry, floor.version);
+        if !deletes.keys.is_empty() && deletes.is_key_deleted(&*inputs[*input_index].read_file(entry.file_id)?, floor.version) {
+            entry.rows = Default::default();
+        }
+    }
+    entries.retain(|(_, stored)| !stored.entry.rows.is_empty());
+    if floor.is_full_merge {
+        *deletes = Default::default();
+    }
+    deletes.rows.retain(|delete| floor.live_files.contains(delete.file_id));
+    Ok(())
+}
+
+/// Returns the items of each input's `referenced_files`, sorted and without duplicates.
+fn merge_file_tables<'a>(inputs: &'a [Segment], referenced_files: &'a [RoaringTreemap]) -> impl Iterator<Item = Result<(ItemKey, Item)>> + 'a {
+    // An error has no key, so it sorts first and ends the merge.
+    let get_key = |item: &Result<(ItemKey, Item)>| item.as_ref().ok().map(|(key, _)| *key);
+    inputs
+        .iter()
+        .zip(referenced_files)
+        .map(|(segment, file_ids)| read_file_table(segment, file_ids))
+        .kmerge_by(move |left, right| get_key(left) < get_key(right))
+        .dedup_by(move |left, right| get_key(left) == get_key(right))
+}
+
+/// Returns the items of `file_ids`, reading only the blocks that hold any.
+fn read_file_table<'a>(segment: &'a Segment, file_ids: &'a RoaringTreemap) -> impl Iterator<Item = Result<(ItemKey, Item)>> + 'a {
+    file_ids
+        .iter()
+        .flat_map(|file_id| {
+            let keys = ItemKey { file_id, first_row: None }..=ItemKey { file_id, first_row: Some(u64::MAX) };
+            segment.metadata.file_blocks.find_blocks(&keys)
+        })
+        .dedup()
+        .map(|block_index| segment.read_file_block(block_index, |key| file_ids.contains(key.file_id)))
+        .flatten_ok()
+}
+
+/// Iterates over the key records of one segment within a range of positions.
+struct KeyCursor<'a> {
+    segment: &'a Segment,
+    positions: RangeInclusive<Position>,
+    unread_blocks: Range<usize>,
+    buffer: Bytes,
+    /// The current record's body within `buffer`. The next record follows it.
+    body_range: Range<usize>,
+}
+
+impl<'a> KeyCursor<'a> {
+    fn new(segment: &'a Segment, positions: RangeInclusive<Position>) -> Self {
+        let unread_blocks = segment.metadata.key_blocks.find_blocks(&positions);
+        Self { segment, positions, unread_blocks, buffer: Bytes::new(), body_range: 0..0 }
+    }
+
+    fn body(&self) -> &[u8] {
+        &self.buffer[self.body_range.clone()]
+    }
+
+    fn read_next_key(&mut self) -> Result<Option<(Position, Key)>> {
+        loop {
+            let mut input = Decoder(&self.buffer[self.body_range.end..]);
+            while !input.is_empty() {
+                let (key, body) = (input.read_bytes()?, input.read_bytes()?);
+                let position = compute_position(key);
+                if self.positions.contains(&position) {
+                    let body_end = self.buffer.len() - input.0.len();
+                    self.body_range = body_end - body.len()..body_end;
+                    return Ok(Some((position, Key::from_bytes(key))));
+                }
+            }
+            let Range { start, end } = self.unread_blocks;
+            if start >= end {
+                return Ok(None);
+            }
+            self.unread_blocks.start = end.min(start + READ_AHEAD_BLOCK_COUNT);
+            self.buffer = self.segment.metadata.key_blocks.read_blocks(&*self.segment.source, start..self.unread_blocks.start)?;
+            self.body_range = 0..0;
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! Reads one segment: metadata in memory, blocks from the source on demand.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lakeseek_types::{FileId, FileRecord, Key, PagedRowGroup, Shard};
+
+use crate::codec::Decoder;
+use crate::error::{IndexError, Result, ensure_valid};
+use crate::file_table::{Item, ItemKey, decode_directory, read_items};
+use crate::key_records::KeyRecords;
+use crate::metadata::{Metadata, SegmentInfo};
+use crate::position::{Position, compute_position, compute_position_range};
+use crate::source::SegmentSource;
+
+/// An open segment. Cheap to clone.
+#[derive(Clone)]
+pub struct Segment {
+    pub(crate) source: Arc<dyn SegmentSource>,
+    pub(crate) metadata: Arc<Metadata>,
+    info: SegmentInfo,
+}
+
+impl Segment {
+    /// Reads the metadata, and checks that `source` holds the segment that `expected` describes.
+    pub fn open(source: Arc<dyn SegmentSource>, expected: &SegmentInfo) -> Result<Self> {
+        let (metadata, info) = Metadata::read(&*source, expected.size_bytes)?;
+        ensure_valid(info == *expected, "metadata does not match the manifest")?;
+        Ok(Self { source, metadata: Arc::new(metadata), info })
+    }
+
+    pub fn from_bytes(bytes: Bytes) -> Result<Self> {
+        let (metadata, info) = Metadata::read(&bytes, bytes.len() as u64)?;
+        Ok(Self { source: Arc::new(bytes), metadata: Arc::new(metadata), info })
+    }
+
+    /// Returns the same segment, reading its blocks from `source`.
+    pub fn with_source(&self, source: Arc<dyn SegmentSource>) -> Self {
+        Self { source, ..self.clone() }
+    }
+
+    pub fn info(&self) -> &SegmentInfo {
+        &self.info
+    }
+
+    /// Returns the bytes of the key blocks that a merge restricted to `shard` reads.
+    pub fn get_shard_range(&self, shard: Shard) -> Range<u64> {
+        let blocks = &self.metadata.key_blocks;
+        blocks.get_byte_range(blocks.find_blocks(&compute_position_range(shard)))
+    }
+
+    /// Reads every block and verifies its checksum.
+    pub fn verify_checksums(&self) -> Result<()> {
+        for index in 0..self.metadata.key_blocks.handles.len() {
+            self.metadata.key_blocks.read_block(&*self.source, index)?;
+        }
+        for index in 0..self.metadata.file_blocks.handles.len() {
+            self.metadata.file_blocks.read_block(&*self.source, index)?;
+        }
+        Ok(())
+    }
+
+    /// Returns the number of entries and deletes stored under `key`, whether live or not.
+    pub fn count_records(&self, key: &Key) -> Result<usize> {
+        let mut records = KeyRecords::default();
+        if let Some(body) = self.find_key(key.as_bytes(), compute_position(key.as_bytes()))? {
+            records.read_body(&body, 0)?;
+        }
+        Ok(records.record_count())
+    }
+
+    /// Returns the body of the key's record. Reads at most one block.
+    pub(crate) fn find_key(&self, key: &[u8], position: Position) -> Result<Option<Bytes>> {
+        if position > self.info.last_position || !self.metadata.filter.may_contain(position) {
+            return Ok(None);
+        }
+        let Some(block_index) = self.metadata.key_blocks.find_block(position) else {
+            return Ok(None);
+        };
+        let block = self.metadata.key_blocks.read_block(&*self.source, block_index)?;
+        let mut input = Decoder(&block);
+        while !input.is_empty() {
+            let (stored_key, body) = (input.read_bytes()?, input.read_bytes()?);
+            if stored_key == key {
+                return Ok(Some(block.slice_ref(body)));
+            }
+        }
+        Ok(None)
+    }
+
+    pub(crate) fn read_file(&self, file_id: FileId) -> Result<Arc<FileRecord>> {
+        match self.find_item(ItemKey { file_id, first_row: None })? {
+            Some((_, Item::File(file))) => Ok(file),
+            _ => Err(IndexError::MissingFile(file_id)),
+        }
+    }
+
+    /// Returns the file's last page directory that starts at or before `row`.
+    pub(crate) fn read_directory(&self, file_id: FileId, row: u64) -> Result<PagedRowGroup> {
+        match self.find_item(ItemKey { file_id, first_row: Some(row) })? {
+            Some((ItemKey { first_row: Some(first_row), .. }, Item::Directory(bytes))) => decode_directory(&bytes, first_row),
+            _ => Err(IndexError::MissingFile(file_id)),
+        }
+    }
+
+    /// Returns the last item of `target.file_id` whose key is at most `target`.
+    fn find_item(&self, target: ItemKey) -> Result<Option<(ItemKey, Item)>> {
+        let Some(block_index) = self.metadata.file_blocks.find_block(target) else {
+            return Ok(None);
+        };
+        Ok(self.read_file_block(block_index, |key| key.file_id == target.file_id && key <= target)?.pop())
+    }
+
+    pub(crate) fn read_file_block(&self, block_index: usize, is_selected: impl Fn(ItemKey) -> bool) -> Result<Vec<(ItemKey, Item)>> {
+        let block = self.metadata.file_blocks.read_block(&*self.source, block_index)?;
+        read_items(&block, &self.metadata.physical_schemas, is_selected)
+    }
+}
