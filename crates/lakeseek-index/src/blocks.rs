@@ -22,12 +22,19 @@ pub(crate) struct BlockIndex<K> {
 
 impl<K: Copy + Ord> BlockIndex<K> {
     pub fn new(start_offset: u64) -> Self {
-        Self { start_offset, handles: Vec::new() }
+        Self {
+            start_offset,
+            handles: Vec::new(),
+        }
     }
 
     pub fn push_block(&mut self, first_key: K, block: &[u8]) {
         let end_offset = self.end_offset() + block.len() as u64;
-        self.handles.push(BlockHandle { first_key, checksum: crc32fast::hash(block), end_offset });
+        self.handles.push(BlockHandle {
+            first_key,
+            checksum: crc32fast::hash(block),
+            end_offset,
+        });
     }
 
     pub fn end_offset(&self) -> u64 {
@@ -35,7 +42,11 @@ impl<K: Copy + Ord> BlockIndex<K> {
     }
 
     fn get_start_offset(&self, block_index: usize) -> u64 {
-        block_index.checked_sub(1).map_or(self.start_offset, |previous| self.handles[previous].end_offset)
+        block_index
+            .checked_sub(1)
+            .map_or(self.start_offset, |previous| {
+                self.handles[previous].end_offset
+            })
     }
 
     pub fn get_byte_range(&self, blocks: Range<usize>) -> Range<u64> {
@@ -44,12 +55,15 @@ impl<K: Copy + Ord> BlockIndex<K> {
 
     /// Returns the last block whose first key is at most `key`.
     pub fn find_block(&self, key: K) -> Option<usize> {
-        self.handles.partition_point(|handle| handle.first_key <= key).checked_sub(1)
+        self.handles
+            .partition_point(|handle| handle.first_key <= key)
+            .checked_sub(1)
     }
 
     /// Returns the blocks that can hold any of `keys`.
     pub fn find_blocks(&self, keys: &RangeInclusive<K>) -> Range<usize> {
-        self.find_block(*keys.start()).unwrap_or(0)..self.find_block(*keys.end()).map_or(0, |last| last + 1)
+        self.find_block(*keys.start()).unwrap_or(0)
+            ..self.find_block(*keys.end()).map_or(0, |last| last + 1)
     }
 
     pub fn read_block(&self, source: &dyn SegmentSource, block_index: usize) -> Result<Bytes> {
@@ -60,11 +74,17 @@ impl<K: Copy + Ord> BlockIndex<K> {
     pub fn read_blocks(&self, source: &dyn SegmentSource, blocks: Range<usize>) -> Result<Bytes> {
         let range = self.get_byte_range(blocks.clone());
         let bytes = source.read_range(range.clone())?;
-        ensure_valid(bytes.len() as u64 == range.end - range.start, "truncated block")?;
+        ensure_valid(
+            bytes.len() as u64 == range.end - range.start,
+            "truncated block",
+        )?;
         let mut start = 0;
         for handle in &self.handles[blocks] {
             let end = (handle.end_offset - range.start) as usize;
-            ensure_valid(crc32fast::hash(&bytes[start..end]) == handle.checksum, "block checksum mismatch")?;
+            ensure_valid(
+                crc32fast::hash(&bytes[start..end]) == handle.checksum,
+                "block checksum mismatch",
+            )?;
             start = end;
         }
         Ok(bytes)
@@ -79,13 +99,27 @@ impl<K: Copy + Ord> BlockIndex<K> {
         }
     }
 
-    pub fn read(input: &mut Decoder, start_offset: u64, read_key: impl Fn(&mut Decoder) -> Result<K>) -> Result<Self> {
+    pub fn read(
+        input: &mut Decoder,
+        start_offset: u64,
+        read_key: impl Fn(&mut Decoder) -> Result<K>,
+    ) -> Result<Self> {
         let mut end_offset = start_offset;
         let handles = input.read_list(|input| {
             end_offset = end_offset.saturating_add(input.read_varint()?);
-            Ok(BlockHandle { first_key: read_key(input)?, checksum: input.read_u32()?, end_offset })
+            Ok(BlockHandle {
+                first_key: read_key(input)?,
+                checksum: input.read_u32()?,
+                end_offset,
+            })
         })?;
-        ensure_valid(handles.is_sorted_by(|left, right| left.first_key < right.first_key), "unsorted block index")?;
-        Ok(Self { start_offset, handles })
+        ensure_valid(
+            handles.is_sorted_by(|left, right| left.first_key < right.first_key),
+            "unsorted block index",
+        )?;
+        Ok(Self {
+            start_offset,
+            handles,
+        })
     }
 }

@@ -36,7 +36,10 @@ impl SegmentBuilder {
     /// Adds a file record. Every file that an entry of this builder refers to needs one.
     pub fn add_file(&mut self, file: Arc<FileRecord>) {
         let size_bytes = size_of::<FileRecord>() + file.path.len() + file.partition_values.len();
-        let key = ItemKey { file_id: file.file_id, first_row: None };
+        let key = ItemKey {
+            file_id: file.file_id,
+            first_row: None,
+        };
         if self.file_table.insert(key, Item::File(file)).is_none() {
             self.file_table_bytes += size_bytes;
         }
@@ -49,7 +52,10 @@ impl SegmentBuilder {
         }
         self.referenced_files.insert(entry.file_id);
         if let Location::Pages(group) = &entry.location {
-            let item_key = ItemKey { file_id: entry.file_id, first_row: Some(group.first_row) };
+            let item_key = ItemKey {
+                file_id: entry.file_id,
+                first_row: Some(group.first_row),
+            };
             self.file_table.entry(item_key).or_insert_with(|| {
                 let directory = encode_directory(group);
                 self.file_table_bytes += directory.len();
@@ -60,22 +66,44 @@ impl SegmentBuilder {
     }
 
     pub fn add_row_delete(&mut self, key: &Key, delete: RowDelete) {
-        self.add_deletes(key, Deletes { rows: vec![delete], keys: Vec::new() });
+        self.add_deletes(
+            key,
+            Deletes {
+                rows: vec![delete],
+                keys: Vec::new(),
+            },
+        );
     }
 
     pub fn add_key_delete(&mut self, key: &Key, delete: KeyDelete) {
-        self.add_deletes(key, Deletes { rows: Vec::new(), keys: vec![delete] });
+        self.add_deletes(
+            key,
+            Deletes {
+                rows: Vec::new(),
+                keys: vec![delete],
+            },
+        );
     }
 
     fn add_deletes(&mut self, key: &Key, deletes: Deletes) {
-        self.add_record(key, |arena| KeyRecords { entries: Vec::new(), deletes }.write_body(arena));
+        self.add_record(key, |arena| {
+            KeyRecords {
+                entries: Vec::new(),
+                deletes,
+            }
+            .write_body(arena)
+        });
     }
 
     fn add_record(&mut self, key: &Key, write_body: impl FnOnce(&mut Vec<u8>)) {
         let start = self.arena.len();
         self.arena.write_bytes(key.as_bytes());
         write_body(&mut self.arena);
-        self.slots.push(RecordSlot { position: compute_position(key.as_bytes()), start, end: self.arena.len() });
+        self.slots.push(RecordSlot {
+            position: compute_position(key.as_bytes()),
+            start,
+            end: self.arena.len(),
+        });
     }
 
     /// Returns whether no entry or delete was added.
@@ -89,16 +117,25 @@ impl SegmentBuilder {
     }
 
     pub fn finish(mut self) -> Result<(Bytes, SegmentInfo)> {
-        let lacks_record = |file_id: &u64| !self.file_table.contains_key(&ItemKey { file_id: *file_id, first_row: None });
+        let lacks_record = |file_id: &u64| {
+            !self.file_table.contains_key(&ItemKey {
+                file_id: *file_id,
+                first_row: None,
+            })
+        };
         if let Some(file_id) = self.referenced_files.iter().find(lacks_record) {
             return Err(IndexError::MissingFile(file_id));
         }
-        self.slots.sort_unstable_by_key(|slot| (slot.position, slot.start));
+        self.slots
+            .sort_unstable_by_key(|slot| (slot.position, slot.start));
         let mut output = Vec::new();
         let mut writer = SegmentWriter::new(&mut output, false);
         let mut records = KeyRecords::default();
         let mut keyed_bodies = Vec::new();
-        for slots in self.slots.chunk_by(|left, right| left.position == right.position) {
+        for slots in self
+            .slots
+            .chunk_by(|left, right| left.position == right.position)
+        {
             keyed_bodies.clear();
             for slot in slots {
                 let mut input = Decoder(&self.arena[slot.start..slot.end]);
@@ -113,7 +150,10 @@ impl SegmentBuilder {
                 writer.write_key(slots[0].position, bodies[0].0, &mut records)?;
             }
         }
-        let items = self.file_table.into_iter().filter(|(key, _)| self.referenced_files.contains(key.file_id));
+        let items = self
+            .file_table
+            .into_iter()
+            .filter(|(key, _)| self.referenced_files.contains(key.file_id));
         let info = writer.finish(items.map(Ok))?;
         Ok((output.into(), info))
     }

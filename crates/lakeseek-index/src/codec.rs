@@ -105,14 +105,22 @@ impl<'a> Decoder<'a> {
 
     #[inline]
     pub fn read_varint_u32(&mut self) -> Result<u32> {
-        u32::try_from(self.read_varint()?).map_err(|_| IndexError::Corrupt("varint exceeds 32 bits"))
+        u32::try_from(self.read_varint()?)
+            .map_err(|_| IndexError::Corrupt("varint exceeds 32 bits"))
     }
 
     #[inline]
     pub fn read_flagged(&mut self) -> Result<(u64, bool)> {
         let first_byte = self.read_u8()?;
-        let high_bits = if first_byte < 0x80 { 0 } else { self.read_varint()? };
-        Ok((high_bits << 6 | u64::from(first_byte >> 1 & 0x3f), first_byte & 1 == 1))
+        let high_bits = if first_byte < 0x80 {
+            0
+        } else {
+            self.read_varint()?
+        };
+        Ok((
+            high_bits << 6 | u64::from(first_byte >> 1 & 0x3f),
+            first_byte & 1 == 1,
+        ))
     }
 
     #[inline]
@@ -141,7 +149,10 @@ impl<'a> Decoder<'a> {
         self.read_bytes().map(bytes::Bytes::copy_from_slice)
     }
 
-    pub fn read_list<T>(&mut self, mut read_item: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
+    pub fn read_list<T>(
+        &mut self,
+        mut read_item: impl FnMut(&mut Self) -> Result<T>,
+    ) -> Result<Vec<T>> {
         let length = self.read_length()?;
         let mut items = Vec::with_capacity(length);
         for _ in 0..length {

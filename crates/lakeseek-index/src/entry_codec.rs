@@ -41,7 +41,11 @@ pub(crate) struct EntryCodec {
 impl Default for EntryCodec {
     /// Starts with the flags of a typical entry of a clustered table.
     fn default() -> Self {
-        Self { file_id: 0, order_min: 0, flags: HAS_ONE_RUN | HAS_ORDER_MIN | HAS_ORDER_SPAN | HAS_EXACT_BOUNDS }
+        Self {
+            file_id: 0,
+            order_min: 0,
+            flags: HAS_ONE_RUN | HAS_ORDER_MIN | HAS_ORDER_SPAN | HAS_EXACT_BOUNDS,
+        }
     }
 }
 
@@ -57,7 +61,10 @@ impl EntryCodec {
         };
         let column_layout = row_group.map_or(&[][..], |group| &group.column_layout);
         let flags = compute_flags(entry, row_group.is_none(), column_layout);
-        output.write_flagged(encode_difference(entry.file_id, self.file_id), flags != self.flags);
+        output.write_flagged(
+            encode_difference(entry.file_id, self.file_id),
+            flags != self.flags,
+        );
         if flags != self.flags {
             output.push(flags);
         }
@@ -104,7 +111,11 @@ impl EntryCodec {
         let mut group = SmallRowGroup {
             first_row: 0,
             row_count: 0,
-            range: ByteRange { offset: 0, length: 0, checksum: 0 },
+            range: ByteRange {
+                offset: 0,
+                length: 0,
+                checksum: 0,
+            },
             column_layout: Bytes::new(),
         };
         if !self.has_flag(IS_PAGED) {
@@ -128,14 +139,21 @@ impl EntryCodec {
             sums,
             covering_rows,
         };
-        Ok(StoredEntry { entry, is_paged: self.has_flag(IS_PAGED) })
+        Ok(StoredEntry {
+            entry,
+            is_paged: self.has_flag(IS_PAGED),
+        })
     }
 
     #[inline]
     fn read_rows(&self, input: &mut Decoder) -> Result<RowSet> {
         let rows = if self.has_flag(HAS_ONE_RUN) {
             let start = input.read_varint()?;
-            let row_count = if self.has_flag(HAS_ONE_ROW) { 1 } else { input.read_varint()? };
+            let row_count = if self.has_flag(HAS_ONE_ROW) {
+                1
+            } else {
+                input.read_varint()?
+            };
             RowSet::from(start..add_rows(start, row_count)?)
         } else {
             read_row_set(input)?
@@ -146,7 +164,10 @@ impl EntryCodec {
 
     #[inline]
     fn read_order_bounds(&mut self, input: &mut Decoder) -> Result<OrderBounds> {
-        let mut bounds = OrderBounds { has_nulls: self.has_flag(HAS_NULLS), ..OrderBounds::EMPTY };
+        let mut bounds = OrderBounds {
+            has_nulls: self.has_flag(HAS_NULLS),
+            ..OrderBounds::EMPTY
+        };
         if self.has_flag(HAS_ORDER_MIN) {
             self.order_min = input.read_difference(self.order_min)?;
             bounds.insert(Some(self.order_min as i64));
@@ -160,7 +181,8 @@ impl EntryCodec {
 
 fn compute_flags(entry: &Entry, is_paged: bool, column_layout: &[u8]) -> u8 {
     let bounds = &entry.order_bounds;
-    let has_byte_fields = !(column_layout.is_empty() && entry.sums.is_empty() && entry.covering_rows.is_empty());
+    let has_byte_fields =
+        !(column_layout.is_empty() && entry.sums.is_empty() && entry.covering_rows.is_empty());
     [
         (IS_PAGED, is_paged),
         (HAS_ONE_ROW, entry.rows.row_count() == 1),
@@ -192,7 +214,11 @@ pub(crate) fn write_range_content(output: &mut Vec<u8>, range: &ByteRange) {
 
 #[inline]
 pub(crate) fn read_range_content(input: &mut Decoder, offset: u64) -> Result<ByteRange> {
-    Ok(ByteRange { offset, length: input.read_varint_u32()?, checksum: input.read_u32()? })
+    Ok(ByteRange {
+        offset,
+        length: input.read_varint_u32()?,
+        checksum: input.read_u32()?,
+    })
 }
 
 pub(crate) fn write_row_set(output: &mut Vec<u8>, rows: &RowSet) {
@@ -214,7 +240,14 @@ pub(crate) fn read_row_set(input: &mut Decoder) -> Result<RowSet> {
     for _ in 0..input.read_length()? {
         let (gap, has_row_count) = input.read_flagged()?;
         let start = add_rows(end, gap)?;
-        end = add_rows(start, if has_row_count { input.read_varint()? } else { 1 })?;
+        end = add_rows(
+            start,
+            if has_row_count {
+                input.read_varint()?
+            } else {
+                1
+            },
+        )?;
         rows.push_run(start..end);
     }
     Ok(rows)

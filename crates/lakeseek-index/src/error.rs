@@ -22,5 +22,9 @@ pub enum IndexError {
 /// Returns `IndexError::Corrupt(problem)` unless `condition` holds.
 #[inline]
 pub(crate) fn ensure_valid(condition: bool, problem: &'static str) -> Result<()> {
-    if condition { Ok(()) } else { Err(IndexError::Corrupt(problem)) }
+    if condition {
+        Ok(())
+    } else {
+        Err(IndexError::Corrupt(problem))
+    }
 }

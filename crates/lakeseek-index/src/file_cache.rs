@@ -27,7 +27,9 @@ impl Weighter<FileId, Arc<FileRecord>> for MemoryWeighter {
 impl Weighter<(FileId, u64), RowGroups> for MemoryWeighter {
     fn weight(&self, _: &(FileId, u64), groups: &RowGroups) -> u64 {
         let columns = groups.iter().flat_map(|group| &group.columns);
-        let column_bytes: usize = columns.map(|column| size_of_val(column) + size_of_val(&column.pages[..])).sum();
+        let column_bytes: usize = columns
+            .map(|column| size_of_val(column) + size_of_val(&column.pages[..]))
+            .sum();
         TYPICAL_RECORD_BYTES + column_bytes as u64
     }
 }
@@ -59,8 +61,16 @@ impl FileCache {
     }
 
     /// Returns the page directory of the row group that holds `row`.
-    pub(crate) fn load_directory(&self, segment: &Segment, file_id: FileId, row: u64) -> Result<Arc<PagedRowGroup>> {
-        let contains_row = |group: &PagedRowGroup| row.checked_sub(group.first_row).is_some_and(|offset| offset < group.row_count);
+    pub(crate) fn load_directory(
+        &self,
+        segment: &Segment,
+        file_id: FileId,
+        row: u64,
+    ) -> Result<Arc<PagedRowGroup>> {
+        let contains_row = |group: &PagedRowGroup| {
+            row.checked_sub(group.first_row)
+                .is_some_and(|offset| offset < group.row_count)
+        };
         let cache_key = (file_id, row >> ROW_BUCKET_BITS);
         let groups = self.directories.get(&cache_key).unwrap_or_default();
         if let Some(group) = groups.iter().find(|group| contains_row(group)) {
@@ -70,7 +80,8 @@ impl FileCache {
         if !contains_row(&group) {
             return Err(IndexError::MissingFile(file_id));
         }
-        self.directories.insert(cache_key, groups.iter().chain([&group]).cloned().collect());
+        self.directories
+            .insert(cache_key, groups.iter().chain([&group]).cloned().collect());
         Ok(group)
     }
 }

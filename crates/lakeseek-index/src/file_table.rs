@@ -20,7 +20,10 @@ pub(crate) struct ItemKey {
 
 impl ItemKey {
     pub fn write(self, output: &mut Vec<u8>, previous_file_id: FileId) {
-        output.write_flagged(self.file_id.wrapping_sub(previous_file_id), self.first_row.is_some());
+        output.write_flagged(
+            self.file_id.wrapping_sub(previous_file_id),
+            self.first_row.is_some(),
+        );
         if let Some(first_row) = self.first_row {
             output.write_varint(first_row);
         }
@@ -60,7 +63,12 @@ impl ItemWriter {
         match item {
             Item::Directory(bytes) => block.write_bytes(bytes),
             Item::File(file) => {
-                let prefix_length = file.path.bytes().zip(self.previous_path.bytes()).take_while(|(left, right)| left == right).count();
+                let prefix_length = file
+                    .path
+                    .bytes()
+                    .zip(self.previous_path.bytes())
+                    .take_while(|(left, right)| left == right)
+                    .count();
                 block.write_varint(prefix_length as u64);
                 block.write_bytes(&file.path.as_bytes()[prefix_length..]);
                 block.write_varint(file.sequence_number as u64);
@@ -76,15 +84,22 @@ impl ItemWriter {
         if self.physical_schemas.last() == Some(schema) {
             return self.physical_schemas.len() - 1;
         }
-        *self.schema_indexes.entry(schema.clone()).or_insert_with(|| {
-            self.physical_schemas.push(schema.clone());
-            self.physical_schemas.len() - 1
-        })
+        *self
+            .schema_indexes
+            .entry(schema.clone())
+            .or_insert_with(|| {
+                self.physical_schemas.push(schema.clone());
+                self.physical_schemas.len() - 1
+            })
     }
 }
 
 /// Returns the items of `block` whose keys satisfy `is_selected`.
-pub(crate) fn read_items(block: &Bytes, physical_schemas: &[Bytes], is_selected: impl Fn(ItemKey) -> bool) -> Result<Vec<(ItemKey, Item)>> {
+pub(crate) fn read_items(
+    block: &Bytes,
+    physical_schemas: &[Bytes],
+    is_selected: impl Fn(ItemKey) -> bool,
+) -> Result<Vec<(ItemKey, Item)>> {
     let mut input = Decoder(block);
     let (mut items, mut path, mut file_id) = (Vec::new(), Vec::new(), 0);
     while !input.is_empty() {
@@ -98,7 +113,10 @@ pub(crate) fn read_items(block: &Bytes, physical_schemas: &[Bytes], is_selected:
             continue;
         }
         let prefix_length = input.read_varint()?;
-        ensure_valid(prefix_length <= path.len() as u64, "path prefix exceeds the previous path")?;
+        ensure_valid(
+            prefix_length <= path.len() as u64,
+            "path prefix exceeds the previous path",
+        )?;
         path.truncate(prefix_length as usize);
         path.extend_from_slice(input.read_bytes()?);
         let (sequence_number, schema_index) = (input.read_varint()? as i64, input.read_varint()?);
@@ -107,10 +125,14 @@ pub(crate) fn read_items(block: &Bytes, physical_schemas: &[Bytes], is_selected:
             let schema = physical_schemas.get(schema_index as usize);
             let file = FileRecord {
                 file_id,
-                path: str::from_utf8(&path).map_err(|_| IndexError::Corrupt("path is not UTF-8"))?.into(),
+                path: str::from_utf8(&path)
+                    .map_err(|_| IndexError::Corrupt("path is not UTF-8"))?
+                    .into(),
                 sequence_number,
                 partition_values: Bytes::copy_from_slice(partition_values),
-                physical_schema: schema.ok_or(IndexError::Corrupt("physical schema index out of range"))?.clone(),
+                physical_schema: schema
+                    .ok_or(IndexError::Corrupt("physical schema index out of range"))?
+                    .clone(),
             };
             items.push((key, Item::File(Arc::new(file))));
         }
@@ -156,13 +178,22 @@ pub(crate) fn decode_directory(bytes: &[u8], first_row: u64) -> Result<PagedRowG
     let mut input = Decoder(bytes);
     let row_count = input.read_varint()?;
     let columns = input.read_list(|input| {
-        let dictionary = (input.read_u8()? != 0).then(|| read_range(input)).transpose()?;
+        let dictionary = (input.read_u8()? != 0)
+            .then(|| read_range(input))
+            .transpose()?;
         let mut page_row_count = row_count;
         let pages = input.read_list(|input| {
             page_row_count = input.read_difference(page_row_count)?;
-            Ok(PageRun { range: read_range(input)?, row_count: page_row_count })
+            Ok(PageRun {
+                range: read_range(input)?,
+                row_count: page_row_count,
+            })
         })?;
         Ok(ColumnPages { dictionary, pages })
     })?;
-    Ok(PagedRowGroup { first_row, row_count, columns })
+    Ok(PagedRowGroup {
+        first_row,
+        row_count,
+        columns,
+    })
 }

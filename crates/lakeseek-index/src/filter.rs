@@ -14,7 +14,9 @@ pub(crate) struct Filter {
 
 impl Filter {
     pub fn from_positions(positions: &[Position]) -> Self {
-        let mut filter = Self { words: vec![[0; 8]; positions.len().div_ceil(KEYS_PER_WORD)] };
+        let mut filter = Self {
+            words: vec![[0; 8]; positions.len().div_ceil(KEYS_PER_WORD)],
+        };
         for position in positions {
             let (index, mask) = filter.locate_bits(*position);
             filter.words[index] = (u64::from_le_bytes(filter.words[index]) | mask).to_le_bytes();
@@ -24,7 +26,9 @@ impl Filter {
 
     pub fn may_contain(&self, position: Position) -> bool {
         let (index, mask) = self.locate_bits(position);
-        self.words.get(index).is_none_or(|word| u64::from_le_bytes(*word) & mask == mask)
+        self.words
+            .get(index)
+            .is_none_or(|word| u64::from_le_bytes(*word) & mask == mask)
     }
 
     /// Positions of one shard share their high bits, so they are mixed first.
@@ -45,11 +49,16 @@ mod tests {
 
     #[test]
     fn filter_has_no_false_negatives_and_few_false_positives() {
-        let positions: Vec<_> = (0..40_000_u64).map(|key| compute_position(&key.to_le_bytes()) >> 6).collect();
+        let positions: Vec<_> = (0..40_000_u64)
+            .map(|key| compute_position(&key.to_le_bytes()) >> 6)
+            .collect();
         let (present, absent) = positions.split_at(20_000);
         let filter = Filter::from_positions(present);
         assert!(present.iter().all(|position| filter.may_contain(*position)));
-        let false_positive_count = absent.iter().filter(|position| filter.may_contain(**position)).count();
+        let false_positive_count = absent
+            .iter()
+            .filter(|position| filter.may_contain(**position))
+            .count();
         assert!(false_positive_count < 300, "{false_positive_count}");
     }
 }

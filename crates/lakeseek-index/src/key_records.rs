@@ -1,6 +1,8 @@
 //! The entries and deletes of one key, and their encoding as the body of a key record.
 
-use lakeseek_types::{Entry, FileId, FileRecord, KeyDelete, Location, OrderBounds, OrderRange, RowDelete, Version};
+use lakeseek_types::{
+    Entry, FileId, FileRecord, KeyDelete, Location, OrderBounds, OrderRange, RowDelete, Version,
+};
 
 use crate::codec::{Decoder, Encoder};
 use crate::entry_codec::{EntryCodec, StoredEntry, get_sort_key, read_row_set, write_row_set};
@@ -35,7 +37,9 @@ impl Deletes {
 
     /// Returns whether all of the key's rows in `file` are deleted at `version`.
     pub fn is_key_deleted(&self, file: &FileRecord, version: Version) -> bool {
-        self.keys.iter().any(|delete| delete.version <= version && delete.applies_to(file))
+        self.keys
+            .iter()
+            .any(|delete| delete.version <= version && delete.applies_to(file))
     }
 
     fn write(&self, output: &mut Vec<u8>) {
@@ -58,7 +62,11 @@ impl Deletes {
 
     fn extend_from_encoded(&mut self, input: &mut Decoder) -> Result<()> {
         for _ in 0..input.read_length()? {
-            self.rows.push(RowDelete { version: input.read_varint()?, file_id: input.read_varint()?, rows: read_row_set(input)? });
+            self.rows.push(RowDelete {
+                version: input.read_varint()?,
+                file_id: input.read_varint()?,
+                rows: read_row_set(input)?,
+            });
         }
         self.rows.sort_by_key(|delete| delete.file_id);
         for _ in 0..input.read_length()? {
@@ -67,7 +75,9 @@ impl Deletes {
                 version,
                 sequence_number: input.read_varint()? as i64,
                 file_id_limit: input.read_varint()?,
-                partition_values: has_partition.then(|| input.read_owned_bytes()).transpose()?,
+                partition_values: has_partition
+                    .then(|| input.read_owned_bytes())
+                    .transpose()?,
             });
         }
         Ok(())
@@ -96,13 +106,21 @@ impl KeyRecords {
     /// Writes the body of a key that has only `entry`.
     pub fn write_single_entry(output: &mut Vec<u8>, entry: &Entry) {
         output.write_flagged(1, false);
-        EntryCodec::default().write_entry(output, entry, matches!(entry.location, Location::Pages(_)));
+        EntryCodec::default().write_entry(
+            output,
+            entry,
+            matches!(entry.location, Location::Pages(_)),
+        );
     }
 
     /// Sorts the entries and writes the body.
     pub fn write_body(&mut self, output: &mut Vec<u8>) {
-        if !self.entries.is_sorted_by_key(|(_, stored)| get_sort_key(&stored.entry)) {
-            self.entries.sort_by_cached_key(|(_, stored)| get_sort_key(&stored.entry));
+        if !self
+            .entries
+            .is_sorted_by_key(|(_, stored)| get_sort_key(&stored.entry))
+        {
+            self.entries
+                .sort_by_cached_key(|(_, stored)| get_sort_key(&stored.entry));
         }
         output.write_flagged(self.entries.len() as u64, !self.deletes.is_empty());
         if !self.deletes.is_empty() {
@@ -114,7 +132,11 @@ impl KeyRecords {
         }
         let mut group_bytes = Vec::new();
         for group in self.entries.chunks(GROUP_ENTRY_COUNT) {
-            let bounds = group.iter().fold(OrderBounds::EMPTY, |bounds, (_, stored)| bounds.union(stored.entry.order_bounds));
+            let bounds = group
+                .iter()
+                .fold(OrderBounds::EMPTY, |bounds, (_, stored)| {
+                    bounds.union(stored.entry.order_bounds)
+                });
             output.write_difference(bounds.min as u64, 0);
             output.write_difference(bounds.max as u64, bounds.min as u64);
             group_bytes.clear();
@@ -129,7 +151,13 @@ impl KeyRecords {
     }
 
     /// Adds all deletes of `body`, and the entries of live files that overlap `range`.
-    pub fn read_matching(&mut self, body: &[u8], segment_index: usize, range: OrderRange, is_live: impl Fn(FileId) -> bool) -> Result<()> {
+    pub fn read_matching(
+        &mut self,
+        body: &[u8],
+        segment_index: usize,
+        range: OrderRange,
+        is_live: impl Fn(FileId) -> bool,
+    ) -> Result<()> {
         let mut input = Decoder(body);
         let (entry_count, has_deletes) = input.read_flagged()?;
         if has_deletes {
@@ -152,7 +180,11 @@ impl KeyRecords {
             let min = input.read_difference(0)?;
             let max = input.read_difference(min)?;
             let group = input.read_bytes()?;
-            if range.overlaps(&OrderBounds { min: min as i64, max: max as i64, has_nulls: true }) {
+            if range.overlaps(&OrderBounds {
+                min: min as i64,
+                max: max as i64,
+                has_nulls: true,
+            }) {
                 read_group(Decoder(group))?;
             }
         }

@@ -46,12 +46,25 @@ pub struct MergeOptions<'a> {
 }
 
 /// Merges `inputs` into one segment, written to `output`.
-pub fn merge_segments(inputs: &[Segment], options: MergeOptions, output: impl Write) -> Result<SegmentInfo> {
-    let positions = options.shard.map_or(0..=Position::MAX, compute_position_range);
-    let mut cursors: Vec<_> = inputs.iter().map(|segment| KeyCursor::new(segment, positions.clone())).collect();
+pub fn merge_segments(
+    inputs: &[Segment],
+    options: MergeOptions,
+    output: impl Write,
+) -> Result<SegmentInfo> {
+    let positions = options
+        .shard
+        .map_or(0..=Position::MAX, compute_position_range);
+    let mut cursors: Vec<_> = inputs
+        .iter()
+        .map(|segment| KeyCursor::new(segment, positions.clone()))
+        .collect();
     let mut heap = BinaryHeap::new();
     for (input_index, cursor) in cursors.iter_mut().enumerate() {
-        heap.extend(cursor.read_next_key()?.map(|sort_key| Reverse((sort_key, input_index))));
+        heap.extend(
+            cursor
+                .read_next_key()?
+                .map(|sort_key| Reverse((sort_key, input_index))),
+        );
     }
     let mut writer = SegmentWriter::new(output, options.has_filter);
     let mut referenced_files = vec![RoaringTreemap::new(); inputs.len()];
@@ -106,7 +119,12 @@ fn apply_floor(records: &mut KeyRecords, inputs: &[Segment], floor: Floor) -> Re
     for (input_index, stored) in entries.iter_mut() {
         let entry = &mut stored.entry;
         deletes.remove_deleted_rows(entry, floor.version);
-        if !deletes.keys.is_empty() && deletes.is_key_deleted(&*inputs[*input_index].read_file(entry.file_id)?, floor.version) {
+        if !deletes.keys.is_empty()
+            && deletes.is_key_deleted(
+                &*inputs[*input_index].read_file(entry.file_id)?,
+                floor.version,
+            )
+        {
             entry.rows = Default::default();
         }
     }
@@ -114,12 +132,17 @@ fn apply_floor(records: &mut KeyRecords, inputs: &[Segment], floor: Floor) -> Re
     if floor.is_full_merge {
         *deletes = Default::default();
     }
-    deletes.rows.retain(|delete| floor.live_files.contains(delete.file_id));
+    deletes
+        .rows
+        .retain(|delete| floor.live_files.contains(delete.file_id));
     Ok(())
 }
 
 /// Returns the items of each input's `referenced_files`, sorted and without duplicates.
-fn merge_file_tables<'a>(inputs: &'a [Segment], referenced_files: &'a [RoaringTreemap]) -> impl Iterator<Item = Result<(ItemKey, Item)>> + 'a {
+fn merge_file_tables<'a>(
+    inputs: &'a [Segment],
+    referenced_files: &'a [RoaringTreemap],
+) -> impl Iterator<Item = Result<(ItemKey, Item)>> + 'a {
     // An error has no key, so it sorts first and ends the merge.
     let get_key = |item: &Result<(ItemKey, Item)>| item.as_ref().ok().map(|(key, _)| *key);
     inputs
@@ -131,15 +154,26 @@ fn merge_file_tables<'a>(inputs: &'a [Segment], referenced_files: &'a [RoaringTr
 }
 
 /// Returns the items of `file_ids`, reading only the blocks that hold any.
-fn read_file_table<'a>(segment: &'a Segment, file_ids: &'a RoaringTreemap) -> impl Iterator<Item = Result<(ItemKey, Item)>> + 'a {
+fn read_file_table<'a>(
+    segment: &'a Segment,
+    file_ids: &'a RoaringTreemap,
+) -> impl Iterator<Item = Result<(ItemKey, Item)>> + 'a {
     file_ids
         .iter()
         .flat_map(|file_id| {
-            let keys = ItemKey { file_id, first_row: None }..=ItemKey { file_id, first_row: Some(u64::MAX) };
+            let keys = ItemKey {
+                file_id,
+                first_row: None,
+            }..=ItemKey {
+                file_id,
+                first_row: Some(u64::MAX),
+            };
             segment.metadata.file_blocks.find_blocks(&keys)
         })
         .dedup()
-        .map(|block_index| segment.read_file_block(block_index, |key| file_ids.contains(key.file_id)))
+        .map(|block_index| {
+            segment.read_file_block(block_index, |key| file_ids.contains(key.file_id))
+        })
         .flatten_ok()
 }
 
@@ -156,7 +190,13 @@ struct KeyCursor<'a> {
 impl<'a> KeyCursor<'a> {
     fn new(segment: &'a Segment, positions: RangeInclusive<Position>) -> Self {
         let unread_blocks = segment.metadata.key_blocks.find_blocks(&positions);
-        Self { segment, positions, unread_blocks, buffer: Bytes::new(), body_range: 0..0 }
+        Self {
+            segment,
+            positions,
+            unread_blocks,
+            buffer: Bytes::new(),
+            body_range: 0..0,
+        }
     }
 
     fn body(&self) -> &[u8] {
@@ -180,7 +220,11 @@ impl<'a> KeyCursor<'a> {
                 return Ok(None);
             }
             self.unread_blocks.start = end.min(start + READ_AHEAD_BLOCK_COUNT);
-            self.buffer = self.segment.metadata.key_blocks.read_blocks(&*self.segment.source, start..self.unread_blocks.start)?;
+            self.buffer = self
+                .segment
+                .metadata
+                .key_blocks
+                .read_blocks(&*self.segment.source, start..self.unread_blocks.start)?;
             self.body_range = 0..0;
         }
     }

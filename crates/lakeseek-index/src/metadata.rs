@@ -43,7 +43,9 @@ impl SegmentInfo {
     /// Returns whether the segment can hold keys of `shard`.
     pub fn overlaps(&self, shard: Shard) -> bool {
         let positions = compute_position_range(shard);
-        !self.is_empty() && self.first_position <= *positions.end() && *positions.start() <= self.last_position
+        !self.is_empty()
+            && self.first_position <= *positions.end()
+            && *positions.start() <= self.last_position
     }
 
     /// The bytes that `Segment::open` reads.
@@ -78,24 +80,32 @@ impl Metadata {
         output.write_varint(self.delete_count);
         output.write_u32(self.last_position);
         self.key_blocks.write(&mut output, Encoder::write_u32);
-        self.file_blocks.write(&mut output, |output, key| key.write(output, 0));
+        self.file_blocks
+            .write(&mut output, |output, key| key.write(output, 0));
         output.write_varint(self.physical_schemas.len() as u64);
         for schema in &self.physical_schemas {
             output.write_bytes(schema);
         }
         output.write_bytes(self.filter.words.as_flattened());
 
-        let length = u32::try_from(output.len()).map_err(|_| std::io::Error::other("segment metadata exceeds 4 GiB"))?;
+        let length = u32::try_from(output.len())
+            .map_err(|_| std::io::Error::other("segment metadata exceeds 4 GiB"))?;
         let checksum = crc32fast::hash(&output);
         for field in [length, checksum, FORMAT_VERSION, MAGIC] {
             output.write_u32(field);
         }
-        let info = self.describe_segment(self.file_blocks.end_offset() + output.len() as u64, checksum);
+        let info = self.describe_segment(
+            self.file_blocks.end_offset() + output.len() as u64,
+            checksum,
+        );
         Ok((output, info))
     }
 
     pub fn read(source: &dyn SegmentSource, size_bytes: u64) -> Result<(Self, SegmentInfo)> {
-        ensure_valid(size_bytes >= TRAILER_BYTES, "object is shorter than the trailer")?;
+        ensure_valid(
+            size_bytes >= TRAILER_BYTES,
+            "object is shorter than the trailer",
+        )?;
         let trailer_offset = size_bytes - TRAILER_BYTES;
         let trailer = source.read_range(trailer_offset..size_bytes)?;
         let mut trailer = Decoder(&trailer);
@@ -105,12 +115,21 @@ impl Metadata {
         if format_version != FORMAT_VERSION {
             return Err(IndexError::UnsupportedFormat(format_version));
         }
-        ensure_valid(length <= trailer_offset, "metadata length exceeds the object size")?;
+        ensure_valid(
+            length <= trailer_offset,
+            "metadata length exceeds the object size",
+        )?;
         let metadata_offset = trailer_offset - length;
         let bytes = source.read_range(metadata_offset..trailer_offset)?;
-        ensure_valid(crc32fast::hash(&bytes) == checksum, "metadata checksum mismatch")?;
+        ensure_valid(
+            crc32fast::hash(&bytes) == checksum,
+            "metadata checksum mismatch",
+        )?;
         let metadata = Self::decode(&mut Decoder(&bytes))?;
-        ensure_valid(metadata.file_blocks.end_offset() == metadata_offset, "block lengths do not match the object size")?;
+        ensure_valid(
+            metadata.file_blocks.end_offset() == metadata_offset,
+            "block lengths do not match the object size",
+        )?;
         let info = metadata.describe_segment(size_bytes, checksum);
         Ok((metadata, info))
     }
@@ -119,10 +138,22 @@ impl Metadata {
         let (entry_count, delete_count) = (input.read_varint()?, input.read_varint()?);
         let last_position = input.read_u32()?;
         let key_blocks = BlockIndex::read(input, 0, |input| input.read_u32())?;
-        let file_blocks = BlockIndex::read(input, key_blocks.end_offset(), |input| ItemKey::read(input, 0))?;
+        let file_blocks = BlockIndex::read(input, key_blocks.end_offset(), |input| {
+            ItemKey::read(input, 0)
+        })?;
         let physical_schemas = input.read_list(Decoder::read_owned_bytes)?;
-        let filter = Filter { words: input.read_bytes()?.as_chunks().0.to_vec() };
-        Ok(Self { entry_count, delete_count, last_position, key_blocks, file_blocks, physical_schemas, filter })
+        let filter = Filter {
+            words: input.read_bytes()?.as_chunks().0.to_vec(),
+        };
+        Ok(Self {
+            entry_count,
+            delete_count,
+            last_position,
+            key_blocks,
+            file_blocks,
+            physical_schemas,
+            filter,
+        })
     }
 
     fn describe_segment(&self, size_bytes: u64, checksum: u32) -> SegmentInfo {
@@ -133,7 +164,11 @@ impl Metadata {
             checksum,
             entry_count: self.entry_count,
             delete_count: self.delete_count,
-            first_position: self.key_blocks.handles.first().map_or(0, |handle| handle.first_key),
+            first_position: self
+                .key_blocks
+                .handles
+                .first()
+                .map_or(0, |handle| handle.first_key),
             last_position: self.last_position,
         }
     }

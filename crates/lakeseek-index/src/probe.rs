@@ -26,18 +26,31 @@ pub struct ProbeQuery<'a> {
 ///
 /// After `IndexError::NotFetched` the probe still attempts every read that does not depend on the
 /// missing bytes, so partial sources learn all the ranges of one round at once.
-pub fn probe_segments(segments: &[Segment], cache: &FileCache, query: ProbeQuery) -> Result<Vec<ProbeHit>> {
+pub fn probe_segments(
+    segments: &[Segment],
+    cache: &FileCache,
+    query: ProbeQuery,
+) -> Result<Vec<ProbeHit>> {
     let position = compute_position(query.key.as_bytes());
     let mut records = KeyRecords::default();
-    attempt_all(segments.iter().enumerate(), |(segment_index, segment)| {
-        match segment.find_key(query.key.as_bytes(), position)? {
-            Some(body) => records.read_matching(&body, segment_index, query.range, |file_id| query.live_files.contains(file_id)),
+    attempt_all(
+        segments.iter().enumerate(),
+        |(segment_index, segment)| match segment.find_key(query.key.as_bytes(), position)? {
+            Some(body) => records.read_matching(&body, segment_index, query.range, |file_id| {
+                query.live_files.contains(file_id)
+            }),
             None => Ok(()),
-        }
-    })?;
+        },
+    )?;
     let mut hits = Vec::with_capacity(records.entries.len());
     attempt_all(records.entries, |(segment_index, stored)| {
-        hits.extend(resolve_entry(&segments[segment_index], cache, stored, &records.deletes, query.version)?);
+        hits.extend(resolve_entry(
+            &segments[segment_index],
+            cache,
+            stored,
+            &records.deletes,
+            query.version,
+        )?);
         Ok(())
     })?;
     hits.sort_unstable_by_key(|hit| get_sort_key(&hit.entry));
@@ -45,7 +58,10 @@ pub fn probe_segments(segments: &[Segment], cache: &FileCache, query: ProbeQuery
 }
 
 /// Like `try_for_each`, but `NotFetched` is returned only after every item was attempted.
-fn attempt_all<T>(items: impl IntoIterator<Item = T>, mut operation: impl FnMut(T) -> Result<()>) -> Result<()> {
+fn attempt_all<T>(
+    items: impl IntoIterator<Item = T>,
+    mut operation: impl FnMut(T) -> Result<()>,
+) -> Result<()> {
     let mut result = Ok(());
     for item in items {
         match operation(item) {
@@ -57,8 +73,17 @@ fn attempt_all<T>(items: impl IntoIterator<Item = T>, mut operation: impl FnMut(
 }
 
 /// Applies `deletes`, and attaches the file record and page directory if any row remains.
-fn resolve_entry(segment: &Segment, cache: &FileCache, stored: StoredEntry, deletes: &Deletes, version: Version) -> Result<Option<ProbeHit>> {
-    let StoredEntry { mut entry, is_paged } = stored;
+fn resolve_entry(
+    segment: &Segment,
+    cache: &FileCache,
+    stored: StoredEntry,
+    deletes: &Deletes,
+    version: Version,
+) -> Result<Option<ProbeHit>> {
+    let StoredEntry {
+        mut entry,
+        is_paged,
+    } = stored;
     deletes.remove_deleted_rows(&mut entry, version);
     if entry.rows.is_empty() {
         return Ok(None);
@@ -68,7 +93,8 @@ fn resolve_entry(segment: &Segment, cache: &FileCache, stored: StoredEntry, dele
         return Ok(None);
     }
     if is_paged {
-        entry.location = Location::Pages(cache.load_directory(segment, entry.file_id, get_first_row(&entry))?);
+        entry.location =
+            Location::Pages(cache.load_directory(segment, entry.file_id, get_first_row(&entry))?);
     }
     Ok(Some(ProbeHit { file, entry }))
 }

@@ -27,17 +27,28 @@ impl Segment {
     pub fn open(source: Arc<dyn SegmentSource>, expected: &SegmentInfo) -> Result<Self> {
         let (metadata, info) = Metadata::read(&*source, expected.size_bytes)?;
         ensure_valid(info == *expected, "metadata does not match the manifest")?;
-        Ok(Self { source, metadata: Arc::new(metadata), info })
+        Ok(Self {
+            source,
+            metadata: Arc::new(metadata),
+            info,
+        })
     }
 
     pub fn from_bytes(bytes: Bytes) -> Result<Self> {
         let (metadata, info) = Metadata::read(&bytes, bytes.len() as u64)?;
-        Ok(Self { source: Arc::new(bytes), metadata: Arc::new(metadata), info })
+        Ok(Self {
+            source: Arc::new(bytes),
+            metadata: Arc::new(metadata),
+            info,
+        })
     }
 
     /// Returns the same segment, reading its blocks from `source`.
     pub fn with_source(&self, source: Arc<dyn SegmentSource>) -> Self {
-        Self { source, ..self.clone() }
+        Self {
+            source,
+            ..self.clone()
+        }
     }
 
     pub fn info(&self) -> &SegmentInfo {
@@ -78,7 +89,10 @@ impl Segment {
         let Some(block_index) = self.metadata.key_blocks.find_block(position) else {
             return Ok(None);
         };
-        let block = self.metadata.key_blocks.read_block(&*self.source, block_index)?;
+        let block = self
+            .metadata
+            .key_blocks
+            .read_block(&*self.source, block_index)?;
         let mut input = Decoder(&block);
         while !input.is_empty() {
             let (stored_key, body) = (input.read_bytes()?, input.read_bytes()?);
@@ -90,7 +104,10 @@ impl Segment {
     }
 
     pub(crate) fn read_file(&self, file_id: FileId) -> Result<Arc<FileRecord>> {
-        match self.find_item(ItemKey { file_id, first_row: None })? {
+        match self.find_item(ItemKey {
+            file_id,
+            first_row: None,
+        })? {
             Some((_, Item::File(file))) => Ok(file),
             _ => Err(IndexError::MissingFile(file_id)),
         }
@@ -98,8 +115,17 @@ impl Segment {
 
     /// Returns the file's last page directory that starts at or before `row`.
     pub(crate) fn read_directory(&self, file_id: FileId, row: u64) -> Result<PagedRowGroup> {
-        match self.find_item(ItemKey { file_id, first_row: Some(row) })? {
-            Some((ItemKey { first_row: Some(first_row), .. }, Item::Directory(bytes))) => decode_directory(&bytes, first_row),
+        match self.find_item(ItemKey {
+            file_id,
+            first_row: Some(row),
+        })? {
+            Some((
+                ItemKey {
+                    first_row: Some(first_row),
+                    ..
+                },
+                Item::Directory(bytes),
+            )) => decode_directory(&bytes, first_row),
             _ => Err(IndexError::MissingFile(file_id)),
         }
     }
@@ -109,11 +135,22 @@ impl Segment {
         let Some(block_index) = self.metadata.file_blocks.find_block(target) else {
             return Ok(None);
         };
-        Ok(self.read_file_block(block_index, |key| key.file_id == target.file_id && key <= target)?.pop())
+        Ok(self
+            .read_file_block(block_index, |key| {
+                key.file_id == target.file_id && key <= target
+            })?
+            .pop())
     }
 
-    pub(crate) fn read_file_block(&self, block_index: usize, is_selected: impl Fn(ItemKey) -> bool) -> Result<Vec<(ItemKey, Item)>> {
-        let block = self.metadata.file_blocks.read_block(&*self.source, block_index)?;
+    pub(crate) fn read_file_block(
+        &self,
+        block_index: usize,
+        is_selected: impl Fn(ItemKey) -> bool,
+    ) -> Result<Vec<(ItemKey, Item)>> {
+        let block = self
+            .metadata
+            .file_blocks
+            .read_block(&*self.source, block_index)?;
         read_items(&block, &self.metadata.physical_schemas, is_selected)
     }
 }

@@ -23,7 +23,11 @@ struct BlockWriter<K> {
 
 impl<K: Copy + Ord> BlockWriter<K> {
     fn new(start_offset: u64) -> Self {
-        Self { block: Vec::new(), first_key: None, index: BlockIndex::new(start_offset) }
+        Self {
+            block: Vec::new(),
+            first_key: None,
+            index: BlockIndex::new(start_offset),
+        }
     }
 
     fn start_record(&mut self, key: K) -> &mut Vec<u8> {
@@ -66,7 +70,12 @@ impl<W: Write> SegmentWriter<W> {
     }
 
     /// Appends a key, unless it has no records. Keys must ascend by position, then bytes.
-    pub fn write_key(&mut self, position: Position, key: &[u8], records: &mut KeyRecords) -> Result<()> {
+    pub fn write_key(
+        &mut self,
+        position: Position,
+        key: &[u8],
+        records: &mut KeyRecords,
+    ) -> Result<()> {
         if records.record_count() == 0 {
             return Ok(());
         }
@@ -75,7 +84,9 @@ impl<W: Write> SegmentWriter<W> {
         records.write_body(&mut self.body);
         // Keys with equal positions share a block, so a probe reads exactly one. Apart from that,
         // a large key gets a block of its own and costs its neighbors nothing.
-        if position != self.last_position && self.key_blocks.block.len() + key.len() + self.body.len() > KEY_BLOCK_BYTES {
+        if position != self.last_position
+            && self.key_blocks.block.len() + key.len() + self.body.len() > KEY_BLOCK_BYTES
+        {
             self.key_blocks.flush_block(&mut self.output)?;
         }
         let block = self.key_blocks.start_record(position);
@@ -91,7 +102,10 @@ impl<W: Write> SegmentWriter<W> {
     }
 
     /// Writes `file_table`, whose keys must strictly ascend, then the metadata.
-    pub fn finish(mut self, file_table: impl Iterator<Item = Result<(ItemKey, Item)>>) -> Result<SegmentInfo> {
+    pub fn finish(
+        mut self,
+        file_table: impl Iterator<Item = Result<(ItemKey, Item)>>,
+    ) -> Result<SegmentInfo> {
         self.key_blocks.flush_block(&mut self.output)?;
         let mut file_blocks = BlockWriter::new(self.key_blocks.index.end_offset());
         let mut item_writer = ItemWriter::default();
