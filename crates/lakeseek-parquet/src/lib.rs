@@ -12,6 +12,7 @@ mod format;
 mod layout;
 mod scan;
 mod schema;
+pub mod writer;
 
 pub use decode::RowDecoder;
 pub use error::{DecodeError, ScanError, SourceError};

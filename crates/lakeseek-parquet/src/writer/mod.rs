@@ -1,0 +1,162 @@
+//! The clustered writer: standard Parquet with small row groups that end at key boundaries, so
+//! that a lookup reads one short byte range per file.
+
+mod boundaries;
+mod encoder;
+mod options;
+mod summary;
+
+use std::io::Write;
+
+use arrow::array::RecordBatch;
+use arrow::compute::{concat_batches, partition};
+use arrow::datatypes::SchemaRef;
+use arrow::error::ArrowError;
+use parquet::errors::ParquetError;
+use parquet::file::writer::SerializedFileWriter;
+
+use boundaries::{BoundaryPlanner, RowLimits};
+use encoder::{EncodedRowGroup, RowGroupEncoder};
+pub use options::{ColumnEncoding, ColumnOptions, WriterOptions};
+pub use parquet::basic::{Compression, ZstdLevel};
+pub use summary::{ColumnSummary, FileSummary};
+
+/// Row group ordinals are 16-bit signed integers.
+const MAX_ROW_GROUPS: usize = i16::MAX as usize;
+/// Row groups grow once fewer ordinals than this remain, so that an oversized file still fits.
+const RESERVED_ROW_GROUPS: usize = 2048;
+/// How many rows are encoded on trial for the first size estimate.
+const SAMPLE_ROWS: usize = 512;
+/// The weight that the size estimate keeps of earlier row groups when it adds one.
+const ESTIMATE_DECAY: f64 = 0.8;
+
+#[derive(Debug, thiserror::Error)]
+pub enum WriteError {
+    #[error("encoding {encoding:?} does not support column {column} of type {physical_type}")]
+    UnsupportedEncoding {
+        column: String,
+        encoding: ColumnEncoding,
+        physical_type: parquet::basic::Type,
+    },
+    #[error("invalid input for the clustered writer: {0}")]
+    Input(#[from] ArrowError),
+    #[error("cannot write Parquet: {0}")]
+    Parquet(#[from] ParquetError),
+}
+
+/// Writes one file from rows that are sorted by key and then by order column.
+///
+/// Unsorted input gives a correct file that is slower to look up. The footer is held in memory, at
+/// about 500 bytes per column chunk, so start a new file after a few hundred megabytes. After an
+/// error, discard the writer and its output.
+pub struct ClusteredWriter<W: Write + Send> {
+    file: SerializedFileWriter<W>,
+    encoder: RowGroupEncoder,
+    planner: BoundaryPlanner,
+    schema: SchemaRef,
+    key_index: usize,
+    row_group_bytes: usize,
+    key_split_factor: usize,
+    buffered_batches: Vec<RecordBatch>,
+    buffered_rows: usize,
+    /// Decaying sums over the encoded row groups.
+    recent_rows: f64,
+    recent_bytes: f64,
+}
+
+impl<W: Write + Send> ClusteredWriter<W> {
+    /// Starts a file. The `PARQUET:field_id` metadata of `schema` becomes Parquet field ids.
+    pub fn new(output: W, schema: SchemaRef, options: &WriterOptions) -> Result<Self, WriteError> {
+        options.check_column_names(&schema)?;
+        let key_index = schema.index_of(&options.key_column)?;
+        let (encoder, file) = RowGroupEncoder::start_file(output, schema.clone(), options)?;
+        Ok(Self {
+            file,
+            encoder,
+            planner: BoundaryPlanner::default(),
+            schema,
+            key_index,
+            row_group_bytes: options.row_group_bytes,
+            key_split_factor: options.key_split_factor.max(1),
+            buffered_batches: Vec::new(),
+            buffered_rows: 0,
+            recent_rows: 0.0,
+            recent_bytes: 0.0,
+        })
+    }
+
+    /// Appends rows whose column types match the schema. A key may continue in the next batch.
+    pub fn write(&mut self, batch: &RecordBatch) -> Result<(), WriteError> {
+        let batch = RecordBatch::try_new(self.schema.clone(), batch.columns().to_vec())?;
+        self.buffered_rows += batch.num_rows();
+        self.buffered_batches.push(batch);
+        // Waiting for twice the lookahead bounds how often a buffered row is copied.
+        let flush_rows = self.compute_limits().map_or(SAMPLE_ROWS, |limits| {
+            limits.lookahead_rows().saturating_mul(2)
+        });
+        if self.buffered_rows >= flush_rows {
+            self.flush_row_groups(false)?;
+        }
+        Ok(())
+    }
+
+    /// The size of the row groups written so far, without buffered rows and the footer.
+    pub fn bytes_written(&self) -> u64 {
+        self.file.bytes_written() as u64
+    }
+
+    /// Writes the remaining rows and the footer, and flushes the output.
+    pub fn finish(mut self) -> Result<FileSummary, WriteError> {
+        self.flush_row_groups(true)?;
+        let metadata = self.file.finish()?;
+        Ok(FileSummary::from_metadata(&metadata, self.bytes_written()))
+    }
+
+    /// Writes every row group whose end cannot depend on later input.
+    fn flush_row_groups(&mut self, is_end_of_input: bool) -> Result<(), WriteError> {
+        let rows = concat_batches(&self.schema, &self.buffered_batches)?;
+        let key_runs = partition(std::slice::from_ref(rows.column(self.key_index)))?.ranges();
+        let mut start = 0;
+        while start < rows.num_rows() {
+            let Some(limits) = self.compute_limits() else {
+                self.encode_and_measure(&rows.slice(0, rows.num_rows().min(SAMPLE_ROWS)))?;
+                continue;
+            };
+            if !is_end_of_input && rows.num_rows() - start < limits.lookahead_rows() {
+                break;
+            }
+            let end = self.planner.find_end(&key_runs, start, limits);
+            self.encode_and_measure(&rows.slice(start, end - start))?
+                .append_to(&mut self.file)?;
+            start = end;
+        }
+        self.buffered_rows = rows.num_rows() - start;
+        self.buffered_batches = vec![rows.slice(start, self.buffered_rows)];
+        Ok(())
+    }
+
+    fn encode_and_measure(&mut self, rows: &RecordBatch) -> Result<EncodedRowGroup, WriteError> {
+        let row_group = self.encoder.encode(rows)?;
+        self.recent_rows = self.recent_rows * ESTIMATE_DECAY + rows.num_rows() as f64;
+        self.recent_bytes = self.recent_bytes * ESTIMATE_DECAY + row_group.size_bytes() as f64;
+        Ok(row_group)
+    }
+
+    /// Returns `None` until a row group has been measured.
+    fn compute_limits(&self) -> Option<RowLimits> {
+        if self.recent_rows == 0.0 {
+            return None;
+        }
+        let remaining_ordinals =
+            MAX_ROW_GROUPS.saturating_sub(self.file.flushed_row_groups().len());
+        let growth = (RESERVED_ROW_GROUPS as f64 / remaining_ordinals as f64)
+            .max(1.0)
+            .powi(2);
+        let target_bytes = self.row_group_bytes as f64 * growth;
+        let target_rows = ((target_bytes * self.recent_rows / self.recent_bytes) as usize).max(1);
+        Some(RowLimits {
+            target_rows,
+            max_key_rows: target_rows.saturating_mul(self.key_split_factor),
+        })
+    }
+}

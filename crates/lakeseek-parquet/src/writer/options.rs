@@ -1,0 +1,158 @@
+//! Layout options of the clustered writer.
+
+use std::collections::BTreeMap;
+
+use arrow::datatypes::Schema;
+use parquet::basic::{Compression, Encoding, Type as PhysicalType, ZstdLevel};
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
+
+use super::WriteError;
+
+const DEFAULT_ZSTD_LEVEL: i32 = 3;
+
+/// How the values of a column are encoded before compression.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ColumnEncoding {
+    Dictionary,
+    Plain,
+    /// `DELTA_BINARY_PACKED` for integers, `DELTA_BYTE_ARRAY` for strings and binary values.
+    Delta,
+    /// `DELTA_LENGTH_BYTE_ARRAY`, for strings and binary values.
+    DeltaLength,
+    /// `BYTE_STREAM_SPLIT`, for fixed-width values.
+    ByteStreamSplit,
+}
+
+/// Overrides for one top-level column. They apply to all of its leaves.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ColumnOptions {
+    /// Defaults to `Delta` for the order column and `Dictionary` for the others.
+    pub encoding: Option<ColumnEncoding>,
+    /// Defaults to [`WriterOptions::compression`].
+    pub compression: Option<Compression>,
+    /// Whether row groups store bounds and null counts. Defaults to true for the key and order
+    /// columns only, because statistics enlarge a footer that has thousands of row groups.
+    pub statistics: Option<bool>,
+}
+
+/// The layout of a clustered file. Sizes are compressed sizes, estimated from earlier row groups.
+#[derive(Clone, Debug)]
+pub struct WriterOptions {
+    pub key_column: String,
+    pub order_column: Option<String>,
+    /// A row group ends at the key boundary nearest to this size.
+    pub row_group_bytes: usize,
+    /// A key larger than this many row groups is split into row groups of `row_group_bytes`, so
+    /// that a lookup of a time range reads only a part of it.
+    pub key_split_factor: usize,
+    pub compression: Compression,
+    /// Overrides by top-level column name.
+    pub columns: BTreeMap<String, ColumnOptions>,
+}
+
+impl WriterOptions {
+    /// The recommended layout: zstd row groups of 16 KiB, with keys above 64 KiB split.
+    pub fn new(key_column: &str, order_column: Option<&str>) -> Self {
+        Self {
+            key_column: key_column.to_owned(),
+            order_column: order_column.map(str::to_owned),
+            row_group_bytes: 16 * 1024,
+            key_split_factor: 4,
+            compression: Compression::ZSTD(
+                ZstdLevel::try_new(DEFAULT_ZSTD_LEVEL).unwrap_or_default(),
+            ),
+            columns: BTreeMap::new(),
+        }
+    }
+
+    #[must_use]
+    pub fn with_encoding(mut self, column: &str, encoding: ColumnEncoding) -> Self {
+        self.columns.entry(column.to_owned()).or_default().encoding = Some(encoding);
+        self
+    }
+
+    pub(super) fn check_column_names(&self, schema: &Schema) -> Result<(), WriteError> {
+        for name in self.columns.keys().chain(&self.order_column) {
+            schema.index_of(name)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn get_compression(&self, leaf: &ColumnDescriptor) -> Compression {
+        self.get_overrides(leaf)
+            .compression
+            .unwrap_or(self.compression)
+    }
+
+    fn get_overrides(&self, leaf: &ColumnDescriptor) -> ColumnOptions {
+        self.columns
+            .get(get_root_name(leaf))
+            .copied()
+            .unwrap_or_default()
+    }
+
+    /// The properties of the `parquet` crate's column writers. They leave zstd columns
+    /// uncompressed, for [`super::encoder`] to compress.
+    pub(super) fn build_properties(
+        &self,
+        schema: &SchemaDescriptor,
+    ) -> Result<WriterProperties, WriteError> {
+        let mut builder = WriterProperties::builder()
+            .set_statistics_enabled(EnabledStatistics::None)
+            .set_offset_index_disabled(true);
+        for leaf in schema.columns() {
+            let path = leaf.path();
+            let overrides = self.get_overrides(leaf);
+            let is_key = get_root_name(leaf) == self.key_column;
+            let is_order = Some(get_root_name(leaf)) == self.order_column.as_deref();
+            if overrides.statistics.unwrap_or(is_key || is_order) {
+                builder =
+                    builder.set_column_statistics_enabled(path.clone(), EnabledStatistics::Chunk);
+            }
+            let compression = self.get_compression(leaf);
+            if !matches!(compression, Compression::ZSTD(_)) {
+                builder = builder.set_column_compression(path.clone(), compression);
+            }
+            let encoding = overrides
+                .encoding
+                .or(is_order.then_some(ColumnEncoding::Delta));
+            if let Some(encoding) =
+                encoding.filter(|&encoding| encoding != ColumnEncoding::Dictionary)
+            {
+                builder = builder
+                    .set_column_dictionary_enabled(path.clone(), false)
+                    .set_column_encoding(path.clone(), resolve_encoding(encoding, leaf)?);
+            }
+        }
+        Ok(builder.build())
+    }
+}
+
+fn get_root_name(leaf: &ColumnDescriptor) -> &str {
+    leaf.path().parts().first().map_or("", String::as_str)
+}
+
+fn resolve_encoding(
+    encoding: ColumnEncoding,
+    leaf: &ColumnDescriptor,
+) -> Result<Encoding, WriteError> {
+    use PhysicalType::{BYTE_ARRAY, DOUBLE, FIXED_LEN_BYTE_ARRAY, FLOAT, INT32, INT64};
+    match (encoding, leaf.physical_type()) {
+        (ColumnEncoding::Plain, _) => Ok(Encoding::PLAIN),
+        (ColumnEncoding::Delta, INT32 | INT64) => Ok(Encoding::DELTA_BINARY_PACKED),
+        (ColumnEncoding::Delta, BYTE_ARRAY | FIXED_LEN_BYTE_ARRAY) => {
+            Ok(Encoding::DELTA_BYTE_ARRAY)
+        }
+        (ColumnEncoding::DeltaLength, BYTE_ARRAY) => Ok(Encoding::DELTA_LENGTH_BYTE_ARRAY),
+        (
+            ColumnEncoding::ByteStreamSplit,
+            INT32 | INT64 | FLOAT | DOUBLE | FIXED_LEN_BYTE_ARRAY,
+        ) => Ok(Encoding::BYTE_STREAM_SPLIT),
+        (_, physical_type) => Err(WriteError::UnsupportedEncoding {
+            column: leaf.path().string(),
+            encoding,
+            physical_type,
+        }),
+    }
+}

@@ -1,0 +1,84 @@
+//! The `[catalogs.NAME]` section of the configuration file.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// How to reach one Iceberg catalog. `Debug` output omits everything that can hold a secret.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "lowercase")]
+pub enum CatalogConfig {
+    Sql(SqlCatalogConfig),
+    Rest(RestCatalogConfig),
+}
+
+impl CatalogConfig {
+    /// A REST catalog if `uri` is an HTTP URL, otherwise a SQL catalog, with default settings.
+    pub fn from_uri(uri: impl Into<String>) -> Self {
+        let uri = uri.into();
+        if uri.starts_with("http://") || uri.starts_with("https://") {
+            return Self::Rest(RestCatalogConfig {
+                uri,
+                ..Default::default()
+            });
+        }
+        Self::Sql(SqlCatalogConfig { uri, name: None })
+    }
+}
+
+/// A catalog in the tables that PyIceberg's `SqlCatalog` and Java's `JdbcCatalog` share.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SqlCatalogConfig {
+    /// A SQLite or PostgreSQL URI, in SQLAlchemy, JDBC or libpq spelling.
+    pub uri: String,
+    /// The value of the `catalog_name` column. Defaults to the name of the section.
+    #[serde(
+        default,
+        alias = "catalog_name",
+        skip_serializing_if = "Option::is_none"
+    )]
+    pub name: Option<String>,
+}
+
+/// A catalog that implements the Iceberg REST protocol.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RestCatalogConfig {
+    /// The base URL, without `/v1`.
+    pub uri: String,
+    /// The warehouse to request from the server.
+    pub warehouse: Option<String>,
+    /// The path prefix after `/v1`, unless the server overrides it.
+    pub prefix: Option<String>,
+    /// A fixed bearer token.
+    pub token: Option<String>,
+    /// OAuth2 client credentials, as `CLIENT_ID:CLIENT_SECRET` or a secret alone.
+    pub credential: Option<String>,
+    /// The OAuth2 token endpoint. Defaults to `{uri}/v1/oauth/tokens`.
+    pub oauth2_server_uri: Option<String>,
+    /// The OAuth2 scope. Defaults to `catalog`.
+    pub scope: Option<String>,
+    /// Headers added to every catalog request.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub headers: BTreeMap<String, String>,
+}
+
+impl fmt::Debug for SqlCatalogConfig {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("SqlCatalogConfig")
+            .field("name", &self.name)
+            .finish_non_exhaustive()
+    }
+}
+
+impl fmt::Debug for RestCatalogConfig {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("RestCatalogConfig")
+            .field("warehouse", &self.warehouse)
+            .finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,113 @@
+//! Authentication of REST catalog requests.
+
+use std::time::Duration;
+
+use reqwest::{Client, RequestBuilder};
+use serde::Deserialize;
+use tokio::sync::Mutex;
+use tokio::time::Instant;
+
+use crate::catalog::{CatalogError, RestCatalogConfig};
+
+/// The share of a token's lifetime after which it is replaced.
+const REFRESH_FRACTION: f64 = 0.8;
+const DEFAULT_TOKEN_LIFETIME_SECONDS: u32 = 3600;
+
+pub(super) enum Authenticator {
+    Anonymous,
+    Bearer(String),
+    OAuth2(ClientCredentials),
+}
+
+impl Authenticator {
+    pub fn new(config: &RestCatalogConfig, api_url: &str) -> Result<Self, CatalogError> {
+        match (&config.token, &config.credential) {
+            (None, None) => Ok(Self::Anonymous),
+            (Some(token), None) => Ok(Self::Bearer(token.clone())),
+            (None, Some(credential)) => Ok(Self::OAuth2(ClientCredentials {
+                token_url: config
+                    .oauth2_server_uri
+                    .clone()
+                    .unwrap_or_else(|| format!("{api_url}/oauth/tokens")),
+                credential: credential.clone(),
+                scope: config.scope.as_deref().unwrap_or("catalog").to_owned(),
+                token: Mutex::default(),
+            })),
+            (Some(_), Some(_)) => Err(CatalogError::InvalidConfig(
+                "set either token or credential, not both".to_owned(),
+            )),
+        }
+    }
+
+    /// Adds credentials to an otherwise complete request.
+    pub async fn authenticate(
+        &self,
+        client: &Client,
+        request: RequestBuilder,
+    ) -> Result<RequestBuilder, CatalogError> {
+        Ok(match self {
+            Self::Anonymous => request,
+            Self::Bearer(token) => request.bearer_auth(token),
+            Self::OAuth2(credentials) => request.bearer_auth(credentials.get_token(client).await?),
+        })
+    }
+
+    /// Discards a token that the server rejected. Returns whether a new one can be requested.
+    pub async fn invalidate_token(&self) -> bool {
+        let Self::OAuth2(credentials) = self else {
+            return false;
+        };
+        *credentials.token.lock().await = None;
+        true
+    }
+}
+
+/// The OAuth2 client credentials grant.
+pub(super) struct ClientCredentials {
+    token_url: String,
+    credential: String,
+    scope: String,
+    token: Mutex<Option<CachedToken>>,
+}
+
+struct CachedToken {
+    value: String,
+    refresh_time: Instant,
+}
+
+#[derive(Deserialize)]
+struct TokenResponse {
+    access_token: String,
+    expires_in: Option<u32>,
+}
+
+impl ClientCredentials {
+    async fn get_token(&self, client: &Client) -> Result<String, CatalogError> {
+        let mut cached = self.token.lock().await;
+        let now = Instant::now();
+        if let Some(token) = cached.as_ref().filter(|token| now < token.refresh_time) {
+            return Ok(token.value.clone());
+        }
+        let response = self.request_token(client).await?;
+        let lifetime_seconds = response
+            .expires_in
+            .unwrap_or(DEFAULT_TOKEN_LIFETIME_SECONDS);
+        *cached = Some(CachedToken {
+            value: response.access_token.clone(),
+            refresh_time: now
+                + Duration::from_secs(lifetime_seconds.into()).mul_f64(REFRESH_FRACTION),
+        });
+        Ok(response.access_token)
+    }
+
+    async fn request_token(&self, client: &Client) -> reqwest::Result<TokenResponse> {
+        let mut form = vec![("grant_type", "client_credentials"), ("scope", &self.scope)];
+        match self.credential.split_once(':') {
+            Some((id, secret)) => form.extend([("client_id", id), ("client_secret", secret)]),
+            None => form.push(("client_secret", &self.credential)),
+        }
+        // The body of an error is discarded because it can repeat the secret.
+        let response = client.post(&self.token_url).form(&form).send().await?;
+        response.error_for_status()?.json().await
+    }
+}

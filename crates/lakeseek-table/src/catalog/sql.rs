@@ -1,0 +1,270 @@
+//! The SQL catalog: one row per table, committed by compare-and-swap on its metadata location.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bytes::Bytes;
+use iceberg::spec::TableMetadata;
+use lakeseek_storage::Storage;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use sqlx::AnyPool;
+use sqlx::any::{AnyArguments, AnyPoolOptions};
+
+use super::sql_uri::{Database, parse_database_uri};
+use super::{
+    CatalogError, DELETE_AFTER_COMMIT_PROPERTY, LoadedTable, MetadataCommit, SqlCatalogConfig,
+    TableName, read_metadata_file,
+};
+
+const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
+
+const CREATE_CATALOG_TABLES: [&str; 2] = [
+    "CREATE TABLE IF NOT EXISTS iceberg_tables (
+        catalog_name VARCHAR(255) NOT NULL,
+        table_namespace VARCHAR(255) NOT NULL,
+        table_name VARCHAR(255) NOT NULL,
+        metadata_location VARCHAR(1000),
+        previous_metadata_location VARCHAR(1000),
+        iceberg_type VARCHAR(5) DEFAULT 'TABLE',
+        PRIMARY KEY (catalog_name, table_namespace, table_name))",
+    "CREATE TABLE IF NOT EXISTS iceberg_namespace_properties (
+        catalog_name VARCHAR(255) NOT NULL,
+        namespace VARCHAR(255) NOT NULL,
+        property_key VARCHAR(255) NOT NULL,
+        property_value VARCHAR(1000) NOT NULL,
+        PRIMARY KEY (catalog_name, namespace, property_key))",
+];
+const INSERT_NAMESPACE: &str = "INSERT INTO iceberg_namespace_properties
+    (catalog_name, namespace, property_key, property_value)
+    VALUES ($1, $2, 'exists', 'true') ON CONFLICT DO NOTHING";
+
+// No statement names `iceberg_type`, which older catalogs lack. A null there means a table.
+const SELECT_TABLE: &str = "SELECT catalog_name, metadata_location FROM iceberg_tables
+    WHERE table_namespace = $1 AND table_name = $2 AND metadata_location IS NOT NULL
+    ORDER BY catalog_name = $3 DESC LIMIT 1";
+const INSERT_TABLE: &str = "INSERT INTO iceberg_tables
+    (catalog_name, table_namespace, table_name, metadata_location)
+    VALUES ($1, $2, $3, $4) ON CONFLICT DO NOTHING";
+const SWAP_METADATA_LOCATION: &str = "UPDATE iceberg_tables
+    SET metadata_location = $4, previous_metadata_location = $5
+    WHERE catalog_name = $1 AND table_namespace = $2 AND table_name = $3
+    AND metadata_location = $5";
+const DELETE_TABLE: &str = "DELETE FROM iceberg_tables
+    WHERE catalog_name = $1 AND table_namespace = $2 AND table_name = $3";
+
+pub(super) struct SqlCatalog {
+    name: String,
+    pool: AnyPool,
+    sqlite_path: Option<PathBuf>,
+    storage: Storage,
+}
+
+impl SqlCatalog {
+    pub fn new(
+        name: &str,
+        config: &SqlCatalogConfig,
+        storage: Storage,
+    ) -> Result<Self, CatalogError> {
+        sqlx::any::install_default_drivers();
+        let (url, sqlite_path) = match parse_database_uri(&config.uri)? {
+            Database::Postgres(url) => (url, None),
+            Database::Sqlite(path) => {
+                let url = format!(
+                    "sqlite:{}",
+                    utf8_percent_encode(&path.to_string_lossy(), NON_ALPHANUMERIC)
+                );
+                (url, Some(path))
+            }
+        };
+        let pool = AnyPoolOptions::new()
+            .max_connections(2)
+            .acquire_timeout(QUERY_TIMEOUT / 2)
+            .connect_lazy(&url)?;
+        let name = config.name.as_deref().unwrap_or(name).to_owned();
+        Ok(Self {
+            name,
+            pool,
+            sqlite_path,
+            storage,
+        })
+    }
+
+    pub async fn load_table(
+        &self,
+        name: TableName<'_>,
+        cached: Option<LoadedTable>,
+    ) -> Result<LoadedTable, CatalogError> {
+        let location = self.get_metadata_location(name).await?;
+        match cached {
+            Some(cached) if cached.metadata_location == location => Ok(cached),
+            _ => read_metadata_file(&self.storage, &location).await,
+        }
+    }
+
+    async fn get_metadata_location(&self, name: TableName<'_>) -> Result<String, CatalogError> {
+        // SQLite's own error for a missing file does not name the path.
+        if let Some(path) = &self.sqlite_path {
+            std::fs::metadata(path).map_err(|source| CatalogError::SqliteFile {
+                path: path.clone(),
+                source,
+            })?;
+        }
+        let query = sqlx::query_as::<_, (String, String)>(SELECT_TABLE)
+            .bind(name.namespace)
+            .bind(name.table)
+            .bind(&self.name);
+        let mut rows = tokio::time::timeout(QUERY_TIMEOUT, query.fetch_all(&self.pool))
+            .await
+            .map_err(|elapsed| sqlx::Error::Io(elapsed.into()))??;
+        match rows.pop() {
+            Some((catalog_name, location)) if catalog_name == self.name => Ok(location),
+            Some((actual, _)) => Err(CatalogError::CatalogNameMismatch {
+                table: name.to_string(),
+                configured: self.name.clone(),
+                actual,
+            }),
+            None => Err(name.to_not_found_error(&self.name)),
+        }
+    }
+
+    pub async fn create_namespace(&self, namespace: &str) -> Result<(), CatalogError> {
+        // An empty file is a valid database. An existing file must not be opened here, because
+        // closing it would release the POSIX locks of this process's SQLite connections.
+        if let Some(path) = &self.sqlite_path
+            && let Err(source) = std::fs::File::create_new(path)
+            && source.kind() != std::io::ErrorKind::AlreadyExists
+        {
+            return Err(CatalogError::SqliteFile {
+                path: path.clone(),
+                source,
+            });
+        }
+        for statement in CREATE_CATALOG_TABLES {
+            sqlx::query(statement).execute(&self.pool).await?;
+        }
+        sqlx::query(INSERT_NAMESPACE)
+            .bind(&self.name)
+            .bind(namespace)
+            .execute(&self.pool)
+            .await?;
+        Ok(())
+    }
+
+    pub async fn create_table(
+        &self,
+        name: TableName<'_>,
+        metadata: &TableMetadata,
+    ) -> Result<(), CatalogError> {
+        let written = self.write_metadata_file(metadata, 0).await?;
+        self.register_table(name, &written.metadata_location).await
+    }
+
+    pub async fn register_table(
+        &self,
+        name: TableName<'_>,
+        metadata_location: &str,
+    ) -> Result<(), CatalogError> {
+        let insert = self.bind_table(INSERT_TABLE, name).bind(metadata_location);
+        match insert.execute(&self.pool).await?.rows_affected() {
+            0 => Err(CatalogError::TableAlreadyExists(name.to_string())),
+            _ => Ok(()),
+        }
+    }
+
+    pub async fn drop_table(&self, name: TableName<'_>) -> Result<(), CatalogError> {
+        let delete = self.bind_table(DELETE_TABLE, name);
+        match delete.execute(&self.pool).await?.rows_affected() {
+            0 => Err(name.to_not_found_error(&self.name)),
+            _ => Ok(()),
+        }
+    }
+
+    pub async fn commit_table(
+        &self,
+        name: TableName<'_>,
+        commit: MetadataCommit<'_>,
+    ) -> Result<Option<LoadedTable>, CatalogError> {
+        let MetadataCommit {
+            base_location,
+            base,
+            updates,
+            ..
+        } = commit;
+        let builder = base.clone().into_builder(Some(base_location.to_owned()));
+        let built = updates
+            .into_iter()
+            .try_fold(builder, |builder, update| update.apply(builder))
+            .and_then(|builder| builder.build())
+            .map_err(|error| CatalogError::from_metadata_error(base_location, error))?;
+        let version =
+            parse_metadata_version(base_location).map_or(0, |version| u64::from(version) + 1);
+        let written = self.write_metadata_file(&built.metadata, version).await?;
+
+        let swap = self
+            .bind_table(SWAP_METADATA_LOCATION, name)
+            .bind(&written.metadata_location)
+            .bind(base_location);
+        if swap.execute(&self.pool).await?.rows_affected() == 0 {
+            self.delete_metadata_file(&written.metadata_location).await;
+            return Ok(None);
+        }
+        let delete_after_commit = built
+            .metadata
+            .properties()
+            .get(DELETE_AFTER_COMMIT_PROPERTY);
+        if delete_after_commit.is_some_and(|value| value.eq_ignore_ascii_case("true")) {
+            for expired in &built.expired_metadata_logs {
+                self.delete_metadata_file(&expired.metadata_file).await;
+            }
+        }
+        Ok(Some(written))
+    }
+
+    /// Binds `$1` to `$3` of `statement` to the primary key of the table's row.
+    fn bind_table<'a>(
+        &'a self,
+        statement: &'a str,
+        name: TableName<'a>,
+    ) -> sqlx::query::Query<'a, sqlx::Any, AnyArguments<'a>> {
+        sqlx::query(statement)
+            .bind(self.name.as_str())
+            .bind(name.namespace)
+            .bind(name.table)
+    }
+
+    async fn write_metadata_file(
+        &self,
+        metadata: &TableMetadata,
+        version: u64,
+    ) -> Result<LoadedTable, CatalogError> {
+        let directory = metadata
+            .metadata_location()
+            .map_err(|error| CatalogError::from_metadata_error(metadata.location(), error))?;
+        let location = format!(
+            "{directory}/{version:05}-{}.metadata.json",
+            uuid::Uuid::new_v4()
+        );
+        let json = serde_json::to_vec(metadata)
+            .map(Bytes::from)
+            .map_err(|error| CatalogError::from_metadata_error(&location, error))?;
+        self.storage.put(&location, json.clone()).await?;
+        Ok(LoadedTable {
+            metadata_location: location,
+            metadata: json,
+            etag: None,
+        })
+    }
+
+    /// A failure only leaves an unreferenced file, so it does not fail the commit.
+    async fn delete_metadata_file(&self, location: &str) {
+        if let Err(error) = self.storage.delete(location).await {
+            tracing::warn!(%error, "cannot delete an unreferenced metadata file");
+        }
+    }
+}
+
+/// Parses the number in `00007-UUID.metadata.json` or `v7.metadata.json`.
+fn parse_metadata_version(location: &str) -> Option<u32> {
+    let file_name = location.rsplit('/').next()?.trim_start_matches('v');
+    file_name.split(['-', '.']).next()?.parse().ok()
+}

@@ -1,0 +1,112 @@
+//! Parses the database URIs that SQLAlchemy, JDBC and libpq users already have.
+
+use std::path::{Path, PathBuf};
+
+use super::CatalogError;
+
+#[derive(Debug, PartialEq)]
+pub(super) enum Database {
+    Sqlite(PathBuf),
+    /// A `postgres://` URL.
+    Postgres(String),
+}
+
+pub(super) fn parse_database_uri(uri: &str) -> Result<Database, CatalogError> {
+    let uri = uri.strip_prefix("jdbc:").unwrap_or(uri);
+    let (scheme, remainder) = uri.split_once(':').unwrap_or_default();
+    // SQLAlchemy appends the Python driver, as in `postgresql+psycopg2`.
+    match scheme.split('+').next() {
+        Some("sqlite") => parse_sqlite_path(remainder).map(Database::Sqlite),
+        Some("postgres" | "postgresql") => Ok(Database::Postgres(format!("postgres:{remainder}"))),
+        _ => Err(CatalogError::InvalidConfig(format!(
+            "uri has scheme {scheme:?}; expected sqlite or postgresql"
+        ))),
+    }
+}
+
+fn parse_sqlite_path(remainder: &str) -> Result<PathBuf, CatalogError> {
+    let remainder = remainder.split('?').next().unwrap_or_default();
+    if matches!(remainder.trim_start_matches('/'), "" | ":memory:") {
+        return Err(CatalogError::InvalidConfig(
+            "uri must name a SQLite file, not an in-memory database".to_owned(),
+        ));
+    }
+    if let Some(path) = remainder.strip_prefix("///") {
+        return Ok(resolve_three_slash_path(Path::new(path)));
+    }
+    Ok(remainder
+        .trim_start_matches("file:")
+        .trim_start_matches("//")
+        .into())
+}
+
+/// `sqlite:///a/b.db` is relative for SQLAlchemy and absolute for most other programs. Prefers the
+/// interpretation whose file exists, then the one whose directory exists, and on a tie SQLAlchemy's.
+fn resolve_three_slash_path(path: &Path) -> PathBuf {
+    let candidates = [Path::new(".").join(path), Path::new("/").join(path)];
+    let has_directory = |candidate: &&PathBuf| candidate.parent().is_some_and(Path::is_dir);
+    candidates
+        .iter()
+        .find(|candidate| candidate.is_file())
+        .or_else(|| candidates.iter().find(has_directory))
+        .unwrap_or(&candidates[1])
+        .clone()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parses_sqlite_spellings() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("catalog.db");
+        for prefix in [
+            "sqlite:",
+            "sqlite://",
+            "sqlite:///",
+            "sqlite+pysqlite:///",
+            "jdbc:sqlite:",
+            "jdbc:sqlite:file:",
+        ] {
+            let uri = format!("{prefix}{}?timeout=5", path.display());
+            assert_eq!(
+                parse_database_uri(&uri).unwrap(),
+                Database::Sqlite(path.clone()),
+                "{uri}"
+            );
+        }
+        assert_eq!(
+            parse_database_uri("sqlite:///catalog.db").unwrap(),
+            Database::Sqlite("./catalog.db".into())
+        );
+    }
+
+    #[test]
+    fn parses_postgres_spellings() {
+        for scheme in [
+            "postgres",
+            "postgresql",
+            "postgresql+psycopg2",
+            "jdbc:postgresql",
+        ] {
+            let database = parse_database_uri(&format!("{scheme}://host/lake?user=a")).unwrap();
+            assert_eq!(
+                database,
+                Database::Postgres("postgres://host/lake?user=a".to_owned())
+            );
+        }
+    }
+
+    #[test]
+    fn rejects_other_databases_without_printing_the_password() {
+        let message = parse_database_uri("mysql://user:secret@host/lake")
+            .unwrap_err()
+            .to_string();
+        assert!(
+            message.contains("mysql") && !message.contains("secret"),
+            "{message}"
+        );
+        assert!(parse_database_uri("sqlite:///:memory:").is_err());
+    }
+}

@@ -1,0 +1,167 @@
+//! Snapshot expiry with physical deletion.
+//!
+//! Files are deleted only after the catalog has confirmed the removal of their snapshots. A crash
+//! or an unknown commit outcome leaves orphaned files, never a snapshot with missing files.
+
+use std::collections::{HashMap, HashSet};
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use iceberg::spec::{ManifestFile, SnapshotRef, SnapshotReference};
+use iceberg::{TableRequirement, TableUpdate};
+use serde::Deserialize;
+
+use super::{CommitError, MAX_COMMIT_ATTEMPTS, TableWriter, wait_before_attempt};
+use crate::catalog::CatalogError;
+
+/// What one expiry removed.
+#[derive(Clone, Debug, Default)]
+pub struct ExpiryReport {
+    pub expired_snapshot_ids: Vec<i64>,
+    /// Deleted data files, delete files, manifests and manifest lists.
+    pub deleted_paths: Vec<String>,
+}
+
+/// The part of the table metadata that `TableMetadata` does not expose.
+#[derive(Deserialize)]
+struct References {
+    #[serde(default)]
+    refs: HashMap<String, SnapshotReference>,
+}
+
+impl TableWriter {
+    /// Removes the snapshots that are at least `max_age` old, except those that a branch or tag
+    /// points to, and deletes the files that no remaining snapshot uses.
+    pub async fn expire_snapshots(
+        &mut self,
+        max_age: Duration,
+    ) -> Result<ExpiryReport, CommitError> {
+        let max_age_ms = i64::try_from(max_age.as_millis()).unwrap_or(i64::MAX);
+        let cutoff_ms = chrono::Utc::now()
+            .timestamp_millis()
+            .saturating_sub(max_age_ms);
+        for attempt in 0..MAX_COMMIT_ATTEMPTS {
+            wait_before_attempt(attempt).await;
+            self.refresh().await?;
+            let (expired, requirements) = self.select_expired_snapshots(cutoff_ms)?;
+            if expired.is_empty() {
+                return Ok(ExpiryReport::default());
+            }
+            let expired_snapshot_ids: Vec<i64> = expired
+                .iter()
+                .map(|snapshot| snapshot.snapshot_id())
+                .collect();
+            let update = TableUpdate::RemoveSnapshots {
+                snapshot_ids: expired_snapshot_ids.clone(),
+            };
+            if self.try_update_metadata(requirements, vec![update]).await? {
+                let deleted_paths = self.find_unreachable_files(expired).await?;
+                self.manifests.delete_files(deleted_paths.clone()).await?;
+                return Ok(ExpiryReport {
+                    expired_snapshot_ids,
+                    deleted_paths,
+                });
+            }
+        }
+        Err(CommitError::TooManyConflicts(self.name.clone()))
+    }
+
+    /// Also returns requirements that no branch or tag moves before the removal is committed.
+    fn select_expired_snapshots(
+        &self,
+        cutoff_ms: i64,
+    ) -> Result<(Vec<SnapshotRef>, Vec<TableRequirement>), CommitError> {
+        if self
+            .metadata
+            .properties()
+            .get("gc.enabled")
+            .is_some_and(|value| !value.eq_ignore_ascii_case("true"))
+        {
+            return Err(CommitError::InvalidChange(
+                "cannot expire snapshots while gc.enabled is false".to_owned(),
+            ));
+        }
+        let References { refs } =
+            serde_json::from_slice(&self.loaded.metadata).map_err(|error| {
+                CatalogError::from_metadata_error(&self.loaded.metadata_location, error)
+            })?;
+        let referenced_ids: HashSet<i64> = refs
+            .values()
+            .map(|reference| reference.snapshot_id)
+            .chain(self.metadata.current_snapshot_id())
+            .collect();
+        let expired = self.metadata.snapshots().filter(|snapshot| {
+            snapshot.timestamp_ms() <= cutoff_ms
+                && !referenced_ids.contains(&snapshot.snapshot_id())
+        });
+        let requirements =
+            refs.into_iter()
+                .map(|(name, reference)| TableRequirement::RefSnapshotIdMatch {
+                    r#ref: name,
+                    snapshot_id: Some(reference.snapshot_id),
+                });
+        Ok((expired.cloned().collect(), requirements.collect()))
+    }
+
+    /// Lists the files of `expired` that no snapshot of the current metadata uses.
+    async fn find_unreachable_files(
+        &self,
+        mut expired: Vec<SnapshotRef>,
+    ) -> Result<Vec<String>, CommitError> {
+        expired.retain(|snapshot| {
+            self.metadata
+                .snapshot_by_id(snapshot.snapshot_id())
+                .is_none()
+        });
+        let retained: Vec<SnapshotRef> = self.metadata.snapshots().cloned().collect();
+        let retained_manifests = self.collect_manifests(&retained).await?;
+        let mut expired_manifests = self.collect_manifests(&expired).await?;
+        expired_manifests.retain(|path, _| !retained_manifests.contains_key(path));
+
+        let mut paths: HashSet<String> = expired_manifests.keys().cloned().collect();
+        paths.extend(
+            expired
+                .iter()
+                .map(|snapshot| snapshot.manifest_list().to_owned()),
+        );
+        if !expired_manifests.is_empty() {
+            self.visit_live_paths(expired_manifests, |path| _ = paths.insert(path.to_owned()))
+                .await?;
+            self.visit_live_paths(retained_manifests, |path| _ = paths.remove(path))
+                .await?;
+        }
+        Ok(paths.into_iter().collect())
+    }
+
+    async fn collect_manifests(
+        &self,
+        snapshots: &[SnapshotRef],
+    ) -> Result<HashMap<String, ManifestFile>, CommitError> {
+        let mut manifests = HashMap::new();
+        for snapshot in snapshots {
+            for manifest in self.manifests.read_list(snapshot).await?.iter() {
+                manifests
+                    .entry(manifest.manifest_path.clone())
+                    .or_insert_with(|| manifest.clone());
+            }
+        }
+        Ok(manifests)
+    }
+
+    async fn visit_live_paths(
+        &self,
+        manifests: HashMap<String, ManifestFile>,
+        mut visit: impl FnMut(&str),
+    ) -> Result<(), CommitError> {
+        let mut reads = self
+            .manifests
+            .read_manifests(manifests.into_values().collect());
+        while let Some((_, entries)) = reads.try_next().await? {
+            entries
+                .iter()
+                .filter(|entry| entry.is_alive())
+                .for_each(|entry| visit(entry.file_path()));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,238 @@
+//! Reads and writes manifests and manifest lists, caching the decoded form of both.
+
+use std::sync::Arc;
+
+use futures::stream::BoxStream;
+use futures::{StreamExt, stream};
+use iceberg::io::FileIO;
+use iceberg::spec::{
+    FormatVersion, Manifest, ManifestContentType, ManifestEntry, ManifestEntryRef, ManifestFile,
+    ManifestList, ManifestListWriter, ManifestStatus, ManifestWriterBuilder, Snapshot,
+    TableMetadata, UNASSIGNED_SEQUENCE_NUMBER,
+};
+use lakeseek_storage::Storage;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+
+use super::CommitError;
+
+const CACHED_MANIFEST_ENTRIES: u64 = 500_000;
+const CACHED_MANIFEST_LIST_ENTRIES: u64 = 100_000;
+/// A low estimate keeps a cache in few shards, each large enough for a large manifest.
+const ESTIMATED_CACHED_FILES: usize = 128;
+const CONCURRENT_READS: usize = 8;
+/// The `iceberg` crate's writers need a file. They get this one, in memory.
+const BUFFER_PATH: &str = "memory:///buffer";
+
+/// The entries of a manifest, with inherited values filled in.
+pub(super) type Entries = Arc<Vec<ManifestEntryRef>>;
+
+/// What all entries of one manifest have in common.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) struct ManifestKind {
+    pub content: ManifestContentType,
+    pub spec_id: i32,
+}
+
+impl From<&ManifestFile> for ManifestKind {
+    fn from(manifest: &ManifestFile) -> Self {
+        Self {
+            content: manifest.content,
+            spec_id: manifest.partition_spec_id,
+        }
+    }
+}
+
+#[derive(Clone)]
+struct LengthWeighter;
+
+impl<T> Weighter<String, Arc<Vec<T>>> for LengthWeighter {
+    fn weight(&self, _path: &String, items: &Arc<Vec<T>>) -> u64 {
+        items.len() as u64 + 1
+    }
+}
+
+pub(super) struct ManifestStore {
+    storage: Storage,
+    manifests: Cache<String, Entries, LengthWeighter>,
+    lists: Cache<String, Arc<Vec<ManifestFile>>, LengthWeighter>,
+}
+
+impl ManifestStore {
+    pub fn new(storage: Storage) -> Self {
+        Self {
+            storage,
+            manifests: Cache::with_weighter(
+                ESTIMATED_CACHED_FILES,
+                CACHED_MANIFEST_ENTRIES,
+                LengthWeighter,
+            ),
+            lists: Cache::with_weighter(
+                ESTIMATED_CACHED_FILES,
+                CACHED_MANIFEST_LIST_ENTRIES,
+                LengthWeighter,
+            ),
+        }
+    }
+
+    pub async fn read_list(
+        &self,
+        snapshot: &Snapshot,
+    ) -> Result<Arc<Vec<ManifestFile>>, CommitError> {
+        let path = snapshot.manifest_list();
+        let load = async {
+            let bytes = self.storage.get(path).await?;
+            let list =
+                ManifestList::parse_with_version(&bytes, FormatVersion::V2).map_err(|source| {
+                    CommitError::InvalidManifest {
+                        path: path.to_owned(),
+                        source: Box::new(source),
+                    }
+                })?;
+            Ok(Arc::new(Vec::from_iter(list.consume_entries())))
+        };
+        self.lists.get_or_insert_async(path, load).await
+    }
+
+    pub async fn read_manifest(&self, manifest: &ManifestFile) -> Result<Entries, CommitError> {
+        let path = &manifest.manifest_path;
+        let load = async {
+            let bytes = self.storage.get(path).await?;
+            let (mut entries, _) = Manifest::parse_avro(&bytes)
+                .map_err(|source| CommitError::InvalidManifest {
+                    path: path.clone(),
+                    source: Box::new(source),
+                })?
+                .into_parts();
+            for entry in entries.iter_mut().map(Arc::make_mut) {
+                entry.snapshot_id.get_or_insert(manifest.added_snapshot_id);
+                entry
+                    .sequence_number
+                    .get_or_insert(manifest.sequence_number);
+                entry
+                    .file_sequence_number
+                    .get_or_insert(manifest.sequence_number);
+            }
+            Ok(Arc::new(entries))
+        };
+        self.manifests.get_or_insert_async(path, load).await
+    }
+
+    /// Reads `manifests` in order, a few at a time.
+    pub fn read_manifests(
+        &self,
+        manifests: Vec<ManifestFile>,
+    ) -> BoxStream<'_, Result<(ManifestFile, Entries), CommitError>> {
+        let reads = stream::iter(manifests).map(move |manifest| async move {
+            let entries = self.read_manifest(&manifest).await?;
+            Ok((manifest, entries))
+        });
+        reads.buffered(CONCURRENT_READS).boxed()
+    }
+
+    /// Writes a manifest of `snapshot`. `entries` must have all inherited values filled in.
+    pub async fn write_manifest(
+        &self,
+        metadata: &TableMetadata,
+        snapshot: &Snapshot,
+        kind: ManifestKind,
+        entries: &[ManifestEntryRef],
+    ) -> Result<ManifestFile, CommitError> {
+        let spec = metadata.partition_spec_by_id(kind.spec_id).ok_or_else(|| {
+            CommitError::InvalidChange(format!("partition spec {} does not exist", kind.spec_id))
+        })?;
+        let buffer = FileIO::new_with_memory();
+        let builder = ManifestWriterBuilder::new(
+            buffer.new_output(BUFFER_PATH)?,
+            Some(snapshot.snapshot_id()),
+            metadata.current_schema().clone(),
+            spec.as_ref().clone(),
+        );
+        let mut writer = match kind.content {
+            ManifestContentType::Data => builder.build_v2_data(),
+            ManifestContentType::Deletes => builder.build_v2_deletes(),
+        };
+        for entry in entries {
+            let ManifestEntry {
+                status,
+                snapshot_id,
+                sequence_number,
+                file_sequence_number,
+                data_file,
+            } = entry.as_ref().clone();
+            let sequence_number = sequence_number.unwrap_or_default();
+            match status {
+                ManifestStatus::Added if sequence_number == snapshot.sequence_number() => {
+                    writer.add_file(data_file, UNASSIGNED_SEQUENCE_NUMBER)
+                }
+                ManifestStatus::Added => writer.add_file(data_file, sequence_number),
+                ManifestStatus::Existing => writer.add_existing_file(
+                    data_file,
+                    snapshot_id.unwrap_or_default(),
+                    sequence_number,
+                    file_sequence_number,
+                ),
+                ManifestStatus::Deleted => {
+                    writer.add_delete_file(data_file, sequence_number, file_sequence_number)
+                }
+            }?;
+        }
+        let mut manifest = writer.write_manifest_file().await?;
+        manifest.manifest_path = format!(
+            "{}/{}-m0.avro",
+            metadata.metadata_location()?,
+            uuid::Uuid::new_v4()
+        );
+        manifest.sequence_number = snapshot.sequence_number();
+        if manifest.min_sequence_number == UNASSIGNED_SEQUENCE_NUMBER {
+            manifest.min_sequence_number = snapshot.sequence_number();
+        }
+        self.upload_buffer(&buffer, &manifest.manifest_path).await?;
+        self.manifests
+            .insert(manifest.manifest_path.clone(), Arc::new(entries.to_vec()));
+        Ok(manifest)
+    }
+
+    pub async fn write_list(
+        &self,
+        snapshot: &Snapshot,
+        manifests: Vec<ManifestFile>,
+    ) -> Result<(), CommitError> {
+        let buffer = FileIO::new_with_memory();
+        let output = buffer.new_output(BUFFER_PATH)?.writer().await?;
+        let mut writer = ManifestListWriter::v2(
+            output,
+            snapshot.snapshot_id(),
+            snapshot.parent_snapshot_id(),
+            snapshot.sequence_number(),
+        );
+        writer.add_manifests(manifests.iter().cloned())?;
+        writer.close().await?;
+        self.upload_buffer(&buffer, snapshot.manifest_list())
+            .await?;
+        self.lists
+            .insert(snapshot.manifest_list().to_owned(), Arc::new(manifests));
+        Ok(())
+    }
+
+    async fn upload_buffer(&self, buffer: &FileIO, path: &str) -> Result<(), CommitError> {
+        let bytes = buffer.new_input(BUFFER_PATH)?.read().await?;
+        self.storage.put(path, bytes).await?;
+        Ok(())
+    }
+
+    /// Deletes files of any kind. All deletions are attempted, and the first error is returned.
+    pub async fn delete_files(&self, paths: Vec<String>) -> Result<(), CommitError> {
+        const CONCURRENT_DELETES: usize = 32;
+        let deletions = stream::iter(paths).map(|path| async move {
+            self.manifests.remove(&path);
+            self.lists.remove(&path);
+            self.storage.delete(&path).await
+        });
+        let results: Vec<_> = deletions
+            .buffer_unordered(CONCURRENT_DELETES)
+            .collect()
+            .await;
+        Ok(results.into_iter().collect::<Result<(), _>>()?)
+    }
+}

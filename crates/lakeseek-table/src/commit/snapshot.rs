@@ -1,0 +1,256 @@
+//! Writes the manifests and the manifest list of a new snapshot.
+//!
+//! Small manifests are merged in size tiers. An entry is therefore rewritten at most four times
+//! by appends, and the manifest list grows by at most one manifest per 2,048 files.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use iceberg::spec::{
+    DataContentType, ManifestContentType, ManifestEntry, ManifestEntryRef, ManifestFile,
+    ManifestStatus, Snapshot, SnapshotSummaryCollector, Summary, TableMetadata,
+};
+
+use super::manifest_store::{ManifestKind, ManifestStore};
+use super::validation::validate_change;
+use super::{CommitError, SnapshotChange};
+
+/// How many manifests of one size tier are merged into one.
+const MERGE_FAN_IN: u32 = 8;
+/// Manifests with this many live entries are not merged.
+const FULL_MANIFEST_ENTRIES: u32 = 2048;
+/// Bounds the cost of removing one file, which rewrites its manifest.
+const MAX_MANIFEST_ENTRIES: usize = 4096;
+
+/// The keys of each running total in a snapshot summary, of its increase and of its decrease.
+const SUMMARY_TOTALS: [[&str; 3]; 6] = [
+    ["total-data-files", "added-data-files", "deleted-data-files"],
+    [
+        "total-delete-files",
+        "added-delete-files",
+        "removed-delete-files",
+    ],
+    ["total-records", "added-records", "deleted-records"],
+    ["total-files-size", "added-files-size", "removed-files-size"],
+    [
+        "total-position-deletes",
+        "added-position-deletes",
+        "removed-position-deletes",
+    ],
+    [
+        "total-equality-deletes",
+        "added-equality-deletes",
+        "removed-equality-deletes",
+    ],
+];
+
+type EntriesByKind = HashMap<ManifestKind, Vec<ManifestEntryRef>>;
+
+/// A snapshot whose files are in storage, but which the catalog does not reference yet.
+pub(super) struct StagedSnapshot {
+    pub snapshot: Snapshot,
+    pub written_paths: Vec<String>,
+}
+
+/// Stages `change` as a child of the current snapshot of `metadata`.
+pub(super) async fn stage_snapshot(
+    store: &ManifestStore,
+    metadata: &TableMetadata,
+    change: &SnapshotChange,
+    snapshot_id: i64,
+) -> Result<StagedSnapshot, CommitError> {
+    let parent_manifests = match metadata.current_snapshot() {
+        Some(parent) => store.read_list(parent).await?,
+        None => Arc::default(),
+    };
+    let mut rewritten_paths = validate_change(store, metadata, &parent_manifests, change).await?;
+    rewritten_paths.extend(select_manifests_to_merge(&parent_manifests));
+    let (rewritten, mut manifests): (Vec<_>, Vec<_>) = parent_manifests
+        .iter()
+        .filter(|manifest| count_live_entries(manifest) != Some(0))
+        .cloned()
+        .partition(|manifest| rewritten_paths.contains(&manifest.manifest_path));
+
+    let mut entries = carry_over_entries(store, rewritten, change, snapshot_id).await?;
+    add_new_entries(&mut entries, metadata, change, snapshot_id)?;
+    let snapshot = build_snapshot(
+        metadata,
+        summarize_change(metadata, change, &entries),
+        snapshot_id,
+    )?;
+
+    let mut written_paths = vec![snapshot.manifest_list().to_owned()];
+    for (kind, entries) in entries {
+        for chunk in entries.chunks(MAX_MANIFEST_ENTRIES) {
+            let manifest = store
+                .write_manifest(metadata, &snapshot, kind, chunk)
+                .await?;
+            written_paths.push(manifest.manifest_path.clone());
+            manifests.push(manifest);
+        }
+    }
+    store.write_list(&snapshot, manifests).await?;
+    Ok(StagedSnapshot {
+        snapshot,
+        written_paths,
+    })
+}
+
+/// Returns `None` for a manifest whose counts are unknown.
+fn count_live_entries(manifest: &ManifestFile) -> Option<u32> {
+    manifest
+        .added_files_count?
+        .checked_add(manifest.existing_files_count?)
+}
+
+fn select_manifests_to_merge(manifests: &[ManifestFile]) -> Vec<String> {
+    let mut tiers: HashMap<(ManifestKind, u32), Vec<String>> = HashMap::new();
+    for manifest in manifests {
+        if let Some(entry_count @ 1..FULL_MANIFEST_ENTRIES) = count_live_entries(manifest) {
+            let tier = (manifest.into(), entry_count.ilog(MERGE_FAN_IN));
+            tiers
+                .entry(tier)
+                .or_default()
+                .push(manifest.manifest_path.clone());
+        }
+    }
+    tiers
+        .into_values()
+        .filter(|paths| paths.len() >= MERGE_FAN_IN as usize)
+        .flatten()
+        .collect()
+}
+
+/// Returns the live entries of `manifests`, each marked as existing or as deleted by `change`.
+async fn carry_over_entries(
+    store: &ManifestStore,
+    manifests: Vec<ManifestFile>,
+    change: &SnapshotChange,
+    snapshot_id: i64,
+) -> Result<EntriesByKind, CommitError> {
+    let removed_paths: HashSet<&str> = change.removed_paths.iter().map(String::as_str).collect();
+    let mut entries_by_kind = EntriesByKind::new();
+    let mut reads = store.read_manifests(manifests);
+    while let Some((manifest, entries)) = reads.try_next().await? {
+        let output = entries_by_kind.entry((&manifest).into()).or_default();
+        for mut entry in entries.iter().filter(|entry| entry.is_alive()).cloned() {
+            if removed_paths.contains(entry.file_path()) {
+                let entry = Arc::make_mut(&mut entry);
+                entry.status = ManifestStatus::Deleted;
+                entry.snapshot_id = Some(snapshot_id);
+            } else if entry.status == ManifestStatus::Added {
+                Arc::make_mut(&mut entry).status = ManifestStatus::Existing;
+            }
+            output.push(entry);
+        }
+    }
+    Ok(entries_by_kind)
+}
+
+fn add_new_entries(
+    entries: &mut EntriesByKind,
+    metadata: &TableMetadata,
+    change: &SnapshotChange,
+    snapshot_id: i64,
+) -> Result<(), CommitError> {
+    let file_sequence_number = Some(metadata.next_sequence_number());
+    let rewrite_sequence_number = change.read_sequence_number.filter(|_| change.is_rewrite);
+    for file in &change.added_files {
+        let data_file = file.to_data_file(metadata)?;
+        let (content, sequence_number) = match data_file.content_type() {
+            DataContentType::Data => (
+                ManifestContentType::Data,
+                rewrite_sequence_number.or(file_sequence_number),
+            ),
+            _ => (ManifestContentType::Deletes, file_sequence_number),
+        };
+        let kind = ManifestKind {
+            content,
+            spec_id: file.resolve_spec_id(metadata)?,
+        };
+        entries
+            .entry(kind)
+            .or_default()
+            .push(Arc::new(ManifestEntry {
+                status: ManifestStatus::Added,
+                snapshot_id: Some(snapshot_id),
+                sequence_number,
+                file_sequence_number,
+                data_file,
+            }));
+    }
+    Ok(())
+}
+
+fn summarize_change(
+    metadata: &TableMetadata,
+    change: &SnapshotChange,
+    entries: &EntriesByKind,
+) -> Summary {
+    let mut collector = SnapshotSummaryCollector::default();
+    for (kind, entries) in entries {
+        // Writing the manifest reports a missing spec.
+        let Some(spec) = metadata.partition_spec_by_id(kind.spec_id) else {
+            continue;
+        };
+        let schema = metadata.current_schema();
+        for entry in entries {
+            match entry.status {
+                ManifestStatus::Added => {
+                    collector.add_file(&entry.data_file, schema.clone(), spec.clone())
+                }
+                ManifestStatus::Deleted => {
+                    collector.remove_file(&entry.data_file, schema.clone(), spec.clone())
+                }
+                ManifestStatus::Existing => {}
+            }
+        }
+    }
+    let mut properties = change.summary_properties.clone();
+    properties.extend(collector.build());
+    let get_count =
+        |properties: &HashMap<String, String>, key: &str| properties.get(key)?.parse::<u64>().ok();
+    for [total_key, added_key, removed_key] in SUMMARY_TOTALS {
+        let previous_total = match metadata.current_snapshot() {
+            Some(parent) => get_count(&parent.summary().additional_properties, total_key),
+            None => Some(0),
+        };
+        let [added, removed] =
+            [added_key, removed_key].map(|key| get_count(&properties, key).unwrap_or(0));
+        if let Some(total) =
+            previous_total.and_then(|total| total.checked_add(added)?.checked_sub(removed))
+        {
+            properties.insert(total_key.to_owned(), total.to_string());
+        }
+    }
+    Summary {
+        operation: change.classify_operation(),
+        additional_properties: properties,
+    }
+}
+
+fn build_snapshot(
+    metadata: &TableMetadata,
+    summary: Summary,
+    snapshot_id: i64,
+) -> Result<Snapshot, CommitError> {
+    let list_path = format!(
+        "{}/snap-{snapshot_id}-{}.avro",
+        metadata.metadata_location()?,
+        uuid::Uuid::new_v4()
+    );
+    // The snapshot log must stay sorted even if the previous writer's clock was ahead.
+    let timestamp_ms = chrono::Utc::now()
+        .timestamp_millis()
+        .max(metadata.last_updated_ms());
+    Ok(Snapshot::builder()
+        .with_snapshot_id(snapshot_id)
+        .with_parent_snapshot_id(metadata.current_snapshot_id())
+        .with_sequence_number(metadata.next_sequence_number())
+        .with_timestamp_ms(timestamp_ms)
+        .with_manifest_list(list_path)
+        .with_summary(summary)
+        .with_schema_id(metadata.current_schema_id())
+        .build())
+}
