@@ -1,0 +1,183 @@
+//! The URLs of an index's objects.
+//!
+//! ```text
+//! indexes/NAME/head
+//! indexes/NAME/INCARNATION/build                            the unpublished part of a large change
+//! indexes/NAME/INCARNATION/accepted-rollback
+//! indexes/NAME/INCARNATION/versions/VERSION                 version manifests
+//! indexes/NAME/INCARNATION/GENERATION/checkpoints/VERSION.* live file ids and file tracker state
+//! indexes/NAME/INCARNATION/GENERATION/deltas/VERSION-*      delta segments
+//! indexes/NAME/INCARNATION/GENERATION/shards/...            shard manifests and merged segments
+//! indexes/NAME/INCARNATION/GENERATION/damaged               a request to rebuild
+//! ```
+
+use lakeseek_storage::join_url;
+use lakeseek_types::Version;
+
+/// The objects of one incarnation of an index.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct IndexLayout {
+    index_url: String,
+    incarnation: u64,
+}
+
+/// The role of an object below an index's URL, as far as garbage collection is concerned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ObjectKind {
+    OtherIncarnation,
+    Manifest {
+        version: Version,
+    },
+    /// A delta or checkpoint, written for `version`.
+    Versioned {
+        generation: Version,
+        version: Version,
+    },
+    /// Any other object of a generation.
+    Unversioned {
+        generation: Version,
+    },
+}
+
+impl IndexLayout {
+    pub fn new(index_store_url: &str, index_name: &str, incarnation: u64) -> Self {
+        Self {
+            index_url: join_url(index_store_url, &format!("indexes/{index_name}")),
+            incarnation,
+        }
+    }
+
+    /// The parent of `head` and of every incarnation.
+    pub fn index_url(&self) -> &str {
+        &self.index_url
+    }
+
+    pub fn manifest_url(&self, version: Version) -> String {
+        self.object_url(format_args!("versions/{version}"))
+    }
+
+    pub fn build_url(&self) -> String {
+        self.object_url("build")
+    }
+
+    pub fn accepted_rollback_url(&self) -> String {
+        self.object_url("accepted-rollback")
+    }
+
+    pub fn generation(&self, generation: Version) -> GenerationLayout {
+        GenerationLayout {
+            url: self.object_url(generation),
+        }
+    }
+
+    /// Returns `None` for an object that is never collected, such as `head`.
+    pub fn classify_url(&self, url: &str) -> Option<ObjectKind> {
+        let mut parts = url
+            .strip_prefix(&self.index_url)?
+            .strip_prefix('/')?
+            .split('/');
+        let incarnation =
+            u64::from_str_radix(parts.next().filter(|part| part.len() == 16)?, 16).ok()?;
+        if incarnation != self.incarnation {
+            return Some(ObjectKind::OtherIncarnation);
+        }
+        Some(match (parts.next()?, parts.next()?) {
+            ("versions", version) => ObjectKind::Manifest {
+                version: version.parse().ok()?,
+            },
+            (generation, "deltas" | "checkpoints") => ObjectKind::Versioned {
+                generation: generation.parse().ok()?,
+                version: parts.next()?.split(['-', '.']).next()?.parse().ok()?,
+            },
+            (generation, _) => ObjectKind::Unversioned {
+                generation: generation.parse().ok()?,
+            },
+        })
+    }
+
+    fn object_url(&self, name: impl std::fmt::Display) -> String {
+        format!("{}/{:016x}/{name}", self.index_url, self.incarnation)
+    }
+}
+
+/// The objects of one generation: one build of one index definition on one table.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct GenerationLayout {
+    url: String,
+}
+
+impl GenerationLayout {
+    /// Differs between any two generations, also of different indexes or incarnations.
+    pub fn url(&self) -> &str {
+        &self.url
+    }
+
+    /// Resolves a name that is relative to the generation, such as `SegmentRef::name`.
+    pub fn object_url(&self, name: &str) -> String {
+        format!("{}/{name}", self.url)
+    }
+
+    /// Returns a name that no other attempt at the same work uses.
+    pub fn generate_delta_name(version: Version) -> String {
+        format!("deltas/{version}-{:016x}.seg", rand::random::<u64>())
+    }
+
+    pub fn live_files_url(&self, version: Version) -> String {
+        self.object_url(&format!("checkpoints/{version}.live"))
+    }
+
+    pub fn tracker_checkpoint_url(&self, version: Version) -> String {
+        self.object_url(&format!("checkpoints/{version}.tracker"))
+    }
+
+    pub fn tracker_change_url(&self, version: Version) -> String {
+        self.object_url(&format!("checkpoints/{version}.change"))
+    }
+
+    pub fn damage_report_url(&self) -> String {
+        self.object_url("damaged")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn urls_are_classified_by_their_role() {
+        let layout = IndexLayout::new("s3://bucket/prod/", "history", 0xab);
+        let generation = layout.generation(7);
+        let versioned = Some(ObjectKind::Versioned {
+            generation: 7,
+            version: 9,
+        });
+        let cases = [
+            (
+                layout.manifest_url(9),
+                Some(ObjectKind::Manifest { version: 9 }),
+            ),
+            (
+                generation.object_url(&GenerationLayout::generate_delta_name(9)),
+                versioned,
+            ),
+            (generation.tracker_change_url(9), versioned),
+            (
+                generation.object_url("shards/0-of-4/manifest"),
+                Some(ObjectKind::Unversioned { generation: 7 }),
+            ),
+            (
+                IndexLayout::new("s3://bucket/prod", "history", 1).build_url(),
+                Some(ObjectKind::OtherIncarnation),
+            ),
+            (
+                IndexLayout::new("s3://bucket/prod", "history2", 1).build_url(),
+                None,
+            ),
+            (layout.build_url(), None),
+            (format!("{}/head", layout.index_url()), None),
+        ];
+        for (url, expected) in cases {
+            assert_eq!(layout.classify_url(&url), expected, "{url}");
+        }
+    }
+}

@@ -1,0 +1,104 @@
+//! The version manifest.
+
+use std::sync::Arc;
+
+use lakeseek_index::SegmentRef;
+use lakeseek_table::TableSchema;
+use lakeseek_types::Version;
+use serde::{Deserialize, Serialize};
+
+use super::{LiveFileChanges, StoredFormat};
+
+/// One immutable version of an index.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VersionManifest {
+    pub version: Version,
+    /// `None` for the first version of a generation.
+    pub parent: Option<Version>,
+    /// Some ancestors before `parent`, newest first, so that a chain is read in parallel.
+    pub earlier_ancestors: Vec<Version>,
+    /// A version number that was allocated when the generation's build started.
+    pub generation: Version,
+    pub table_uuid: String,
+    /// `None` for a table that has no snapshot yet.
+    pub snapshot: Option<SnapshotRef>,
+    pub schema: Arc<TableSchema>,
+    pub definition: IndexDefinition,
+    /// The base-2 logarithm of the shard count. Never decreases within a generation.
+    pub shard_bits: u8,
+    /// The records added since `parent`.
+    pub deltas: Vec<SegmentRef>,
+    pub live_file_changes: LiveFileChanges,
+    pub tracker_log: TrackerLog,
+    pub totals: IndexTotals,
+}
+
+impl StoredFormat for VersionManifest {
+    const MAGIC: [u8; 4] = *b"LSVM";
+    const FORMAT_VERSION: u8 = 1;
+}
+
+impl VersionManifest {
+    /// Iterates over the ancestors that this manifest names, newest first.
+    pub fn iter_ancestors(&self) -> impl Iterator<Item = Version> {
+        self.parent
+            .into_iter()
+            .chain(self.earlier_ancestors.iter().copied())
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotRef {
+    pub id: i64,
+    pub timestamp_ms: i64,
+}
+
+/// The indexed columns, by field id. The ids are constant within a generation.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexDefinition {
+    pub key_field_id: i32,
+    pub order_field_id: Option<i32>,
+    pub sum_field_ids: Vec<i32>,
+    /// The settings that the ids were resolved from. Columns may have been renamed since.
+    pub configured: ConfiguredDefinition,
+}
+
+impl IndexDefinition {
+    /// Lists the key, order and sum field ids, in that order. An id may occur more than once.
+    pub fn list_field_ids(&self) -> Vec<i32> {
+        [
+            &[self.key_field_id],
+            self.order_field_id.as_slice(),
+            &self.sum_field_ids,
+        ]
+        .concat()
+    }
+}
+
+/// The settings that determine the content of an index.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConfiguredDefinition {
+    /// The table's name in its catalog, or its metadata location.
+    pub table: String,
+    pub reference: String,
+    pub key_column: String,
+    pub order_column: Option<String>,
+    pub sum_columns: Vec<String>,
+}
+
+/// The objects from which a leader restores its file tracker.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrackerLog {
+    /// `None` is the empty tracker.
+    pub checkpoint: Option<Version>,
+    /// Ascending.
+    pub changes: Vec<Version>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexTotals {
+    pub file_count: u64,
+    pub table_bytes: u64,
+    /// The size of all deltas so far, scaled down by the share of table bytes removed since.
+    pub estimated_index_bytes: u64,
+}

@@ -1,0 +1,21 @@
+//! Index versions: their stored form, and the log through which every node reads them.
+//!
+//! A version is an immutable [`VersionManifest`]. The manifests of one generation form a chain
+//! through their parents. A manifest that `head` never listed may have been abandoned, so only the
+//! chain of a listed version says which deltas belong to the index.
+
+mod encoding;
+mod error;
+mod layout;
+mod live_files;
+mod log;
+mod manifest;
+
+pub use encoding::{StoredFormat, read_object, write_object};
+pub use error::VersionError;
+pub use layout::{GenerationLayout, IndexLayout, ObjectKind};
+pub use live_files::{FileIdSet, LiveFileChanges};
+pub use log::{ListedVersions, VersionLog, VersionState};
+pub use manifest::{
+    ConfiguredDefinition, IndexDefinition, IndexTotals, SnapshotRef, TrackerLog, VersionManifest,
+};
