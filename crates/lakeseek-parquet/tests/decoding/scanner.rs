@@ -1,0 +1,284 @@
+//! The scanner's requests and errors, and the decoder's checks of its arguments.
+
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+
+use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
+use async_trait::async_trait;
+use bytes::Bytes;
+use lakeseek_parquet::{ByteSource, DecodeError, FileScanner, ScanError, SourceError};
+use lakeseek_types::{Location, RowSet};
+use parquet::file::properties::WriterProperties;
+use rand::prelude::*;
+
+use crate::support::{assert_decodes_exactly, decode_rows, fetch_buffers, index_file, write_file};
+
+#[derive(Clone)]
+struct RecordingSource {
+    file: Bytes,
+    requests: Arc<Mutex<Vec<Range<u64>>>>,
+}
+
+impl RecordingSource {
+    fn new(file: Bytes) -> Self {
+        Self {
+            file,
+            requests: Arc::default(),
+        }
+    }
+
+    fn take_request_lengths(&self) -> Vec<u64> {
+        self.requests
+            .lock()
+            .unwrap()
+            .drain(..)
+            .map(|range| range.end - range.start)
+            .collect()
+    }
+}
+
+#[async_trait]
+impl ByteSource for RecordingSource {
+    fn path(&self) -> &str {
+        "recorded.parquet"
+    }
+
+    async fn get_size(&self) -> Result<u64, SourceError> {
+        self.file.get_size().await
+    }
+
+    async fn read_range(&self, range: Range<u64>) -> Result<Bytes, SourceError> {
+        self.requests.lock().unwrap().push(range.clone());
+        self.file.read_range(range).await
+    }
+}
+
+/// Returns three uncompressed `PLAIN` columns of 8-byte values, in pages of about 1000 rows.
+fn write_numbers(row_count: i64, group_row_count: usize) -> (RecordBatch, Bytes) {
+    let create_column = |factor| {
+        Arc::new(Int64Array::from_iter_values(
+            (0..row_count).map(|row| row * factor),
+        )) as ArrayRef
+    };
+    let batch = RecordBatch::try_from_iter([
+        ("a", create_column(1)),
+        ("b", create_column(2)),
+        ("c", create_column(3)),
+    ])
+    .unwrap();
+    let properties = WriterProperties::builder()
+        .set_dictionary_enabled(false)
+        .set_data_page_row_count_limit(1000)
+        .set_max_row_group_row_count(Some(group_row_count));
+    let file = write_file(&batch, properties.build());
+    (batch, file)
+}
+
+async fn count_scanned_rows(
+    source: impl ByteSource,
+    size_hint: Option<u64>,
+) -> Result<u64, ScanError> {
+    let mut scan = FileScanner::open(source, size_hint).await?.scan(&[0])?;
+    let mut row_count = 0;
+    while let Some(group) = scan.next_row_group().await? {
+        row_count += group.location.row_count();
+    }
+    Ok(row_count)
+}
+
+#[tokio::test]
+async fn small_file_takes_one_request() {
+    let source = RecordingSource::new(write_numbers(500, 100).1);
+    let size_bytes = source.file.len() as u64;
+    assert_eq!(
+        count_scanned_rows(source.clone(), Some(size_bytes))
+            .await
+            .unwrap(),
+        500
+    );
+    assert_eq!(source.take_request_lengths(), [size_bytes]);
+}
+
+#[tokio::test]
+async fn large_file_is_read_in_bounded_blocks() {
+    for group_row_count in [600, 1_000_000] {
+        let source = RecordingSource::new(write_numbers(1_000_000, group_row_count).1);
+        assert_eq!(
+            count_scanned_rows(source.clone(), None).await.unwrap(),
+            1_000_000
+        );
+        let lengths = source.take_request_lengths();
+        assert!(
+            lengths.len() <= 8 && lengths.iter().all(|&length| length <= 4 << 20),
+            "{lengths:?}"
+        );
+    }
+}
+
+#[test]
+fn ranges_that_cross_blocks_decode_exactly() {
+    for group_row_count in [600, 400_000] {
+        let (batch, file) = write_numbers(400_000, group_row_count);
+        let indexed = assert_decodes_exactly(&file, &batch, 5, &mut StdRng::seed_from_u64(0));
+        let rows = RowSet::from(0..group_row_count as u64);
+        let actual =
+            decode_rows(&file, &indexed.select_all(), &indexed.locations[0], &rows).unwrap();
+        assert_eq!(actual, batch.slice(0, group_row_count));
+    }
+}
+
+#[test]
+fn page_larger_than_a_block_with_a_long_header_decodes_exactly() {
+    let strings = StringArray::from(vec![
+        "a".repeat(5000),
+        "b".repeat(9 << 20),
+        "c".repeat(5000),
+    ]);
+    let batch = RecordBatch::try_from_iter([("text", Arc::new(strings) as ArrayRef)]).unwrap();
+    let properties = WriterProperties::builder()
+        .set_write_page_header_statistics(true)
+        .set_statistics_truncate_length(None);
+    assert_decodes_exactly(
+        &write_file(&batch, properties.build()),
+        &batch,
+        5,
+        &mut StdRng::seed_from_u64(0),
+    );
+}
+
+#[tokio::test]
+async fn wrong_size_hint_is_corrected() {
+    let file = write_numbers(500, 100).1;
+    for size_hint in [0, 100, 1 << 30] {
+        assert_eq!(
+            count_scanned_rows(file.clone(), Some(size_hint))
+                .await
+                .unwrap(),
+            500
+        );
+    }
+}
+
+#[tokio::test]
+async fn read_fetches_only_the_needed_chunks() {
+    let (expected, file) = write_numbers(400_000, 100_000);
+    let source = RecordingSource::new(file);
+    let scanner = FileScanner::open(source.clone(), None).await.unwrap();
+    source.take_request_lengths();
+    let mut reader = scanner
+        .read(&[2, 0], |rows| rows.contains(&150_000))
+        .unwrap();
+    let mut next_row = 100_000;
+    while let Some((first_row, batch)) = reader.next_batch().await.unwrap() {
+        assert_eq!(first_row, next_row as u64);
+        assert_eq!(
+            batch,
+            expected
+                .project(&[2, 0])
+                .unwrap()
+                .slice(next_row, batch.num_rows())
+        );
+        next_row += batch.num_rows();
+    }
+    assert_eq!(next_row, 200_000);
+    assert!(source.take_request_lengths().iter().sum::<u64>() < 1_700_000);
+}
+
+#[tokio::test]
+async fn like_files_share_a_physical_schema() {
+    let small = FileScanner::open(write_numbers(10, 10).1, None)
+        .await
+        .unwrap();
+    let large = FileScanner::open(write_numbers(50_000, 9000).1, None)
+        .await
+        .unwrap();
+    assert_eq!(small.physical_schema(), large.physical_schema());
+}
+
+#[tokio::test]
+async fn errors_name_the_path_and_the_cause() {
+    for (bytes, cause) in [
+        (&b"PARE\0\0\0\0PARE"[..], "encryption"),
+        (b"ORC", "magic number"),
+        (b"", "magic number"),
+    ] {
+        let message = count_scanned_rows(RecordingSource::new(bytes.into()), None)
+            .await
+            .unwrap_err()
+            .to_string();
+        assert!(
+            message.contains("recorded.parquet") && message.contains(cause),
+            "{message}"
+        );
+    }
+}
+
+#[test]
+fn lookup_reads_one_small_row_group_or_one_page_per_column() {
+    let file = write_numbers(100_500, 100_000).1;
+    let indexed = index_file(&file).unwrap();
+    let decoder = indexed.schema.select(&[2, 1]).unwrap();
+    let ranges = decoder.list_ranges(&indexed.locations[0], &RowSet::from(50_500..50_510));
+    assert!(
+        ranges.len() == 2 && ranges.iter().all(|range| range.length < 9000),
+        "{ranges:?}"
+    );
+    let Location::RowGroup(group) = &indexed.locations[1] else {
+        panic!("expected a small row group")
+    };
+    assert!(group.column_layout.is_empty());
+    assert_eq!(
+        decoder.list_ranges(&indexed.locations[1], &RowSet::from(100_001..100_009)),
+        [group.range]
+    );
+}
+
+#[test]
+fn empty_selections_need_no_bytes() {
+    let indexed = index_file(&write_numbers(100_500, 100_000).1).unwrap();
+    for location in &indexed.locations {
+        let rows = RowSet::from(location.first_row()..location.first_row() + 7);
+        let batch = decode_rows(
+            &Bytes::new(),
+            &indexed.schema.select(&[]).unwrap(),
+            location,
+            &rows,
+        )
+        .unwrap();
+        assert_eq!((batch.num_rows(), batch.num_columns()), (7, 0));
+        let batch = decode_rows(
+            &Bytes::new(),
+            &indexed.select_all(),
+            location,
+            &RowSet::default(),
+        )
+        .unwrap();
+        assert_eq!((batch.num_rows(), batch.num_columns()), (0, 3));
+    }
+}
+
+#[test]
+fn mismatched_requests_are_rejected() {
+    let file = write_numbers(100_500, 100_000).1;
+    let indexed = index_file(&file).unwrap();
+    let decoder = indexed.select_all();
+    assert!(matches!(
+        indexed.schema.select(&[3]),
+        Err(DecodeError::InvalidRequest(_))
+    ));
+    for location in &indexed.locations {
+        let rows = RowSet::from(location.first_row()..location.first_row() + 1);
+        let buffers = fetch_buffers(&file, &decoder, location, &rows);
+        let doubled_buffers = [&buffers[..], &buffers].concat();
+        for (rows, buffers) in [
+            (&RowSet::from(99_999..100_001), &buffers[..]),
+            (&rows, &buffers[1..]),
+            (&rows, &doubled_buffers),
+        ] {
+            assert!(matches!(
+                decoder.decode(location, rows, buffers),
+                Err(DecodeError::InvalidRequest(_))
+            ));
+        }
+    }
+}
