@@ -1,0 +1,245 @@
+//! The operations of the HTTP API.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::datatypes::SchemaRef;
+use arrow::record_batch::RecordBatch;
+use bytes::Bytes;
+use http::{Response, Uri};
+use lakeseek_types::wire::{
+    BatchResponse, ClusterStatus, IndexStatus, RowsResponse, SummaryResponse,
+};
+use serde::de::DeserializeOwned;
+
+use crate::dispatch::Dispatcher;
+use crate::response::decode_json;
+use crate::transport::ApiRequest;
+use crate::{ClientConfig, ClientError, Format, LookupRequest, RawResponse, Result, SnapshotInfo};
+
+/// The page size after `response_too_large`. Each further refusal divides it by 8.
+const FALLBACK_PAGE_ROWS: u64 = 32_768;
+const MAX_PAGING_RESTARTS: usize = 5;
+/// Added to `timeout_ms`, so that the service's refusal arrives before the client gives up.
+const TIMEOUT_MARGIN: Duration = Duration::from_millis(250);
+
+/// A client for one cluster. Clones share connections and routing state.
+#[derive(Clone)]
+pub struct Client {
+    dispatcher: Arc<Dispatcher>,
+}
+
+/// Rows that are exact for one snapshot.
+#[derive(Clone, Debug)]
+pub struct Rows {
+    pub snapshot: SnapshotInfo,
+    pub schema: SchemaRef,
+    pub batches: Vec<RecordBatch>,
+}
+
+impl Rows {
+    pub fn row_count(&self) -> usize {
+        self.batches.iter().map(RecordBatch::num_rows).sum()
+    }
+}
+
+impl Client {
+    /// Validates `config`. Sends no request.
+    pub fn new(config: ClientConfig) -> Result<Self> {
+        if config.urls.is_empty() || config.max_attempts == 0 {
+            return Err(ClientError::invalid_argument(
+                "urls must not be empty, and max_attempts must be at least 1",
+            ));
+        }
+        for url in &config.urls {
+            let has_scheme = url.starts_with("http://") || url.starts_with("https://");
+            if !has_scheme || url.parse::<Uri>().is_err() {
+                return Err(ClientError::invalid_argument(format!(
+                    "{url:?} is not an http:// or https:// URL"
+                )));
+            }
+        }
+        Ok(Self {
+            dispatcher: Arc::new(Dispatcher::new(config)?),
+        })
+    }
+
+    /// Returns a client with default settings for the cluster that has a node at `url`.
+    pub fn from_url(url: &str) -> Result<Self> {
+        Self::new(ClientConfig::new([url]))
+    }
+
+    /// Discovers the nodes now. Lookups also do so, in the background, every few seconds.
+    pub async fn refresh_topology(&self) -> Result<()> {
+        self.dispatcher.refresh_topology().await
+    }
+
+    /// Returns one page of `request.key`'s rows, undecoded.
+    pub async fn get_page(
+        &self,
+        index: &str,
+        request: &LookupRequest,
+        format: Format,
+    ) -> Result<RawResponse> {
+        RawResponse::parse(self.post_lookup(index, "/rows", request, format).await?)
+    }
+
+    /// Returns all of `request.key`'s rows as Arrow. `request.limit` is the page size.
+    pub async fn get_rows(&self, index: &str, request: &LookupRequest) -> Result<Rows> {
+        let (earlier_pages, last_page) = self.get_all_pages(index, request, Format::Arrow).await?;
+        let mut batches = Vec::new();
+        for page in earlier_pages {
+            batches.extend(page.decode_arrow()?.1);
+        }
+        let (schema, last_batches) = last_page.decode_arrow()?;
+        batches.extend(last_batches);
+        Ok(Rows {
+            snapshot: last_page.snapshot,
+            schema,
+            batches,
+        })
+    }
+
+    /// Returns all of `request.key`'s rows as JSON. `request.limit` is the page size.
+    pub async fn get_json_rows(
+        &self,
+        index: &str,
+        request: &LookupRequest,
+    ) -> Result<RowsResponse> {
+        let (earlier_pages, last_page) = self.get_all_pages(index, request, Format::Json).await?;
+        let mut rows = Vec::new();
+        for page in earlier_pages {
+            rows.extend(page.decode_json::<RowsResponse>()?.rows);
+        }
+        let mut response: RowsResponse = last_page.decode_json()?;
+        rows.append(&mut response.rows);
+        Ok(RowsResponse {
+            row_count: rows.len() as u64,
+            rows,
+            ..response
+        })
+    }
+
+    /// Looks up `request.keys` in one snapshot. An Arrow body has one record batch per key.
+    pub async fn get_batch(
+        &self,
+        index: &str,
+        request: &LookupRequest,
+        format: Format,
+    ) -> Result<RawResponse> {
+        RawResponse::parse(
+            self.post_lookup(index, "/rows:batch", request, format)
+                .await?,
+        )
+    }
+
+    pub async fn get_json_batch(
+        &self,
+        index: &str,
+        request: &LookupRequest,
+    ) -> Result<BatchResponse> {
+        self.get_batch(index, request, Format::Json)
+            .await?
+            .decode_json()
+    }
+
+    pub async fn get_summary(
+        &self,
+        index: &str,
+        request: &LookupRequest,
+    ) -> Result<SummaryResponse> {
+        decode_json(
+            self.post_lookup(index, "/summary", request, Format::Json)
+                .await?
+                .body(),
+        )
+    }
+
+    pub async fn get_status(&self) -> Result<ClusterStatus> {
+        self.get_json("/v1/status".into()).await
+    }
+
+    pub async fn get_index_status(&self, index: &str) -> Result<IndexStatus> {
+        self.get_json(build_index_path(index, "")?).await
+    }
+
+    async fn get_json<T: DeserializeOwned>(&self, path: String) -> Result<T> {
+        let request = ApiRequest::get(path, self.dispatcher.config.timeout);
+        decode_json(self.dispatcher.send_request(&request, &[]).await?.body())
+    }
+
+    async fn post_lookup(
+        &self,
+        index: &str,
+        path_suffix: &str,
+        request: &LookupRequest,
+        format: Format,
+    ) -> Result<Response<Bytes>> {
+        let timeout = match request.timeout_ms {
+            Some(timeout_ms) => Duration::from_millis(timeout_ms) + TIMEOUT_MARGIN,
+            None => self.dispatcher.config.timeout,
+        };
+        let api_request = ApiRequest {
+            path: build_index_path(index, path_suffix)?,
+            body: Some(
+                serde_json::to_vec(request)
+                    .map_err(ClientError::invalid_argument)?
+                    .into(),
+            ),
+            format,
+            timeout,
+        };
+        let key_text = request.key.as_ref().map(|key| key.0.as_str());
+        let preferred_nodes = self.dispatcher.route_key(index, key_text);
+        self.dispatcher
+            .send_request(&api_request, &preferred_nodes)
+            .await
+    }
+
+    /// Returns the pages before the last, and the last, whose snapshot they are all exact for.
+    async fn get_all_pages(
+        &self,
+        index: &str,
+        request: &LookupRequest,
+        format: Format,
+    ) -> Result<(Vec<RawResponse>, RawResponse)> {
+        let mut page_request = request.clone();
+        let mut pages = Vec::new();
+        let mut restart_count = 0;
+        loop {
+            match self.get_page(index, &page_request, format).await {
+                Ok(page) if page.next_cursor.is_none() => return Ok((pages, page)),
+                Ok(page) => {
+                    page_request.cursor = page.next_cursor.clone();
+                    pages.push(page);
+                }
+                Err(error) => match (error.code(), page_request.limit) {
+                    (Some("history_changed"), _)
+                        if request.cursor.is_none() && restart_count < MAX_PAGING_RESTARTS =>
+                    {
+                        restart_count += 1;
+                        page_request.cursor = None;
+                        pages.clear();
+                    }
+                    (Some("response_too_large"), None) => {
+                        page_request.limit = Some(FALLBACK_PAGE_ROWS)
+                    }
+                    (Some("response_too_large"), Some(limit @ 8..)) => {
+                        page_request.limit = Some(limit / 8)
+                    }
+                    _ => return Err(error),
+                },
+            }
+        }
+    }
+}
+
+fn build_index_path(index: &str, suffix: &str) -> Result<String> {
+    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+    if index.is_empty() || !index.bytes().all(is_allowed) {
+        return Err(ClientError::invalid_argument(format!(
+            "{index:?} is not an index name"
+        )));
+    }
+    Ok(["/v1/indexes/", index, suffix].concat())
+}

@@ -1,0 +1,102 @@
+//! An answer whose headers are parsed and whose rows are not.
+
+use std::str::FromStr;
+
+use arrow::buffer::Buffer;
+use arrow::datatypes::SchemaRef;
+use arrow::ipc::reader::StreamDecoder;
+use arrow::record_batch::RecordBatch;
+use bytes::Bytes;
+use chrono::DateTime;
+use http::{HeaderMap, Response};
+use lakeseek_types::wire::{SnapshotInfo, headers};
+use serde::de::DeserializeOwned;
+
+use crate::{ClientError, Result};
+
+/// The encoding of rows in a response.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Format {
+    Arrow,
+    Json,
+}
+
+/// A complete answer with an undecoded body.
+#[derive(Clone, Debug)]
+pub struct RawResponse {
+    pub snapshot: SnapshotInfo,
+    pub row_count: u64,
+    pub next_cursor: Option<String>,
+    pub headers: HeaderMap,
+    pub body: Bytes,
+}
+
+impl RawResponse {
+    pub(crate) fn parse(response: Response<Bytes>) -> Result<Self> {
+        let (parts, body) = response.into_parts();
+        let map = parts.headers;
+        let snapshot = SnapshotInfo {
+            snapshot_id: parse_header(&map, headers::SNAPSHOT_ID)?,
+            snapshot_timestamp: parse_header(&map, headers::SNAPSHOT_TIMESTAMP_MS)?
+                .and_then(DateTime::from_timestamp_millis),
+            version: require_header(&map, headers::VERSION)?,
+            stale: require_header(&map, headers::STALE)?,
+            stale_reason: parse_header(&map, headers::STALE_REASON)?,
+            lag_ms: require_header(&map, headers::LAG_MS)?,
+        };
+        Ok(Self {
+            snapshot,
+            row_count: require_header(&map, headers::ROW_COUNT)?,
+            next_cursor: parse_header(&map, headers::NEXT_CURSOR)?,
+            headers: map,
+            body,
+        })
+    }
+
+    /// Decodes a [`Format::Arrow`] body, without copying aligned buffers.
+    pub fn decode_arrow(&self) -> Result<(SchemaRef, Vec<RecordBatch>)> {
+        let mut decoder = StreamDecoder::new();
+        let mut buffer = Buffer::from(self.body.clone());
+        let mut batches = Vec::new();
+        while !buffer.is_empty() {
+            batches.extend(
+                decoder
+                    .decode(&mut buffer)
+                    .map_err(ClientError::invalid_response)?,
+            );
+        }
+        decoder.finish().map_err(ClientError::invalid_response)?;
+        let row_count: u64 = batches.iter().map(|batch| batch.num_rows() as u64).sum();
+        match decoder.schema() {
+            Some(schema) if row_count == self.row_count => Ok((schema, batches)),
+            _ => Err(ClientError::invalid_response(format!(
+                "expected an Arrow schema and {} rows, found {row_count} rows",
+                self.row_count
+            ))),
+        }
+    }
+
+    /// Decodes a [`Format::Json`] body.
+    pub fn decode_json<T: DeserializeOwned>(&self) -> Result<T> {
+        decode_json(&self.body)
+    }
+}
+
+pub(crate) fn decode_json<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
+    serde_json::from_slice(body).map_err(ClientError::invalid_response)
+}
+
+fn parse_header<T: FromStr>(map: &HeaderMap, name: &str) -> Result<Option<T>> {
+    map.get(name)
+        .map(|value| {
+            (value.to_str().ok().and_then(|text| text.parse().ok())).ok_or_else(|| {
+                ClientError::invalid_response(format!("header {name} has the value {value:?}"))
+            })
+        })
+        .transpose()
+}
+
+fn require_header<T: FromStr>(map: &HeaderMap, name: &str) -> Result<T> {
+    parse_header(map, name)?
+        .ok_or_else(|| ClientError::invalid_response(format!("header {name} is missing")))
+}

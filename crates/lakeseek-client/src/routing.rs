@@ -1,0 +1,222 @@
+//! Chooses a node for a key. Any node answers any key, so routing affects speed only.
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicUsize};
+
+use lakeseek_types::Shard;
+use lakeseek_types::wire::{IndexRouting, Topology};
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::node::Node;
+
+/// Key counters are halved after this many lookups.
+const FREQUENCY_WINDOW: usize = 8192;
+/// Lower counts can come from hash collisions of cold keys.
+const MIN_HOT_COUNT: usize = 16;
+/// A hot key is spread until it is about the reciprocal of this of a node's mean load.
+const SPREAD_FACTOR: usize = 8;
+
+pub(crate) type NodeList = SmallVec<[Arc<Node>; 4]>;
+
+/// Estimates how often each key occurs among recent lookups.
+pub(crate) struct KeyFrequencies {
+    counters: Box<[AtomicU32]>,
+    lookup_count: AtomicUsize,
+}
+
+impl KeyFrequencies {
+    pub fn new() -> Self {
+        Self {
+            counters: (0..FREQUENCY_WINDOW).map(|_| AtomicU32::new(0)).collect(),
+            lookup_count: AtomicUsize::new(0),
+        }
+    }
+
+    /// Counts a lookup, and returns over how many of `node_count` nodes to spread its key.
+    fn record_lookup(&self, key_hash: usize, node_count: usize) -> usize {
+        let lookup_count = self.lookup_count.fetch_add(1, Relaxed) + 1;
+        if lookup_count.is_multiple_of(FREQUENCY_WINDOW) {
+            for counter in &self.counters {
+                counter.store(counter.load(Relaxed) / 2, Relaxed);
+            }
+        }
+        let key_count = self.counters[key_hash % FREQUENCY_WINDOW].fetch_add(1, Relaxed) as usize;
+        if key_count < MIN_HOT_COUNT {
+            return 1;
+        }
+        let counter_sum = lookup_count.min(FREQUENCY_WINDOW + lookup_count % FREQUENCY_WINDOW);
+        (key_count * node_count * SPREAD_FACTOR)
+            .div_ceil(counter_sum)
+            .min(node_count)
+    }
+}
+
+/// An immutable view of the cluster.
+#[derive(Default)]
+pub(crate) struct RoutingTable {
+    seed_nodes: Vec<Arc<Node>>,
+    /// In the topology's order; `None` for a node that must not get lookups.
+    topology_nodes: Vec<Option<Arc<Node>>>,
+    serving_nodes: Vec<Arc<Node>>,
+    indexes: BTreeMap<String, IndexRouting>,
+}
+
+impl RoutingTable {
+    pub fn new(seed_urls: &[String]) -> Self {
+        Self {
+            seed_nodes: seed_urls.iter().map(|url| Node::new(url)).collect(),
+            ..Self::default()
+        }
+    }
+
+    /// Returns the table for `topology`. Known nodes keep their observed state.
+    pub fn apply_topology(&self, topology: Topology) -> Self {
+        let known_nodes: HashMap<_, _> = (self.serving_nodes.iter().chain(&self.seed_nodes))
+            .map(|node| (node.url.as_str(), node))
+            .collect();
+        // Behind a proxy that terminates TLS, nodes advertise plaintext URLs. Tokens must not go there.
+        let requires_tls = self
+            .seed_nodes
+            .iter()
+            .any(|node| node.url.starts_with("https:"));
+        let topology_nodes: Vec<_> = (topology.nodes.iter())
+            .map(|info| {
+                let is_usable = info.roles.serve && info.url.starts_with("https:") == requires_tls;
+                is_usable.then(|| match known_nodes.get(info.url.trim_end_matches('/')) {
+                    Some(node) => Arc::clone(node),
+                    None => Node::new(&info.url),
+                })
+            })
+            .collect();
+        Self {
+            seed_nodes: self.seed_nodes.clone(),
+            serving_nodes: topology_nodes.iter().flatten().cloned().collect(),
+            topology_nodes,
+            indexes: topology.indexes,
+        }
+    }
+
+    /// Returns the available nodes that should get the key, best first, if the index is known.
+    pub fn list_preferred_nodes(
+        &self,
+        index: &str,
+        key_text: &str,
+        frequencies: &KeyFrequencies,
+    ) -> Option<NodeList> {
+        let routing = self.indexes.get(index)?;
+        let key = routing.key_type.parse_key(key_text).ok()?;
+        let replicas = routing
+            .replicas
+            .get(Shard::from_key(&key, routing.shard_bits).index as usize)?;
+        let mut nodes: NodeList = (replicas.iter())
+            .filter_map(|replica| self.topology_nodes.get(*replica)?.clone())
+            .collect();
+        // A key stays on one replica, whose cache then holds it, until it is hot.
+        let key_hash = (xxh3_64(key.as_bytes()) >> 33) as usize;
+        let spread = frequencies.record_lookup(key_hash, self.serving_nodes.len());
+        let position = key_hash + rand::random_range(0..spread.max(1));
+        let first_replica = position.checked_rem(nodes.len())?;
+        nodes.rotate_left(first_replica);
+        if spread > nodes.len() {
+            nodes.insert(
+                0,
+                self.serving_nodes[position % self.serving_nodes.len()].clone(),
+            );
+        }
+        nodes.retain(|node| !node.is_down());
+        let least_loaded = (0..nodes.len()).min_by_key(|index| nodes[*index].in_flight_count())?;
+        if nodes[0].in_flight_count() > nodes[least_loaded].in_flight_count() * 5 / 4 + 2 {
+            nodes.swap(0, least_loaded);
+        }
+        Some(nodes)
+    }
+
+    /// Selects an untried available node, else an untried one, else the least recently tried one.
+    pub fn select_node(
+        &self,
+        preferred_nodes: &[Arc<Node>],
+        tried_nodes: &[Arc<Node>],
+    ) -> Arc<Node> {
+        let candidates = (preferred_nodes.iter())
+            .chain(rotate_randomly(&self.serving_nodes))
+            .chain(rotate_randomly(&self.seed_nodes));
+        let find_attempt = |node| {
+            tried_nodes
+                .iter()
+                .rposition(|tried| Arc::ptr_eq(tried, node))
+        };
+        let is_fresh = |node| !Node::is_down(Arc::as_ref(node)) && find_attempt(node).is_none();
+        // If the advertised addresses are unreachable from here, only the seeds work.
+        let early_seeds = self.seed_nodes.iter().filter(|_| tried_nodes.len() == 3);
+        (early_seeds
+            .chain(candidates.clone())
+            .find(|node| is_fresh(*node)))
+        .or_else(|| candidates.min_by_key(|node| find_attempt(*node)))
+        .expect("a routing table has at least one seed node")
+        .clone()
+    }
+}
+
+fn rotate_randomly(nodes: &[Arc<Node>]) -> impl Iterator<Item = &Arc<Node>> + Clone {
+    let (front, back) = nodes.split_at(rand::random_range(0..nodes.len().max(1)));
+    back.iter().chain(front)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+
+    use lakeseek_types::{KeyType, NodeInfo, Roles};
+
+    use super::*;
+
+    fn build_table(seed_url: &str) -> RoutingTable {
+        let nodes = (0..12).map(|id| NodeInfo {
+            id,
+            url: format!("http://node{id}"),
+            rpc_address: String::new(),
+            zone: String::new(),
+            roles: Roles::ALL,
+        });
+        let routing = IndexRouting {
+            key_type: KeyType::Long,
+            shard_bits: 0,
+            replicas: vec![vec![1, 2, 3]],
+        };
+        let topology = Topology {
+            nodes: nodes.collect(),
+            indexes: [("history".into(), routing)].into(),
+        };
+        RoutingTable::new(&[seed_url.into()]).apply_topology(topology)
+    }
+
+    #[test]
+    fn only_hot_keys_leave_their_replicas() {
+        let (table, frequencies) = (build_table("http://seed"), KeyFrequencies::new());
+        let route_key = |key: &str| {
+            table
+                .list_preferred_nodes("history", key, &frequencies)
+                .unwrap()[0]
+                .url
+                .clone()
+        };
+        let (hot_urls, cold_urls): (HashSet<_>, HashSet<_>) = (1..1000)
+            .map(|key| (route_key("0"), route_key(&key.to_string())))
+            .unzip();
+        assert_eq!((hot_urls.len(), cold_urls.len()), (12, 3));
+    }
+
+    #[test]
+    fn tls_client_ignores_plaintext_nodes() {
+        let table = build_table("https://seed");
+        assert!(
+            table
+                .list_preferred_nodes("history", "1", &KeyFrequencies::new())
+                .is_none()
+        );
+        assert_eq!(table.select_node(&[], &[]).url, "https://seed");
+    }
+}
