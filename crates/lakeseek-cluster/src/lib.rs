@@ -1,1 +1,30 @@
-//! Leader election, version publication, leases and membership for lakeseek.
+//! Node RPC, leader election, membership, version publication and leases.
+//!
+//! [`Cluster`] is the entry point. The only shared state is in the index store:
+//!
+//! | Object | Content | Writer |
+//! |---|---|---|
+//! | `indexes/NAME/head` | Active and pending versions, counters, fencing token | [`Publisher`]; any node activates or repairs |
+//! | `cluster/leader` | Current term and catalog progress | The coordinator, every second |
+//! | `cluster/members` | The member list that a starting node begins with | The coordinator |
+//! | `cluster/tls-identity` | Certificate and private key for traffic between nodes | The first node |
+//!
+//! Answers depend only on the head, whose rules are in [`protocol`].
+
+mod cluster;
+mod context;
+mod error;
+mod head;
+mod membership;
+mod node_id;
+pub mod rpc;
+mod runtime;
+mod store;
+
+pub use cluster::{Cluster, Environment};
+pub use error::ClusterError;
+pub use head::{Freshness, HeadState, HeadWatcher, IndexProgress, Publisher, protocol};
+pub use membership::Leader;
+pub use node_id::load_node_id;
+pub use runtime::{BootTime, Runtime};
+pub use store::Store;

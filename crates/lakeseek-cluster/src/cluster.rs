@@ -1,0 +1,221 @@
+//! The entry point: one node's handle on the cluster.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lakeseek_storage::Storage;
+use lakeseek_types::{NodeId, NodeInfo};
+use parking_lot::RwLock;
+use tokio::net::TcpListener;
+use tokio::sync::watch;
+
+use crate::context::Context;
+use crate::head::HeadRequest;
+use crate::membership::Membership;
+use crate::rpc::{HEAD_METHOD, Identity, Router, Rpc, TcpTransport, Transport, accept_connections};
+use crate::runtime::{SystemRuntime, TaskGroup};
+use crate::store::IndexStore;
+use crate::{ClusterError, HeadWatcher, IndexProgress, Leader, Publisher, Runtime, Store};
+
+/// Everything outside the process that the cluster code depends on.
+pub struct Environment {
+    pub runtime: Arc<dyn Runtime>,
+    pub store: Arc<dyn Store>,
+    pub transport: Arc<dyn Transport>,
+    /// Receives this node's handlers. The transport delivers incoming calls to it.
+    pub router: Arc<Router>,
+}
+
+/// One node's handle on the cluster. Cheap to clone.
+#[derive(Clone)]
+pub struct Cluster {
+    context: Arc<Context>,
+    membership: Arc<Membership>,
+    heads: Arc<RwLock<BTreeMap<String, HeadWatcher>>>,
+}
+
+impl Cluster {
+    /// Joins the cluster of `index_store_url`. All tasks run on the calling runtime. Other nodes
+    /// must be able to reach `rpc_listener` at `node.rpc_address`.
+    pub async fn start(
+        node: NodeInfo,
+        rpc_listener: TcpListener,
+        storage: Storage,
+        index_store_url: &str,
+    ) -> Result<Self, ClusterError> {
+        let runtime = Arc::new(SystemRuntime(tokio::runtime::Handle::current()));
+        let tasks = TaskGroup::new(runtime.clone());
+        let store = Arc::new(IndexStore {
+            storage,
+            root_url: index_store_url.to_owned(),
+        });
+        let identity = Identity::start(store.clone(), &tasks).await?;
+        let router = Arc::<Router>::default();
+        tasks.spawn(accept_connections(
+            rpc_listener,
+            identity.clone(),
+            router.clone(),
+            tasks.clone(),
+        ));
+        let transport = Arc::new(TcpTransport::new(identity, tasks.clone()));
+        Ok(Self::start_tasks(
+            node,
+            Environment {
+                runtime,
+                store,
+                transport,
+                router,
+            },
+            tasks,
+        )
+        .await)
+    }
+
+    /// Like [`Self::start`], with injected clocks, store and network.
+    pub async fn start_in(node: NodeInfo, environment: Environment) -> Self {
+        let tasks = TaskGroup::new(environment.runtime.clone());
+        Self::start_tasks(node, environment, tasks).await
+    }
+
+    async fn start_tasks(node: NodeInfo, environment: Environment, tasks: TaskGroup) -> Self {
+        let Environment {
+            store,
+            transport,
+            router,
+            ..
+        } = environment;
+        let context = Arc::new(Context {
+            rpc: Rpc {
+                local_address: node.rpc_address.as_str().into(),
+                router,
+                transport,
+            },
+            node,
+            tasks,
+            store,
+            members: watch::Sender::default(),
+            coordinator: watch::Sender::default(),
+            minimum_epoch: 0.into(),
+        });
+        let cluster = Self {
+            membership: Membership::start(context.clone()).await,
+            context,
+            heads: Arc::default(),
+        };
+        let heads = cluster.heads.clone();
+        cluster
+            .rpc()
+            .register_typed(HEAD_METHOD, move |request: HeadRequest| {
+                let head = heads.read().get(&request.index).cloned();
+                async move {
+                    let head =
+                        head.ok_or_else(|| format!("index {} is not open", request.index))?;
+                    head.answer_peer(request).await
+                }
+            });
+        cluster
+            .context
+            .tasks
+            .spawn(cluster.clone().forward_progress());
+        cluster
+    }
+
+    async fn forward_progress(self) {
+        let mut receiver = self.membership.progress.subscribe();
+        loop {
+            let reports = receiver.borrow_and_update().clone();
+            for (index, report) in reports {
+                if let Some(head) = self.heads.read().get(&index) {
+                    head.record_progress(&report);
+                }
+            }
+            let _ = receiver.changed().await;
+        }
+    }
+
+    pub fn node(&self) -> &NodeInfo {
+        &self.context.node
+    }
+
+    pub fn rpc(&self) -> &Rpc {
+        &self.context.rpc
+    }
+
+    /// The list is sorted by id and always includes this node.
+    pub fn members(&self) -> watch::Receiver<Arc<Vec<NodeInfo>>> {
+        self.context.members.subscribe()
+    }
+
+    /// Returns the leader as far as this node knows; `None` while no indexer leads.
+    pub fn get_leader(&self) -> Option<Leader> {
+        self.context
+            .coordinator
+            .borrow()
+            .clone()
+            .filter(|holder| holder.node.roles.index)
+    }
+
+    /// The value is `Some(epoch)` while this node is the leader. Two nodes can briefly both believe
+    /// so; only [`Publisher`]s are exclusive.
+    pub fn leadership(&self) -> watch::Receiver<Option<u64>> {
+        self.membership.leadership.subscribe()
+    }
+
+    /// Sets a small value that heartbeats carry to the leader. A change is sent at once.
+    pub fn set_status(&self, key: &str, value: Bytes) {
+        let status = &self.membership.status;
+        status
+            .send_if_modified(|status| status.insert(key.to_owned(), value.clone()) != Some(value));
+    }
+
+    /// On the leader, returns each member's last value for `key`.
+    pub fn get_statuses(&self, key: &str) -> Vec<(NodeId, Bytes)> {
+        self.membership.get_statuses(key)
+    }
+
+    /// On the leader, sends `progress` to all nodes within about a second. Ignored elsewhere.
+    pub fn report_progress(&self, index: &str, progress: IndexProgress) {
+        if self.membership.leadership.borrow().is_some() {
+            self.membership
+                .progress
+                .send_modify(|reports| drop(reports.insert(index.to_owned(), progress)));
+        }
+    }
+
+    /// Returns the watcher of `indexes/INDEX/head`. All calls for one index share it.
+    pub fn open_head(&self, index: &str) -> HeadWatcher {
+        if let Some(head) = self.heads.read().get(index) {
+            return head.clone();
+        }
+        let start_watcher = || HeadWatcher::start(self.context.clone(), index);
+        let head = self
+            .heads
+            .write()
+            .entry(index.to_owned())
+            .or_insert_with(start_watcher)
+            .clone();
+        // Makes `forward_progress` deliver the current report to the new watcher.
+        self.membership.progress.send_modify(|_| ());
+        head
+    }
+
+    /// Fences all earlier publishers of `index`, and activates a version that they left pending.
+    /// It fails if the head has been written in an epoch above `epoch`.
+    pub async fn open_publisher(&self, index: &str, epoch: u64) -> Result<Publisher, ClusterError> {
+        Publisher::open(self.open_head(index), epoch).await
+    }
+
+    /// Hands over leadership and leaves the member list. RPC and head watchers keep working, so
+    /// that the node can drain its requests.
+    pub async fn leave(&self) {
+        self.membership.leave().await;
+    }
+
+    /// Stops all tasks and closes all connections.
+    pub fn stop(&self) {
+        self.context.tasks.shutdown.cancel();
+        self.membership.leadership.send_replace(None);
+        self.rpc().clear_handlers();
+    }
+}

@@ -1,0 +1,31 @@
+//! Errors of the cluster API, classified by the caller's next action.
+
+use lakeseek_types::Version;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum ClusterError {
+    /// Refuse the lookup; the index is being built.
+    #[error("index {index} has no active version yet")]
+    NoActiveVersion { index: String },
+    /// Stop publishing, and open a new publisher if this node still leads.
+    #[error("the head of index {index} was taken over by another publisher or recreated")]
+    Fenced { index: String },
+    /// Retry. The outcome of a write is unknown.
+    #[error("cannot access {path} in the index store: {cause}")]
+    Store { path: String, cause: String },
+    #[error("version {version} of index {index} was not allocated, or is not above the active one")]
+    InvalidVersion { index: String, version: Version },
+    #[error("cannot read or create the node id file {path}: {cause}")]
+    NodeId { path: String, cause: String },
+    #[error("cannot set up TLS between nodes: {cause}")]
+    Tls { cause: String },
+}
+
+impl ClusterError {
+    pub(crate) fn from_store(path: &str, cause: impl ToString) -> Self {
+        Self::Store {
+            path: path.to_owned(),
+            cause: cause.to_string(),
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! Reads, conditional writes and repair of the head object.
+//!
+//! A missing, corrupt or regressed head is replaced by a new incarnation with no active version,
+//! by whichever node notices first: only a node that saw the newer head can detect a regression.
+
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use lakeseek_storage::ETag;
+use prometheus::{IntCounterVec, register_int_counter_vec};
+
+use super::protocol::{Head, Observation};
+use super::watcher::HeadTracker;
+use crate::ClusterError;
+use crate::store::Stored;
+
+const REPAIR_INTERVAL: Duration = Duration::from_millis(250);
+
+static HEAD_READS: LazyLock<IntCounterVec> = LazyLock::new(|| {
+    register_int_counter_vec!(
+        "lakeseek_head_reads_total",
+        "Polls and confirmations sent to the index store",
+        &["index", "outcome"]
+    )
+    .expect("the metric name is unique")
+});
+static HEAD_REPLACEMENTS: LazyLock<IntCounterVec> = LazyLock::new(|| {
+    register_int_counter_vec!(
+        "lakeseek_head_replacements_total",
+        "Lost, corrupt or restored heads that this node replaced; each starts a rebuild",
+        &["index"]
+    )
+    .expect("the metric name is unique")
+});
+
+impl HeadTracker {
+    /// Starts a read without waiting for it, so that a slow one never delays the next.
+    pub fn start_store_read(self: &Arc<Self>) {
+        let tracker = self.clone();
+        self.context
+            .tasks
+            .spawn(async move { tracker.read_store().await });
+    }
+
+    async fn read_store(&self) {
+        let known = self.get_head();
+        let started_at = self.context.now();
+        let outcome = match self.context.store.read_record(&self.path).await {
+            Ok(Stored::Valid(head, _)) if !is_regression(&head, known) => {
+                self.record_observation(Observation::from_read(head, started_at));
+                "valid"
+            }
+            Ok(_) => {
+                self.repair_requested.notify_one();
+                "invalid"
+            }
+            Err(error) => {
+                tracing::debug!(%error, "head read failed");
+                "error"
+            }
+        };
+        HEAD_READS
+            .with_label_values(&[self.index.as_str(), outcome])
+            .inc();
+    }
+
+    pub async fn run_repairs(self: Arc<Self>) {
+        loop {
+            self.repair_requested.notified().await;
+            if let Err(error) = self.load_for_write().await {
+                tracing::warn!(%error, "cannot create or repair the head");
+            }
+            tokio::time::sleep(REPAIR_INTERVAL).await;
+        }
+    }
+
+    /// Returns the stored head and its ETag, after replacing it if it is unusable.
+    pub async fn load_for_write(&self) -> Result<(Head, ETag), ClusterError> {
+        // A conflict means that another node replaced the head, so the second read succeeds.
+        for _ in 0..3 {
+            let known = self.get_head();
+            let started_at = self.context.now();
+            let (stored, etag) = self.context.store.read_verified_record(&self.path).await?;
+            if let (Some(head), Some(etag)) = (stored, &etag)
+                && !is_regression(&head, known)
+            {
+                self.record_observation(Observation::from_read(head, started_at));
+                return Ok((head, etag.clone()));
+            }
+            let runtime = &self.context.tasks.runtime;
+            let highest_sequence = known.iter().chain(&stored).map(|head| head.sequence).max();
+            let head = Head::create(
+                runtime.generate_random(),
+                runtime.get_unix_time(),
+                highest_sequence,
+            );
+            let is_replacement = known.is_some() || etag.is_some();
+            let Some(etag) = self.write_head(head, etag).await? else {
+                continue;
+            };
+            if is_replacement {
+                HEAD_REPLACEMENTS.with_label_values(&[&self.index]).inc();
+                tracing::error!(
+                    index = self.index,
+                    "the head was lost, corrupt or restored; the index will be rebuilt"
+                );
+            }
+            return Ok((head, etag));
+        }
+        Err(ClusterError::from_store(
+            &self.path,
+            "conditional writes keep conflicting",
+        ))
+    }
+
+    /// Returns the new ETag, or `None` on a conflict.
+    pub async fn write_head(
+        &self,
+        head: Head,
+        expected: Option<ETag>,
+    ) -> Result<Option<ETag>, ClusterError> {
+        let started_at = self.context.now();
+        let etag = self
+            .context
+            .store
+            .write_record(&self.path, &head, expected)
+            .await?;
+        if etag.is_some() {
+            self.record_observation(Observation::from_write(head, started_at));
+        }
+        Ok(etag)
+    }
+
+    /// Waits until `head` has been known for its activation wait plus `extra_delay`. Returns false
+    /// if this node then knows a different head, or nothing is pending.
+    pub async fn wait_for_activation_time(&self, head: Head, extra_delay: Duration) -> bool {
+        loop {
+            let view = self.get_view().filter(|view| view.observation.head == head);
+            let Some(activation_time) = view.and_then(|view| view.activation_time()) else {
+                return false;
+            };
+            let remaining = (activation_time + extra_delay).duration_since(self.context.now());
+            if remaining.is_zero() {
+                return true;
+            }
+            tokio::time::sleep(remaining).await;
+        }
+    }
+}
+
+/// `known` must have been received before the read of `stored` started.
+fn is_regression(stored: &Head, known: Option<Head>) -> bool {
+    known.is_some_and(|known| !stored.descends_from(&known))
+}

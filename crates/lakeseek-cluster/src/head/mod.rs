@@ -1,0 +1,15 @@
+//! Version publication: the `head` object of an index, leases on it, and its single publisher.
+
+mod access;
+mod confirmation;
+mod polling;
+mod progress;
+pub mod protocol;
+mod publisher;
+mod relay;
+mod watcher;
+
+pub use progress::{Freshness, IndexProgress};
+pub use publisher::Publisher;
+pub(crate) use relay::HeadRequest;
+pub use watcher::{HeadState, HeadWatcher};

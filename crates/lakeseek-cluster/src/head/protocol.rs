@@ -1,0 +1,220 @@
+//! The rules of version publication as pure functions, shared with the model checker.
+//!
+//! A node's knowledge is one [`Observation`]: a head, and a local time `valid_until` up to which no
+//! version above `head.active` is activated. A request that arrived at or before `valid_until` may
+//! be answered at `head.active`. A lease is an observation whose `valid_until` is in the future.
+//!
+//! | Source | `valid_until` |
+//! |---|---|
+//! | A read that started at t and lists a pending version | t |
+//! | A read that started at t and lists none | t + L |
+//! | A successful write that started at t, since each write restarts the activation wait | t + L |
+//! | A peer's reply to a call sent at t | t + the peer's validity relative to the call's arrival |
+
+use std::time::Duration;
+
+use lakeseek_types::{FileId, Version};
+use serde::{Deserialize, Serialize};
+
+use crate::BootTime;
+
+/// L, for new heads. A node ignores any part of a stored lease period above this value, because
+/// the head that replaces a lost one cannot know that period.
+pub const LEASE_PERIOD: Duration = Duration::from_secs(2);
+
+/// The rates of two nodes' monotonic clocks may differ by one part in this many.
+const DRIFT_DIVISOR: u32 = 100;
+
+/// Exceeds the writes that a node may have missed before it replaces a lost head.
+const REPLACEMENT_SEQUENCE_GAP: u64 = 1_000_000;
+
+/// A version, and the wall time before which it reflects every commit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Publication {
+    pub version: Version,
+    pub synced_at_unix_ms: u64,
+}
+
+/// The content of `indexes/NAME/head`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Head {
+    pub incarnation: u64,
+    /// The `sequence` at which this incarnation was created. All its versions are higher.
+    pub first_sequence: u64,
+    /// The write counter. It makes every content, and so every ETag, unique.
+    pub sequence: u64,
+    pub leader_epoch: u64,
+    /// The random id of the only publisher that may write anything but an activation.
+    pub publisher_id: u64,
+    pub lease_period_ms: u64,
+    /// The highest version issued; at most `sequence`.
+    pub last_version: Version,
+    pub next_file_id: FileId,
+    pub active: Option<Publication>,
+    pub pending: Option<Publication>,
+}
+
+impl Head {
+    /// Returns an empty head whose numbers exceed the wall clock and `highest_known_sequence`. Its
+    /// first version is activated after the usual wait, by when all older leases have expired.
+    pub fn create(
+        incarnation: u64,
+        unix_time: Duration,
+        highest_known_sequence: Option<u64>,
+    ) -> Self {
+        let minimum =
+            highest_known_sequence.map_or(0, |sequence| sequence + REPLACEMENT_SEQUENCE_GAP);
+        let sequence = minimum.max(unix_time.as_micros() as u64);
+        Self {
+            incarnation,
+            first_sequence: sequence,
+            sequence,
+            leader_epoch: 0,
+            publisher_id: 0,
+            lease_period_ms: LEASE_PERIOD.as_millis() as u64,
+            last_version: sequence,
+            next_file_id: 0,
+            active: None,
+            pending: None,
+        }
+    }
+
+    /// Returns the base of the next write.
+    pub fn increment_sequence(self) -> Self {
+        Self {
+            sequence: self.sequence + 1,
+            ..self
+        }
+    }
+
+    pub fn activate_pending(self) -> Self {
+        Self {
+            active: self.pending.or(self.active),
+            pending: None,
+            ..self.increment_sequence()
+        }
+    }
+
+    pub fn active_version(&self) -> Option<Version> {
+        self.active.map(|active| active.version)
+    }
+
+    /// Returns how long a node must have known this exact head before it activates `pending`.
+    pub fn activation_wait(&self) -> Duration {
+        let lease_period = Duration::from_millis(self.lease_period_ms);
+        lease_period + lease_period / DRIFT_DIVISOR
+    }
+
+    /// Returns whether the protocol can lead from `earlier` to `self` in zero or more writes.
+    pub fn descends_from(&self, earlier: &Self) -> bool {
+        if self.incarnation != earlier.incarnation {
+            return self.first_sequence > earlier.sequence;
+        }
+        self == earlier
+            || (self.sequence > earlier.sequence
+                && self.last_version >= earlier.last_version
+                && self.next_file_id >= earlier.next_file_id
+                && self.active_version() >= earlier.active_version())
+    }
+}
+
+/// A head that was stored at some time, and a bound on the activation of any later version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Observation {
+    pub head: Head,
+    pub valid_until: BootTime,
+}
+
+/// An observation whose validity is relative to the arrival of the call that it answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RelayedObservation {
+    pub head: Head,
+    valid_for: Duration,
+    expired_for: Duration,
+}
+
+impl Observation {
+    pub fn from_read(head: Head, started_at: BootTime) -> Self {
+        match head.pending {
+            Some(_) => Self {
+                head,
+                valid_until: started_at,
+            },
+            None => Self::from_write(head, started_at),
+        }
+    }
+
+    pub fn from_write(head: Head, started_at: BootTime) -> Self {
+        let lease_period = Duration::from_millis(head.lease_period_ms).min(LEASE_PERIOD);
+        Self {
+            head,
+            valid_until: started_at + lease_period,
+        }
+    }
+
+    /// Converts a peer's reply to the local clock, assuming the least favourable drift.
+    pub fn from_peer(reply: RelayedObservation, sent_at: BootTime) -> Self {
+        let RelayedObservation {
+            head,
+            valid_for,
+            expired_for,
+        } = reply;
+        let margin = valid_for.max(expired_for) / DRIFT_DIVISOR;
+        Self {
+            head,
+            valid_until: (sent_at + valid_for).saturating_sub(expired_for.saturating_add(margin)),
+        }
+    }
+
+    pub fn to_relayed(self, arrival: BootTime) -> RelayedObservation {
+        RelayedObservation {
+            head: self.head,
+            valid_for: self.valid_until.duration_since(arrival),
+            expired_for: arrival.duration_since(self.valid_until),
+        }
+    }
+
+    pub fn covers(&self, arrival: BootTime) -> bool {
+        arrival <= self.valid_until
+    }
+}
+
+/// Everything that one node knows about one head.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct HeadView {
+    pub observation: Observation,
+    /// When this exact head was first received, which is after it was written.
+    pub first_seen_at: BootTime,
+}
+
+impl HeadView {
+    /// Adds an observation received at `now`. Returns `None` if its head does not descend from the
+    /// known one: either the reply was overtaken, or the store was restored from a backup.
+    pub fn merge(
+        known: Option<&Self>,
+        mut observation: Observation,
+        now: BootTime,
+    ) -> Option<Self> {
+        let mut first_seen_at = now;
+        if let Some(known) = known {
+            if !observation.head.descends_from(&known.observation.head) {
+                return None;
+            }
+            observation.valid_until = observation.valid_until.max(known.observation.valid_until);
+            if observation.head == known.observation.head {
+                first_seen_at = known.first_seen_at;
+            }
+        }
+        Some(Self {
+            observation,
+            first_seen_at,
+        })
+    }
+
+    /// Returns the time from which this node may activate the pending version, if there is one.
+    pub fn activation_time(&self) -> Option<BootTime> {
+        let head = &self.observation.head;
+        head.pending
+            .map(|_| self.first_seen_at + head.activation_wait())
+    }
+}

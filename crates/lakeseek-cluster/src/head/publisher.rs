@@ -1,0 +1,200 @@
+//! The leader's side of publication.
+//!
+//! Every write is conditional on the head that it was computed from. After a conflict or an unknown
+//! outcome the publisher reads the head again, stops if it names another publisher, and otherwise
+//! recomputes the write. A lost reply can therefore skip numbers, but never issues one twice.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use lakeseek_storage::ETag;
+use lakeseek_types::{FileId, Version};
+
+use super::protocol::{Head, Publication};
+use super::watcher::{HeadState, HeadTracker, HeadWatcher};
+use crate::ClusterError;
+
+const MAX_WRITE_ATTEMPTS: u32 = 8;
+const RETRY_DELAY_STEP: Duration = Duration::from_millis(50);
+
+/// The only writer of one index's versions, until another is opened.
+///
+/// After an error or a cancelled call the outcome is unknown: open another publisher and continue
+/// from its [`Self::get_state`].
+pub struct Publisher {
+    tracker: Arc<HeadTracker>,
+    id: u64,
+    head: Head,
+    /// `None` when the stored head may differ from `head`.
+    etag: Option<ETag>,
+}
+
+impl Publisher {
+    pub(crate) async fn open(watcher: HeadWatcher, epoch: u64) -> Result<Self, ClusterError> {
+        let tracker = watcher.0;
+        let (head, etag) = tracker.load_for_write().await?;
+        let id = tracker.context.tasks.runtime.generate_random();
+        let mut publisher = Self {
+            tracker,
+            id,
+            head,
+            etag: Some(etag),
+        };
+        publisher
+            .update_head(|publisher, head| {
+                if head.leader_epoch > epoch {
+                    // If the leader object was lost or restored, the next term must pass this epoch.
+                    let minimum_epoch = &publisher.tracker.context.minimum_epoch;
+                    minimum_epoch.fetch_max(head.leader_epoch, Ordering::Relaxed);
+                    return Err(publisher.build_fenced_error());
+                }
+                Ok(Some(Head {
+                    leader_epoch: epoch,
+                    publisher_id: id,
+                    ..head.increment_sequence()
+                }))
+            })
+            .await?;
+        publisher.activate_pending().await?;
+        Ok(publisher)
+    }
+
+    /// `pending` is `None` after every successful call.
+    pub fn get_state(&self) -> HeadState {
+        self.head.into()
+    }
+
+    /// Reserves a version number and `file_count` file ids with one head write.
+    pub async fn allocate(
+        &mut self,
+        file_count: u64,
+    ) -> Result<(Version, Range<FileId>), ClusterError> {
+        self.update_own_head(|head| {
+            Some(Head {
+                last_version: head.last_version + 1,
+                next_file_id: head.next_file_id + file_count,
+                ..head.increment_sequence()
+            })
+        })
+        .await?;
+        let Head {
+            last_version,
+            next_file_id,
+            ..
+        } = self.head;
+        Ok((last_version, next_file_id - file_count..next_file_id))
+    }
+
+    /// Returns once `version` is active, after about one lease period. The version must be durable
+    /// and reflect every commit before `synced_at_unix_ms`.
+    pub async fn publish(
+        &mut self,
+        version: Version,
+        synced_at_unix_ms: u64,
+    ) -> Result<(), ClusterError> {
+        let floor = self
+            .head
+            .active_version()
+            .unwrap_or(self.head.first_sequence);
+        if version <= floor || version > self.head.last_version {
+            return Err(ClusterError::InvalidVersion {
+                index: self.tracker.index.clone(),
+                version,
+            });
+        }
+        let pending = Some(Publication {
+            version,
+            synced_at_unix_ms,
+        });
+        self.update_own_head(|head| {
+            let is_written = head.pending == pending || head.active_version() >= Some(version);
+            (!is_written).then(|| Head {
+                pending,
+                ..head.increment_sequence()
+            })
+        })
+        .await?;
+        self.activate_pending().await
+    }
+
+    /// Proves by a head write that no other publisher has been opened.
+    pub async fn check_fence(&mut self) -> Result<(), ClusterError> {
+        self.update_own_head(|head| Some(head.increment_sequence()))
+            .await
+    }
+
+    async fn activate_pending(&mut self) -> Result<(), ClusterError> {
+        while self.head.pending.is_some() {
+            let awaited = self.head;
+            let is_due = self
+                .tracker
+                .wait_for_activation_time(awaited, Duration::ZERO)
+                .await;
+            if !is_due {
+                self.etag = None;
+            }
+            self.update_own_head(|head| {
+                (is_due && head == awaited).then(|| head.activate_pending())
+            })
+            .await?;
+        }
+        Ok(())
+    }
+
+    async fn update_own_head(
+        &mut self,
+        compute_next: impl Fn(Head) -> Option<Head>,
+    ) -> Result<(), ClusterError> {
+        self.update_head(|publisher, head| {
+            if head.publisher_id != publisher.id {
+                return Err(publisher.build_fenced_error());
+            }
+            Ok(compute_next(head))
+        })
+        .await
+    }
+
+    /// Writes what `compute_next` makes of the stored head; `None` means that no write is needed.
+    async fn update_head(
+        &mut self,
+        compute_next: impl Fn(&Self, Head) -> Result<Option<Head>, ClusterError>,
+    ) -> Result<(), ClusterError> {
+        let mut failure_count = 0;
+        loop {
+            match self.try_update_head(&compute_next).await {
+                Err(ClusterError::Store { .. }) if failure_count + 1 < MAX_WRITE_ATTEMPTS => {
+                    tokio::time::sleep(RETRY_DELAY_STEP * failure_count).await;
+                    failure_count += 1;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn try_update_head(
+        &mut self,
+        compute_next: impl Fn(&Self, Head) -> Result<Option<Head>, ClusterError>,
+    ) -> Result<(), ClusterError> {
+        let (mut head, mut etag) = match self.etag.take() {
+            Some(etag) => (self.head, etag),
+            None => self.tracker.load_for_write().await?,
+        };
+        if let Some(next) = compute_next(self, head)? {
+            let written = self.tracker.write_head(next, Some(etag)).await?;
+            etag = written.ok_or_else(|| {
+                ClusterError::from_store(&self.tracker.path, "the conditional write conflicted")
+            })?;
+            head = next;
+        }
+        (self.head, self.etag) = (head, Some(etag));
+        Ok(())
+    }
+
+    fn build_fenced_error(&self) -> ClusterError {
+        ClusterError::Fenced {
+            index: self.tracker.index.clone(),
+        }
+    }
+}

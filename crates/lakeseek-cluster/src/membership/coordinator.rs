@@ -1,0 +1,238 @@
+//! The holder of the leader object: renewals, heartbeat replies, member expiry and handover.
+
+use std::sync::LazyLock;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use prometheus::{IntGauge, register_int_gauge};
+use tokio::time::{sleep, timeout};
+
+use super::{
+    HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply, LEADER_PATH, LeaderRecord, MEMBERS_PATH,
+    MemberHealth, Membership, Term,
+};
+use crate::ClusterError;
+
+const MAX_RENEWALS_WITHOUT_HEARTBEAT: u32 = 5;
+/// Without a renewal for this long, heartbeats are rejected, which starts an election.
+const RENEWAL_OVERDUE_AFTER: Duration = Duration::from_secs(3);
+/// Without a renewal for this long, the term ends even if no successor is known.
+const STEP_DOWN_AFTER: Duration = Duration::from_secs(10);
+const MIN_LIST_PUBLICATION_GAP: Duration = Duration::from_millis(200);
+/// Bounds the time for which a lost member list object stays missing.
+const MAX_LIST_PUBLICATION_GAP: Duration = Duration::from_secs(30);
+
+static IS_LEADER: LazyLock<IntGauge> = LazyLock::new(|| {
+    register_int_gauge!(
+        "lakeseek_cluster_is_leader",
+        "1 while this node is the leader"
+    )
+    .expect("the metric name is unique")
+});
+
+impl Membership {
+    /// Runs until the term is lost or this node leaves.
+    pub(super) async fn coordinate(&self, mut term: Term) {
+        let (node, epoch) = (&self.context.node, term.holder.epoch);
+        tracing::info!(
+            epoch,
+            is_indexer = node.roles.index,
+            "term as coordinator started"
+        );
+        {
+            let mut table = self.table.lock();
+            table.list.insert(node.clone());
+            table.renewed_at = Some(self.context.now());
+        }
+        self.record_coordinator(term.holder.clone());
+        self.set_leadership(node.roles.index.then_some(epoch));
+        tokio::select! {
+            biased;
+            () = self.renew_until_deposed(&mut term) => {}
+            () = self.publish_list_changes() => {}
+        }
+        self.set_leadership(None);
+        if self.leave_requested.is_cancelled()
+            && let Err(error) = self.release_term(&mut term).await
+        {
+            tracing::warn!(%error, "cannot hand over leadership; the next leader waits for the timeout");
+        }
+        let mut table = self.table.lock();
+        table.renewed_at = None;
+        table.health.clear();
+        tracing::info!(epoch, "term as coordinator ended");
+    }
+
+    fn set_leadership(&self, epoch: Option<u64>) {
+        IS_LEADER.set(epoch.is_some().into());
+        super::send_if_different(&self.leadership, epoch);
+    }
+
+    async fn renew_until_deposed(&self, term: &mut Term) {
+        while self
+            .leave_requested
+            .run_until_cancelled(sleep(HEARTBEAT_INTERVAL))
+            .await
+            .is_some()
+            && term.holder.epoch >= self.context.minimum_epoch.load(Ordering::Relaxed)
+        {
+            match self.renew_term(term, false).await {
+                Ok(true) => self.record_renewal(),
+                Ok(false) => return,
+                Err(error) => tracing::warn!(%error, "cannot renew the leader object"),
+            }
+            if !self.has_renewed_within(STEP_DOWN_AFTER) {
+                return;
+            }
+        }
+    }
+
+    fn has_renewed_within(&self, duration: Duration) -> bool {
+        self.table
+            .lock()
+            .renewed_at
+            .is_some_and(|time| self.context.now() < time + duration)
+    }
+
+    /// Returns false if another term holds the leader object.
+    async fn renew_term(&self, term: &mut Term, is_released: bool) -> Result<bool, ClusterError> {
+        if self.write_leader_record(term, is_released).await? {
+            return Ok(true);
+        }
+        // The conflict may come from this term's own write whose reply was lost, or a lost object.
+        let stored = self
+            .context
+            .store
+            .read_verified_record::<LeaderRecord>(LEADER_PATH);
+        let (record, etag) = stored.await?;
+        if record.is_some_and(|record| record.holder != term.holder) {
+            return Ok(false);
+        }
+        term.etag = etag;
+        self.write_leader_record(term, is_released).await
+    }
+
+    pub(super) async fn write_leader_record(
+        &self,
+        term: &mut Term,
+        is_released: bool,
+    ) -> Result<bool, ClusterError> {
+        let record = LeaderRecord {
+            holder: term.holder.clone(),
+            nonce: self.context.tasks.runtime.generate_random(),
+            is_released,
+            progress: self.progress.borrow().clone(),
+        };
+        let write = self
+            .context
+            .store
+            .write_record(LEADER_PATH, &record, term.etag.clone());
+        let Some(etag) = write.await? else {
+            return Ok(false);
+        };
+        term.etag = Some(etag);
+        Ok(true)
+    }
+
+    async fn release_term(&self, term: &mut Term) -> Result<(), ClusterError> {
+        self.table.lock().list.remove(self.context.node.id);
+        let (stored, released) =
+            futures::join!(self.store_member_list(), self.renew_term(term, true));
+        released.and(stored)
+    }
+
+    /// Expires the members whose heartbeats have stopped.
+    fn record_renewal(&self) {
+        let table = &mut *self.table.lock();
+        table.renewed_at = Some(self.context.now());
+        let member_ids: Vec<_> = table.list.nodes().keys().copied().collect();
+        for id in member_ids
+            .into_iter()
+            .filter(|id| *id != self.context.node.id)
+        {
+            let health = table.health.entry(id).or_default();
+            health.renewals_since_heartbeat += 1;
+            if health.renewals_since_heartbeat > MAX_RENEWALS_WITHOUT_HEARTBEAT {
+                tracing::info!(node_id = id, "member expired");
+                table.health.remove(&id);
+                table.list.remove(id);
+                self.list_changed.notify_one();
+            }
+        }
+    }
+
+    async fn publish_list_changes(&self) {
+        loop {
+            self.publish_members();
+            if let Err(error) = self.store_member_list().await {
+                tracing::warn!(%error, "cannot store the member list");
+            }
+            sleep(MIN_LIST_PUBLICATION_GAP).await;
+            let _ = timeout(MAX_LIST_PUBLICATION_GAP, self.list_changed.notified()).await;
+        }
+    }
+
+    async fn store_member_list(&self) -> Result<(), ClusterError> {
+        let (stored, etag) = self
+            .context
+            .store
+            .read_record(MEMBERS_PATH)
+            .await?
+            .into_parts();
+        let nodes: Vec<_> = self.table.lock().list.nodes().values().cloned().collect();
+        if stored.as_ref() != Some(&nodes) {
+            self.context
+                .store
+                .write_record(MEMBERS_PATH, &nodes, etag)
+                .await?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn answer_heartbeat(&self, heartbeat: Heartbeat) -> Result<HeartbeatReply, String> {
+        let Heartbeat {
+            node,
+            coordinator,
+            list_digest,
+            status,
+            is_leaving,
+        } = heartbeat;
+        let is_addressee = self.context.coordinator.borrow().as_ref() == Some(&coordinator);
+        if !is_addressee || !self.has_renewed_within(RENEWAL_OVERDUE_AFTER) {
+            return Err(format!(
+                "this node does not hold epoch {}",
+                coordinator.epoch
+            ));
+        }
+        if node.id == self.context.node.id {
+            tracing::warn!(
+                node_id = node.id,
+                address = node.rpc_address,
+                "two nodes have the same id; was a data directory copied?"
+            );
+            return Err(format!("node id {} belongs to the coordinator", node.id));
+        }
+        let mut table = self.table.lock();
+        let previous_digest = table.list.digest();
+        if is_leaving {
+            table.health.remove(&node.id);
+            table.list.remove(node.id);
+        } else {
+            table.health.insert(
+                node.id,
+                MemberHealth {
+                    renewals_since_heartbeat: 0,
+                    status,
+                },
+            );
+            table.list.insert(node);
+        }
+        if table.list.digest() != previous_digest {
+            self.list_changed.notify_one();
+        }
+        Ok(HeartbeatReply {
+            update: table.list.compute_update(list_digest),
+            progress: self.progress.borrow().clone(),
+        })
+    }
+}

@@ -1,0 +1,176 @@
+//! A node that is not the coordinator: heartbeats, and the decision to take over.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use lakeseek_storage::ETag;
+use tokio::time::{sleep, timeout};
+
+use super::{
+    HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply, LEADER_PATH, LEADER_TIMEOUT, Leader,
+    LeaderRecord, Membership, Term, send_if_different,
+};
+use crate::rpc::HEARTBEAT_METHOD;
+use crate::{BootTime, ClusterError};
+
+const LEADER_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// Limits the heartbeats that status changes cause.
+const MIN_HEARTBEAT_GAP: Duration = Duration::from_millis(50);
+/// Candidates wait one step per rank, so that usually only one writes.
+const CANDIDATE_DELAY_STEP: Duration = Duration::from_millis(500);
+const MAX_CANDIDATE_RANK: usize = 6;
+/// Nodes without the index role wait for all indexers' turns.
+const SERVING_CANDIDATE_DELAY: Duration = Duration::from_secs(4);
+
+/// A version of the leader object, and when this node first read it.
+struct LeaderObservation {
+    etag: Option<ETag>,
+    first_seen_at: BootTime,
+}
+
+impl Membership {
+    /// Returns the term that this node has acquired, or `None` after it has left.
+    pub(super) async fn follow_until_elected(&self, is_first_election: bool) -> Option<Term> {
+        let mut statuses = self.status.subscribe();
+        let mut observation = None;
+        while !self.leave_requested.is_cancelled() {
+            statuses.mark_unchanged();
+            let coordinator = self.context.coordinator.borrow().clone();
+            let can_preempt = coordinator
+                .as_ref()
+                .is_some_and(|holder| self.can_preempt(holder));
+            if !can_preempt && self.send_heartbeat(false).await {
+                observation = None;
+                sleep(MIN_HEARTBEAT_GAP).await;
+                let next_heartbeat =
+                    timeout(HEARTBEAT_INTERVAL - MIN_HEARTBEAT_GAP, statuses.changed());
+                self.leave_requested
+                    .run_until_cancelled(next_heartbeat)
+                    .await;
+                continue;
+            }
+            match self.try_election(&mut observation, is_first_election).await {
+                Ok(Some(term)) => return Some(term),
+                Ok(None) => {}
+                Err(error) => tracing::warn!(%error, "cannot take part in the leader election"),
+            }
+            if *self.context.coordinator.borrow() == coordinator {
+                self.leave_requested
+                    .run_until_cancelled(sleep(LEADER_POLL_INTERVAL))
+                    .await;
+            }
+        }
+        self.send_heartbeat(true).await;
+        None
+    }
+
+    /// Returns whether the coordinator accepted the heartbeat.
+    async fn send_heartbeat(&self, is_leaving: bool) -> bool {
+        let Some(coordinator) = self.context.coordinator.borrow().clone() else {
+            return false;
+        };
+        let heartbeat = Heartbeat {
+            node: self.context.node.clone(),
+            coordinator,
+            list_digest: self.table.lock().list.digest(),
+            status: self.status.borrow().clone(),
+            is_leaving,
+        };
+        let address = &heartbeat.coordinator.node.rpc_address;
+        let call =
+            self.context
+                .rpc
+                .call_typed(address, HEARTBEAT_METHOD, &heartbeat, HEARTBEAT_INTERVAL);
+        let Ok(HeartbeatReply { update, progress }) = call.await else {
+            return false;
+        };
+        if update != Default::default() {
+            self.table.lock().list.apply_update(update);
+            self.publish_members();
+        }
+        send_if_different(&self.progress, progress);
+        true
+    }
+
+    pub(super) fn record_coordinator(&self, holder: Leader) {
+        self.context
+            .minimum_epoch
+            .fetch_max(holder.epoch, Ordering::Relaxed);
+        send_if_different(&self.context.coordinator, Some(holder));
+    }
+
+    /// Reads the leader object, and takes it over if it has been unchanged for long enough.
+    async fn try_election(
+        &self,
+        observation: &mut Option<LeaderObservation>,
+        is_first_election: bool,
+    ) -> Result<Option<Term>, ClusterError> {
+        let stored = self
+            .context
+            .store
+            .read_verified_record::<LeaderRecord>(LEADER_PATH);
+        let (record, etag) = stored.await?;
+        let now = self.context.now();
+        observation.take_if(|observation| observation.etag != etag);
+        let observation = observation.get_or_insert(LeaderObservation {
+            etag,
+            first_seen_at: now,
+        });
+        let delay = self.compute_takeover_delay(record.as_ref(), is_first_election);
+        if let Some(record) = record {
+            if record.is_released {
+                self.table.lock().list.remove(record.holder.node.id);
+                self.publish_members();
+            }
+            self.record_coordinator(record.holder);
+            send_if_different(&self.progress, record.progress);
+        }
+        if now < observation.first_seen_at + delay {
+            return Ok(None);
+        }
+        let holder = Leader {
+            epoch: self.context.minimum_epoch.load(Ordering::Relaxed) + 1,
+            node: self.context.node.clone(),
+        };
+        let mut term = Term {
+            holder,
+            etag: observation.etag.clone(),
+        };
+        Ok(self
+            .write_leader_record(&mut term, false)
+            .await?
+            .then_some(term))
+    }
+
+    fn compute_takeover_delay(
+        &self,
+        record: Option<&LeaderRecord>,
+        is_first_election: bool,
+    ) -> Duration {
+        let node = &self.context.node;
+        let holder = record.map(|record| &record.holder.node);
+        // The holder is this process or its predecessor. Limiting the second case to the first
+        // election keeps two nodes with a copied data directory from deposing each other forever.
+        if holder
+            .is_some_and(|holder| holder == node || (is_first_election && holder.id == node.id))
+        {
+            return Duration::ZERO;
+        }
+        let rank = self.context.get_rank(|member| {
+            member.roles.index == node.roles.index
+                && holder.is_none_or(|holder| holder.id != member.id)
+        });
+        let mut delay = CANDIDATE_DELAY_STEP * rank.min(MAX_CANDIDATE_RANK) as u32;
+        if !node.roles.index {
+            delay += SERVING_CANDIDATE_DELAY;
+        }
+        if record.is_some_and(|record| !record.is_released && !self.can_preempt(&record.holder)) {
+            delay += LEADER_TIMEOUT;
+        }
+        delay
+    }
+
+    fn can_preempt(&self, holder: &Leader) -> bool {
+        self.context.node.roles.index && !holder.node.roles.index
+    }
+}

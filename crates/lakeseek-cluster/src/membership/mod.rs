@@ -1,0 +1,194 @@
+//! Leader election and membership. Neither affects an answer: publishers are fenced by the head.
+//!
+//! The coordinator is the node that holds and renews the leader object. It is the leader if it has
+//! the index role. A node without that role coordinates only while no indexer does, so that nodes
+//! can join and leave with all indexers down. Every other node sends it one heartbeat a second,
+//! whose reply carries member changes and catalog progress, and reads the store only when
+//! heartbeats fail.
+
+mod coordinator;
+mod follower;
+mod list;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use lakeseek_storage::ETag;
+use lakeseek_types::{NodeId, NodeInfo};
+use parking_lot::Mutex;
+use prometheus::{IntGauge, register_int_gauge};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, watch};
+use tokio_util::sync::CancellationToken;
+
+use self::list::{ListUpdate, MemberList};
+use crate::BootTime;
+use crate::context::Context;
+use crate::head::IndexProgress;
+use crate::rpc::HEARTBEAT_METHOD;
+use crate::store::Stored;
+
+const LEADER_PATH: &str = "cluster/leader";
+const MEMBERS_PATH: &str = "cluster/members";
+/// The interval between heartbeats, and between renewals of the leader object.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// A leader object that is unchanged for this long may be taken over.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(4);
+
+static MEMBER_COUNT: LazyLock<IntGauge> = LazyLock::new(|| {
+    register_int_gauge!("lakeseek_cluster_members", "Members that this node knows")
+        .expect("the metric name is unique")
+});
+
+pub(crate) type ProgressByIndex = BTreeMap<String, IndexProgress>;
+type Status = BTreeMap<String, Bytes>;
+
+/// One node's term as the holder of the leader object.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leader {
+    pub epoch: u64,
+    pub node: NodeInfo,
+}
+
+/// The content of `cluster/leader`.
+#[derive(Serialize, Deserialize)]
+struct LeaderRecord {
+    holder: Leader,
+    /// Random, so that every renewal changes the ETag.
+    nonce: u64,
+    /// Set by a holder that has left, so that a successor need not wait.
+    is_released: bool,
+    progress: ProgressByIndex,
+}
+
+struct Term {
+    holder: Leader,
+    etag: Option<ETag>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Heartbeat {
+    node: NodeInfo,
+    /// The addressee. A restarted node at the same address is a different one.
+    coordinator: Leader,
+    list_digest: u64,
+    status: Status,
+    is_leaving: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct HeartbeatReply {
+    update: ListUpdate,
+    progress: ProgressByIndex,
+}
+
+/// What the coordinator knows about a member.
+#[derive(Default)]
+struct MemberHealth {
+    /// Counted in renewals, not time, so that a paused coordinator does not expire everyone.
+    renewals_since_heartbeat: u32,
+    status: Status,
+}
+
+#[derive(Default)]
+struct MemberTable {
+    list: MemberList,
+    health: BTreeMap<NodeId, MemberHealth>,
+    /// The last renewal, while this node is the coordinator.
+    renewed_at: Option<BootTime>,
+}
+
+pub(crate) struct Membership {
+    context: Arc<Context>,
+    table: Mutex<MemberTable>,
+    list_changed: Notify,
+    pub leadership: watch::Sender<Option<u64>>,
+    pub status: watch::Sender<Status>,
+    pub progress: watch::Sender<ProgressByIndex>,
+    leave_requested: CancellationToken,
+    left: CancellationToken,
+}
+
+impl Membership {
+    /// Starts from the stored member list, so that a new node never believes that it is alone.
+    pub async fn start(context: Arc<Context>) -> Arc<Self> {
+        let mut table = MemberTable::default();
+        if let Ok(Stored::Valid(nodes, _)) = context
+            .store
+            .read_record::<Vec<NodeInfo>>(MEMBERS_PATH)
+            .await
+        {
+            nodes.into_iter().for_each(|node| table.list.insert(node));
+        }
+        let membership = Arc::new(Self {
+            table: Mutex::new(table),
+            list_changed: Notify::new(),
+            leadership: watch::Sender::default(),
+            status: watch::Sender::default(),
+            progress: watch::Sender::default(),
+            leave_requested: CancellationToken::new(),
+            left: context.tasks.shutdown.child_token(),
+            context: context.clone(),
+        });
+        membership.publish_members();
+        let handler = membership.clone();
+        context
+            .rpc
+            .register_typed(HEARTBEAT_METHOD, move |heartbeat| {
+                std::future::ready(handler.answer_heartbeat(heartbeat))
+            });
+        context.tasks.spawn(membership.clone().run());
+        membership
+    }
+
+    async fn run(self: Arc<Self>) {
+        let mut is_first_election = true;
+        while let Some(term) = self.follow_until_elected(is_first_election).await {
+            is_first_election = false;
+            self.coordinate(term).await;
+        }
+        self.left.cancel();
+    }
+
+    pub async fn leave(&self) {
+        self.leave_requested.cancel();
+        self.left.cancelled().await;
+    }
+
+    pub fn get_statuses(&self, key: &str) -> Vec<(NodeId, Bytes)> {
+        let own_id = self.context.node.id;
+        let own_value = self
+            .status
+            .borrow()
+            .get(key)
+            .map(|value| (own_id, value.clone()));
+        let table = self.table.lock();
+        let values = table
+            .health
+            .iter()
+            .filter_map(|(id, health)| Some((*id, health.status.get(key)?.clone())));
+        values.chain(own_value).collect()
+    }
+
+    fn publish_members(&self) {
+        let mut nodes = self.table.lock().list.nodes().clone();
+        nodes.insert(self.context.node.id, self.context.node.clone());
+        MEMBER_COUNT.set(nodes.len() as i64);
+        send_if_different(
+            &self.context.members,
+            Arc::new(nodes.into_values().collect()),
+        );
+    }
+}
+
+fn send_if_different<T: PartialEq>(sender: &watch::Sender<T>, value: T) {
+    sender.send_if_modified(|current| {
+        let is_different = *current != value;
+        if is_different {
+            *current = value;
+        }
+        is_different
+    });
+}

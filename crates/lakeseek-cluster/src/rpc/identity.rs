@@ -1,0 +1,182 @@
+//! Mutual TLS between nodes, with one certificate and key that the first node writes to the index
+//! store. Whoever can read the index store is a member.
+//!
+//! A failed handshake makes a node read the object again, so nodes converge on one key after the
+//! store is lost or the key is replaced. To rotate the key, delete the object and restart the nodes.
+
+use std::io;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use prometheus::{IntCounter, register_int_counter};
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpStream;
+use tokio::sync::Notify;
+use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
+
+use crate::runtime::TaskGroup;
+use crate::{ClusterError, Store};
+
+const PATH: &str = "cluster/tls-identity";
+const SERVER_NAME: &str = "node.lakeseek.invalid";
+const ALPN_PROTOCOL: &[u8] = b"lakeseek-rpc/1";
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+const RELOAD_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_LOAD_ATTEMPTS: u32 = 6;
+
+static HANDSHAKE_FAILURES: LazyLock<IntCounter> = LazyLock::new(|| {
+    register_int_counter!(
+        "lakeseek_rpc_handshake_failures_total",
+        "TLS handshakes between nodes that were rejected"
+    )
+    .expect("the metric name is unique")
+});
+
+#[derive(Serialize, Deserialize)]
+struct IdentityRecord {
+    certificate_der: Vec<u8>,
+    private_key_der: Vec<u8>,
+}
+
+struct TlsEndpoints {
+    acceptor: TlsAcceptor,
+    connector: TlsConnector,
+}
+
+pub(crate) struct Identity {
+    endpoints: ArcSwap<TlsEndpoints>,
+    reload_requested: Notify,
+}
+
+impl Identity {
+    pub async fn start(
+        store: Arc<dyn Store>,
+        tasks: &TaskGroup,
+    ) -> Result<Arc<Self>, ClusterError> {
+        let identity = Arc::new(Self {
+            endpoints: ArcSwap::from_pointee(load_endpoints(&store).await?),
+            reload_requested: Notify::new(),
+        });
+        tasks.spawn(identity.clone().reload_on_request(store));
+        Ok(identity)
+    }
+
+    async fn reload_on_request(self: Arc<Self>, store: Arc<dyn Store>) {
+        loop {
+            self.reload_requested.notified().await;
+            match load_endpoints(&store).await {
+                Ok(endpoints) => self.endpoints.store(Arc::new(endpoints)),
+                Err(error) => tracing::warn!(%error, "cannot reload the cluster's TLS identity"),
+            }
+            tokio::time::sleep(RELOAD_INTERVAL).await;
+        }
+    }
+
+    pub(super) async fn connect(
+        &self,
+        socket: TcpStream,
+    ) -> io::Result<client::TlsStream<TcpStream>> {
+        socket.set_nodelay(true)?;
+        let name = ServerName::try_from(SERVER_NAME).map_err(io::Error::other)?;
+        let handshake = self.endpoints.load().connector.connect(name, socket);
+        self.finish_handshake(handshake).await
+    }
+
+    pub(super) async fn accept(
+        &self,
+        socket: TcpStream,
+    ) -> io::Result<server::TlsStream<TcpStream>> {
+        socket.set_nodelay(true)?;
+        let handshake = self.endpoints.load().acceptor.accept(socket);
+        self.finish_handshake(handshake).await
+    }
+
+    async fn finish_handshake<T>(
+        &self,
+        handshake: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await?;
+        if result
+            .as_ref()
+            .is_err_and(|error| error.kind() == io::ErrorKind::InvalidData)
+        {
+            HANDSHAKE_FAILURES.inc();
+            self.reload_requested.notify_one();
+        }
+        result
+    }
+}
+
+async fn load_endpoints(store: &Arc<dyn Store>) -> Result<TlsEndpoints, ClusterError> {
+    let mut attempt = 1;
+    loop {
+        match load_or_create_record(store).await {
+            Ok(record) => return build_endpoints(record),
+            Err(error) if attempt == MAX_LOAD_ATTEMPTS => return Err(error),
+            Err(_) => tokio::time::sleep(Duration::from_millis(20 << attempt)).await,
+        }
+        attempt += 1;
+    }
+}
+
+async fn load_or_create_record(store: &Arc<dyn Store>) -> Result<IdentityRecord, ClusterError> {
+    let etag = match store.read_verified_record(PATH).await? {
+        (Some(record), _) => return Ok(record),
+        (None, etag) => etag,
+    };
+    // The default validity period, 1975 to 4096, makes handshakes independent of wall clocks.
+    let generated =
+        rcgen::generate_simple_self_signed([SERVER_NAME.to_owned()]).map_err(convert_error)?;
+    let record = IdentityRecord {
+        certificate_der: generated.cert.der().to_vec(),
+        private_key_der: generated.signing_key.serialize_der(),
+    };
+    match store.write_record(PATH, &record, etag).await? {
+        Some(_) => Ok(record),
+        None => Err(ClusterError::from_store(
+            PATH,
+            "the conditional write conflicted",
+        )),
+    }
+}
+
+fn build_endpoints(record: IdentityRecord) -> Result<TlsEndpoints, ClusterError> {
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let certificate = CertificateDer::from(record.certificate_der);
+    let key = PrivatePkcs8KeyDer::from(record.private_key_der);
+    let mut roots = RootCertStore::empty();
+    roots.add(certificate.clone()).map_err(convert_error)?;
+    let roots = Arc::new(roots);
+
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
+    let mut server = ServerConfig::builder_with_provider(provider.clone())
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .map_err(convert_error)?
+        .with_client_cert_verifier(verifier.build().map_err(convert_error)?)
+        .with_single_cert(vec![certificate.clone()], key.clone_key().into())
+        .map_err(convert_error)?;
+    server.alpn_protocols = vec![ALPN_PROTOCOL.to_vec()];
+    server.send_tls13_tickets = 0;
+
+    let mut client = ClientConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .map_err(convert_error)?
+        .with_root_certificates(roots)
+        .with_client_auth_cert(vec![certificate], key.into())
+        .map_err(convert_error)?;
+    client.alpn_protocols = vec![ALPN_PROTOCOL.to_vec()];
+    Ok(TlsEndpoints {
+        acceptor: Arc::new(server).into(),
+        connector: Arc::new(client).into(),
+    })
+}
+
+fn convert_error(error: impl ToString) -> ClusterError {
+    ClusterError::Tls {
+        cause: error.to_string(),
+    }
+}

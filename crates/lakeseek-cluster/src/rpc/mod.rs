@@ -1,0 +1,192 @@
+//! Calls between nodes: binary frames multiplexed over lazily opened, mutually authenticated TLS
+//! connections.
+//!
+//! A call is sent at most once. Dropping its future abandons the reply but does not cancel the
+//! handler. Methods 0-15 belong to this crate, and 16-31 to latency-sensitive callers. Methods from
+//! [`FIRST_BULK_METHOD`] use a second connection, so that a large message never delays a probe.
+
+mod client;
+mod frame;
+mod identity;
+mod server;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arc_swap::ArcSwapOption;
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub(crate) use client::TcpTransport;
+pub(crate) use identity::Identity;
+pub(crate) use server::accept_connections;
+
+pub const FIRST_BULK_METHOD: u8 = 32;
+pub const MAX_PAYLOAD_BYTES: usize = 256 << 20;
+
+pub(crate) const HEARTBEAT_METHOD: u8 = 1;
+pub(crate) const HEAD_METHOD: u8 = 2;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum RpcError {
+    #[error("call to {address} timed out after {timeout:?}")]
+    Timeout { address: String, timeout: Duration },
+    /// The connection could not be opened or was lost. The handler may have run.
+    #[error("cannot reach {address}: {cause}")]
+    Unreachable { address: String, cause: String },
+    #[error("{address} rejected the call: {message}")]
+    Rejected { address: String, message: String },
+}
+
+/// A handler's payload or error message.
+pub type Reply = Result<Bytes, String>;
+
+type Handler = Box<dyn Fn(Bytes) -> BoxFuture<'static, Reply> + Send + Sync>;
+
+/// Delivers requests to the [`Router`] of another node.
+pub trait Transport: Send + Sync {
+    /// The outer error is the cause of a connection failure.
+    fn send(
+        &self,
+        address: &str,
+        method: u8,
+        request: Bytes,
+    ) -> BoxFuture<'static, Result<Reply, String>>;
+}
+
+/// One node's handlers, by method.
+pub struct Router {
+    handlers: [ArcSwapOption<Handler>; 256],
+}
+
+impl Default for Router {
+    fn default() -> Self {
+        Self {
+            handlers: std::array::from_fn(|_| ArcSwapOption::empty()),
+        }
+    }
+}
+
+impl Router {
+    pub async fn dispatch(&self, method: u8, request: Bytes) -> Reply {
+        match self.handlers[usize::from(method)].load_full() {
+            Some(handler) => handler(request).await.and_then(check_payload_size),
+            None => Err(format!("method {method} has no handler")),
+        }
+    }
+}
+
+fn check_payload_size(payload: Bytes) -> Reply {
+    if payload.len() > MAX_PAYLOAD_BYTES {
+        return Err(format!(
+            "payload of {} bytes exceeds the limit of {MAX_PAYLOAD_BYTES}",
+            payload.len()
+        ));
+    }
+    Ok(payload)
+}
+
+/// A node's RPC endpoint. It is cheap to clone and usable from any runtime; connections and
+/// handlers run on the runtime that started the cluster.
+#[derive(Clone)]
+pub struct Rpc {
+    pub(crate) local_address: Arc<str>,
+    pub(crate) router: Arc<Router>,
+    pub(crate) transport: Arc<dyn Transport>,
+}
+
+impl Rpc {
+    /// A call to this node's own address runs the handler in the caller's task.
+    pub async fn call(
+        &self,
+        address: &str,
+        method: u8,
+        request: Bytes,
+        timeout: Duration,
+    ) -> Result<Bytes, RpcError> {
+        let exchange = async {
+            match check_payload_size(request) {
+                Ok(request) if address == &*self.local_address => {
+                    Ok(self.router.dispatch(method, request).await)
+                }
+                Ok(request) => self.transport.send(address, method, request).await,
+                Err(message) => Ok(Err(message)),
+            }
+        };
+        match tokio::time::timeout(timeout, exchange).await {
+            Ok(Ok(Ok(reply))) => Ok(reply),
+            Ok(Ok(Err(message))) => Err(RpcError::Rejected {
+                address: address.into(),
+                message,
+            }),
+            Ok(Err(cause)) => Err(RpcError::Unreachable {
+                address: address.into(),
+                cause,
+            }),
+            Err(_) => Err(RpcError::Timeout {
+                address: address.into(),
+                timeout,
+            }),
+        }
+    }
+
+    /// Sets the handler of `method`. Each request is a task on the serving runtime, so a handler
+    /// must move heavy work elsewhere.
+    pub fn register<H, F>(&self, method: u8, handler: H)
+    where
+        H: Fn(Bytes) -> F + Send + Sync + 'static,
+        F: Future<Output = Reply> + Send + 'static,
+    {
+        let handler: Handler = Box::new(move |request| Box::pin(handler(request)));
+        self.router.handlers[usize::from(method)].store(Some(Arc::new(handler)));
+    }
+
+    /// Like [`Self::call`], with postcard-encoded messages.
+    pub async fn call_typed<Request: Serialize, Response: DeserializeOwned>(
+        &self,
+        address: &str,
+        method: u8,
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<Response, RpcError> {
+        let reject = |message| RpcError::Rejected {
+            address: address.into(),
+            message,
+        };
+        let request = encode_message(request).map_err(reject)?;
+        decode_message(&self.call(address, method, request, timeout).await?).map_err(reject)
+    }
+
+    /// Like [`Self::register`], with postcard-encoded messages.
+    pub fn register_typed<Request, Response, H, F>(&self, method: u8, handler: H)
+    where
+        Request: DeserializeOwned,
+        Response: Serialize,
+        H: Fn(Request) -> F + Send + Sync + 'static,
+        F: Future<Output = Result<Response, String>> + Send + 'static,
+    {
+        self.register(method, move |request| {
+            let response = decode_message(&request).map(&handler);
+            async move { encode_message(&response?.await?) }
+        });
+    }
+
+    /// Drops all handlers, which often hold a reference to this endpoint.
+    pub(crate) fn clear_handlers(&self) {
+        for handler in &self.router.handlers {
+            handler.store(None);
+        }
+    }
+}
+
+fn encode_message<T: Serialize>(message: &T) -> Reply {
+    postcard::to_stdvec(message)
+        .map(Bytes::from)
+        .map_err(|error| format!("cannot encode the message: {error}"))
+}
+
+fn decode_message<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
+    postcard::from_bytes(bytes).map_err(|error| format!("cannot decode the message: {error}"))
+}
