@@ -1,6 +1,7 @@
 //! Errors of scanning and decoding. Messages never contain column values.
 
 use arrow::error::ArrowError;
+use lakeseek_storage::StorageError;
 use parquet::errors::ParquetError;
 
 /// The error of a [`ByteSource`](crate::ByteSource).
@@ -61,6 +62,13 @@ pub enum ScanError {
     /// The file is corrupt or unsupported.
     #[error("cannot decode {path}: {cause}")]
     Decode { path: String, cause: DecodeError },
+}
+
+impl ScanError {
+    /// Returns whether the file does not exist in storage.
+    pub fn is_not_found(&self) -> bool {
+        matches!(self, Self::Read { cause, .. } if cause.downcast_ref().is_some_and(StorageError::is_not_found))
+    }
 }
 
 /// Attaches the file's path to an error.

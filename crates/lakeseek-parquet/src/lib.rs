@@ -19,6 +19,6 @@ pub use error::{DecodeError, ScanError, SourceError};
 pub use format::footer::RowGroupInfo;
 pub use scan::{
     BatchReader, Batches, ByteSource, FileScanner, MAX_SMALL_ROW_GROUP_BYTES, RowGroupScan,
-    ScannedRowGroup,
+    ScannedRowGroup, StorageSource,
 };
 pub use schema::FileSchema;

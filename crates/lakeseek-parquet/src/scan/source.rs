@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use lakeseek_storage::Storage;
 
 use crate::error::{ScanError, SourceError, WithPath};
 
@@ -16,6 +17,36 @@ pub trait ByteSource: Send + Sync + 'static {
     async fn get_size(&self) -> Result<u64, SourceError>;
 
     async fn read_range(&self, range: Range<u64>) -> Result<Bytes, SourceError>;
+}
+
+/// A file in object storage or on the local file system.
+pub struct StorageSource {
+    storage: Storage,
+    url: String,
+}
+
+impl StorageSource {
+    pub fn new(storage: &Storage, url: impl AsRef<str>) -> Self {
+        Self {
+            storage: storage.clone(),
+            url: url.as_ref().to_owned(),
+        }
+    }
+}
+
+#[async_trait]
+impl ByteSource for StorageSource {
+    fn path(&self) -> &str {
+        &self.url
+    }
+
+    async fn get_size(&self) -> Result<u64, SourceError> {
+        Ok(self.storage.get_size(&self.url).await?)
+    }
+
+    async fn read_range(&self, range: Range<u64>) -> Result<Bytes, SourceError> {
+        Ok(self.storage.get_range(&self.url, range).await?)
+    }
 }
 
 /// A file that is already in memory.
