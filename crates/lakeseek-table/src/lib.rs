@@ -2,3 +2,23 @@
 
 pub mod catalog;
 pub mod commit;
+mod error;
+mod files;
+mod manifest;
+mod metadata;
+mod partition;
+mod reader;
+mod schema;
+mod source;
+mod tracker;
+
+pub use error::{SchemaError, TableError};
+pub use files::{DataFile, DeleteFile, DeleteKind, FileScan, FileTask, NewDeletes};
+pub use metadata::{PartitionField, Snapshot, TableState};
+pub use partition::{Partition, PartitionValue, Scalar};
+pub use reader::TableReader;
+pub use schema::{Field, FieldIds, FieldType, Projection, TableSchema};
+pub use source::TableSource;
+pub use tracker::{
+    DiffOptions, FileTracker, RevivedFile, Rollback, TableChange, TableTotals, TrackerChange,
+};

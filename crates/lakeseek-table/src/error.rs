@@ -1,0 +1,104 @@
+//! Errors of the read API.
+
+use std::fmt::Display;
+
+use lakeseek_storage::StorageError;
+
+/// A failure to read a table. Messages name files and columns, never row values.
+#[derive(Debug, thiserror::Error)]
+pub enum TableError {
+    #[error("cannot read {path}: {source}")]
+    Storage {
+        path: String,
+        source: Box<StorageError>,
+    },
+    #[error("cannot load table {table}: {source}")]
+    Catalog {
+        table: String,
+        source: Box<crate::catalog::CatalogError>,
+    },
+    #[error("{path} has no branch or tag named {reference:?}")]
+    UnknownReference { path: String, reference: String },
+    #[error("{path} uses {feature}, which is not supported")]
+    Unsupported { path: String, feature: String },
+    #[error("{path} is invalid: {reason}")]
+    Corrupt { path: String, reason: String },
+    #[error("cannot read {path}: {source}")]
+    Schema { path: String, source: SchemaError },
+    #[error("invalid file tracker state: {reason}")]
+    InvalidTrackerState { reason: String },
+    #[error("a manifest reader task did not finish: {0}")]
+    Interrupted(#[from] tokio::task::JoinError),
+}
+
+impl TableError {
+    /// Returns the file that prevents a snapshot from being indexed, or `None` if the failure is
+    /// not caused by a file of the table (an unreachable catalog or store, for example).
+    pub fn blocking_file(&self) -> Option<&str> {
+        match self {
+            Self::Storage { path, source } if source.is_not_found() => Some(path),
+            Self::Unsupported { path, .. }
+            | Self::Corrupt { path, .. }
+            | Self::Schema { path, .. } => Some(path),
+            _ => None,
+        }
+    }
+
+    /// Returns whether a file is missing, which snapshot expiry can cause.
+    pub fn is_not_found(&self) -> bool {
+        matches!(self, Self::Storage { source, .. } if source.is_not_found())
+    }
+
+    pub(crate) fn storage(path: &str, source: StorageError) -> Self {
+        Self::Storage {
+            path: path.into(),
+            source: source.into(),
+        }
+    }
+
+    pub(crate) fn corrupt(path: &str, reason: impl Display) -> Self {
+        Self::Corrupt {
+            path: path.into(),
+            reason: reason.to_string(),
+        }
+    }
+
+    pub(crate) fn unsupported(path: &str, feature: impl Display) -> Self {
+        Self::Unsupported {
+            path: path.into(),
+            feature: feature.to_string(),
+        }
+    }
+
+    pub(crate) fn schema(path: &str, source: impl Into<SchemaError>) -> Self {
+        Self::Schema {
+            path: path.into(),
+            source: source.into(),
+        }
+    }
+}
+
+/// A column that cannot be found, or cannot be read as the table's type.
+#[derive(Debug, thiserror::Error)]
+pub enum SchemaError {
+    #[error("the table schema has no column with field id {field_id}")]
+    UnknownField { field_id: i32 },
+    #[error("column {column:?} has type {type_name}, which is not supported")]
+    UnsupportedType { column: String, type_name: String },
+    #[error("column {column:?} is stored as {stored}, which cannot be read as {expected}")]
+    IncompatibleType {
+        column: String,
+        stored: String,
+        expected: String,
+    },
+    #[error("the default or partition value of column {column:?} does not have the column's type")]
+    InvalidConstant { column: String },
+    #[error("column {column:?} holds a value that is not a valid {expected}")]
+    InvalidValue { column: String, expected: String },
+    #[error("the file has no field ids, and the table has no schema.name-mapping.default property")]
+    MissingFieldIds,
+    #[error(transparent)]
+    KeyType(#[from] lakeseek_types::UnsupportedColumnType),
+    #[error(transparent)]
+    Arrow(#[from] arrow::error::ArrowError),
+}

@@ -1,0 +1,131 @@
+//! Data files, delete files and the indexing tasks that carry them between nodes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lakeseek_types::{FileId, FileRecord, KeyDelete, RowSet, Version};
+use serde::{Deserialize, Serialize};
+
+/// A live Parquet data file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DataFile {
+    /// As recorded in the table, before path mappings.
+    pub path: Arc<str>,
+    /// As recorded in the manifest, which some writers get wrong.
+    pub size_bytes: u64,
+    pub record_count: u64,
+    /// The data sequence number.
+    pub sequence_number: i64,
+    /// An encoded `Partition`.
+    pub partition_values: Bytes,
+}
+
+impl DataFile {
+    pub fn to_file_record(&self, file_id: FileId, physical_schema: Bytes) -> FileRecord {
+        FileRecord {
+            file_id,
+            path: self.path.clone(),
+            sequence_number: self.sequence_number,
+            partition_values: self.partition_values.clone(),
+            physical_schema,
+        }
+    }
+}
+
+/// A live delete file or deletion vector.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DeleteFile {
+    pub path: Arc<str>,
+    pub record_count: u64,
+    /// The data sequence number.
+    pub sequence_number: i64,
+    /// An encoded `Partition`.
+    pub partition_values: Bytes,
+    /// Whether this is an equality delete with an unpartitioned spec, which applies to every partition.
+    pub is_global: bool,
+    pub kind: DeleteKind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum DeleteKind {
+    Position,
+    /// A blob in a Puffin file.
+    Vector {
+        offset: u64,
+        length: u64,
+    },
+    Equality {
+        field_ids: Vec<i32>,
+    },
+}
+
+/// Stands for a recorded path wherever deletes are matched to data files.
+pub(crate) fn hash_path(path: &str) -> u128 {
+    xxhash_rust::xxh3::xxh3_128(path.as_bytes())
+}
+
+impl DeleteFile {
+    /// Returns the ascending equality field ids, or `None` for deletes by position.
+    pub fn equality_field_ids(&self) -> Option<&[i32]> {
+        match &self.kind {
+            DeleteKind::Equality { field_ids } => Some(field_ids),
+            _ => None,
+        }
+    }
+
+    /// Builds the index record for each key of a `FileTask::LoadKeyDeletes`.
+    pub fn to_key_delete(&self, version: Version, file_id_limit: FileId) -> KeyDelete {
+        KeyDelete {
+            version,
+            sequence_number: self.sequence_number,
+            file_id_limit,
+            partition_values: (!self.is_global).then(|| self.partition_values.clone()),
+        }
+    }
+}
+
+/// A data file with deletes that apply to it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileScan {
+    pub file: DataFile,
+    pub deletes: Vec<Arc<DeleteFile>>,
+}
+
+/// One unit of indexing work. Tasks are independent of each other.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FileTask {
+    /// Index a new file, without the rows of `TableReader::load_deleted_positions`.
+    IndexFile { file_id: FileId, scan: FileScan },
+    /// Record `TableReader::resolve_row_deletes` for an indexed file.
+    ResolveDeletes {
+        file_id: FileId,
+        deletes: NewDeletes,
+    },
+    /// Record `DeleteFile::to_key_delete` for each key of `TableReader::load_key_deletes`.
+    LoadKeyDeletes {
+        file: Arc<DeleteFile>,
+        file_id_limit: FileId,
+    },
+}
+
+/// Deletes that were committed after their data file was indexed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NewDeletes {
+    pub scan: FileScan,
+    /// Positions that the index already knows to be deleted, from the deletes that these replace.
+    pub(crate) known_positions: RowSet,
+}
+
+impl FileTask {
+    /// The data file, or the delete file of `LoadKeyDeletes`.
+    pub fn path(&self) -> &Arc<str> {
+        match self {
+            Self::IndexFile { scan, .. }
+            | Self::ResolveDeletes {
+                deletes: NewDeletes { scan, .. },
+                ..
+            } => &scan.file.path,
+            Self::LoadKeyDeletes { file, .. } => &file.path,
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! Avro writer schemas.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use serde_json::Value;
+
+/// Bounds the work of decoding one value, and the recursion depth. Manifests have about 100 nodes.
+const MAX_NODE_COUNT: usize = 2_000;
+
+#[derive(Clone, Debug)]
+pub(super) enum AvroType {
+    Null,
+    Boolean,
+    /// An int, long or enum.
+    Long,
+    Float,
+    Double,
+    /// A fixed if it has a `length`; otherwise bytes or a string.
+    Bytes {
+        length: Option<usize>,
+        logical_type: Option<LogicalType>,
+    },
+    Array(Arc<AvroType>),
+    Map(Arc<AvroType>),
+    Union(Arc<[AvroType]>),
+    Record(Arc<[AvroField]>),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) enum LogicalType {
+    Decimal,
+    Uuid,
+}
+
+#[derive(Debug)]
+pub(super) struct AvroField {
+    pub name: String,
+    pub field_id: Option<i64>,
+    pub avro_type: AvroType,
+}
+
+/// Returns `None` if the schema is invalid, recursive or too large.
+pub(super) fn parse_schema(json: &[u8]) -> Option<AvroType> {
+    SchemaParser::default().parse_type(&serde_json::from_slice(json).ok()?)
+}
+
+#[derive(Default)]
+struct SchemaParser {
+    /// Each named type with its node count, by its name without namespace.
+    named_types: HashMap<String, (AvroType, usize)>,
+    /// Counts a named type at each use.
+    node_count: usize,
+}
+
+impl SchemaParser {
+    fn parse_type(&mut self, json: &Value) -> Option<AvroType> {
+        let first_node = self.node_count;
+        self.node_count += 1;
+        let avro_type = match json {
+            Value::String(name) => self.parse_by_name(name, &Value::Null)?,
+            Value::Array(variants) => AvroType::Union(
+                variants
+                    .iter()
+                    .map(|variant| self.parse_type(variant))
+                    .collect::<Option<_>>()?,
+            ),
+            _ => match json.get("type")? {
+                Value::String(name) => self.parse_by_name(name, json)?,
+                nested => self.parse_type(nested)?,
+            },
+        };
+        if let Some(name) = json["name"].as_str() {
+            self.named_types.insert(
+                strip_namespace(name).into(),
+                (avro_type.clone(), self.node_count - first_node),
+            );
+        }
+        (self.node_count <= MAX_NODE_COUNT).then_some(avro_type)
+    }
+
+    fn parse_by_name(&mut self, name: &str, attributes: &Value) -> Option<AvroType> {
+        let logical_type = match attributes["logicalType"].as_str() {
+            Some("decimal") => Some(LogicalType::Decimal),
+            Some("uuid") => Some(LogicalType::Uuid),
+            _ => None,
+        };
+        Some(match name {
+            "null" => AvroType::Null,
+            "boolean" => AvroType::Boolean,
+            "int" | "long" | "enum" => AvroType::Long,
+            "float" => AvroType::Float,
+            "double" => AvroType::Double,
+            "bytes" | "string" => AvroType::Bytes {
+                length: None,
+                logical_type,
+            },
+            "fixed" => AvroType::Bytes {
+                length: Some(attributes["size"].as_u64()?.try_into().ok()?),
+                logical_type,
+            },
+            "array" => AvroType::Array(self.parse_type(&attributes["items"])?.into()),
+            "map" => AvroType::Map(self.parse_type(&attributes["values"])?.into()),
+            "record" => {
+                let fields = attributes["fields"]
+                    .as_array()?
+                    .iter()
+                    .map(|field| self.parse_field(field));
+                AvroType::Record(fields.collect::<Option<_>>()?)
+            }
+            _ => {
+                let (avro_type, node_count) = self.named_types.get(strip_namespace(name))?;
+                self.node_count += node_count;
+                avro_type.clone()
+            }
+        })
+    }
+
+    fn parse_field(&mut self, json: &Value) -> Option<AvroField> {
+        Some(AvroField {
+            name: json["name"].as_str()?.into(),
+            field_id: json["field-id"].as_i64(),
+            avro_type: self.parse_type(&json["type"])?,
+        })
+    }
+}
+
+fn strip_namespace(name: &str) -> &str {
+    name.rsplit_once('.').map_or(name, |(_, name)| name)
+}

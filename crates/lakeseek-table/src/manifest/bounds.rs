@@ -1,0 +1,175 @@
+//! Column statistics of manifest entries, which rule out equality deletes that cannot match a file.
+
+use super::avro::{DecodeError, Decoder};
+use super::avro_schema::AvroField;
+use crate::{FieldType, Scalar};
+
+/// Statistics of some columns of one file. Any of them may be missing.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct FileBounds(Vec<ColumnBounds>);
+
+#[derive(Clone, Debug, Default)]
+struct ColumnBounds {
+    field_id: i32,
+    has_no_nulls: bool,
+    lower: Option<Vec<u8>>,
+    upper: Option<Vec<u8>>,
+}
+
+impl FileBounds {
+    /// Reads `null_value_counts`, `lower_bounds` or `upper_bounds`, for `field_ids` or all columns.
+    pub(super) fn read_statistic(
+        &mut self,
+        decoder: &mut Decoder,
+        statistic: &AvroField,
+        field_ids: Option<&[i32]>,
+    ) -> Result<(), DecodeError> {
+        decoder.read_array(&statistic.avro_type, |decoder, item_type| {
+            let [key, value] = decoder.read_fields(item_type)? else {
+                return Err(format!("{} is not a list of pairs", statistic.name).into());
+            };
+            let field_id = decoder
+                .read_long(&key.avro_type)?
+                .and_then(|id| i32::try_from(id).ok());
+            let Some(field_id) = field_id.filter(|id| field_ids.is_none_or(|ids| ids.contains(id)))
+            else {
+                return decoder.skip_value(&value.avro_type);
+            };
+            let index = self
+                .0
+                .iter()
+                .position(|column| column.field_id == field_id)
+                .unwrap_or_else(|| {
+                    self.0.push(ColumnBounds {
+                        field_id,
+                        ..ColumnBounds::default()
+                    });
+                    self.0.len() - 1
+                });
+            let column = &mut self.0[index];
+            match statistic.name.as_str() {
+                "lower_bounds" => {
+                    column.lower = decoder.read_bytes(&value.avro_type)?.map(Vec::from)
+                }
+                "upper_bounds" => {
+                    column.upper = decoder.read_bytes(&value.avro_type)?.map(Vec::from)
+                }
+                _ => column.has_no_nulls = decoder.read_long(&value.avro_type)? == Some(0),
+            }
+            Ok(())
+        })
+    }
+
+    pub fn retain_columns(&mut self, field_ids: &[i32]) {
+        self.0.retain(|column| field_ids.contains(&column.field_id));
+        self.0.shrink_to_fit();
+    }
+
+    /// Returns the serialized value of column `field_id` if its bounds are equal.
+    pub fn find_only_value(&self, field_id: i32) -> Option<&[u8]> {
+        let column = self.find_column(field_id)?;
+        column
+            .lower
+            .as_deref()
+            .filter(|_| column.lower == column.upper)
+    }
+
+    /// Returns false only if the two files share no value, null included, in column `field_id`.
+    pub fn may_share_value(&self, other: &Self, field_id: i32, field_type: &FieldType) -> bool {
+        let (Some(left), Some(right)) = (self.find_column(field_id), other.find_column(field_id))
+        else {
+            return true;
+        };
+        let may_share_null = !left.has_no_nulls && !right.has_no_nulls;
+        may_share_null || !(left.precedes(right, field_type) || right.precedes(left, field_type))
+    }
+
+    fn find_column(&self, field_id: i32) -> Option<&ColumnBounds> {
+        self.0.iter().find(|column| column.field_id == field_id)
+    }
+}
+
+impl ColumnBounds {
+    /// Returns whether every value of `self` is known to be less than every value of `other`.
+    fn precedes(&self, other: &Self, field_type: &FieldType) -> bool {
+        let (Some(upper), Some(lower)) = (&self.upper, &other.lower) else {
+            return false;
+        };
+        if matches!(
+            field_type,
+            FieldType::String | FieldType::Binary | FieldType::Fixed { .. }
+        ) {
+            // A prefix proves nothing if its writer truncated it without rounding up.
+            return upper < lower && !lower.starts_with(upper);
+        }
+        matches!((decode_number(upper, field_type), decode_number(lower, field_type)), (Some(upper), Some(lower)) if upper < lower)
+    }
+}
+
+/// Returns `None` for bounds that are unsafe to compare: those of floating-point columns omit NaN,
+/// writers disagree on the order of UUIDs, and a timestamp bound of 4 bytes is a promoted date.
+fn decode_number(bytes: &[u8], field_type: &FieldType) -> Option<Scalar> {
+    match (field_type, bytes.len()) {
+        (FieldType::Int | FieldType::Long | FieldType::Date, 4) => Some(Scalar::Long(
+            i32::from_le_bytes(bytes.try_into().ok()?).into(),
+        )),
+        (FieldType::Long | FieldType::Time | FieldType::Timestamp { .. }, 8) => {
+            Some(Scalar::Long(i64::from_le_bytes(bytes.try_into().ok()?)))
+        }
+        (FieldType::Decimal { .. }, _) => Scalar::from_decimal_bytes(bytes),
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_bounds(lower: &[u8], upper: &[u8], has_no_nulls: bool) -> FileBounds {
+        FileBounds(vec![ColumnBounds {
+            field_id: 1,
+            has_no_nulls,
+            lower: Some(lower.into()),
+            upper: Some(upper.into()),
+        }])
+    }
+
+    #[test]
+    fn promoted_bounds_compare_as_numbers_and_nulls_match() {
+        let narrow = build_bounds(&(-5_i32).to_le_bytes(), &7_i32.to_le_bytes(), false);
+        for (value, has_no_nulls, expected) in [
+            (-6_i64, true, false),
+            (-5, true, true),
+            (7, true, true),
+            (256, true, false),
+            (256, false, true),
+        ] {
+            let wide = build_bounds(&value.to_le_bytes(), &value.to_le_bytes(), has_no_nulls);
+            assert_eq!(
+                narrow.may_share_value(&wide, 1, &FieldType::Long),
+                expected,
+                "{value}"
+            );
+            let timestamp = FieldType::Timestamp {
+                has_zone: false,
+                has_nanoseconds: false,
+            };
+            assert!(narrow.may_share_value(&wide, 1, &timestamp));
+        }
+    }
+
+    #[test]
+    fn truncated_string_bounds_do_not_exclude_longer_values() {
+        let truncated = build_bounds(b"ab", b"ab", true);
+        assert!(truncated.may_share_value(
+            &build_bounds(b"abc", b"abc", true),
+            1,
+            &FieldType::String
+        ));
+        assert!(!truncated.may_share_value(
+            &build_bounds(b"ac", b"ad", true),
+            1,
+            &FieldType::String
+        ));
+    }
+}

@@ -1,0 +1,61 @@
+//! Reads manifest lists and manifests of all format versions.
+//!
+//! Decoding follows the writer's schema and takes only the fields that lakeseek needs, so a missing
+//! or unusual field elsewhere does not make a table unreadable.
+
+mod avro;
+mod avro_schema;
+mod bounds;
+mod entry;
+mod list;
+
+use futures::stream::{self, BoxStream, StreamExt};
+use lakeseek_storage::Storage;
+use tokio_util::task::AbortOnDropHandle;
+
+pub(crate) use bounds::FileBounds;
+pub(crate) use entry::ManifestEntry;
+pub(crate) use list::{ManifestFile, load_manifest_list};
+
+use crate::{TableError, TableState};
+
+/// The compressed bytes of the manifests that are loaded ahead of the consumer.
+const READ_AHEAD_BYTES: i64 = 32 << 20;
+const MAX_CONCURRENCY: i64 = 64;
+
+/// Loads and decodes `manifests` in parallel, and yields their live entries in order. Data files
+/// get the bounds of `bounded_field_ids`, and equality delete files those of their equality columns.
+pub(crate) fn stream_manifests(
+    storage: &Storage,
+    state: &TableState,
+    manifests: Vec<ManifestFile>,
+    bounded_field_ids: Vec<i32>,
+) -> BoxStream<'static, Result<(ManifestFile, Vec<ManifestEntry>), TableError>> {
+    let largest_bytes = manifests
+        .iter()
+        .map(|manifest| manifest.size_bytes)
+        .fold(1, i64::max);
+    let concurrency = (READ_AHEAD_BYTES / largest_bytes).clamp(2, MAX_CONCURRENCY);
+    let context = (
+        storage.clone(),
+        state.partition_specs.clone(),
+        bounded_field_ids,
+    );
+    let load_manifest = move |manifest: ManifestFile| {
+        let (storage, specs, field_ids) = context.clone();
+        AbortOnDropHandle::new(tokio::spawn(async move {
+            let bytes = storage
+                .get(&manifest.path)
+                .await
+                .map_err(|error| TableError::storage(&manifest.path, error))?;
+            let entries = entry::parse_manifest(&bytes, &manifest, &specs, &field_ids)
+                .map_err(|error| error.with_path(&manifest.path))?;
+            Ok((manifest, entries))
+        }))
+    };
+    stream::iter(manifests)
+        .map(load_manifest)
+        .buffered(concurrency as usize)
+        .map(|joined| joined?)
+        .boxed()
+}

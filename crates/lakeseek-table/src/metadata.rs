@@ -1,0 +1,296 @@
+//! Parses table metadata (format versions 1 to 3) and resolves a branch or tag.
+//!
+//! Only the fields that reading needs are parsed, and none is rejected for belonging to another
+//! format version.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::Deserialize;
+use serde_json::Value;
+
+use crate::schema::SchemaJson;
+use crate::{TableError, TableSchema};
+
+const MAIN_BRANCH: &str = "main";
+const DEFAULT_SNAPSHOT_RETENTION_MS: u64 = 5 * 24 * 60 * 60 * 1000;
+
+/// A table at the head of one branch or tag.
+#[derive(Clone, Debug)]
+pub struct TableState {
+    pub metadata_location: String,
+    /// Changes when the table is dropped and created again. For a v1 table without one, its location.
+    pub table_uuid: String,
+    pub format_version: u8,
+    /// The table's current schema for a branch, and the snapshot's schema for a tag.
+    /// It can change while the snapshot does not.
+    pub schema: Arc<TableSchema>,
+    /// `None` before the first commit.
+    pub snapshot: Option<Snapshot>,
+    /// The unexpired ancestors of `snapshot`, starting with its parent.
+    pub ancestors: Vec<Snapshot>,
+    /// The age at which the table's settings let snapshots expire.
+    pub snapshot_retention: Duration,
+    /// By spec id.
+    pub partition_specs: Arc<HashMap<i32, Vec<PartitionField>>>,
+    pub default_spec_id: i32,
+}
+
+#[derive(Clone, Debug)]
+pub struct Snapshot {
+    pub snapshot_id: i64,
+    pub parent_snapshot_id: Option<i64>,
+    /// Zero in format version 1.
+    pub sequence_number: i64,
+    pub timestamp_ms: i64,
+    /// The totals come from the snapshot summary, which is optional.
+    pub total_size_bytes: Option<u64>,
+    pub total_data_file_count: Option<u64>,
+    pub total_record_count: Option<u64>,
+    pub(crate) is_append: bool,
+    pub(crate) is_encrypted: bool,
+    pub(crate) manifests: ManifestSource,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum ManifestSource {
+    /// The path of a manifest list.
+    List(String),
+    /// The paths of manifests, which format version 1 allows instead.
+    Inline(Vec<String>),
+}
+
+/// One field of a partition spec.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub struct PartitionField {
+    /// `None` for a transform with several arguments.
+    pub source_id: Option<i32>,
+    pub field_id: Option<i32>,
+    pub transform: String,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+struct MetadataJson {
+    format_version: u8,
+    table_uuid: Option<String>,
+    location: Option<String>,
+    schema: Option<SchemaJson>,
+    schemas: Option<Vec<SchemaJson>>,
+    current_schema_id: Option<i32>,
+    partition_spec: Option<Vec<PartitionField>>,
+    partition_specs: Option<Vec<PartitionSpecJson>>,
+    default_spec_id: Option<i32>,
+    #[serde(default)]
+    properties: Value,
+    current_snapshot_id: Option<i64>,
+    snapshots: Option<Vec<SnapshotJson>>,
+    refs: Option<HashMap<String, ReferenceJson>>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+struct PartitionSpecJson {
+    spec_id: i32,
+    fields: Vec<PartitionField>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+struct SnapshotJson {
+    snapshot_id: i64,
+    parent_snapshot_id: Option<i64>,
+    sequence_number: Option<i64>,
+    timestamp_ms: i64,
+    schema_id: Option<i32>,
+    manifest_list: Option<String>,
+    manifests: Option<Vec<String>>,
+    key_id: Option<Value>,
+    summary: Option<SummaryJson>,
+}
+
+#[derive(Clone, Default, Deserialize)]
+#[serde(rename_all = "kebab-case", default)]
+struct SummaryJson {
+    operation: Value,
+    total_files_size: Value,
+    total_data_files: Value,
+    total_records: Value,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+struct ReferenceJson {
+    snapshot_id: i64,
+    r#type: String,
+    max_snapshot_age_ms: Option<u64>,
+}
+
+impl TableState {
+    /// Parses table metadata JSON.
+    /// `reference` is a branch or tag; the default is `main`.
+    pub fn parse(
+        metadata_location: &str,
+        json: &[u8],
+        reference: Option<&str>,
+    ) -> Result<Self, TableError> {
+        let path = metadata_location;
+        let metadata = MetadataJson::parse(path, json)?;
+        let name = reference.unwrap_or(MAIN_BRANCH);
+        let reference = metadata
+            .refs
+            .as_ref()
+            .and_then(|references| references.get(name));
+        let snapshot_id = match reference {
+            Some(reference) => Some(reference.snapshot_id),
+            None if name == MAIN_BRANCH => metadata.current_snapshot_id.filter(|id| *id != -1),
+            None => {
+                return Err(TableError::UnknownReference {
+                    path: path.into(),
+                    reference: name.into(),
+                });
+            }
+        };
+        let history = metadata.list_history(snapshot_id);
+        if let (Some(id), None) = (snapshot_id, history.first()) {
+            return Err(TableError::corrupt(
+                path,
+                format!("snapshot {id} of {name:?} is not listed"),
+            ));
+        }
+
+        let is_tag =
+            reference.is_some_and(|reference| reference.r#type.eq_ignore_ascii_case("tag"));
+        let tag_schema_id = history
+            .first()
+            .and_then(|snapshot| snapshot.schema_id)
+            .filter(|_| is_tag);
+        let retention_ms = reference
+            .and_then(|reference| reference.max_snapshot_age_ms)
+            .or_else(|| parse_number(&metadata.properties["history.expire.max-snapshot-age-ms"]));
+        let mut snapshots = history.iter().map(|snapshot| snapshot.to_snapshot(path));
+        Ok(Self {
+            metadata_location: path.into(),
+            table_uuid: metadata
+                .table_uuid
+                .clone()
+                .or(metadata.location.clone())
+                .unwrap_or_default(),
+            format_version: metadata.format_version,
+            schema: metadata.build_schema(path, tag_schema_id)?.into(),
+            snapshot: snapshots.next().transpose()?,
+            ancestors: snapshots.collect::<Result<_, _>>()?,
+            snapshot_retention: Duration::from_millis(
+                retention_ms.unwrap_or(DEFAULT_SNAPSHOT_RETENTION_MS),
+            ),
+            partition_specs: metadata.collect_partition_specs().into(),
+            default_spec_id: metadata.default_spec_id.unwrap_or(0),
+        })
+    }
+
+    /// Iterates over the snapshot and its unexpired ancestors, newest first.
+    pub fn iter_history(&self) -> impl Iterator<Item = &Snapshot> {
+        self.snapshot.iter().chain(&self.ancestors)
+    }
+
+    /// Returns the commit time of the oldest snapshot after `snapshot_id`, if that is a known ancestor.
+    pub fn find_next_commit_time_ms(&self, snapshot_id: i64) -> Option<i64> {
+        let child = self
+            .iter_history()
+            .find(|snapshot| snapshot.parent_snapshot_id == Some(snapshot_id))?;
+        Some(child.timestamp_ms)
+    }
+}
+
+impl MetadataJson {
+    fn parse(path: &str, json: &[u8]) -> Result<Self, TableError> {
+        let metadata: Self =
+            serde_json::from_slice(json).map_err(|error| TableError::corrupt(path, error))?;
+        match metadata.format_version {
+            1..=3 => Ok(metadata),
+            version => Err(TableError::unsupported(
+                path,
+                format!("Iceberg format version {version}"),
+            )),
+        }
+    }
+
+    fn list_history(&self, mut snapshot_id: Option<i64>) -> Vec<&SnapshotJson> {
+        let mut by_id: HashMap<_, _> = self
+            .snapshots
+            .iter()
+            .flatten()
+            .map(|snapshot| (snapshot.snapshot_id, snapshot))
+            .collect();
+        let mut history = Vec::new();
+        while let Some(snapshot) = snapshot_id.and_then(|id| by_id.remove(&id)) {
+            snapshot_id = snapshot.parent_snapshot_id;
+            history.push(snapshot);
+        }
+        history
+    }
+
+    /// Builds schema `schema_id`, or else the current schema.
+    fn build_schema(&self, path: &str, schema_id: Option<i32>) -> Result<TableSchema, TableError> {
+        let schemas = self.schemas.as_deref().unwrap_or_default();
+        let schema_id = schema_id.or(self.current_schema_id);
+        let schema = schemas
+            .iter()
+            .find(|schema| Some(schema.schema_id) == schema_id)
+            .or(self.schema.as_ref())
+            .ok_or_else(|| TableError::corrupt(path, "the schema in use is not listed"))?;
+        schema
+            .to_table_schema(
+                schemas,
+                self.properties["schema.name-mapping.default"].as_str(),
+            )
+            .map_err(|error| {
+                TableError::corrupt(path, format!("schema.name-mapping.default: {error}"))
+            })
+    }
+
+    fn collect_partition_specs(&self) -> HashMap<i32, Vec<PartitionField>> {
+        match &self.partition_specs {
+            Some(specs) if !specs.is_empty() => specs
+                .iter()
+                .map(|spec| (spec.spec_id, spec.fields.clone()))
+                .collect(),
+            _ => [(0, self.partition_spec.clone().unwrap_or_default())].into(),
+        }
+    }
+}
+
+impl SnapshotJson {
+    fn to_snapshot(&self, path: &str) -> Result<Snapshot, TableError> {
+        let manifests = match (&self.manifest_list, &self.manifests) {
+            (Some(list), _) => ManifestSource::List(list.clone()),
+            (None, Some(paths)) => ManifestSource::Inline(paths.clone()),
+            (None, None) => {
+                return Err(TableError::corrupt(
+                    path,
+                    format!("snapshot {} has no manifest-list", self.snapshot_id),
+                ));
+            }
+        };
+        let summary = self.summary.clone().unwrap_or_default();
+        Ok(Snapshot {
+            snapshot_id: self.snapshot_id,
+            parent_snapshot_id: self.parent_snapshot_id,
+            sequence_number: self.sequence_number.unwrap_or(0),
+            timestamp_ms: self.timestamp_ms,
+            total_size_bytes: parse_number(&summary.total_files_size),
+            total_data_file_count: parse_number(&summary.total_data_files),
+            total_record_count: parse_number(&summary.total_records),
+            is_append: summary.operation == "append",
+            is_encrypted: self.key_id.is_some(),
+            manifests,
+        })
+    }
+}
+
+/// Properties and summaries hold numbers as strings.
+fn parse_number(value: &Value) -> Option<u64> {
+    value.as_u64().or_else(|| value.as_str()?.parse().ok())
+}

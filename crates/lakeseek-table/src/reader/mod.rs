@@ -1,0 +1,240 @@
+//! Reads data files and applies delete files: the worker's side of `FileTask`, and exact scans.
+
+mod cache;
+mod deletion_vector;
+mod equality;
+mod parquet_file;
+mod position;
+mod row_group_filter;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{BooleanArray, RecordBatch};
+use arrow::compute::filter_record_batch;
+use futures::stream::{self, BoxStream, StreamExt};
+use lakeseek_storage::Storage;
+use lakeseek_types::{Key, KeyColumn, RowSet};
+use roaring::RoaringTreemap;
+
+use cache::DeleteCache;
+use equality::EqualityDeletes;
+use parquet_file::ParquetFile;
+pub(crate) use position::DELETED_PATH_FIELD_ID;
+use position::PositionsByFile;
+
+use crate::{
+    DataFile, DeleteFile, Field, FieldIds, FileScan, NewDeletes, RevivedFile, TableError,
+    TableSchema,
+};
+
+const LOAD_CONCURRENCY: usize = 16;
+
+/// Reads the files of a table, and caches parsed delete files. Cheap to clone.
+#[derive(Clone)]
+pub struct TableReader {
+    pub(crate) storage: Storage,
+    position_cache: Arc<DeleteCache<DeleteFile, PositionsByFile>>,
+    /// The key includes the equality columns, whose types can change.
+    equality_cache: Arc<DeleteCache<(DeleteFile, Vec<Field>), EqualityDeletes>>,
+}
+
+impl TableReader {
+    pub fn new(storage: Storage) -> Self {
+        Self {
+            storage,
+            position_cache: DeleteCache::new().into(),
+            equality_cache: DeleteCache::new().into(),
+        }
+    }
+
+    /// Returns the file positions that `scan.deletes` remove.
+    pub async fn load_deleted_positions(
+        &self,
+        schema: &TableSchema,
+        scan: &FileScan,
+    ) -> Result<RoaringTreemap, TableError> {
+        let (by_position, by_value) = futures::try_join!(
+            self.load_positions(&scan.file, &scan.deletes),
+            Box::pin(self.match_equality_deletes(schema, &scan.file, &scan.deletes)),
+        )?;
+        Ok(by_position | by_value)
+    }
+
+    /// Returns the newly deleted file positions by key, sorted by key. Null keys are omitted.
+    /// A position that an earlier delete removed may be returned again.
+    pub async fn resolve_row_deletes(
+        &self,
+        schema: &TableSchema,
+        key_field_id: i32,
+        deletes: &NewDeletes,
+    ) -> Result<Vec<(Key, RowSet)>, TableError> {
+        let mut positions = self.load_deleted_positions(schema, &deletes.scan).await?;
+        for run in deletes.known_positions.runs() {
+            positions.remove_range(run.clone());
+        }
+        let rows_by_key = self
+            .group_rows_by_key(schema, key_field_id, &deletes.scan.file, &positions)
+            .await?;
+        Ok(rows_by_key.into_iter().collect())
+    }
+
+    /// Returns the distinct non-null keys of an equality delete file, sorted.
+    pub async fn load_key_deletes(
+        &self,
+        schema: &TableSchema,
+        key_field_id: i32,
+        file: &DeleteFile,
+    ) -> Result<Vec<Key>, TableError> {
+        let fields = select_fields(schema, &[key_field_id], &file.path)?;
+        let parquet_file = ParquetFile::open(&self.storage, &file.path, file.record_count).await?;
+        let mut batches = parquet_file.read_fields(
+            schema,
+            &fields,
+            FieldIds::Omit,
+            &file.partition_values,
+            |_, _| true,
+        )?;
+        let mut keys = BTreeSet::new();
+        while let Some((_, batch)) = batches.next_batch().await? {
+            let column = KeyColumn::new(batch.column(0))
+                .map_err(|error| TableError::schema(&file.path, error))?;
+            keys.extend((0..batch.num_rows()).filter_map(|row| column.get(row)));
+        }
+        Ok(keys.into_iter().collect())
+    }
+
+    /// Returns the distinct keys whose rows may return with `file`, sorted. For a whole file these
+    /// are all of its keys, including those whose rows a rewrite had only moved.
+    pub async fn list_revived_keys(
+        &self,
+        schema: &TableSchema,
+        key_field_id: i32,
+        file: &RevivedFile,
+    ) -> Result<Vec<Key>, TableError> {
+        let dropped = FileScan {
+            file: file.scan.file.clone(),
+            deletes: file.dropped_deletes.clone(),
+        };
+        let mut positions = RoaringTreemap::new();
+        match self.load_deleted_positions(schema, &dropped).await {
+            Ok(deleted) if !dropped.deletes.is_empty() => positions = deleted,
+            Err(error) if !error.is_not_found() => return Err(error),
+            _ => _ = positions.insert_range(0..dropped.file.record_count),
+        }
+        positions -= self.load_deleted_positions(schema, &file.scan).await?;
+        Ok(self
+            .group_rows_by_key(schema, key_field_id, &dropped.file, &positions)
+            .await?
+            .into_keys()
+            .collect())
+    }
+
+    /// Streams the live rows of one file in file order, through the ordinary Parquet reader.
+    pub async fn scan_file(
+        &self,
+        schema: &TableSchema,
+        scan: &FileScan,
+        field_ids: &[i32],
+        id_metadata: FieldIds,
+    ) -> Result<BoxStream<'static, Result<RecordBatch, TableError>>, TableError> {
+        let file = &scan.file;
+        let fields = select_fields(schema, field_ids, &file.path)?;
+        let (parquet_file, deleted) = futures::try_join!(
+            ParquetFile::open(&self.storage, &file.path, file.record_count),
+            self.load_deleted_positions(schema, scan)
+        )?;
+        let batches = parquet_file.read_fields(
+            schema,
+            &fields,
+            id_metadata,
+            &file.partition_values,
+            |_, _| true,
+        )?;
+        let stream = stream::try_unfold(
+            (batches, deleted, file.path.clone()),
+            |(mut batches, deleted, path)| async move {
+                let Some((first_position, batch)) = batches.next_batch().await? else {
+                    return Ok(None);
+                };
+                let mut is_live = vec![true; batch.num_rows()];
+                for position in iter_range(
+                    &deleted,
+                    first_position..first_position + batch.num_rows() as u64,
+                ) {
+                    is_live[(position - first_position) as usize] = false;
+                }
+                let batch = filter_record_batch(&batch, &BooleanArray::from(is_live))
+                    .map_err(|error| TableError::schema(&path, error))?;
+                Ok(Some((batch, (batches, deleted, path))))
+            },
+        );
+        Ok(stream.boxed())
+    }
+
+    /// Reads the key column of the row groups that contain `positions`.
+    async fn group_rows_by_key(
+        &self,
+        schema: &TableSchema,
+        key_field_id: i32,
+        file: &DataFile,
+        positions: &RoaringTreemap,
+    ) -> Result<BTreeMap<Key, RowSet>, TableError> {
+        let mut rows_by_key = BTreeMap::<Key, RowSet>::new();
+        if positions.is_empty() {
+            return Ok(rows_by_key);
+        }
+        let fields = select_fields(schema, &[key_field_id], &file.path)?;
+        let parquet_file = ParquetFile::open(&self.storage, &file.path, file.record_count).await?;
+        let mut batches = parquet_file.read_fields(
+            schema,
+            &fields,
+            FieldIds::Omit,
+            &file.partition_values,
+            |_, rows| iter_range(positions, rows.clone()).next().is_some(),
+        )?;
+        while let Some((first_position, batch)) = batches.next_batch().await? {
+            let keys = KeyColumn::new(batch.column(0))
+                .map_err(|error| TableError::schema(&file.path, error))?;
+            for position in iter_range(
+                positions,
+                first_position..first_position + batch.num_rows() as u64,
+            ) {
+                if let Some(key) = keys.get((position - first_position) as usize) {
+                    rows_by_key
+                        .entry(key)
+                        .or_default()
+                        .push_run(position..position + 1);
+                }
+            }
+        }
+        Ok(rows_by_key)
+    }
+}
+
+fn select_fields(
+    schema: &TableSchema,
+    field_ids: &[i32],
+    path: &str,
+) -> Result<Vec<Field>, TableError> {
+    schema
+        .select_fields(field_ids)
+        .map_err(|error| TableError::schema(path, error))
+}
+
+fn iter_range(positions: &RoaringTreemap, range: Range<u64>) -> impl Iterator<Item = u64> {
+    let mut iterator = positions.iter();
+    iterator.advance_to(range.start);
+    iterator.take_while(move |position| *position < range.end)
+}
+
+/// Runs a bounded number of `futures` at a time, and yields their outputs in order.
+pub(crate) fn run_concurrently<'a, F>(
+    futures: impl Iterator<Item = F> + Send + 'a,
+) -> BoxStream<'a, F::Output>
+where
+    F: Future<Output: Send> + Send + 'a,
+{
+    stream::iter(futures).buffered(LOAD_CONCURRENCY).boxed()
+}

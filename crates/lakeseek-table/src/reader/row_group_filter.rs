@@ -1,0 +1,106 @@
+//! Uses Parquet statistics to skip row groups that no equality delete can match.
+
+use std::collections::BTreeSet;
+use std::ops::Bound;
+
+use arrow::array::{Array, AsArray};
+use lakeseek_types::read_order_values;
+use parquet::basic::SortOrder;
+use parquet::file::metadata::RowGroupMetaData;
+use parquet::file::statistics::Statistics;
+
+use crate::{Field, FieldType};
+
+/// The deleted values of one equality column.
+pub(super) struct RowGroupFilter {
+    field_id: i32,
+    has_null: bool,
+    values: Values,
+}
+
+enum Values {
+    Integers(BTreeSet<i64>),
+    Strings(BTreeSet<Box<[u8]>>),
+    /// Statistics of other types depend on the stored unit or representation, and are not used.
+    Unordered,
+}
+
+impl RowGroupFilter {
+    pub fn new(field: &Field) -> Self {
+        let values = match field.field_type {
+            FieldType::Int | FieldType::Long | FieldType::Date => Values::Integers(BTreeSet::new()),
+            FieldType::String => Values::Strings(BTreeSet::new()),
+            _ => Values::Unordered,
+        };
+        Self {
+            field_id: field.id,
+            has_null: false,
+            values,
+        }
+    }
+
+    /// `array` has the Arrow type of the field.
+    pub fn insert_values(&mut self, array: &dyn Array) {
+        self.has_null |= array.logical_null_count() > 0;
+        match (
+            &mut self.values,
+            read_order_values(array),
+            array.as_string_opt::<i32>(),
+        ) {
+            (Values::Integers(values), Ok(integers), _) => values.extend(integers.iter().flatten()),
+            (Values::Strings(values), _, Some(strings)) => {
+                values.extend(strings.iter().flatten().map(|text| text.as_bytes().into()))
+            }
+            _ => self.values = Values::Unordered,
+        }
+    }
+
+    pub fn may_match(&self, group: &RowGroupMetaData) -> bool {
+        self.compare_statistics(group).unwrap_or(true)
+    }
+
+    /// Returns `None` if the statistics are missing or cannot be trusted.
+    fn compare_statistics(&self, group: &RowGroupMetaData) -> Option<bool> {
+        let chunk = group.columns().iter().find(|chunk| {
+            let column = chunk.column_descr().self_type().get_basic_info();
+            column.has_id() && column.id() == self.field_id
+        })?;
+        let statistics = chunk.statistics()?;
+        if self.has_null && statistics.null_count_opt() != Some(0) {
+            return Some(true);
+        }
+        let is_signed = chunk.column_descr().sort_order() == SortOrder::SIGNED;
+        match (&self.values, statistics) {
+            (Values::Integers(values), Statistics::Int32(bounds)) if is_signed => {
+                contains_value_between(
+                    values,
+                    &i64::from(*bounds.min_opt()?),
+                    &i64::from(*bounds.max_opt()?),
+                )
+            }
+            (Values::Integers(values), Statistics::Int64(bounds)) if is_signed => {
+                contains_value_between(values, bounds.min_opt()?, bounds.max_opt()?)
+            }
+            // The deprecated fields order bytes as signed numbers.
+            (Values::Strings(values), Statistics::ByteArray(bounds))
+                if !statistics.is_min_max_deprecated() =>
+            {
+                contains_value_between(values, bounds.min_bytes_opt()?, bounds.max_bytes_opt()?)
+            }
+            _ => None,
+        }
+    }
+}
+
+fn contains_value_between<T: Ord + std::borrow::Borrow<B>, B: Ord + ?Sized>(
+    values: &BTreeSet<T>,
+    min: &B,
+    max: &B,
+) -> Option<bool> {
+    (min <= max).then(|| {
+        values
+            .range((Bound::Included(min), Bound::Included(max)))
+            .next()
+            .is_some()
+    })
+}

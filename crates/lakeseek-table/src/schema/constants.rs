@@ -1,0 +1,134 @@
+//! Builds the values of columns that a file lacks: defaults and identity partition values.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, BinaryArray, BooleanArray, Decimal128Array, Float64Array, Int64Array,
+    ListArray, MapArray, StringArray, StructArray, UInt8Array, new_empty_array, new_null_array,
+};
+use arrow::buffer::OffsetBuffer;
+use arrow::compute::{concat, take};
+use arrow::datatypes::DataType;
+use arrow::error::ArrowError;
+use serde_json::Value;
+
+use super::primitives::{cast_exactly, relabel_array};
+use super::{Field, FieldType};
+use crate::Scalar;
+
+/// Repeats the only value of `constant`.
+pub(super) fn repeat_constant(
+    constant: &dyn Array,
+    row_count: usize,
+) -> Result<ArrayRef, ArrowError> {
+    if constant.logical_null_count() > 0 {
+        return Ok(new_null_array(constant.data_type(), row_count));
+    }
+    take(constant, &UInt8Array::from(vec![0; row_count]), None)
+}
+
+/// Returns a one-row array, or `None` if `value` is not of `data_type`.
+pub(super) fn convert_scalar(value: &Scalar, data_type: &DataType) -> Option<ArrayRef> {
+    let array: ArrayRef = match (value, data_type) {
+        (Scalar::Null, _) => return Some(new_null_array(data_type, 1)),
+        (Scalar::Decimal(value), DataType::Decimal128(..)) => {
+            return relabel_array(&Decimal128Array::from(vec![*value]), data_type).ok();
+        }
+        (Scalar::Long(value), DataType::Timestamp(..) | DataType::Time64(_)) => {
+            return relabel_array(&Int64Array::from(vec![*value]), data_type).ok();
+        }
+        (Scalar::Bytes(bytes), DataType::Decimal128(..)) => {
+            return convert_scalar(&Scalar::from_decimal_bytes(bytes)?, data_type);
+        }
+        (Scalar::Boolean(value), DataType::Boolean) => Arc::new(BooleanArray::from(vec![*value])),
+        (Scalar::Long(value), DataType::Int32 | DataType::Int64 | DataType::Date32) => {
+            Arc::new(Int64Array::from(vec![*value]))
+        }
+        (Scalar::Double(bits), DataType::Float32 | DataType::Float64) => {
+            Arc::new(Float64Array::from(vec![f64::from_bits(*bits)]))
+        }
+        (
+            Scalar::Bytes(bytes),
+            DataType::Utf8 | DataType::Binary | DataType::FixedSizeBinary(_),
+        ) => Arc::new(BinaryArray::from_vec(vec![bytes])),
+        _ => return None,
+    };
+    cast_exactly(&array, data_type).ok()
+}
+
+/// Returns the field's initial default (or null) as a one-row array, or `None` if it is invalid.
+pub(super) fn build_default(field: &Field, data_type: &DataType) -> Option<ArrayRef> {
+    let json = serde_json::from_str(field.initial_default.as_deref().unwrap_or("null")).ok()?;
+    convert_json(&json, field, data_type)
+}
+
+/// Reads Iceberg's JSON single-value serialization.
+fn convert_json(json: &Value, field: &Field, data_type: &DataType) -> Option<ArrayRef> {
+    let children = field.children();
+    Some(match data_type {
+        _ if json.is_null() => new_null_array(data_type, 1),
+        DataType::Struct(arrow_fields) => {
+            let values = json.as_object()?;
+            let columns =
+                children
+                    .iter()
+                    .zip(arrow_fields)
+                    .map(
+                        |(child, arrow_field)| match values.get(&child.id.to_string()) {
+                            Some(value) => convert_json(value, child, arrow_field.data_type()),
+                            None => build_default(child, arrow_field.data_type()),
+                        },
+                    );
+            let columns = columns.collect::<Option<_>>()?;
+            Arc::new(StructArray::try_new_with_length(arrow_fields.clone(), columns, None, 1).ok()?)
+        }
+        DataType::List(element) => {
+            let values = convert_json_array(json, &children[0], element.data_type())?;
+            let offsets = OffsetBuffer::from_lengths([values.len()]);
+            Arc::new(ListArray::try_new(element.clone(), offsets, values, None).ok()?)
+        }
+        DataType::Map(entry, _) => {
+            let DataType::Struct(pair) = entry.data_type() else {
+                return None;
+            };
+            let keys = convert_json_array(&json["keys"], &children[0], pair[0].data_type())?;
+            let values = convert_json_array(&json["values"], &children[1], pair[1].data_type())?;
+            let offsets = OffsetBuffer::from_lengths([keys.len()]);
+            let entries = StructArray::try_new(pair.clone(), vec![keys, values], None).ok()?;
+            Arc::new(MapArray::try_new(entry.clone(), offsets, entries, None, false).ok()?)
+        }
+        _ => convert_json_primitive(json, &field.field_type, data_type)?,
+    })
+}
+
+fn convert_json_array(json: &Value, field: &Field, data_type: &DataType) -> Option<ArrayRef> {
+    let mut items = vec![new_empty_array(data_type)];
+    for item in json.as_array()? {
+        items.push(convert_json(item, field, data_type)?);
+    }
+    concat(&items.iter().map(AsRef::as_ref).collect::<Vec<_>>()).ok()
+}
+
+fn convert_json_primitive(
+    json: &Value,
+    field_type: &FieldType,
+    data_type: &DataType,
+) -> Option<ArrayRef> {
+    let text = json
+        .as_str()
+        .map_or_else(|| json.to_string(), str::to_owned);
+    let bytes = match (field_type, data_type) {
+        (FieldType::Uuid, _) => uuid::Uuid::parse_str(&text).ok()?.into(),
+        (FieldType::Binary | FieldType::Fixed { .. }, _) => hex::decode(text).ok()?,
+        (_, DataType::Timestamp(unit, _)) => {
+            let in_utc = cast_exactly(
+                &StringArray::from(vec![text]),
+                &DataType::Timestamp(*unit, None),
+            )
+            .ok()?;
+            return relabel_array(&in_utc, data_type).ok();
+        }
+        _ => return cast_exactly(&StringArray::from(vec![text]), data_type).ok(),
+    };
+    convert_scalar(&Scalar::Bytes(bytes), data_type)
+}

@@ -1,0 +1,342 @@
+//! Converts the columns of a data file to the table's schema.
+//!
+//! At every level of nesting, a field takes its values from the first of these that exists, as the
+//! Iceberg specification orders them: the file's column with its field id, an identity partition
+//! value, the file's column found by the name mapping, its initial default, null.
+
+use std::cell::LazyCell;
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, AsArray, ListArray, MapArray, RecordBatch, RecordBatchOptions, StructArray,
+    new_null_array,
+};
+use arrow::datatypes::{DataType, Field as ArrowField, Fields, Schema, SchemaRef};
+use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
+
+use super::constants::{build_default, convert_scalar, repeat_constant};
+use super::primitives::PrimitiveConversion;
+use super::{Field, FieldIds, MappedField, TableSchema, build_arrow_schema};
+use crate::{Partition, SchemaError};
+
+/// Most projections never need the partition, so it is decoded on first use.
+type LazyPartition<'a> = LazyCell<Option<Partition>, &'a dyn Fn() -> Option<Partition>>;
+
+/// A plan for one file schema and one list of columns. Callers cache it.
+#[derive(Debug)]
+pub struct Projection {
+    source_columns: Vec<usize>,
+    output_schema: SchemaRef,
+    columns: Vec<FieldPlan>,
+}
+
+#[derive(Debug)]
+struct FieldPlan {
+    field_id: i32,
+    name: String,
+    data_type: DataType,
+    /// Whether an identity partition value takes precedence over `source`.
+    prefers_partition: bool,
+    source: Source,
+}
+
+#[derive(Debug)]
+enum Source {
+    Column {
+        index: usize,
+        conversion: Conversion,
+    },
+    /// A one-row array.
+    Constant(ArrayRef),
+}
+
+#[derive(Debug)]
+enum Conversion {
+    Unchanged,
+    AllNull,
+    Primitive(PrimitiveConversion),
+    /// The fields of a struct, the element of a list, or the key and value of a map.
+    Nested(Vec<FieldPlan>),
+}
+
+impl Projection {
+    pub(crate) fn plan(
+        schema: &TableSchema,
+        file_schema: &Schema,
+        fields: &[Field],
+        field_ids: FieldIds,
+    ) -> Result<Self, SchemaError> {
+        let stored = file_schema.fields();
+        // Engines disagree on such files: some match columns by position, others return nulls.
+        if schema.name_mapping.is_empty()
+            && stored.iter().all(|field| get_field_id(field).is_none())
+        {
+            return Err(SchemaError::MissingFieldIds);
+        }
+        let output_schema = build_arrow_schema(fields, field_ids)?;
+        let mut columns =
+            plan_struct(fields, output_schema.fields(), stored, &schema.name_mapping)?;
+
+        let mut indexes: Vec<&mut usize> = columns
+            .iter_mut()
+            .filter_map(|column| match &mut column.source {
+                Source::Column { index, .. } => Some(index),
+                Source::Constant(_) => None,
+            })
+            .collect();
+        let mut source_columns: Vec<usize> = indexes.iter().map(|index| **index).collect();
+        source_columns.sort_unstable();
+        source_columns.dedup();
+        for index in &mut indexes {
+            **index = source_columns.partition_point(|column| *column < **index);
+        }
+        Ok(Self {
+            source_columns,
+            output_schema,
+            columns,
+        })
+    }
+
+    /// The file's top-level columns that `apply` needs, ascending. Empty if all values are constants.
+    pub fn source_columns(&self) -> &[usize] {
+        &self.source_columns
+    }
+
+    pub fn output_schema(&self) -> &SchemaRef {
+        &self.output_schema
+    }
+
+    /// Converts `batch`, which holds exactly `source_columns`, of a file with `partition_values`.
+    pub fn apply(
+        &self,
+        batch: &RecordBatch,
+        partition_values: &[u8],
+    ) -> Result<RecordBatch, SchemaError> {
+        let decode_partition = || Partition::decode(partition_values);
+        let partition: LazyPartition = LazyCell::new(&decode_partition);
+        let columns = build_columns(&self.columns, batch.columns(), batch.num_rows(), &partition)?;
+        let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+        Ok(RecordBatch::try_new_with_options(
+            self.output_schema.clone(),
+            columns,
+            &options,
+        )?)
+    }
+}
+
+fn get_field_id(field: &ArrowField) -> Option<i32> {
+    field
+        .metadata()
+        .get(PARQUET_FIELD_ID_META_KEY)?
+        .parse()
+        .ok()
+}
+
+fn plan_struct(
+    fields: &[Field],
+    output: &Fields,
+    stored: &Fields,
+    mapping: &[MappedField],
+) -> Result<Vec<FieldPlan>, SchemaError> {
+    let stored_ids: Vec<_> = stored.iter().map(|field| get_field_id(field)).collect();
+    let mut plans = Vec::with_capacity(fields.len());
+    for (field, output) in fields.iter().zip(output) {
+        let (names, _) = MappedField::find(mapping, field.id);
+        let index_by_id = stored_ids.iter().position(|id| *id == Some(field.id));
+        let index = index_by_id.or_else(|| {
+            (0..stored.len())
+                .find(|&index| stored_ids[index].is_none() && names.contains(stored[index].name()))
+        });
+        let column = index.map(|index| (index, stored[index].data_type()));
+        plans.push(FieldPlan {
+            prefers_partition: index_by_id.is_none(),
+            ..plan_field(field, output.data_type(), column, mapping)?
+        });
+    }
+    Ok(plans)
+}
+
+/// `column` is the index and type of the field in the file; `mapping` covers its siblings too.
+fn plan_field(
+    field: &Field,
+    data_type: &DataType,
+    column: Option<(usize, &DataType)>,
+    mapping: &[MappedField],
+) -> Result<FieldPlan, SchemaError> {
+    let source = match column {
+        Some((index, stored)) => {
+            let (_, child_mapping) = MappedField::find(mapping, field.id);
+            Source::Column {
+                index,
+                conversion: plan_conversion(field, data_type, stored, child_mapping)?,
+            }
+        }
+        None => Source::Constant(build_default(field, data_type).ok_or_else(|| {
+            SchemaError::InvalidConstant {
+                column: field.name.clone(),
+            }
+        })?),
+    };
+    Ok(FieldPlan {
+        field_id: field.id,
+        name: field.name.clone(),
+        data_type: data_type.clone(),
+        prefers_partition: false,
+        source,
+    })
+}
+
+fn plan_conversion(
+    field: &Field,
+    expected: &DataType,
+    stored: &DataType,
+    mapping: &[MappedField],
+) -> Result<Conversion, SchemaError> {
+    let (output_children, stored_children) = (get_child_fields(expected), get_child_fields(stored));
+    Ok(match (stored, expected) {
+        (DataType::Null, _) | (_, DataType::Null) => Conversion::AllNull,
+        (DataType::Struct(_), DataType::Struct(_)) => Conversion::Nested(plan_struct(
+            field.children(),
+            &output_children,
+            &stored_children,
+            mapping,
+        )?),
+        (DataType::List(_), DataType::List(_)) | (DataType::Map(..), DataType::Map(..)) => {
+            let plans = field.children().iter().enumerate().map(|(index, child)| {
+                let column = stored_children
+                    .get(index)
+                    .map(|stored| (index, stored.data_type()));
+                plan_field(child, output_children[index].data_type(), column, mapping)
+            });
+            Conversion::Nested(plans.collect::<Result<_, _>>()?)
+        }
+        _ if stored == expected => Conversion::Unchanged,
+        _ => {
+            Conversion::Primitive(PrimitiveConversion::plan(stored, expected).ok_or_else(|| {
+                SchemaError::IncompatibleType {
+                    column: field.name.clone(),
+                    stored: stored.to_string(),
+                    expected: field.field_type.to_string(),
+                }
+            })?)
+        }
+    })
+}
+
+fn get_child_fields(data_type: &DataType) -> Fields {
+    match data_type {
+        DataType::Struct(fields) => fields.clone(),
+        DataType::List(element) => [element.clone()].into(),
+        DataType::Map(entry, _) => get_child_fields(entry.data_type()),
+        _ => Fields::empty(),
+    }
+}
+
+fn build_columns(
+    plans: &[FieldPlan],
+    stored: &[ArrayRef],
+    row_count: usize,
+    partition: &LazyPartition,
+) -> Result<Vec<ArrayRef>, SchemaError> {
+    let mut columns = Vec::with_capacity(plans.len());
+    for plan in plans {
+        columns.push(plan.build_column(stored, row_count, partition)?);
+    }
+    Ok(columns)
+}
+
+impl FieldPlan {
+    fn build_column(
+        &self,
+        stored: &[ArrayRef],
+        row_count: usize,
+        partition: &LazyPartition,
+    ) -> Result<ArrayRef, SchemaError> {
+        if self.prefers_partition {
+            let build_error = || SchemaError::InvalidConstant {
+                column: self.name.clone(),
+            };
+            if let Some(value) = partition
+                .as_ref()
+                .ok_or_else(build_error)?
+                .find_identity_value(self.field_id)
+            {
+                let constant = convert_scalar(value, &self.data_type).ok_or_else(build_error)?;
+                return Ok(repeat_constant(&constant, row_count)?);
+            }
+        }
+        let (array, conversion) = match &self.source {
+            Source::Constant(constant) => return Ok(repeat_constant(constant, row_count)?),
+            Source::Column { index, conversion } => (
+                stored.get(*index).ok_or_else(|| self.build_value_error())?,
+                conversion,
+            ),
+        };
+        match conversion {
+            Conversion::Unchanged => Ok(array.clone()),
+            Conversion::AllNull => Ok(new_null_array(&self.data_type, row_count)),
+            Conversion::Primitive(conversion) => conversion
+                .apply(array, &self.data_type)
+                .map_err(|_| self.build_value_error()),
+            Conversion::Nested(children) => self.convert_nested(array, children, partition),
+        }
+    }
+
+    fn convert_nested(
+        &self,
+        array: &ArrayRef,
+        children: &[FieldPlan],
+        partition: &LazyPartition,
+    ) -> Result<ArrayRef, SchemaError> {
+        let nulls = array.nulls().cloned();
+        let convert_struct = |array: &StructArray| -> Result<StructArray, SchemaError> {
+            let columns = build_columns(children, array.columns(), array.len(), partition)?;
+            let fields = get_child_fields(&self.data_type);
+            Ok(StructArray::try_new_with_length(
+                fields,
+                columns,
+                array.nulls().cloned(),
+                array.len(),
+            )?)
+        };
+        Ok(match (&self.data_type, array.data_type()) {
+            (DataType::Struct(_), DataType::Struct(_)) => {
+                Arc::new(convert_struct(array.as_struct())?)
+            }
+            (DataType::List(element), DataType::List(_)) => {
+                let list = array.as_list::<i32>();
+                let values = list.values();
+                let values = children[0].build_column(
+                    std::slice::from_ref(values),
+                    values.len(),
+                    partition,
+                )?;
+                Arc::new(ListArray::try_new(
+                    element.clone(),
+                    list.offsets().clone(),
+                    values,
+                    nulls,
+                )?)
+            }
+            (DataType::Map(entry, _), DataType::Map(..)) => {
+                let map = array.as_map();
+                let entries = convert_struct(map.entries())?;
+                Arc::new(MapArray::try_new(
+                    entry.clone(),
+                    map.offsets().clone(),
+                    entries,
+                    nulls,
+                    false,
+                )?)
+            }
+            _ => return Err(self.build_value_error()),
+        })
+    }
+
+    fn build_value_error(&self) -> SchemaError {
+        SchemaError::InvalidValue {
+            column: self.name.clone(),
+            expected: self.data_type.to_string(),
+        }
+    }
+}

@@ -1,0 +1,207 @@
+//! Iceberg column types, and the Arrow types in which lakeseek returns them.
+
+use std::collections::HashMap;
+use std::fmt;
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field as ArrowField, Fields, TimeUnit};
+use lakeseek_types::KeyType;
+use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
+use serde::{Deserialize, Serialize};
+
+use crate::SchemaError;
+
+/// An Iceberg type.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum FieldType {
+    Unknown,
+    Boolean,
+    Int,
+    Long,
+    Float,
+    Double,
+    Decimal {
+        precision: u8,
+        scale: u8,
+    },
+    Date,
+    Time,
+    Timestamp {
+        has_zone: bool,
+        has_nanoseconds: bool,
+    },
+    String,
+    Uuid,
+    Fixed {
+        length: u16,
+    },
+    Binary,
+    Struct(Vec<Field>),
+    List(Box<Field>),
+    /// The key and the value.
+    Map(Box<[Field; 2]>),
+    /// A type that cannot be read, such as `variant`, as the table metadata spells it.
+    Unsupported(String),
+}
+
+/// A column, or a field nested in one.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Field {
+    pub id: i32,
+    pub name: String,
+    pub is_required: bool,
+    pub field_type: FieldType,
+    /// The value in files written before the field was added, as JSON text.
+    pub initial_default: Option<String>,
+}
+
+/// Whether Arrow fields carry `PARQUET:field_id` metadata.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FieldIds {
+    /// For answers, where the ids would only add bytes.
+    Omit,
+    /// For rows that are written back to the table.
+    Include,
+}
+
+impl Field {
+    pub fn required(id: i32, name: &str, field_type: FieldType) -> Self {
+        Self {
+            id,
+            name: name.into(),
+            is_required: true,
+            field_type,
+            initial_default: None,
+        }
+    }
+
+    pub fn optional(id: i32, name: &str, field_type: FieldType) -> Self {
+        Self {
+            is_required: false,
+            ..Self::required(id, name, field_type)
+        }
+    }
+
+    /// Returns `None` if this column's type cannot be a key.
+    pub fn key_type(&self) -> Option<KeyType> {
+        Some(match self.field_type {
+            FieldType::Int => KeyType::Int,
+            FieldType::Long => KeyType::Long,
+            FieldType::String => KeyType::String,
+            FieldType::Binary => KeyType::Binary,
+            FieldType::Fixed { length } => KeyType::Fixed {
+                length: length.into(),
+            },
+            FieldType::Uuid => KeyType::Uuid,
+            FieldType::Date => KeyType::Date,
+            FieldType::Decimal { scale, .. } => KeyType::Decimal { scale },
+            _ => return None,
+        })
+    }
+
+    pub fn children(&self) -> &[Field] {
+        match &self.field_type {
+            FieldType::Struct(fields) => fields,
+            FieldType::List(element) => std::slice::from_ref(element),
+            FieldType::Map(entry) => entry.as_slice(),
+            _ => &[],
+        }
+    }
+
+    pub fn to_arrow(&self, field_ids: FieldIds) -> Result<ArrowField, SchemaError> {
+        let mut metadata = HashMap::new();
+        if self.field_type == FieldType::Uuid {
+            metadata.insert("ARROW:extension:name".into(), "arrow.uuid".into());
+        }
+        if field_ids == FieldIds::Include {
+            metadata.insert(PARQUET_FIELD_ID_META_KEY.into(), self.id.to_string());
+        }
+        Ok(ArrowField::new(
+            &self.name,
+            self.to_arrow_type(field_ids)?,
+            !self.is_required,
+        )
+        .with_metadata(metadata))
+    }
+
+    pub(crate) fn to_arrow_type(&self, field_ids: FieldIds) -> Result<DataType, SchemaError> {
+        let children: Fields = self
+            .children()
+            .iter()
+            .map(|child| child.to_arrow(field_ids))
+            .collect::<Result<_, _>>()?;
+        Ok(match self.field_type {
+            FieldType::Unknown => DataType::Null,
+            FieldType::Boolean => DataType::Boolean,
+            FieldType::Int => DataType::Int32,
+            FieldType::Long => DataType::Int64,
+            FieldType::Float => DataType::Float32,
+            FieldType::Double => DataType::Float64,
+            FieldType::Decimal { precision, scale } => DataType::Decimal128(precision, scale as i8),
+            FieldType::Date => DataType::Date32,
+            FieldType::Time => DataType::Time64(TimeUnit::Microsecond),
+            FieldType::Timestamp {
+                has_zone,
+                has_nanoseconds,
+            } => {
+                let unit = if has_nanoseconds {
+                    TimeUnit::Nanosecond
+                } else {
+                    TimeUnit::Microsecond
+                };
+                DataType::Timestamp(unit, has_zone.then(|| "UTC".into()))
+            }
+            FieldType::String => DataType::Utf8,
+            FieldType::Uuid => DataType::FixedSizeBinary(16),
+            FieldType::Fixed { length } => DataType::FixedSizeBinary(length.into()),
+            FieldType::Binary => DataType::Binary,
+            FieldType::Struct(_) => DataType::Struct(children),
+            FieldType::List(_) => DataType::List(children[0].clone()),
+            FieldType::Map(_) => DataType::Map(
+                Arc::new(ArrowField::new_struct("key_value", children, false)),
+                false,
+            ),
+            FieldType::Unsupported(_) => {
+                return Err(SchemaError::UnsupportedType {
+                    column: self.name.clone(),
+                    type_name: self.field_type.to_string(),
+                });
+            }
+        })
+    }
+}
+
+/// Spells the type as Iceberg does.
+impl fmt::Display for FieldType {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Decimal { precision, scale } => {
+                write!(formatter, "decimal({precision}, {scale})")
+            }
+            Self::Fixed { length } => write!(formatter, "fixed[{length}]"),
+            Self::Timestamp {
+                has_zone,
+                has_nanoseconds,
+            } => {
+                let zone = if *has_zone { "tz" } else { "" };
+                let unit = if *has_nanoseconds { "_ns" } else { "" };
+                write!(formatter, "timestamp{zone}{unit}")
+            }
+            Self::Struct(fields) => {
+                let fields: Vec<_> = fields
+                    .iter()
+                    .map(|field| format!("{}: {}", field.name, field.field_type))
+                    .collect();
+                write!(formatter, "struct<{}>", fields.join(", "))
+            }
+            Self::List(element) => write!(formatter, "list<{}>", element.field_type),
+            Self::Map(entry) => write!(
+                formatter,
+                "map<{}, {}>",
+                entry[0].field_type, entry[1].field_type
+            ),
+            Self::Unsupported(name) => formatter.write_str(name),
+            simple => formatter.write_str(&format!("{simple:?}").to_lowercase()),
+        }
+    }
+}

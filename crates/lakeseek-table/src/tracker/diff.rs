@@ -1,0 +1,338 @@
+//! Compares a tracker with a snapshot and plans the indexing tasks.
+
+use std::ops::Range;
+
+use futures::future::BoxFuture;
+use futures::{FutureExt, TryStreamExt};
+use lakeseek_types::FileId;
+
+use super::data_diff::{ChangedDeletes, DataDiff};
+use super::delete_diff::DeleteDiff;
+use super::delete_index::{DeleteIndex, EqualityColumns};
+use super::retained::{FileAction, RetainedFilePlanner};
+use super::rollback::{Divergence, SnapshotPosition};
+use super::state::TrackedManifest;
+use super::{FileTracker, RevivedFile, Rollback, TrackerChange};
+use crate::manifest::{ManifestFile, load_manifest_list};
+use crate::reader::run_concurrently;
+use crate::{FileScan, FileTask, TableError, TableReader, TableState};
+
+#[derive(Clone, Copy, Debug)]
+pub struct DiffOptions {
+    pub key_field_id: i32,
+    /// New files get consecutive ids from this one, which must exceed every id given before.
+    /// Equal inputs give equal ids.
+    pub next_file_id: FileId,
+    /// Bounds memory: once this many new files are found, the remaining manifests are left to the
+    /// next diff. Does not apply to a rollback, which is judged as a whole.
+    pub max_new_file_count: usize,
+}
+
+/// The work that brings an index from a tracker's state to a snapshot.
+pub struct TableChange {
+    pub tasks: Vec<FileTask>,
+    /// The ids of the `IndexFile` tasks.
+    pub added_file_ids: Range<FileId>,
+    /// Ascending.
+    pub removed_file_ids: Vec<FileId>,
+    /// False if `max_new_file_count` was reached. The index then matches no snapshot and must not be
+    /// published: run the tasks, apply the change and diff again, against this or a newer snapshot.
+    pub is_complete: bool,
+    /// Set if the snapshot does not descend from the indexed one. The rest of the change is still exact.
+    pub rollback: Option<Rollback>,
+    pub tracker_change: TrackerChange,
+}
+
+impl FileTracker {
+    /// Plans the work for `state` without changing the tracker.
+    pub fn diff<'a>(
+        &'a self,
+        reader: &'a TableReader,
+        state: &'a TableState,
+        options: DiffOptions,
+    ) -> BoxFuture<'a, Result<TableChange, TableError>> {
+        async move {
+            state
+                .schema
+                .build_writer_schema()
+                .map_err(|error| TableError::schema(&state.metadata_location, error))?;
+            let manifests = load_manifest_list(&reader.storage, state.snapshot.as_ref()).await?;
+            let live_ids: std::collections::HashSet<_> =
+                manifests.iter().map(|manifest| manifest.id).collect();
+            let removed_manifest_ids = self
+                .manifests
+                .keys()
+                .copied()
+                .filter(|id| !live_ids.contains(id))
+                .collect();
+            let mut context = DiffContext {
+                tracker: self,
+                reader,
+                state,
+                options,
+                manifests,
+                removed_manifest_ids,
+            };
+            let change = context.plan_change().await?;
+            if change.is_complete || change.rollback.is_none() {
+                return Ok(change);
+            }
+            context.options.max_new_file_count = usize::MAX;
+            context.plan_change().await
+        }
+        .boxed()
+    }
+}
+
+impl TableReader {
+    /// Lists every live data file of the snapshot with the deletes that can remove its rows.
+    pub async fn plan_scan(&self, state: &TableState) -> Result<Vec<FileScan>, TableError> {
+        // The key column matters only for files that are already indexed.
+        let options = DiffOptions {
+            key_field_id: 0,
+            next_file_id: 0,
+            max_new_file_count: usize::MAX,
+        };
+        let tasks = FileTracker::default()
+            .diff(self, state, options)
+            .await?
+            .tasks;
+        let extract_scan = |task| match task {
+            FileTask::IndexFile { scan, .. } => Some(scan),
+            _ => None,
+        };
+        Ok(tasks.into_iter().filter_map(extract_scan).collect())
+    }
+}
+
+pub(super) struct DiffContext<'a> {
+    pub tracker: &'a FileTracker,
+    pub reader: &'a TableReader,
+    pub state: &'a TableState,
+    pub options: DiffOptions,
+    /// The snapshot's manifest list.
+    pub manifests: Vec<ManifestFile>,
+    /// The tracked manifests that are not in it.
+    pub removed_manifest_ids: Vec<u128>,
+}
+
+/// The outputs of a diff that do not change the tracker.
+struct TaskPlan<'a> {
+    tasks: Vec<FileTask>,
+    divergence: Option<Divergence<'a>>,
+    revived_files: Vec<RevivedFile>,
+}
+
+impl DiffContext<'_> {
+    async fn plan_change(&self) -> Result<TableChange, TableError> {
+        let deletes = DeleteDiff::compute(self).await?;
+        let columns = EqualityColumns::resolve(
+            &self.state.schema,
+            deletes
+                .live_manifests
+                .iter()
+                .flat_map(|manifest| &manifest.equality_samples),
+        )?;
+        let changed_deletes = ChangedDeletes {
+            added: DeleteIndex::new(
+                deletes
+                    .added
+                    .iter()
+                    .filter(|delete| !delete.is_key_delete(self.options.key_field_id)),
+            ),
+            removed: DeleteIndex::new(&deletes.removed),
+            columns: &columns,
+        };
+        let mut data = DataDiff::compute(self, &changed_deletes).await?;
+
+        let planner = self.build_planner(&deletes, &data, &columns);
+        let mut plan = TaskPlan {
+            tasks: self.list_key_delete_tasks(&deletes),
+            divergence: self
+                .tracker
+                .header
+                .snapshot
+                .and_then(|indexed| Divergence::detect(indexed, self.state)),
+            revived_files: Vec::new(),
+        };
+        self.find_revived_additions(&planner, &data, &mut plan)
+            .await?;
+        self.plan_affected_files(&planner, &mut data, &mut plan)
+            .await?;
+        let added = data
+            .added_file_ids
+            .clone()
+            .zip(std::mem::take(&mut data.added));
+        plan.tasks
+            .extend(added.map(|(file_id, entry)| FileTask::IndexFile {
+                file_id,
+                scan: planner.build_scan(&entry),
+            }));
+        Ok(self.assemble_change(deletes, data, plan))
+    }
+
+    /// Indexes only the deletes that are new enough to apply to a file of the diff, which after an
+    /// append is none.
+    fn build_planner<'a>(
+        &'a self,
+        deletes: &'a DeleteDiff,
+        data: &DataDiff,
+        columns: &'a EqualityColumns,
+    ) -> RetainedFilePlanner<'a> {
+        let oldest_affected = data
+            .affected
+            .iter()
+            .map(|file| file.entry.file.sequence_number)
+            .fold(i64::MAX, i64::min);
+        let oldest = data
+            .added
+            .iter()
+            .map(|entry| entry.file.sequence_number)
+            .fold(oldest_affected, i64::min);
+        let previous_manifests = self
+            .tracker
+            .manifests
+            .values()
+            .filter_map(TrackedManifest::as_deletes);
+        RetainedFilePlanner {
+            reader: self.reader,
+            previous: DeleteIndex::new(
+                previous_manifests.flat_map(|manifest| manifest.iter_since(oldest_affected)),
+            ),
+            current: DeleteIndex::new(
+                deletes
+                    .live_manifests
+                    .iter()
+                    .flat_map(|manifest| manifest.iter_since(oldest)),
+            ),
+            columns,
+            key_field_id: self.options.key_field_id,
+        }
+    }
+
+    fn list_key_delete_tasks(&self, deletes: &DeleteDiff) -> Vec<FileTask> {
+        if self.tracker.manifests.is_empty() {
+            return Vec::new();
+        }
+        let key_deletes = deletes
+            .added
+            .iter()
+            .filter(|delete| delete.is_key_delete(self.options.key_field_id));
+        key_deletes
+            .map(|delete| FileTask::LoadKeyDeletes {
+                file: delete.file.clone(),
+                file_id_limit: self.options.next_file_id,
+            })
+            .collect()
+    }
+
+    async fn find_revived_additions(
+        &self,
+        planner: &RetainedFilePlanner<'_>,
+        data: &DataDiff,
+        plan: &mut TaskPlan<'_>,
+    ) -> Result<(), TableError> {
+        let Some(divergence) = &plan.divergence else {
+            return Ok(());
+        };
+        // A compaction after a rollback copies the revived rows into files that look new.
+        let mut may_copy_revived_rows = false;
+        if let Some(fork_state) = divergence.build_rewritten_fork_state(self.state) {
+            may_copy_revived_rows = match self
+                .tracker
+                .diff(self.reader, &fork_state, self.options)
+                .await
+            {
+                Err(error) if error.blocking_file().is_some() => true,
+                change => change?
+                    .rollback
+                    .is_some_and(|rollback| !rollback.revived_files.is_empty()),
+            };
+        }
+        let revived = data.added.iter().filter(|entry| {
+            divergence.is_revived(entry) || may_copy_revived_rows && divergence.is_rewritten(entry)
+        });
+        plan.revived_files.extend(revived.map(|entry| RevivedFile {
+            scan: planner.build_scan(entry),
+            dropped_deletes: Vec::new(),
+        }));
+        Ok(())
+    }
+
+    async fn plan_affected_files(
+        &self,
+        planner: &RetainedFilePlanner<'_>,
+        data: &mut DataDiff,
+        plan: &mut TaskPlan<'_>,
+    ) -> Result<(), TableError> {
+        let affected = std::mem::take(&mut data.affected);
+        let actions =
+            run_concurrently(affected.iter().map(|file| planner.plan_action(&file.entry)));
+        let actions: Vec<_> = actions.try_collect().await?;
+        for (file, action) in affected.into_iter().zip(actions) {
+            match action {
+                FileAction::Keep => {}
+                FileAction::ResolveDeletes(deletes) => plan.tasks.push(FileTask::ResolveDeletes {
+                    file_id: file.tracked.id,
+                    deletes,
+                }),
+                FileAction::Reindex {
+                    dropped_deletes,
+                    may_be_superseded,
+                } => {
+                    if plan
+                        .divergence
+                        .as_ref()
+                        .is_some_and(|divergence| divergence.is_certain() || !may_be_superseded)
+                    {
+                        plan.revived_files.push(RevivedFile {
+                            scan: planner.build_scan(&file.entry),
+                            dropped_deletes,
+                        });
+                    }
+                    data.reindex_file(self, file);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn assemble_change(
+        &self,
+        deletes: DeleteDiff,
+        mut data: DataDiff,
+        plan: TaskPlan<'_>,
+    ) -> TableChange {
+        let data_manifests = data
+            .new_manifests
+            .into_iter()
+            .map(|(id, manifest)| (id, TrackedManifest::Data(manifest)));
+        let delete_manifests = deletes
+            .new_manifests
+            .into_iter()
+            .map(|(id, manifest)| (id, TrackedManifest::Deletes(manifest)));
+        let snapshot = if data.is_complete {
+            self.state
+                .snapshot
+                .as_ref()
+                .map(SnapshotPosition::from_snapshot)
+        } else {
+            self.tracker.header.snapshot
+        };
+        data.removed_file_ids.sort_unstable();
+        TableChange {
+            tasks: plan.tasks,
+            added_file_ids: data.added_file_ids,
+            removed_file_ids: data.removed_file_ids,
+            is_complete: data.is_complete,
+            rollback: plan
+                .divergence
+                .and_then(|divergence| divergence.into_rollback(plan.revived_files)),
+            tracker_change: self.tracker.build_change(
+                self.removed_manifest_ids.clone(),
+                data_manifests.chain(delete_manifests).collect(),
+                snapshot,
+            ),
+        }
+    }
+}

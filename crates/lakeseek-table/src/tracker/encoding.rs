@@ -1,0 +1,120 @@
+//! The stored form of tracker changes. A checkpoint is the change from an empty tracker.
+//!
+//! Layout: the magic `LSFT`, a version byte, a header frame, then one frame per manifest. A frame is
+//! a little-endian `u32` length, the CRC-32 of the payload, and a Postcard payload.
+
+use std::collections::BTreeMap;
+use std::io::{self, Read, Write};
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::{FileTracker, TrackerChange};
+use crate::TableError;
+
+const MAGIC: [u8; 4] = *b"LSFT";
+const FORMAT_VERSION: u8 = 1;
+
+impl FileTracker {
+    /// Streams about 20 bytes per data file.
+    pub fn write_checkpoint(&self, writer: impl Write) -> io::Result<()> {
+        TrackerChange {
+            base_digest: 0,
+            header: self.header,
+            removed_manifest_ids: Vec::new(),
+            inserted_manifests: self.manifests.clone(),
+        }
+        .write_to(writer)
+    }
+
+    pub fn read_checkpoint(reader: impl Read) -> Result<Self, TableError> {
+        let mut tracker = Self::default();
+        tracker.apply(&TrackerChange::read_from(reader).map_err(convert_error)?)?;
+        Ok(tracker)
+    }
+}
+
+impl TrackerChange {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        self.write_to(&mut bytes)
+            .expect("writing to a Vec cannot fail");
+        bytes
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Self, TableError> {
+        Self::read_from(bytes).map_err(convert_error)
+    }
+
+    fn write_to(&self, mut writer: impl Write) -> io::Result<()> {
+        writer.write_all(&MAGIC)?;
+        writer.write_all(&[FORMAT_VERSION])?;
+        write_frame(
+            &mut writer,
+            &(
+                self.base_digest,
+                self.header,
+                &self.removed_manifest_ids,
+                self.inserted_manifests.len(),
+            ),
+        )?;
+        self.inserted_manifests
+            .iter()
+            .try_for_each(|item| write_frame(&mut writer, &item))
+    }
+
+    fn read_from(mut reader: impl Read) -> io::Result<Self> {
+        let [magic @ .., version] = read_array::<5>(&mut reader)?;
+        if magic != MAGIC || version != FORMAT_VERSION {
+            return Err(io::Error::other(format!(
+                "expected format version {FORMAT_VERSION}, found magic {magic:?} and version {version}"
+            )));
+        }
+        let (base_digest, header, removed_manifest_ids, manifest_count) = read_frame(&mut reader)?;
+        let inserted_manifests: io::Result<BTreeMap<_, _>> = (0_usize..manifest_count)
+            .map(|_| read_frame(&mut reader))
+            .collect();
+        Ok(Self {
+            base_digest,
+            header,
+            removed_manifest_ids,
+            inserted_manifests: inserted_manifests?,
+        })
+    }
+}
+
+fn convert_error(error: io::Error) -> TableError {
+    TableError::InvalidTrackerState {
+        reason: error.to_string(),
+    }
+}
+
+fn write_frame(writer: &mut impl Write, value: &impl Serialize) -> io::Result<()> {
+    let payload = postcard::to_stdvec(value).map_err(io::Error::other)?;
+    writer.write_all(
+        &u32::try_from(payload.len())
+            .map_err(io::Error::other)?
+            .to_le_bytes(),
+    )?;
+    writer.write_all(&crc32fast::hash(&payload).to_le_bytes())?;
+    writer.write_all(&payload)
+}
+
+fn read_frame<T: DeserializeOwned>(reader: &mut impl Read) -> io::Result<T> {
+    let length = u32::from_le_bytes(read_array(reader)?);
+    let checksum = u32::from_le_bytes(read_array(reader)?);
+    let mut payload = Vec::new();
+    reader.take(length.into()).read_to_end(&mut payload)?;
+    if payload.len() != length as usize || crc32fast::hash(&payload) != checksum {
+        return Err(io::Error::other(
+            "a frame is truncated or has the wrong checksum",
+        ));
+    }
+    postcard::from_bytes(&payload).map_err(io::Error::other)
+}
+
+fn read_array<const N: usize>(reader: &mut impl Read) -> io::Result<[u8; N]> {
+    let mut bytes = [0; N];
+    reader.read_exact(&mut bytes)?;
+    Ok(bytes)
+}

@@ -1,0 +1,125 @@
+//! Decides what to do with an indexed file whose deletes changed.
+//!
+//! The index can only remove rows from a file id. So if a delete stops applying, the file keeps its
+//! id only when the remaining position deletes are shown to remove all of the same rows, as they do
+//! when a deletion vector replaces another or position delete files are compacted.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use lakeseek_types::RowSet;
+
+use super::delete_index::{DeleteIndex, EqualityColumns};
+use super::state::TrackedDelete;
+use crate::manifest::ManifestEntry;
+use crate::{DeleteFile, FileScan, NewDeletes, TableError, TableReader};
+
+pub(super) enum FileAction {
+    Keep,
+    ResolveDeletes(NewDeletes),
+    Reindex {
+        dropped_deletes: Vec<Arc<DeleteFile>>,
+        /// New position deletes apply, but the dropped ones have expired and cannot be compared.
+        may_be_superseded: bool,
+    },
+}
+
+pub(super) struct RetainedFilePlanner<'a> {
+    pub reader: &'a TableReader,
+    pub previous: DeleteIndex<'a>,
+    pub current: DeleteIndex<'a>,
+    pub columns: &'a EqualityColumns,
+    pub key_field_id: i32,
+}
+
+impl RetainedFilePlanner<'_> {
+    pub async fn plan_action(&self, entry: &ManifestEntry) -> Result<FileAction, TableError> {
+        let file = &entry.file;
+        let (previous, current) = (
+            self.previous.find_deletes(file),
+            self.current.find_deletes(file),
+        );
+        let mut added = subtract_deletes(&current, &previous);
+        added.retain(|delete| !delete.is_key_delete(self.key_field_id));
+        let mut deletes = self.columns.prune_deletes(&added, &entry.bounds);
+        // Not pruned: a checkpoint has no bounds, and file ids must not depend on whether one was loaded.
+        let dropped_deletes = list_files(&subtract_deletes(&previous, &current));
+
+        let mut known_positions = RowSet::default();
+        if !dropped_deletes.is_empty() {
+            let is_equality = |delete: &Arc<DeleteFile>| delete.equality_field_ids().is_some();
+            if dropped_deletes.iter().any(is_equality) {
+                return Ok(FileAction::Reindex {
+                    dropped_deletes,
+                    may_be_superseded: false,
+                });
+            }
+            let dropped_positions = match self.reader.load_positions(file, &dropped_deletes).await {
+                Err(error) if error.blocking_file().is_some() => {
+                    return Ok(FileAction::Reindex {
+                        dropped_deletes,
+                        may_be_superseded: !deletes.iter().all(is_equality),
+                    });
+                }
+                result => result?,
+            };
+            let current_positions = self
+                .reader
+                .load_positions(file, &list_files(&current))
+                .await?;
+            if !dropped_positions.is_subset(&current_positions) {
+                return Ok(FileAction::Reindex {
+                    dropped_deletes,
+                    may_be_superseded: false,
+                });
+            }
+            if dropped_positions.len() == current_positions.len() {
+                deletes.retain(is_equality);
+            } else {
+                known_positions = dropped_positions.into_iter().collect();
+            }
+        }
+        if deletes.is_empty() {
+            return Ok(FileAction::Keep);
+        }
+        Ok(FileAction::ResolveDeletes(NewDeletes {
+            scan: FileScan {
+                file: file.clone(),
+                deletes,
+            },
+            known_positions,
+        }))
+    }
+
+    /// Returns the file with all deletes that can remove its rows in the new snapshot.
+    pub fn build_scan(&self, entry: &ManifestEntry) -> FileScan {
+        FileScan {
+            file: entry.file.clone(),
+            deletes: self
+                .columns
+                .prune_deletes(&self.current.find_deletes(&entry.file), &entry.bounds),
+        }
+    }
+}
+
+impl TrackedDelete {
+    pub(super) fn is_key_delete(&self, key_field_id: i32) -> bool {
+        self.file.equality_field_ids() == Some(&[key_field_id])
+    }
+}
+
+fn subtract_deletes<'a>(
+    deletes: &[&'a TrackedDelete],
+    excluded: &[&TrackedDelete],
+) -> Vec<&'a TrackedDelete> {
+    let excluded: HashSet<_> = excluded.iter().map(|delete| &delete.file).collect();
+    deletes
+        .iter()
+        .copied()
+        .filter(|delete| !excluded.contains(&delete.file))
+        .collect()
+}
+
+fn list_files(deletes: &[&TrackedDelete]) -> Vec<Arc<DeleteFile>> {
+    deletes.iter().map(|delete| delete.file.clone()).collect()
+}
