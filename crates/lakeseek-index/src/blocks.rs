@@ -90,6 +90,15 @@ impl<K: Copy + Ord> BlockIndex<K> {
         Ok(bytes)
     }
 
+    pub fn verify_blocks(&self, source: &dyn SegmentSource, range: &Range<u64>) -> Result<()> {
+        (0..self.handles.len())
+            .filter(|index| {
+                range.start <= self.get_start_offset(*index)
+                    && self.handles[*index].end_offset <= range.end
+            })
+            .try_for_each(|index| self.read_block(source, index).map(drop))
+    }
+
     pub fn write(&self, output: &mut Vec<u8>, write_key: impl Fn(&mut Vec<u8>, K)) {
         output.write_varint(self.handles.len() as u64);
         for (index, handle) in self.handles.iter().enumerate() {

@@ -26,7 +26,9 @@ mod writer;
 pub use builder::SegmentBuilder;
 pub use error::{IndexError, Result};
 pub use file_cache::FileCache;
-pub use merge::{Floor, MergeOptions, combine_segments, merge_segments, select_merge_start};
+pub use merge::{
+    Floor, MergeOptions, combine_segments, merge_in_memory, merge_segments, select_merge_start,
+};
 pub use metadata::{FORMAT_VERSION, SegmentInfo, SegmentRef};
 pub use probe::{ProbeQuery, probe_segments};
 pub use segment::Segment;

@@ -90,6 +90,13 @@ pub fn merge_segments(
     writer.finish(merge_file_tables(inputs, &referenced_files))
 }
 
+/// Merges `inputs` into a segment that is held in memory.
+pub fn merge_in_memory(inputs: &[Segment], options: MergeOptions) -> Result<Segment> {
+    let mut output = Vec::new();
+    merge_segments(inputs, options, &mut output)?;
+    Segment::from_bytes(output.into_boxed_slice().into())
+}
+
 /// Merges in-memory deltas into one, keeping every record.
 pub fn combine_segments(deltas: Vec<Bytes>) -> Result<(Bytes, SegmentInfo)> {
     let mut output = Vec::with_capacity(deltas.iter().map(Bytes::len).sum());

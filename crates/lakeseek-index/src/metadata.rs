@@ -1,7 +1,5 @@
 //! The part of a segment that stays in memory, the trailer, and the descriptor that manifests store.
 
-use std::ops::Range;
-
 use bytes::Bytes;
 use lakeseek_types::Shard;
 use serde::{Deserialize, Serialize};
@@ -21,6 +19,7 @@ const TRAILER_BYTES: u64 = 16;
 /// Identifies a segment's content, and lets a reader plan its requests.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SegmentInfo {
+    pub format_version: u32,
     pub size_bytes: u64,
     /// Where the key blocks end and the file table starts.
     pub file_table_offset: u64,
@@ -48,9 +47,17 @@ impl SegmentInfo {
             && *positions.start() <= self.last_position
     }
 
-    /// The bytes that `Segment::open` reads.
-    pub fn metadata_range(&self) -> Range<u64> {
-        self.metadata_offset..self.size_bytes
+    /// Estimates the bytes that a merge restricted to `shard` reads, assuming evenly spread keys.
+    pub fn estimate_slice_bytes(&self, shard: Shard) -> u64 {
+        let positions = compute_position_range(shard);
+        let overlap = self
+            .last_position
+            .min(*positions.end())
+            .saturating_sub(self.first_position.max(*positions.start()));
+        let share = (f64::from(overlap) + 1.0)
+            / (f64::from(self.last_position.abs_diff(self.first_position)) + 1.0);
+        (self.file_table_offset as f64 * share) as u64
+            + self.size_bytes.saturating_sub(self.file_table_offset)
     }
 }
 
@@ -158,6 +165,7 @@ impl Metadata {
 
     fn describe_segment(&self, size_bytes: u64, checksum: u32) -> SegmentInfo {
         SegmentInfo {
+            format_version: FORMAT_VERSION,
             size_bytes,
             file_table_offset: self.key_blocks.end_offset(),
             metadata_offset: self.file_blocks.end_offset(),

@@ -7,10 +7,10 @@ use bytes::Bytes;
 use lakeseek_types::{FileId, FileRecord, Key, PagedRowGroup, Shard};
 
 use crate::codec::Decoder;
-use crate::error::{IndexError, Result, ensure_valid};
+use crate::error::{IndexError, Result};
 use crate::file_table::{Item, ItemKey, decode_directory, read_items};
 use crate::key_records::KeyRecords;
-use crate::metadata::{Metadata, SegmentInfo};
+use crate::metadata::{FORMAT_VERSION, Metadata, SegmentInfo};
 use crate::position::{Position, compute_position, compute_position_range};
 use crate::source::SegmentSource;
 
@@ -25,8 +25,21 @@ pub struct Segment {
 impl Segment {
     /// Reads the metadata, and checks that `source` holds the segment that `expected` describes.
     pub fn open(source: Arc<dyn SegmentSource>, expected: &SegmentInfo) -> Result<Self> {
-        let (metadata, info) = Metadata::read(&*source, expected.size_bytes)?;
-        ensure_valid(info == *expected, "metadata does not match the manifest")?;
+        if expected.format_version != FORMAT_VERSION {
+            return Err(IndexError::UnsupportedFormat(expected.format_version));
+        }
+        match Self::from_source(source, expected.size_bytes) {
+            Ok(segment) if segment.info == *expected => Ok(segment),
+            Ok(_) | Err(IndexError::UnsupportedFormat(_)) => {
+                Err(IndexError::Corrupt("metadata does not match the manifest"))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Opens whichever segment `source` holds.
+    pub fn from_source(source: Arc<dyn SegmentSource>, size_bytes: u64) -> Result<Self> {
+        let (metadata, info) = Metadata::read(&*source, size_bytes)?;
         Ok(Self {
             source,
             metadata: Arc::new(metadata),
@@ -35,12 +48,8 @@ impl Segment {
     }
 
     pub fn from_bytes(bytes: Bytes) -> Result<Self> {
-        let (metadata, info) = Metadata::read(&bytes, bytes.len() as u64)?;
-        Ok(Self {
-            source: Arc::new(bytes),
-            metadata: Arc::new(metadata),
-            info,
-        })
+        let size_bytes = bytes.len() as u64;
+        Self::from_source(Arc::new(bytes), size_bytes)
     }
 
     /// Returns the same segment, reading its blocks from `source`.
@@ -61,15 +70,14 @@ impl Segment {
         blocks.get_byte_range(blocks.find_blocks(&compute_position_range(shard)))
     }
 
-    /// Reads every block and verifies its checksum.
-    pub fn verify_checksums(&self) -> Result<()> {
-        for index in 0..self.metadata.key_blocks.handles.len() {
-            self.metadata.key_blocks.read_block(&*self.source, index)?;
-        }
-        for index in 0..self.metadata.file_blocks.handles.len() {
-            self.metadata.file_blocks.read_block(&*self.source, index)?;
-        }
-        Ok(())
+    /// Reads every block that lies within the byte range `range`, and verifies its checksum.
+    pub fn verify_checksums(&self, range: Range<u64>) -> Result<()> {
+        self.metadata
+            .key_blocks
+            .verify_blocks(&*self.source, &range)?;
+        self.metadata
+            .file_blocks
+            .verify_blocks(&*self.source, &range)
     }
 
     /// Returns the number of entries and deletes stored under `key`, whether live or not.

@@ -1,12 +1,13 @@
 //! Random access to the bytes of a segment.
 
 use std::fs::File;
+use std::io::ErrorKind;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
 
-use crate::error::{Result, ensure_valid};
+use crate::error::{IndexError, Result, ensure_valid};
 
 /// The bytes of one segment. The reader verifies everything that a source returns.
 pub trait SegmentSource: Send + Sync {
@@ -24,7 +25,12 @@ impl SegmentSource for Bytes {
 impl SegmentSource for File {
     fn read_range(&self, range: Range<u64>) -> Result<Bytes> {
         let mut buffer = vec![0; (range.end - range.start) as usize];
-        self.read_exact_at(&mut buffer, range.start)?;
-        Ok(buffer.into())
+        match self.read_exact_at(&mut buffer, range.start) {
+            Ok(()) => Ok(buffer.into()),
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => {
+                Err(IndexError::Corrupt("truncated file"))
+            }
+            Err(error) => Err(error.into()),
+        }
     }
 }

@@ -1,0 +1,173 @@
+//! Mutation fuzzing: bad bytes give an error, never a panic or an unbounded allocation.
+
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::cell::Cell;
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use lakeseek_index::{
+    FileCache, Floor, IndexError, MergeOptions, ProbeQuery, Result, Segment, SegmentSource,
+    merge_segments, probe_segments,
+};
+use lakeseek_types::OrderRange;
+use rand::prelude::*;
+
+use crate::model::Model;
+
+thread_local!(static LARGEST_ALLOCATION_BYTES: Cell<usize> = const { Cell::new(0) });
+
+struct RecordingAllocator;
+
+// SAFETY: every call is forwarded unchanged to the system allocator.
+unsafe impl GlobalAlloc for RecordingAllocator {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        LARGEST_ALLOCATION_BYTES.set(LARGEST_ALLOCATION_BYTES.get().max(layout.size()));
+        // SAFETY: the caller upholds the contract of `alloc`.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        // SAFETY: the caller upholds the contract of `dealloc`.
+        unsafe { System.dealloc(pointer, layout) }
+    }
+}
+
+#[global_allocator]
+static ALLOCATOR: RecordingAllocator = RecordingAllocator;
+
+struct RecordingSource(Bytes, Mutex<Vec<Range<usize>>>);
+
+impl SegmentSource for RecordingSource {
+    fn read_range(&self, range: Range<u64>) -> Result<Bytes> {
+        self.1
+            .lock()
+            .unwrap()
+            .push(range.start as usize..range.end as usize);
+        self.0.read_range(range)
+    }
+}
+
+/// Returns every checksummed range with the offset of its checksum, the metadata last.
+fn locate_checksums(bytes: &Bytes) -> Vec<(Range<usize>, usize)> {
+    let source = Arc::new(RecordingSource(bytes.clone(), Mutex::default()));
+    let segment = Segment::from_bytes(bytes.clone())
+        .unwrap()
+        .with_source(source.clone());
+    segment.verify_checksums(0..u64::MAX).unwrap();
+    let mut ranges = source.1.lock().unwrap().clone();
+    ranges.push(segment.info().metadata_offset as usize..bytes.len() - 16);
+    let locate_checksum = |range: Range<usize>| {
+        let checksum = crc32fast::hash(&bytes[range.clone()]).to_le_bytes();
+        (
+            range,
+            bytes
+                .windows(4)
+                .rposition(|window| window == checksum)
+                .unwrap(),
+        )
+    };
+    ranges.into_iter().map(locate_checksum).collect()
+}
+
+fn mutate_bytes(rng: &mut SmallRng, bytes: &mut [u8]) {
+    let start = rng.random_range(0..bytes.len());
+    let end = bytes.len().min(start + rng.random_range(1..12));
+    match rng.random_range(0..4) {
+        0 => bytes[start] ^= 1 << rng.random_range(0..8),
+        1 => bytes[start..end].fill(0xff),
+        2 => bytes[start..end].fill(0),
+        _ => rng.fill(&mut bytes[start..end]),
+    }
+}
+
+/// Runs every parser on `bytes`.
+fn read_everything(bytes: Vec<u8>, model: &Model) -> Result<()> {
+    let segments = [Segment::from_bytes(bytes.into())?];
+    segments[0].verify_checksums(0..u64::MAX)?;
+    let (version, live_files) = (model.version, &model.snapshot.live_files);
+    let cache = FileCache::new(1 << 20);
+    let probe_result = model.keys.iter().try_for_each(|key| {
+        probe_segments(
+            &segments,
+            &cache,
+            ProbeQuery {
+                key,
+                range: OrderRange::ALL,
+                version,
+                live_files,
+            },
+        )
+        .map(drop)
+    });
+    let floor = Some(Floor {
+        version,
+        live_files,
+        is_full_merge: false,
+    });
+    merge_segments(
+        &segments,
+        MergeOptions {
+            shard: None,
+            floor,
+            has_filter: true,
+        },
+        std::io::sink(),
+    )
+    .and(probe_result)
+}
+
+#[test]
+fn checksums_detect_every_mutation_and_truncation() {
+    let (mut model, mut rng) = (Model::new(1), SmallRng::seed_from_u64(1));
+    let (bytes, _) = model.commit_version(20).finish().unwrap();
+    read_everything(bytes.to_vec(), &model).unwrap();
+    for _ in 0..3000 {
+        let mut mutated = bytes.to_vec();
+        let start = if rng.random() { 0 } else { bytes.len() - 200 };
+        mutate_bytes(&mut rng, &mut mutated[start..]);
+        assert!(mutated == bytes || read_everything(mutated, &model).is_err());
+        assert!(
+            read_everything(bytes[..rng.random_range(0..bytes.len())].to_vec(), &model).is_err()
+        );
+    }
+}
+
+#[test]
+fn parsers_survive_mutations_with_valid_checksums() {
+    let mut error_count = 0;
+    for seed in 0..20 {
+        let (mut model, mut rng) = (Model::new(seed), SmallRng::seed_from_u64(seed));
+        let (bytes, _) = model.commit_version(10).finish().unwrap();
+        let checksums = locate_checksums(&bytes);
+        for _ in 0..500 {
+            let mut mutated = bytes.to_vec();
+            let (range, _) = checksums.choose(&mut rng).unwrap();
+            mutate_bytes(&mut rng, &mut mutated[range.clone()]);
+            for (range, offset) in &checksums {
+                let checksum = crc32fast::hash(&mutated[range.clone()]);
+                mutated[*offset..offset + 4].copy_from_slice(&checksum.to_le_bytes());
+            }
+            LARGEST_ALLOCATION_BYTES.set(0);
+            error_count += usize::from(read_everything(mutated, &model).is_err());
+            assert!(LARGEST_ALLOCATION_BYTES.get() < 100 * bytes.len() + (1 << 20));
+        }
+    }
+    assert!((1000..10_000).contains(&error_count), "{error_count}");
+}
+
+#[test]
+fn open_rejects_another_segment_and_an_unknown_format_version() {
+    let (bytes, mut info) = Model::new(1).commit_version(5).finish().unwrap();
+    info.checksum ^= 1;
+    assert!(matches!(
+        Segment::open(Arc::new(bytes.clone()), &info),
+        Err(IndexError::Corrupt(_))
+    ));
+    let mut newer = bytes.to_vec();
+    newer[bytes.len() - 8] = 2;
+    assert!(matches!(
+        Segment::from_bytes(newer.into()),
+        Err(IndexError::UnsupportedFormat(2))
+    ));
+}

@@ -1,0 +1,6 @@
+//! Tests of the segment format through the public API.
+
+mod corruption;
+mod model;
+mod sizes;
+mod workloads;
