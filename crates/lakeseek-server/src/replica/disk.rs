@@ -1,0 +1,153 @@
+//! The on-disk cache of one shard's segments.
+//!
+//! Nothing is synced. A file is used only if its metadata matches the manifest, and every block is
+//! verified when it is read, so any content that a crash leaves behind is safe.
+
+use std::fs::{self, File};
+use std::io::BufWriter;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use lakeseek_index::{IndexError, MergeOptions, Segment, SegmentRef, merge_segments};
+use lakeseek_types::{Key, Shard};
+use tempfile::{NamedTempFile, TempPath};
+use tokio::task::spawn_blocking;
+
+use super::error::{ReplicaError, Result, retry_corrupt_read};
+use super::manifest::{ShardStore, get_file_name, list_ancestors};
+
+const WRITE_BUFFER_BYTES: usize = 256 << 10;
+
+#[derive(Clone)]
+pub(super) struct ShardDirectory {
+    pub path: PathBuf,
+}
+
+impl ShardDirectory {
+    pub fn new(generation_directory: &Path, shard: Shard) -> Self {
+        Self {
+            path: generation_directory.join(shard.to_string()),
+        }
+    }
+
+    pub fn get_segment_path(&self, segment: &SegmentRef) -> PathBuf {
+        self.path.join(get_file_name(&segment.name))
+    }
+
+    pub fn convert_error(&self, cause: impl Into<IndexError>) -> ReplicaError {
+        ReplicaError::from_cache(&self.path, cause)
+    }
+
+    fn create_directory(&self) -> Result<()> {
+        fs::create_dir_all(&self.path).map_err(|cause| self.convert_error(cause))
+    }
+
+    /// Opens the cached copy of `segment`, downloading it if there is no valid one.
+    pub async fn load_segment(
+        &self,
+        store: ShardStore<'_>,
+        segment: &SegmentRef,
+    ) -> Result<Segment> {
+        self.create_directory()?;
+        let path = self.get_segment_path(segment);
+        // After a split, this node may hold the segment for an ancestor.
+        for ancestor in list_ancestors(store.shard) {
+            let ancestor_path = self
+                .path
+                .with_file_name(ancestor.to_string())
+                .join(get_file_name(&segment.name));
+            if fs::hard_link(ancestor_path, &path).is_ok() {
+                break;
+            }
+        }
+        let open_file = || Segment::open(Arc::new(File::open(&path)?), &segment.info);
+        if let Ok(cached) = open_file() {
+            return Ok(cached);
+        }
+        let url = store.layout.object_url(&segment.name);
+        let convert_error = |cause| match cause {
+            IndexError::Io(_) => self.convert_error(cause),
+            _ => ReplicaError::from_segment(&url, cause),
+        };
+        retry_corrupt_read(|| async {
+            // Unlinking leaves readers of an earlier copy undisturbed.
+            remove_path(&path);
+            store.storage.download_file(&url, &path).await?;
+            let downloaded = open_file().map_err(convert_error)?;
+            spawn_blocking(move || {
+                downloaded
+                    .verify_checksums(0..u64::MAX)
+                    .map(|()| downloaded)
+            })
+            .await?
+            .map_err(convert_error)
+        })
+        .await
+        .inspect_err(|_| remove_path(&path))
+    }
+
+    /// Merges `inputs` into a temporary file. The segment stays readable after the path is dropped.
+    pub fn merge_to_file(
+        &self,
+        inputs: &[Segment],
+        options: MergeOptions,
+    ) -> Result<(Segment, TempPath)> {
+        self.create_directory()?;
+        let merge = || -> lakeseek_index::Result<_> {
+            let (file, path) = NamedTempFile::new_in(&self.path)?.into_parts();
+            let info = merge_segments(
+                inputs,
+                options,
+                BufWriter::with_capacity(WRITE_BUFFER_BYTES, &file),
+            )?;
+            Ok((Segment::open(Arc::new(file), &info)?, path))
+        };
+        merge().map_err(|cause| self.convert_error(cause))
+    }
+
+    /// Unlinks every file but the copies of `segments`. Open segments stay readable.
+    pub fn retain_segments(&self, segments: &[SegmentRef]) {
+        retain_children(&self.path, |path| {
+            segments
+                .iter()
+                .any(|segment| self.get_segment_path(segment) == path)
+        });
+    }
+}
+
+/// Removes the files and directories in `directory` that do not satisfy `is_retained`.
+pub(super) fn retain_children(directory: &Path, is_retained: impl Fn(&Path) -> bool) {
+    for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
+        if !is_retained(&entry.path()) {
+            remove_path(&entry.path());
+        }
+    }
+}
+
+fn remove_path(path: &Path) {
+    let result = if path.is_dir() {
+        fs::remove_dir_all(path)
+    } else {
+        fs::remove_file(path)
+    };
+    if let Err(error) = result
+        && error.kind() != std::io::ErrorKind::NotFound
+    {
+        tracing::warn!(path = %path.display(), %error, "cannot remove cached segments");
+    }
+}
+
+/// Returns the number of records of `key` in all segment files below `path`, in use or not.
+pub(super) fn count_cached_records(path: &Path, key: &Key) -> lakeseek_index::Result<usize> {
+    if path.is_dir() {
+        return fs::read_dir(path)?
+            .map(|entry| count_cached_records(&entry?.path(), key))
+            .sum();
+    }
+    let file = match File::open(path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(0),
+        file => file?,
+    };
+    let size_bytes = file.metadata()?.len();
+    Segment::from_source(Arc::new(file), size_bytes)?.count_records(key)
+}

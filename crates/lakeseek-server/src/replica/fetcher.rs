@@ -1,0 +1,181 @@
+//! Reads parts of segments from the index store.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lakeseek_index::{IndexError, Segment, SegmentInfo, SegmentSource};
+use lakeseek_storage::Storage;
+use lakeseek_types::Shard;
+use parking_lot::Mutex;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+
+use super::error::{ReplicaError, Result, retry_corrupt_read};
+
+/// A segment up to this size is read whole, with one GET for all of a node's shards.
+pub(super) const SMALL_SEGMENT_BYTES: u64 = 1 << 20;
+const CACHE_BYTES: u64 = 48 << 20;
+
+/// Some byte ranges of a segment. It records the requests that it cannot serve.
+#[derive(Default)]
+pub(super) struct PartialSource {
+    /// Offsets with the bytes that start there.
+    extents: Mutex<Vec<(u64, Bytes)>>,
+    missing_ranges: Mutex<Vec<Range<u64>>>,
+}
+
+impl PartialSource {
+    pub fn add_extent(&self, offset: u64, bytes: Bytes) {
+        self.extents.lock().push((offset, bytes));
+    }
+
+    pub fn take_missing_ranges(&self) -> Vec<Range<u64>> {
+        std::mem::take(&mut self.missing_ranges.lock())
+    }
+}
+
+impl SegmentSource for PartialSource {
+    fn read_range(&self, range: Range<u64>) -> lakeseek_index::Result<Bytes> {
+        for (offset, bytes) in self.extents.lock().iter() {
+            if *offset <= range.start && range.end - offset <= bytes.len() as u64 {
+                return bytes.read_range(range.start - offset..range.end - offset);
+            }
+        }
+        self.missing_ranges.lock().push(range);
+        Err(IndexError::NotFetched)
+    }
+}
+
+/// A segment in the index store, of which a suffix that includes the metadata is in memory.
+#[derive(Clone)]
+pub(super) struct RemoteSegment {
+    pub url: Arc<str>,
+    segment: Segment,
+    suffix_offset: u64,
+    suffix: Bytes,
+}
+
+impl RemoteSegment {
+    /// The metadata counts twice, because it is also held in decoded form.
+    pub fn memory_bytes(&self) -> u64 {
+        let info = self.segment.info();
+        (self.suffix.len() + self.url.len()) as u64 + info.size_bytes - info.metadata_offset
+    }
+
+    /// Returns a view of the segment, with a source of its own to add more ranges to.
+    pub fn create_view(&self) -> (Segment, Arc<PartialSource>) {
+        let source = Arc::new(PartialSource::default());
+        source.add_extent(self.suffix_offset, self.suffix.clone());
+        (self.segment.with_source(source.clone()), source)
+    }
+}
+
+#[derive(Clone)]
+struct SuffixWeighter;
+
+impl Weighter<(String, u64), RemoteSegment> for SuffixWeighter {
+    fn weight(&self, (url, _): &(String, u64), remote: &RemoteSegment) -> u64 {
+        url.len() as u64 + remote.memory_bytes()
+    }
+}
+
+/// Fetches and caches verified suffixes of segments. Each runtime has its own fetcher.
+pub(super) struct SegmentFetcher {
+    pub storage: Storage,
+    /// Keyed by URL and suffix offset.
+    suffixes: Cache<(String, u64), RemoteSegment, SuffixWeighter>,
+}
+
+impl SegmentFetcher {
+    pub fn new(storage: Storage) -> Self {
+        // A low item estimate gives one cache partition, so a single suffix may be large.
+        Self {
+            storage,
+            suffixes: Cache::with_weighter(32, CACHE_BYTES, SuffixWeighter),
+        }
+    }
+
+    /// Cached bytes hold keys, so they must not stay longer than `purge_deadline`.
+    pub fn clear_cache(&self) {
+        self.suffixes.clear();
+    }
+
+    /// Fetches a small segment whole, and a large one from `offset` to its end.
+    pub async fn fetch_suffix(
+        &self,
+        url: &str,
+        info: &SegmentInfo,
+        offset: u64,
+    ) -> Result<RemoteSegment> {
+        let suffix_offset = if info.size_bytes <= SMALL_SEGMENT_BYTES {
+            0
+        } else {
+            offset
+        };
+        let read = retry_corrupt_read(|| async {
+            let suffix = match self
+                .storage
+                .get_range(url, suffix_offset..info.size_bytes)
+                .await
+            {
+                Err(error)
+                    if !error.is_not_found()
+                        && self.storage.get_size(url).await? != info.size_bytes =>
+                {
+                    return Err(ReplicaError::from_segment(
+                        url,
+                        IndexError::Corrupt("size does not match the manifest"),
+                    ));
+                }
+                result => result?,
+            };
+            let source = PartialSource::default();
+            source.add_extent(suffix_offset, suffix.clone());
+            let segment = Segment::open(Arc::new(source), info)
+                .and_then(|segment| {
+                    segment
+                        .verify_checksums(suffix_offset..info.size_bytes)
+                        .map(|()| segment)
+                })
+                .map_err(|cause| ReplicaError::from_segment(url, cause))?;
+            Ok(RemoteSegment {
+                url: url.into(),
+                segment,
+                suffix_offset,
+                suffix,
+            })
+        });
+        self.suffixes
+            .get_or_insert_async(&(url.to_owned(), suffix_offset), read)
+            .await
+    }
+
+    /// Fetches and verifies all that a merge restricted to `shard` reads.
+    pub async fn fetch_slice(
+        &self,
+        url: String,
+        info: &SegmentInfo,
+        shard: Shard,
+    ) -> Result<Segment> {
+        let remote = self
+            .fetch_suffix(&url, info, info.file_table_offset)
+            .await?;
+        if remote.suffix_offset == 0 {
+            return Ok(remote.segment);
+        }
+        retry_corrupt_read(|| async {
+            let (segment, source) = remote.create_view();
+            let range = segment.get_shard_range(shard);
+            source.add_extent(
+                range.start,
+                self.storage.get_range(&url, range.clone()).await?,
+            );
+            segment
+                .verify_checksums(range)
+                .map_err(|cause| ReplicaError::from_segment(&url, cause))?;
+            Ok(segment)
+        })
+        .await
+    }
+}

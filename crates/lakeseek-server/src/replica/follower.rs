@@ -1,0 +1,155 @@
+//! Keeps a shard's tail up to date: fetches its slices of new deltas and merges them locally.
+//!
+//! Tail merges drop nothing, so the tail may run ahead of the active version. It is rebuilt from
+//! the deltas when the base changes or its version turns out to be abandoned.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use lakeseek_index::{MergeOptions, Segment, SegmentRef, merge_in_memory, select_merge_start};
+use tokio::task::spawn_blocking;
+
+use super::error::Result;
+use super::local_shard::{Base, LocalShard, ShardState, list_sizes};
+use super::{MAX_TAIL_SEGMENTS, TIER_SIZE_RATIO};
+use crate::versions::{VersionError, VersionState};
+
+/// A larger tail segment goes to an unlinked file.
+const MAX_IN_MEMORY_BYTES: u64 = 256 << 10;
+/// Limits on the delta slices that are fetched and merged at once.
+const MAX_BATCH_BYTES: u64 = 32 << 20;
+const MAX_BATCH_DELTA_COUNT: usize = 64;
+
+pub(super) async fn follow_versions(shard: &LocalShard) {
+    let (mut assignments, mut bases) = (shard.assignment.subscribe(), shard.base.subscribe());
+    let mut failure_count = 0;
+    loop {
+        let target = assignments.borrow_and_update().target.clone();
+        let base = bases.borrow_and_update().clone();
+        if let Some((base, target)) = base.zip(target)
+            && let Err(error) = load_version(shard, &base, target).await
+        {
+            failure_count += 1;
+            shard
+                .handle_failure(error, Some(&base.resolved), failure_count)
+                .await;
+            continue;
+        }
+        failure_count = 0;
+        tokio::select! {
+            _ = assignments.changed() => {}
+            _ = bases.changed() => {}
+        }
+    }
+}
+
+async fn load_version(
+    shard: &LocalShard,
+    base: &Arc<Base>,
+    target: Arc<VersionState>,
+) -> Result<()> {
+    let floor = base.resolved.manifest.floor;
+    if target.manifest.version < floor {
+        // This node's view of `head` is behind the merger's.
+        return Ok(());
+    }
+    let mut extension = None;
+    if let Some(state) = shard
+        .state
+        .load_full()
+        .filter(|state| Arc::ptr_eq(&state.base, base))
+    {
+        if state.version.manifest.version == target.manifest.version {
+            return Ok(());
+        }
+        match shard
+            .log
+            .list_deltas(&target, state.version.manifest.version)
+            .await
+        {
+            Err(VersionError::NotAncestor { .. }) => {}
+            deltas => extension = Some((state.tail().to_vec(), deltas?)),
+        }
+    }
+    let (tail, deltas) = match extension {
+        Some(extension) => extension,
+        None => (Vec::new(), shard.log.list_deltas(&target, floor).await?),
+    };
+    let segments = [
+        base.segments.clone(),
+        extend_tail(shard, tail, deltas).await?,
+    ]
+    .concat();
+    shard.state.store(Some(Arc::new(ShardState {
+        base: base.clone(),
+        version: target,
+        segments,
+    })));
+    shard.signals.state_changed.notify_waiters();
+    Ok(())
+}
+
+async fn extend_tail(
+    shard: &LocalShard,
+    mut tail: Vec<Segment>,
+    mut deltas: Vec<SegmentRef>,
+) -> Result<Vec<Segment>> {
+    deltas.retain(|delta| delta.info.overlaps(shard.shard));
+    let mut remaining = &deltas[..];
+    while !remaining.is_empty() {
+        let (mut delta_count, mut batch_bytes) = (0, 0);
+        while delta_count < remaining.len().min(MAX_BATCH_DELTA_COUNT)
+            && batch_bytes < MAX_BATCH_BYTES
+        {
+            batch_bytes += remaining[delta_count]
+                .info
+                .estimate_slice_bytes(shard.shard);
+            delta_count += 1;
+        }
+        let _permit = match batch_bytes {
+            0..=MAX_IN_MEMORY_BYTES => None,
+            _ => Some(shard.resources.slice_permits.acquire().await),
+        };
+        let fetcher = &shard.resources.background_fetcher;
+        let fetches = remaining[..delta_count].iter().map(|delta| {
+            fetcher.fetch_slice(
+                shard.layout.object_url(&delta.name),
+                &delta.info,
+                shard.shard,
+            )
+        });
+        let slices = try_join_all(fetches).await?;
+        tail.extend(merge_tail_segments(shard, slices).await?);
+        remaining = &remaining[delta_count..];
+    }
+    let start = select_merge_start(&list_sizes(&tail), MAX_TAIL_SEGMENTS, TIER_SIZE_RATIO);
+    if start + 1 < tail.len() {
+        let inputs = tail.split_off(start);
+        tail.extend(merge_tail_segments(shard, inputs).await?);
+    }
+    Ok(tail)
+}
+
+/// Returns `None` if `inputs` hold no key of the shard.
+async fn merge_tail_segments(shard: &LocalShard, inputs: Vec<Segment>) -> Result<Option<Segment>> {
+    let options = MergeOptions {
+        shard: Some(shard.shard),
+        floor: None,
+        has_filter: true,
+    };
+    let size_bytes: u64 = inputs
+        .iter()
+        .map(|input| input.info().estimate_slice_bytes(shard.shard))
+        .sum();
+    let directory = shard.directory.clone();
+    let merge = move || match size_bytes {
+        0..=MAX_IN_MEMORY_BYTES => {
+            merge_in_memory(&inputs, options).map_err(|cause| directory.convert_error(cause))
+        }
+        _ => directory
+            .merge_to_file(&inputs, options)
+            .map(|(segment, _)| segment),
+    };
+    let merged = spawn_blocking(merge).await??;
+    Ok((!merged.info().is_empty()).then_some(merged))
+}

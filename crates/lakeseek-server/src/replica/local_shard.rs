@@ -1,0 +1,187 @@
+//! One shard on this node: the state that probes read, and the task that maintains it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arc_swap::ArcSwapOption;
+use lakeseek_index::{FileCache, ProbeQuery, Segment, probe_segments};
+use lakeseek_types::{ProbeHit, Shard, Version};
+use tokio::sync::{Notify, watch};
+
+use super::disk::ShardDirectory;
+use super::error::ReplicaError;
+use super::follower::follow_versions;
+use super::manifest::{ResolvedManifest, ShardStore};
+use super::merger::Merger;
+use super::metrics::METRICS;
+use super::service::NodeResources;
+use crate::versions::{GenerationLayout, VersionLog, VersionState};
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// Gives a node that was paused the time to learn that its shard or generation is obsolete.
+const MIN_FAILURES_BEFORE_REPORT: u32 = 4;
+
+/// Local copies of the segments of a shard manifest.
+pub(super) struct Base {
+    pub resolved: ResolvedManifest,
+    pub segments: Vec<Segment>,
+}
+
+/// The content of a shard for the versions from its base's floor to `version`.
+pub(super) struct ShardState {
+    pub base: Arc<Base>,
+    pub version: Arc<VersionState>,
+    /// The base's segments, then the tail's.
+    pub segments: Vec<Segment>,
+}
+
+impl ShardState {
+    /// If `self.version` is abandoned, the versions in this range that become active are still its
+    /// ancestors, because version numbers only increase.
+    pub fn covers_version(&self, version: Version) -> bool {
+        (self.base.resolved.manifest.floor..=self.version.manifest.version).contains(&version)
+    }
+
+    pub fn tail(&self) -> &[Segment] {
+        &self.segments[self.base.segments.len()..]
+    }
+}
+
+pub(super) fn list_sizes(segments: &[Segment]) -> Vec<u64> {
+    segments
+        .iter()
+        .map(|segment| segment.info().size_bytes)
+        .collect()
+}
+
+/// What the supervisor asks of a shard.
+#[derive(Clone, Default)]
+pub(super) struct Assignment {
+    /// The version to load.
+    pub target: Option<Arc<VersionState>>,
+    /// The active version, if it has this shard.
+    pub active: Option<Arc<VersionState>>,
+    /// This node's index among the shard's replicas; `None` if the shard is being released.
+    pub rank: Option<usize>,
+}
+
+pub(super) struct LocalShard {
+    pub resources: Arc<NodeResources>,
+    pub log: Arc<VersionLog>,
+    pub layout: GenerationLayout,
+    pub shard: Shard,
+    pub directory: ShardDirectory,
+    pub file_cache: Arc<FileCache>,
+    pub assignment: watch::Sender<Assignment>,
+    pub base: watch::Sender<Option<Arc<Base>>>,
+    pub state: ArcSwapOption<ShardState>,
+    pub signals: Signals,
+}
+
+#[derive(Default)]
+pub(super) struct Signals {
+    pub state_changed: Notify,
+    /// Makes the merger read the manifest now.
+    pub refresh_requested: Notify,
+    corruption_detected: Notify,
+}
+
+impl LocalShard {
+    pub fn store(&self) -> ShardStore<'_> {
+        ShardStore {
+            storage: &self.resources.context.background_storage,
+            layout: &self.layout,
+            shard: self.shard,
+        }
+    }
+
+    pub fn covers_version(&self, version: Version) -> bool {
+        self.state
+            .load()
+            .as_ref()
+            .is_some_and(|state| state.covers_version(version))
+    }
+
+    pub async fn wait_for_version(&self, version: Version) {
+        loop {
+            let changed = self.signals.state_changed.notified();
+            if self.covers_version(version) {
+                return;
+            }
+            changed.await;
+        }
+    }
+
+    /// Returns `None` to decline.
+    pub fn probe(&self, query: ProbeQuery) -> Option<Vec<ProbeHit>> {
+        let state = self.state.load();
+        let state = state
+            .as_ref()
+            .filter(|state| state.covers_version(query.version))?;
+        METRICS.record_probed_segments(state.segments.len());
+        probe_segments(&state.segments, &self.file_cache, query)
+            .map_err(|cause| self.discard_cache(&self.directory.convert_error(cause)))
+            .ok()
+    }
+
+    fn discard_cache(&self, error: &ReplicaError) {
+        if self.state.swap(None).is_some() {
+            tracing::warn!(shard = %self.shard, %error, "downloading the shard again");
+            METRICS.cache_corruptions.inc();
+            self.signals.corruption_detected.notify_one();
+        }
+    }
+
+    /// Maintains the shard until the future is dropped.
+    pub async fn run(self: Arc<Self>) {
+        loop {
+            tokio::select! {
+                () = follow_versions(&self) => {}
+                () = Merger::new(&self).run() => {}
+                () = self.signals.corruption_detected.notified() => {}
+            }
+            self.state.store(None);
+            self.base.send_replace(None);
+            self.directory.retain_segments(&[]);
+            tokio::time::sleep(MIN_RETRY_DELAY).await;
+        }
+    }
+
+    /// Handles the failure of an attempt that was based on `attempted`, then waits before the retry.
+    ///
+    /// Objects are deleted only after the manifest has changed, so an object that is missing under
+    /// an unchanged manifest is lost, and the generation must be rebuilt.
+    pub async fn handle_failure(
+        &self,
+        error: ReplicaError,
+        attempted: Option<&ResolvedManifest>,
+        failure_count: u32,
+    ) {
+        if error.is_cache_corrupt() {
+            self.discard_cache(&error);
+        } else if let Some(url) = error.get_damaged_url() {
+            let is_confirmed = match self.store().resolve_manifest().await {
+                Ok(current) => Some(&current) == attempted,
+                Err(manifest_error) => manifest_error.get_damaged_url().is_some(),
+            };
+            if is_confirmed
+                && failure_count >= MIN_FAILURES_BEFORE_REPORT
+                && self.assignment.borrow().rank.is_some()
+            {
+                self.log.report_damage(&self.layout, url).await;
+            }
+            self.signals.refresh_requested.notify_one();
+        }
+        if failure_count > 1 && failure_count.is_power_of_two() {
+            tracing::warn!(shard = %self.shard, %error, failure_count, "shard maintenance failed; retrying");
+        }
+        METRICS.maintenance_errors.inc();
+        tokio::time::sleep(
+            MIN_RETRY_DELAY
+                .saturating_mul(failure_count.saturating_pow(2))
+                .min(MAX_RETRY_DELAY),
+        )
+        .await;
+    }
+}

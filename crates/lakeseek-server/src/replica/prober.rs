@@ -1,0 +1,194 @@
+//! Finds a key's entries at exactly one version: locally, else on a replica, else in the index store.
+
+use std::convert::Infallible;
+use std::iter::successors;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use futures::future::{Either, select};
+use lakeseek_index::{FileCache, IndexError, ProbeQuery};
+use lakeseek_types::wire::SegmentStatus;
+use lakeseek_types::{Key, OrderRange, ProbeHit, Shard};
+use quick_cache::sync::Cache;
+use tokio::time::timeout;
+
+use super::disk::count_cached_records;
+use super::error::{ProbeError, ReplicaError};
+use super::local_shard::list_sizes;
+use super::metrics::METRICS;
+use super::preload::PreloadChannel;
+use super::remote::{RoundTripEstimate, probe_replicas};
+use super::service::NodeResources;
+use super::supervisor::{GenerationId, Placement};
+use crate::versions::{VersionLog, VersionState};
+
+const FILE_CACHE_BYTES: u64 = 128 << 20;
+const MAX_CACHED_GENERATIONS: usize = 3;
+/// How long replicas may stay silent before the index store is probed as well.
+const STORE_FALLBACK_DELAY: Duration = Duration::from_millis(200);
+
+/// The shards of one index, wherever they are.
+pub struct Prober {
+    pub(super) resources: Arc<NodeResources>,
+    pub(super) index_name: String,
+    pub(super) log: Arc<VersionLog>,
+    pub(super) placement: ArcSwap<Placement>,
+    pub(super) preload: PreloadChannel,
+    pub(super) round_trip: RoundTripEstimate,
+    file_caches: Cache<GenerationId, Arc<FileCache>>,
+}
+
+impl Prober {
+    pub(super) fn new(
+        resources: Arc<NodeResources>,
+        index_name: &str,
+        log: Arc<VersionLog>,
+    ) -> Self {
+        Self {
+            resources,
+            index_name: index_name.into(),
+            log,
+            placement: ArcSwap::default(),
+            preload: PreloadChannel::default(),
+            round_trip: RoundTripEstimate::default(),
+            file_caches: Cache::new(MAX_CACHED_GENERATIONS),
+        }
+    }
+
+    /// Returns the entries of `key` that overlap `range`, at exactly `state`'s version, sorted by
+    /// lowest order value, file id and first row. Call it on the serving runtime, with a timeout.
+    pub async fn probe(
+        &self,
+        state: &VersionState,
+        key: &Key,
+        range: OrderRange,
+    ) -> Result<Vec<ProbeHit>, ProbeError> {
+        match self.probe_local(state, key, range) {
+            Some(hits) => Ok(hits),
+            // Boxing keeps the future of the common, local case small.
+            None => Box::pin(self.probe_remote(state, key, range)).await,
+        }
+    }
+
+    /// Like [`Self::probe`], but returns `None` unless this node holds the key's shard at that version.
+    pub fn probe_local(
+        &self,
+        state: &VersionState,
+        key: &Key,
+        range: OrderRange,
+    ) -> Option<Vec<ProbeHit>> {
+        let placement = self.placement.load();
+        // During a split, the shard's ancestor may be loaded before the shard is.
+        successors(
+            Some(Shard::from_key(key, state.manifest.shard_bits)),
+            |shard| shard.parent(),
+        )
+        .find_map(|shard| {
+            placement
+                .local_shards
+                .get(&(state.into(), shard))?
+                .probe(build_query(state, key, range))
+        })
+        .inspect(|_| METRICS.local_probes.inc())
+    }
+
+    async fn probe_remote(
+        &self,
+        state: &VersionState,
+        key: &Key,
+        range: OrderRange,
+    ) -> Result<Vec<ProbeHit>, ProbeError> {
+        let mut from_replicas = pin!(async {
+            probe_replicas(self, state, key, range)
+                .await
+                .inspect(|_| METRICS.replica_probes.inc())
+        });
+        let from_store = async {
+            let file_cache = self.get_file_cache(state.into());
+            let hits = self
+                .resources
+                .store_prober
+                .probe(
+                    &self.log,
+                    state,
+                    &file_cache,
+                    build_query(state, key, range),
+                )
+                .await;
+            hits.inspect(|_| METRICS.store_probes.inc())
+        };
+        match timeout(STORE_FALLBACK_DELAY, &mut from_replicas).await {
+            Ok(Some(hits)) => Ok(hits),
+            Ok(None) => from_store.await,
+            Err(_) => match select(from_replicas, pin!(from_store)).await {
+                Either::Left((Some(hits), _)) | Either::Right((Ok(hits), _)) => Ok(hits),
+                Either::Left((None, from_store)) => from_store.await,
+                Either::Right((Err(error), from_replicas)) => from_replicas.await.ok_or(error),
+            },
+        }
+    }
+
+    /// Returns whether every shard that is placed on this node has the active version.
+    pub fn is_loaded(&self) -> bool {
+        self.placement.load().count_lagging_shards() == Some(0)
+    }
+
+    pub fn get_segment_status(&self) -> SegmentStatus {
+        let mut status = SegmentStatus::default();
+        for state in self
+            .placement
+            .load()
+            .local_shards
+            .values()
+            .filter_map(|local| local.state.load_full())
+        {
+            status.local_shard_count += 1;
+            status.segment_count += state.segments.len() as u64;
+            status.max_segments_per_shard = status
+                .max_segments_per_shard
+                .max(state.segments.len() as u64);
+            status.segment_bytes += list_sizes(&state.segments).iter().sum::<u64>();
+        }
+        status
+    }
+
+    /// Returns how many entries and deletes of `key`, live or not, are in this node's tails and in
+    /// any of its cached segment files. It blocks on disk reads.
+    pub fn count_local_copies(&self, key: &Key) -> Result<usize, ReplicaError> {
+        let directory = self.resources.cache_directory.join(&self.index_name);
+        let count_records = || {
+            let mut record_count = count_cached_records(&directory, key)?;
+            for state in self
+                .placement
+                .load()
+                .local_shards
+                .values()
+                .filter_map(|local| local.state.load_full())
+            {
+                for segment in state.tail() {
+                    record_count += segment.count_records(key)?;
+                }
+            }
+            Ok(record_count)
+        };
+        count_records().map_err(|cause: IndexError| ReplicaError::from_cache(&directory, cause))
+    }
+
+    pub(super) fn get_file_cache(&self, generation: GenerationId) -> Arc<FileCache> {
+        let Ok(cache) = self.file_caches.get_or_insert_with(&generation, || {
+            Ok::<_, Infallible>(Arc::new(FileCache::new(FILE_CACHE_BYTES)))
+        });
+        cache
+    }
+}
+
+fn build_query<'a>(state: &'a VersionState, key: &'a Key, range: OrderRange) -> ProbeQuery<'a> {
+    ProbeQuery {
+        key,
+        range,
+        version: state.manifest.version,
+        live_files: &state.live_files,
+    }
+}

@@ -1,0 +1,135 @@
+//! The part of the replica subsystem that all indexes of a node share.
+
+use std::collections::HashMap;
+use std::path::PathBuf;
+use std::sync::{Arc, LazyLock};
+
+use arc_swap::ArcSwap;
+use bytes::Bytes;
+use tokio::sync::Semaphore;
+
+use super::disk::retain_children;
+use super::fetcher::SegmentFetcher;
+use super::metrics::METRICS;
+use super::preload::{PRELOAD_METHOD, handle_preload};
+use super::prober::Prober;
+use super::remote::{PROBE_METHOD, handle_probe};
+use super::store_probe::StoreProber;
+use super::supervisor::supervise_shards;
+use super::timings::Timings;
+use crate::context::NodeContext;
+use crate::versions::VersionLog;
+
+/// Each batch of delta slices holds some tens of MiB in memory.
+const MAX_CONCURRENT_SLICE_BATCHES: usize = 4;
+const MAX_CONCURRENT_DOWNLOADS: usize = 8;
+const MAX_CONCURRENT_MERGES: usize = 2;
+
+pub(super) struct NodeResources {
+    pub context: Arc<NodeContext>,
+    pub timings: Timings,
+    pub cache_directory: PathBuf,
+    pub background_fetcher: SegmentFetcher,
+    pub store_prober: StoreProber,
+    pub slice_permits: Semaphore,
+    pub download_permits: Semaphore,
+    pub merge_permits: Semaphore,
+}
+
+/// Holds this node's shards of all indexes, and answers other nodes' requests for them.
+pub struct ReplicaService {
+    resources: Arc<NodeResources>,
+    probers: ArcSwap<HashMap<String, Arc<Prober>>>,
+}
+
+impl ReplicaService {
+    /// Registers the RPC handlers. All work stops when `context.shutdown` is cancelled.
+    pub fn start(context: Arc<NodeContext>) -> Arc<Self> {
+        LazyLock::force(&METRICS);
+        let resources = Arc::new(NodeResources {
+            timings: Timings::new(context.config.purge_deadline),
+            cache_directory: context.data_directory.join("segments"),
+            background_fetcher: SegmentFetcher::new(context.background_storage.clone()),
+            store_prober: StoreProber::new(context.storage.clone()),
+            slice_permits: Semaphore::new(MAX_CONCURRENT_SLICE_BATCHES),
+            download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOADS),
+            merge_permits: Semaphore::new(MAX_CONCURRENT_MERGES),
+            context,
+        });
+        let service = Arc::new(Self {
+            resources,
+            probers: ArcSwap::default(),
+        });
+        service.register_handler(PROBE_METHOD, handle_probe);
+        service.register_handler(PRELOAD_METHOD, handle_preload);
+        service.spawn_task(service.clone().expire_caches());
+        service
+    }
+
+    /// Starts following the index, and loading the shards that are placed on this node.
+    pub fn open_index(&self, index_name: &str, log: Arc<VersionLog>) -> Arc<Prober> {
+        let prober = Arc::new(Prober::new(self.resources.clone(), index_name, log));
+        self.probers.rcu(|probers| {
+            let mut probers = HashMap::clone(probers);
+            probers.insert(index_name.into(), prober.clone());
+            probers
+        });
+        self.spawn_task(supervise_shards(prober.clone()));
+        prober
+    }
+
+    pub(super) fn get_prober(&self, index_name: &str) -> anyhow::Result<Arc<Prober>> {
+        self.probers
+            .load()
+            .get(index_name)
+            .cloned()
+            .ok_or_else(|| anyhow::anyhow!("index {index_name:?} is not open"))
+    }
+
+    /// The handler holds a weak reference, because the service owns the RPC endpoint.
+    fn register_handler<F>(self: &Arc<Self>, method: u8, handler: fn(Arc<Self>, Bytes) -> F)
+    where
+        F: Future<Output = anyhow::Result<Vec<u8>>> + Send + 'static,
+    {
+        let service = Arc::downgrade(self);
+        self.resources
+            .context
+            .cluster
+            .rpc()
+            .register(method, move |request| {
+                let service = service.upgrade();
+                async move {
+                    let service = service.ok_or("the node is shutting down")?;
+                    handler(service, request)
+                        .await
+                        .map(Bytes::from)
+                        .map_err(|error| error.to_string())
+                }
+            });
+    }
+
+    fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let context = &self.resources.context;
+        context
+            .background
+            .spawn(context.shutdown.clone().run_until_cancelled_owned(task));
+    }
+
+    /// Removes keys that no shard maintenance would: those of unconfigured indexes and fetch caches.
+    async fn expire_caches(self: Arc<Self>) {
+        let resources = &self.resources;
+        retain_children(&resources.cache_directory, |path| {
+            resources
+                .context
+                .config
+                .indexes
+                .iter()
+                .any(|index| path.ends_with(&index.name))
+        });
+        loop {
+            tokio::time::sleep(resources.timings.flush_interval).await;
+            resources.background_fetcher.clear_cache();
+            resources.store_prober.clear_caches();
+        }
+    }
+}
