@@ -1,0 +1,85 @@
+//! An `[[indexes]]` section.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use anyhow::{bail, ensure};
+use lakeseek_table::catalog::CatalogConfig;
+use serde::{Deserialize, Serialize};
+
+const MAX_NAME_LENGTH: usize = 128;
+const MAX_SHARD_COUNT: u32 = 1 << 16;
+
+/// One index over one table.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct IndexConfig {
+    pub name: String,
+    /// Set together with `table`, unless `metadata_location` is set.
+    pub catalog: Option<String>,
+    pub table: Option<String>,
+    pub metadata_location: Option<String>,
+    /// The branch or tag to follow; the default is `main`.
+    #[serde(rename = "ref", alias = "branch", alias = "tag")]
+    pub reference: Option<String>,
+    pub key_column: String,
+    pub order_column: Option<String>,
+    /// Numeric columns that `summary` adds up.
+    #[serde(default)]
+    pub sum_columns: Vec<String>,
+    /// The budget for rows held in the index, in percent of the table's bytes.
+    #[serde(default)]
+    pub covering_rows_percent: f64,
+    /// A lower bound on the shard count, which otherwise follows index size and node count.
+    pub min_shard_count: Option<u32>,
+    /// How often the leader asks the catalog for a new snapshot.
+    #[serde(default = "default_poll_interval", with = "humantime_serde")]
+    pub poll_interval: Duration,
+}
+
+fn default_poll_interval() -> Duration {
+    Duration::from_secs(1)
+}
+
+impl IndexConfig {
+    pub(super) fn validate(
+        &self,
+        catalogs: &BTreeMap<String, CatalogConfig>,
+    ) -> anyhow::Result<()> {
+        ensure!(
+            (1..=MAX_NAME_LENGTH).contains(&self.name.len())
+                && !self.name.starts_with('.')
+                && self
+                    .name
+                    .bytes()
+                    .all(|byte| byte.is_ascii_alphanumeric() || b"_-.".contains(&byte)),
+            "name must be 1 to {MAX_NAME_LENGTH} ASCII letters, digits, '_', '-' or '.', and not start with '.'"
+        );
+        match (&self.catalog, &self.table, &self.metadata_location) {
+            (Some(catalog), Some(_), None) => {
+                ensure!(
+                    catalogs.contains_key(catalog),
+                    "there is no [catalogs.{catalog}] section"
+                );
+            }
+            (None, None, Some(_)) => {}
+            _ => bail!("set either catalog and table, or metadata_location"),
+        }
+        ensure!(
+            (0.0..=100.0).contains(&self.covering_rows_percent),
+            "covering_rows_percent is {}; expected 0 to 100",
+            self.covering_rows_percent
+        );
+        if let Some(count) = self.min_shard_count {
+            ensure!(
+                count.is_power_of_two() && count <= MAX_SHARD_COUNT,
+                "min_shard_count is {count}; expected a power of two up to {MAX_SHARD_COUNT}"
+            );
+        }
+        ensure!(
+            !self.poll_interval.is_zero(),
+            "poll_interval must be greater than 0"
+        );
+        Ok(())
+    }
+}

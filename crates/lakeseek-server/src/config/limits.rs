@@ -1,0 +1,28 @@
+//! The `[limits]` section.
+
+use bytesize::ByteSize;
+use serde::Deserialize;
+
+/// Bounds on requests. A request past one is refused with status 422.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    pub max_key_size: ByteSize,
+    pub max_batch_keys: usize,
+    pub max_request_size: ByteSize,
+    pub max_response_size: ByteSize,
+    /// The bytes that all lookups in progress on a node may read from storage.
+    pub max_read_memory: ByteSize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            max_key_size: ByteSize::kib(16),
+            max_batch_keys: 1_000,
+            max_request_size: ByteSize::mib(1),
+            max_response_size: ByteSize::mib(64),
+            max_read_memory: ByteSize::mib(512),
+        }
+    }
+}

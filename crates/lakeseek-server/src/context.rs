@@ -1,0 +1,25 @@
+//! What every subsystem of a node shares.
+
+use std::path::PathBuf;
+
+use lakeseek_cluster::Cluster;
+use lakeseek_storage::Storage;
+use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
+
+use crate::Config;
+
+pub struct NodeContext {
+    pub config: Config,
+    /// For the serving runtime only: a connection is driven by the runtime that opened it.
+    pub storage: Storage,
+    /// The same stores through separate connections, for the background runtime.
+    pub background_storage: Storage,
+    pub cluster: Cluster,
+    /// Exists, and is locked against other processes. It holds only caches and the node id.
+    pub data_directory: PathBuf,
+    /// The low-priority runtime. Its `spawn_blocking` threads have low priority too.
+    pub background: Handle,
+    /// Cancelled after the node has drained.
+    pub shutdown: CancellationToken,
+}

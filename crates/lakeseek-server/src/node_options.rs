@@ -1,0 +1,45 @@
+//! The settings that differ between the nodes of a cluster.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use lakeseek_types::Roles;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct NodeOptions {
+    /// The address of the HTTP API.
+    #[arg(long, env = "LAKESEEK_LISTEN", value_name = "ADDRESS", default_value = "127.0.0.1:7480", value_parser = resolve_address)]
+    pub listen: SocketAddr,
+    /// The directory for this node's copies of index segments [default: a temporary directory].
+    #[arg(long = "data-dir", env = "LAKESEEK_DATA_DIR", value_name = "DIRECTORY")]
+    pub data_directory: Option<PathBuf>,
+    /// The node's jobs: serve, index or both.
+    #[arg(long, env = "LAKESEEK_ROLES", default_value = "serve,index")]
+    pub roles: Roles,
+    /// The port for traffic between nodes, on the address of --listen; 0 picks a free one.
+    #[arg(
+        long,
+        env = "LAKESEEK_RPC_PORT",
+        value_name = "PORT",
+        default_value_t = 0
+    )]
+    pub rpc_port: u16,
+    /// The host at which clients and other nodes reach this node [default: the address of
+    /// --listen, or the machine's host name if that is 0.0.0.0].
+    #[arg(long, env = "LAKESEEK_ADVERTISE_HOST", value_name = "HOST")]
+    pub advertise_host: Option<String>,
+    /// The node's failure domain. A shard's replicas are spread over zones.
+    #[arg(
+        long,
+        env = "LAKESEEK_ZONE",
+        default_value = "",
+        hide_default_value = true
+    )]
+    pub zone: String,
+}
+
+fn resolve_address(text: &str) -> std::io::Result<SocketAddr> {
+    std::net::ToSocketAddrs::to_socket_addrs(text)?
+        .min()
+        .ok_or_else(|| std::io::ErrorKind::AddrNotAvailable.into())
+}
