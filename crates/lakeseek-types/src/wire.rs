@@ -20,6 +20,8 @@ pub mod headers {
     pub const STALE_REASON: &str = "lakeseek-stale-reason";
     pub const LAG_MS: &str = "lakeseek-lag-ms";
     pub const ROW_COUNT: &str = "lakeseek-row-count";
+    /// `hit` if the rows came from the result cache, else `miss`.
+    pub const CACHE: &str = "lakeseek-cache";
     pub const NEXT_CURSOR: &str = "lakeseek-next-cursor";
 }
 
