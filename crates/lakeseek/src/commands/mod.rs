@@ -6,6 +6,8 @@ use anyhow::Context;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Run an S3 emulator with latency profiles and fault injection.
+    Emulator(lakeseek_emulator::Arguments),
     /// Show the nodes and indexes of a cluster.
     Status(status::Arguments),
 }
@@ -13,6 +15,9 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Emulator(arguments) => {
+                block_on(async { Ok(lakeseek_emulator::run(arguments).await?) })
+            }
             Self::Status(arguments) => block_on(status::run(arguments)),
         }
     }

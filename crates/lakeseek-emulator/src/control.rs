@@ -1,0 +1,48 @@
+//! The HTTP control endpoint. It is exempt from latency and faults, and is not counted or logged.
+
+use serde_json::{Value, json};
+
+use crate::LatencyProfile;
+use crate::request::Request;
+use crate::response::Response;
+use crate::server::State;
+
+/// A bucket name cannot start with an underscore.
+pub(crate) const PATH_PREFIX: &str = "_control/";
+
+pub(crate) fn handle_request(state: &State, resource: &str, request: &Request) -> Response {
+    route_request(state, resource, request)
+        .unwrap_or_else(|error| Response::from_json(400, &json!({"error": error.to_string()})))
+}
+
+fn route_request(state: &State, resource: &str, request: &Request) -> serde_json::Result<Response> {
+    let reply = |value: Value| Ok(Response::from_json(200, &value));
+    match (request.method.as_str(), resource) {
+        ("GET", "counters") => return reply(json!(state.recorder.get_counters())),
+        ("GET", "faults") => return reply(json!(state.faults.list_rules())),
+        ("GET", "held") => return reply(json!({"count": state.faults.count_held_replies()})),
+        ("GET", "profile") => return reply(json!(*state.profile.read())),
+        ("GET", "requests") => return reply(json!(state.recorder.list_requests())),
+        ("DELETE", "counters") => state.recorder.reset_counters(),
+        ("POST", "faults") => state
+            .faults
+            .add_rule(serde_json::from_slice(&request.body)?),
+        ("DELETE", "faults") => state.faults.clear_rules(),
+        ("DELETE", "held") => state.faults.release_replies(),
+        ("PUT", "profile") => *state.profile.write() = parse_profile(&request.body)?,
+        ("PUT", "requests") => state.recorder.start_log(),
+        ("DELETE", "requests") => state.recorder.stop_log(),
+        (method, _) => {
+            let message = format!("unknown control request {method} /{}", request.path);
+            return Ok(Response::from_json(404, &json!({"error": message})));
+        }
+    }
+    Ok(Response::new(204))
+}
+
+/// Accepts the name of a built-in profile, or a profile as JSON.
+fn parse_profile(body: &[u8]) -> serde_json::Result<LatencyProfile> {
+    let built_in =
+        LatencyProfile::from_name(String::from_utf8_lossy(body).trim().trim_matches('"'));
+    built_in.map_or_else(|| serde_json::from_slice(body), Ok)
+}

@@ -1,0 +1,130 @@
+//! The S3 API with path-style addressing. Signatures and checksums are not verified.
+
+mod listing;
+mod multipart;
+mod objects;
+mod xml;
+
+use std::sync::Arc;
+use std::time::UNIX_EPOCH;
+
+use http::Method;
+use serde_json::json;
+
+use crate::request::Request;
+use crate::response::Response;
+use crate::store::Store;
+use multipart::Uploads;
+pub(crate) use xml::S3Error;
+use xml::{build_xml_response, format_timestamp};
+
+const MAX_KEY_BYTES: usize = 1024;
+
+/// Query parameters that select an unsupported operation. Ignoring one would execute a different
+/// operation: `PUT ?tagging` would overwrite the object.
+const UNSUPPORTED_SUBRESOURCES: &str = "accelerate acl analytics attributes cors encryption \
+    intelligent-tiering inventory legal-hold lifecycle logging metrics notification object-lock \
+    ownershipControls policy policyStatus publicAccessBlock renameObject replication \
+    requestPayment restore retention select tagging torrent versioning versions website";
+
+type S3Result = Result<Response, S3Error>;
+
+pub(crate) struct S3Service {
+    store: Arc<Store>,
+    uploads: Uploads,
+}
+
+pub(crate) fn is_object_read(request: &Request) -> bool {
+    matches!(request.method, Method::GET | Method::HEAD) && !request.split_path().1.is_empty()
+}
+
+impl S3Service {
+    pub fn new(store: Arc<Store>) -> Self {
+        Self {
+            store,
+            uploads: Uploads::default(),
+        }
+    }
+
+    pub fn handle_request(&self, request: &Request) -> Response {
+        let is_unsupported = request.has_parameters()
+            && UNSUPPORTED_SUBRESOURCES
+                .split(' ')
+                .any(|name| request.get_parameter(name).is_some());
+        let result = match request.split_path() {
+            _ if is_unsupported => Err(build_unsupported_error(request)),
+            ("", "") if request.method == Method::GET => Ok(self.list_buckets()),
+            (bucket, "") => self.handle_bucket_request(bucket, request),
+            (_, key) if key.len() > MAX_KEY_BYTES => Err(S3Error::new(
+                400,
+                "KeyTooLongError",
+                "the key exceeds 1,024 bytes",
+            )),
+            _ => self.handle_object_request(request),
+        };
+        result.unwrap_or_else(S3Error::into_response)
+    }
+
+    fn list_buckets(&self) -> Response {
+        let describe_bucket =
+            |name| json!({"Name": name, "CreationDate": format_timestamp(UNIX_EPOCH)});
+        let buckets = Vec::from_iter(self.store.list_buckets().into_iter().map(describe_bucket));
+        build_xml_response(
+            "ListAllMyBucketsResult",
+            json!({"Buckets": {"Bucket": buckets}}),
+        )
+    }
+
+    fn handle_bucket_request(&self, bucket: &str, request: &Request) -> S3Result {
+        if request.method == Method::PUT {
+            self.store.create_bucket(bucket)?;
+            return Ok(Response::new(200).with_header("Location", format_args!("/{bucket}")));
+        }
+        self.store.check_bucket(bucket)?;
+        let has_parameter = |name| request.get_parameter(name).is_some();
+        match request.method {
+            Method::HEAD => Ok(Response::new(200).with_header("x-amz-bucket-region", "us-east-1")),
+            Method::GET if has_parameter("location") => {
+                Ok(build_xml_response("LocationConstraint", json!({})))
+            }
+            Method::GET if !has_parameter("uploads") => {
+                listing::list_objects(&self.store, bucket, request)
+            }
+            Method::POST if has_parameter("delete") => {
+                objects::delete_objects(&self.store, bucket, request)
+            }
+            Method::DELETE => Ok(self
+                .store
+                .delete_bucket(bucket)
+                .map(|()| Response::new(204))?),
+            _ => Err(build_unsupported_error(request)),
+        }
+    }
+
+    fn handle_object_request(&self, request: &Request) -> S3Result {
+        let store = &self.store;
+        match (&request.method, request.get_parameter("uploadId")) {
+            (&Method::GET | &Method::HEAD, None) => objects::get_object(store, request),
+            (&Method::PUT, None) => objects::put_object(store, request),
+            (&Method::DELETE, None) => objects::delete_object(store, request),
+            (&Method::POST, None) if request.get_parameter("uploads").is_some() => {
+                self.uploads.create_upload(store, request)
+            }
+            (&Method::PUT, Some(_)) => self.uploads.put_part(store, request),
+            (&Method::POST, Some(_)) => self.uploads.complete_upload(store, request),
+            (&Method::DELETE, Some(_)) => self.uploads.abort_upload(request),
+            _ => Err(build_unsupported_error(request)),
+        }
+    }
+}
+
+fn build_unsupported_error(request: &Request) -> S3Error {
+    S3Error::new(
+        501,
+        "NotImplemented",
+        format!(
+            "the emulator does not implement this {} operation",
+            request.method
+        ),
+    )
+}

@@ -1,0 +1,230 @@
+//! A strongly consistent object store on a local directory, with its index in memory.
+//!
+//! A write renames a complete file into position and never modifies an existing file. So readers
+//! keep the version that they opened, hard-linked input files are safe, and killing the process
+//! loses no acknowledged write. Files are not synced, so a power loss can.
+
+mod layout;
+mod object;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::ops::Bound;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use parking_lot::RwLock;
+use tempfile::NamedTempFile;
+use xxhash_rust::xxh3::xxh3_64;
+
+use layout::{Layout, is_valid_bucket_name};
+pub(crate) use object::Object;
+
+const PATH_LOCK_COUNT: usize = 4096;
+
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum StoreError {
+    #[error(
+        "a bucket name starts with a letter or digit and has at most 63 letters, digits, dots, hyphens or underscores"
+    )]
+    InvalidBucketName,
+    #[error("bucket {0:?} does not exist")]
+    NoSuchBucket(String),
+    #[error("bucket {0:?} is not empty")]
+    BucketNotEmpty(String),
+    #[error("object {0:?} does not exist")]
+    NoSuchKey(String),
+    #[error("a precondition on the object's ETag does not hold")]
+    PreconditionFailed,
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// What must be true of the current object for a write or deletion to proceed.
+#[derive(Clone, Copy)]
+pub(crate) enum Precondition<'a> {
+    None,
+    Absent,
+    Matches(&'a str),
+}
+
+impl Precondition<'_> {
+    fn check(self, path: &str, current: Option<&Object>) -> Result<(), StoreError> {
+        match (self, current) {
+            (Self::Absent, Some(_)) => Err(StoreError::PreconditionFailed),
+            (Self::Matches(_), None) => Err(StoreError::NoSuchKey(path.to_owned())),
+            (Self::Matches(etag), Some(object)) if !object.matches_etag(etag) => {
+                Err(StoreError::PreconditionFailed)
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+pub(crate) struct Store {
+    layout: Layout,
+    buckets: RwLock<BTreeSet<String>>,
+    /// By `BUCKET/KEY`. Never locked during I/O.
+    objects: RwLock<BTreeMap<String, Arc<Object>>>,
+    /// Striped by path. They keep an object's file and its entry in `objects` consistent.
+    path_locks: Vec<RwLock<()>>,
+}
+
+impl Store {
+    pub fn open(directory: &Path) -> io::Result<Self> {
+        let layout = Layout::create(directory)?;
+        let buckets = layout.scan_buckets()?;
+        let objects = layout
+            .scan_objects(&buckets)?
+            .into_iter()
+            .map(|(path, file)| Ok((path, Arc::new(Object::from_file(&file)?))))
+            .collect::<io::Result<_>>()?;
+        Ok(Self {
+            layout,
+            buckets: RwLock::new(buckets.into_iter().collect()),
+            objects: RwLock::new(objects),
+            path_locks: (0..PATH_LOCK_COUNT).map(|_| RwLock::new(())).collect(),
+        })
+    }
+
+    /// The path for a file of the emulator's own state, outside every bucket.
+    pub fn resolve_internal_file(&self, name: &str) -> PathBuf {
+        self.layout.internal_directory.join(name)
+    }
+
+    pub fn list_buckets(&self) -> Vec<String> {
+        self.buckets.read().iter().cloned().collect()
+    }
+
+    /// Fails unless the bucket of `path` (`BUCKET` or `BUCKET/KEY`) exists.
+    pub fn check_bucket(&self, path: &str) -> Result<(), StoreError> {
+        let bucket = path.split('/').next().unwrap_or_default();
+        if !self.buckets.read_recursive().contains(bucket) {
+            return Err(StoreError::NoSuchBucket(bucket.to_owned()));
+        }
+        Ok(())
+    }
+
+    pub fn create_bucket(&self, bucket: &str) -> Result<(), StoreError> {
+        if !is_valid_bucket_name(bucket) {
+            return Err(StoreError::InvalidBucketName);
+        }
+        let mut buckets = self.buckets.write();
+        fs::create_dir_all(self.layout.root.join(bucket))?;
+        buckets.insert(bucket.to_owned());
+        Ok(())
+    }
+
+    pub fn delete_bucket(&self, bucket: &str) -> Result<(), StoreError> {
+        self.check_bucket(bucket)?;
+        let mut buckets = self.buckets.write();
+        let prefix = format!("{bucket}/");
+        if self.find_next_object(&prefix, "").is_some() {
+            return Err(StoreError::BucketNotEmpty(bucket.to_owned()));
+        }
+        fs::remove_dir_all(self.layout.root.join(bucket))?;
+        buckets.remove(bucket);
+        Ok(())
+    }
+
+    /// Returns the first object whose path starts with `prefix` and is greater than `after`.
+    pub fn find_next_object(&self, prefix: &str, after: &str) -> Option<(String, Arc<Object>)> {
+        let start = if after < prefix {
+            Bound::Included(prefix)
+        } else {
+            Bound::Excluded(after)
+        };
+        let objects = self.objects.read();
+        let (path, object) = objects.range::<str, _>((start, Bound::Unbounded)).next()?;
+        path.starts_with(prefix)
+            .then(|| (path.clone(), object.clone()))
+    }
+
+    pub fn open_object(&self, path: &str) -> Result<(Arc<Object>, Arc<File>), StoreError> {
+        let path_guard = self.get_path_lock(path).read();
+        if let Some(object) = self.get_object(path) {
+            match object.open_file() {
+                // Another program deleted the file.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                file => return Ok((object, file?)),
+            }
+        }
+        drop(path_guard);
+        self.check_bucket(path)?;
+        Err(StoreError::NoSuchKey(path.to_owned()))
+    }
+
+    /// Creates a file that starts with `bytes`, for [`Self::commit_object`].
+    pub fn stage_file(&self, bytes: &[u8]) -> io::Result<NamedTempFile> {
+        let mut file = NamedTempFile::new_in(&self.layout.staging_directory)?;
+        file.write_all(bytes)?;
+        Ok(file)
+    }
+
+    /// Atomically checks `precondition` and makes `staged` the content of `path`.
+    pub fn commit_object(
+        &self,
+        path: &str,
+        staged: NamedTempFile,
+        precondition: Precondition<'_>,
+    ) -> Result<Arc<Object>, StoreError> {
+        // The kernel's own timestamps are too coarse to give each version a different ETag.
+        staged.as_file().set_modified(SystemTime::now())?;
+        let mut object = Object::from_file(staged.path())?;
+        self.modify_path(path, precondition, |current| {
+            object.file_path = match current {
+                Some(current) if fs::rename(staged.path(), &current.file_path).is_ok() => {
+                    current.file_path.clone()
+                }
+                _ => self.layout.install_file(staged.path(), path)?,
+            };
+            let object = Arc::new(object);
+            self.objects.write().insert(path.to_owned(), object.clone());
+            Ok(object)
+        })
+    }
+
+    /// Deleting an absent object succeeds.
+    pub fn delete_object(
+        &self,
+        path: &str,
+        precondition: Precondition<'_>,
+    ) -> Result<(), StoreError> {
+        self.modify_path(path, precondition, |current| {
+            if let Some(current) = current.filter(|current| current.file_path.exists()) {
+                fs::remove_file(&current.file_path)?;
+            }
+            self.objects.write().remove(path);
+            Ok(())
+        })
+    }
+
+    /// Calls `modify` with the current object, with exclusive access to `path`.
+    fn modify_path<T>(
+        &self,
+        path: &str,
+        precondition: Precondition<'_>,
+        modify: impl FnOnce(Option<&Object>) -> io::Result<T>,
+    ) -> Result<T, StoreError> {
+        let _bucket_guard = self.buckets.read();
+        self.check_bucket(path)?;
+        let path_guard = self.get_path_lock(path).write();
+        let current = self.get_object(path);
+        precondition.check(path, current.as_deref())?;
+        // Freeing a large file is slow. Keeping it open defers that until the path is unlocked.
+        let _previous_file = current.as_ref().map(|object| object.open_file());
+        let result = modify(current.as_deref());
+        drop(path_guard);
+        Ok(result?)
+    }
+
+    fn get_object(&self, path: &str) -> Option<Arc<Object>> {
+        self.objects.read().get(path).cloned()
+    }
+
+    fn get_path_lock(&self, path: &str) -> &RwLock<()> {
+        &self.path_locks[xxh3_64(path.as_bytes()) as usize % PATH_LOCK_COUNT]
+    }
+}
