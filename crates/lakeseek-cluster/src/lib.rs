@@ -23,7 +23,7 @@ mod store;
 
 pub use cluster::{Cluster, Environment};
 pub use error::ClusterError;
-pub use head::{Freshness, HeadState, HeadWatcher, IndexProgress, Publisher, protocol};
+pub use head::{Freshness, HeadState, HeadWatcher, IndexProgress, Publisher, protocol, read_head};
 pub use membership::Leader;
 pub use node_id::load_node_id;
 pub use runtime::{BootTime, Runtime};

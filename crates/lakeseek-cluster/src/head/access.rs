@@ -6,13 +6,13 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use lakeseek_storage::ETag;
+use lakeseek_storage::{ETag, Storage};
 use prometheus::{IntCounterVec, register_int_counter_vec};
 
 use super::protocol::{Head, Observation};
-use super::watcher::HeadTracker;
-use crate::ClusterError;
-use crate::store::Stored;
+use super::watcher::{HeadState, HeadTracker};
+use crate::store::{IndexStore, Stored};
+use crate::{ClusterError, Store};
 
 const REPAIR_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -32,6 +32,27 @@ static HEAD_REPLACEMENTS: LazyLock<IntCounterVec> = LazyLock::new(|| {
     )
     .expect("the metric name is unique")
 });
+
+/// Reads the head of `index` once, without joining the cluster. Returns `None` if it is missing.
+pub async fn read_head(
+    storage: &Storage,
+    index_store_url: &str,
+    index: &str,
+) -> Result<Option<HeadState>, ClusterError> {
+    let store: &dyn Store = &IndexStore {
+        storage: storage.clone(),
+        root_url: index_store_url.to_owned(),
+    };
+    let path = build_head_path(index);
+    match store.read_verified_record::<Head>(&path).await? {
+        (None, Some(_)) => Err(ClusterError::from_store(&path, "the object is corrupt")),
+        (head, _) => Ok(head.map(HeadState::from)),
+    }
+}
+
+pub(super) fn build_head_path(index: &str) -> String {
+    format!("indexes/{index}/head")
+}
 
 impl HeadTracker {
     /// Starts a read without waiting for it, so that a slow one never delays the next.

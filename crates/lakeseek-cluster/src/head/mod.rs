@@ -9,6 +9,7 @@ mod publisher;
 mod relay;
 mod watcher;
 
+pub use access::read_head;
 pub use progress::{Freshness, IndexProgress};
 pub use publisher::Publisher;
 pub(crate) use relay::HeadRequest;

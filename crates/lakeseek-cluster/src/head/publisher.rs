@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use lakeseek_storage::ETag;
 use lakeseek_types::{FileId, Version};
+use tokio::sync::oneshot;
 
 use super::protocol::{Head, Publication};
 use super::watcher::{HeadState, HeadTracker, HeadWatcher};
@@ -104,12 +105,33 @@ impl Publisher {
                 version,
             });
         }
-        let pending = Some(Publication {
-            version,
-            synced_at_unix_ms,
+        // The caller's runtime may be busy, and every node is without a lease while an activation
+        // is late, so the writes run on the cluster's runtime.
+        let mut publisher = Self {
+            tracker: self.tracker.clone(),
+            etag: self.etag.take(),
+            ..*self
+        };
+        let (sender, receiver) = oneshot::channel();
+        self.tracker.context.tasks.spawn(async move {
+            let result = publisher
+                .write_publication(Publication {
+                    version,
+                    synced_at_unix_ms,
+                })
+                .await;
+            let _ = sender.send(result.map(|()| publisher));
         });
+        *self = receiver
+            .await
+            .map_err(|_| ClusterError::from_store(&self.tracker.path, "the node has stopped"))??;
+        Ok(())
+    }
+
+    async fn write_publication(&mut self, publication: Publication) -> Result<(), ClusterError> {
+        let pending = Some(publication);
         self.update_own_head(|head| {
-            let is_written = head.pending == pending || head.active_version() >= Some(version);
+            let is_written = head.pending == pending || head.active == pending;
             (!is_written).then(|| Head {
                 pending,
                 ..head.increment_sequence()

@@ -7,6 +7,7 @@ use lakeseek_types::Version;
 use prometheus::{Counter, CounterVec, register_counter_vec};
 use tokio::sync::{Notify, watch};
 
+use super::access::build_head_path;
 use super::progress::{Freshness, IndexProgress, ProgressHistory};
 use super::protocol::{Head, HeadView, Observation};
 use crate::context::Context;
@@ -67,7 +68,7 @@ impl HeadWatcher {
         let tracker = Arc::new(HeadTracker {
             context,
             index: index.to_owned(),
-            path: format!("indexes/{index}/head"),
+            path: build_head_path(index),
             view: ArcSwapOption::empty(),
             progress: ArcSwap::default(),
             state: watch::Sender::default(),
