@@ -1,0 +1,91 @@
+//! Checks the safety properties against the store's true history.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::time::Duration;
+
+use lakeseek_cluster::protocol::Head;
+use lakeseek_types::{FileId, Version};
+
+#[derive(Default)]
+pub struct LookupStatistics {
+    pub leased_count: u64,
+    pub refusal_count: u64,
+    pub confirmation_latencies: Vec<Duration>,
+}
+
+impl LookupStatistics {
+    pub fn count_answers(&self) -> u64 {
+        self.leased_count + self.confirmation_latencies.len() as u64
+    }
+
+    pub fn compute_confirmed_share(&self) -> f64 {
+        self.confirmation_latencies.len() as f64 / self.count_answers() as f64
+    }
+
+    pub fn compute_confirmation_p99(&self) -> Duration {
+        let mut latencies = self.confirmation_latencies.clone();
+        latencies.sort();
+        latencies[latencies.len() * 99 / 100]
+    }
+}
+
+#[derive(Default)]
+pub struct Auditor {
+    /// The highest version that a stored head has ever listed as active.
+    pub active_version: Option<Version>,
+    activated_versions: BTreeSet<Version>,
+    allocated_versions: BTreeSet<(u64, Version)>,
+    allocated_file_ids: BTreeMap<u64, BTreeSet<FileId>>,
+    pub publication_count: u64,
+    pub lookups: LookupStatistics,
+    pub violations: Vec<String>,
+}
+
+impl Auditor {
+    pub fn record_head_write(&mut self, bytes: &[u8]) {
+        let first_line = bytes.split(|byte| *byte == b'\n').next().unwrap();
+        let mut envelope: serde_json::Value = serde_json::from_slice(first_line).unwrap();
+        let head: Head = serde_json::from_value(envelope["record"].take()).unwrap();
+        let Some(version) = head.active_version() else {
+            return;
+        };
+        if Some(version) < self.active_version {
+            self.violations.push(format!(
+                "head lists {version} as active after {:?}",
+                self.active_version
+            ));
+        }
+        self.active_version = self.active_version.max(Some(version));
+        self.activated_versions.insert(version);
+    }
+
+    /// `active_at_arrival` is the value of `active_version` when the request arrived.
+    pub fn record_answer(&mut self, active_at_arrival: Option<Version>, version: Version) {
+        if Some(version) < active_at_arrival {
+            self.violations.push(format!(
+                "stale answer at {version} after {active_at_arrival:?} was activated"
+            ));
+        }
+        if !self.activated_versions.contains(&version) {
+            self.violations
+                .push(format!("version {version} was used before its activation"));
+        }
+    }
+
+    pub fn record_allocation(
+        &mut self,
+        incarnation: u64,
+        version: Version,
+        file_ids: Range<FileId>,
+    ) {
+        let allocated = self.allocated_file_ids.entry(incarnation).or_default();
+        if !self.allocated_versions.insert((incarnation, version))
+            || !file_ids.clone().all(|id| allocated.insert(id))
+        {
+            self.violations.push(format!(
+                "version {version} or file ids {file_ids:?} were issued twice"
+            ));
+        }
+    }
+}

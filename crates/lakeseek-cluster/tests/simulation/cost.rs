@@ -1,0 +1,86 @@
+//! Request counts and confirmation latency, in simulated time. `--nocapture` prints the figures.
+
+use std::time::Duration;
+
+use lakeseek_types::Roles;
+use tokio::time::sleep;
+
+use crate::nodes::Simulation;
+use crate::world::Traffic;
+
+/// Runs for `duration_s`, checks the confirmation targets, and returns that period's traffic.
+async fn measure_period(simulation: &Simulation, name: &str, duration_s: u64) -> Traffic {
+    sleep(Duration::from_secs(duration_s)).await;
+    let lookups = std::mem::take(&mut simulation.world.auditor.lock().lookups);
+    let traffic = std::mem::take(&mut *simulation.world.traffic.lock());
+    let read_count: u64 = traffic.read_counts.values().sum();
+    let gets_per_lookup = read_count as f64 / lookups.count_answers() as f64;
+    let peak_head_reads = *traffic.head_reads_by_second.values().max().unwrap();
+    let (share, p99) = (
+        lookups.compute_confirmed_share(),
+        lookups.compute_confirmation_p99(),
+    );
+    println!(
+        "{name}: {} lookups/s, {:.2}% confirmed with p99 {p99:?}; {gets_per_lookup:.4} GET per lookup, {} GET/s, \
+         peak {peak_head_reads} head GET/s, {} PUTs; busiest node {} calls/s, {} reply bytes/s, {} connections",
+        lookups.count_answers() / duration_s,
+        share * 100.0,
+        read_count / duration_s,
+        traffic.write_count,
+        traffic.calls_by_receiver.values().max().unwrap() / duration_s,
+        traffic.reply_bytes / duration_s,
+        traffic.connections.len(),
+    );
+    assert_eq!(lookups.refusal_count, 0);
+    assert!(p99 <= Duration::from_millis(55));
+    assert!(share < 0.05);
+    assert!(gets_per_lookup < 0.02);
+    assert!(peak_head_reads < 5500);
+    traffic
+}
+
+#[test]
+fn confirmations_are_rare_fast_and_cheap_at_2500_lookups_per_second_per_node() {
+    Simulation::run(0, async |simulation| {
+        simulation.workload.batch_interval_ms = 2;
+        simulation.workload.lookups_per_batch = 5;
+        simulation.add_nodes(3, Roles::ALL);
+        simulation.wait_until_stable().await;
+        measure_period(simulation, "3 busy nodes", 600).await;
+    });
+}
+
+#[test]
+fn traffic_of_1000_nodes_is_linear_through_the_loss_of_the_leader_and_100_nodes() {
+    const NODE_COUNT: u64 = 1000;
+    const PERIOD_S: u64 = 20;
+    let check_traffic = |traffic: Traffic| {
+        assert!(
+            traffic
+                .calls_by_receiver
+                .values()
+                .all(|count| *count < 2 * NODE_COUNT * PERIOD_S)
+        );
+        assert!(traffic.reply_bytes < 2000 * NODE_COUNT * PERIOD_S);
+        assert!((traffic.connections.len() as u64) < 8 * NODE_COUNT);
+        assert!(traffic.write_count < 5 * PERIOD_S);
+    };
+    Simulation::run(0, async |simulation| {
+        simulation.workload.batch_interval_ms = 25;
+        simulation.workload.lookups_per_batch = 3;
+        simulation.add_nodes(NODE_COUNT as usize, Roles::ALL);
+        simulation.wait_until_stable().await;
+        check_traffic(measure_period(simulation, "1,000 nodes", PERIOD_S).await);
+
+        (0..100)
+            .chain(simulation.list_leaders())
+            .for_each(|node| simulation.kill_node(node));
+        let (failover, traffic) = futures::join!(
+            simulation.wait_for_publication(15),
+            measure_period(simulation, "1,000 nodes, 101 killed", PERIOD_S),
+        );
+        println!("first publication after {failover:?}");
+        check_traffic(traffic);
+        assert!(simulation.has_converged_membership());
+    });
+}

@@ -1,0 +1,16 @@
+//! Deterministic simulation of the real cluster code, with seeded scheduling, clocks and faults.
+//!
+//! Replay one seed, or run more than the default 300:
+//!
+//! ```text
+//! LAKESEEK_SIMULATION_SEEDS=17 cargo test -p lakeseek-cluster --test simulation linearizable
+//! LAKESEEK_SIMULATION_SEEDS=0..20000 cargo test -p lakeseek-cluster --test simulation linearizable
+//! ```
+
+mod auditor;
+mod cost;
+mod executor;
+mod nodes;
+mod random_faults;
+mod scenarios;
+mod world;

@@ -1,0 +1,314 @@
+//! Simulated nodes: the real `Cluster`, a publisher while it leads, and a stream of lookups.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use lakeseek_cluster::rpc::Router;
+use lakeseek_cluster::{Cluster, ClusterError, Environment, HeadWatcher, IndexProgress, Runtime};
+use lakeseek_types::{NodeId, NodeInfo, Roles, Version};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use crate::executor::{Executor, ProcessId, ProcessState};
+use crate::world::{NodeIndex, Process, World};
+
+pub const INDEX: &str = "history";
+pub const SERVE_ONLY: Roles = Roles {
+    serve: true,
+    index: false,
+};
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy)]
+pub struct Workload {
+    pub commit_interval: Duration,
+    /// Each node receives `lookups_per_batch` lookups at this mean interval.
+    pub batch_interval_ms: u64,
+    pub lookups_per_batch: u32,
+}
+
+impl Default for Workload {
+    fn default() -> Self {
+        Self {
+            commit_interval: Duration::from_secs(5),
+            batch_interval_ms: 20,
+            lookups_per_batch: 1,
+        }
+    }
+}
+
+pub struct Node {
+    pub info: NodeInfo,
+    pub process: ProcessId,
+    cluster: Arc<OnceLock<Cluster>>,
+}
+
+pub struct Simulation {
+    pub world: Arc<World>,
+    pub workload: Workload,
+    pub nodes: BTreeMap<NodeIndex, Node>,
+}
+
+impl Simulation {
+    /// Runs `scenario` in simulated time, and panics if the auditor then holds a violation.
+    pub fn run<T>(seed: u64, scenario: impl AsyncFnOnce(&mut Self) -> T) -> T {
+        let executor = Arc::<Executor>::default();
+        executor.run(seed, async {
+            let world = Arc::new(World::new(executor.clone(), seed));
+            let mut simulation = Self {
+                world,
+                workload: Workload::default(),
+                nodes: BTreeMap::new(),
+            };
+            let result = scenario(&mut simulation).await;
+            assert_eq!(simulation.world.auditor.lock().violations.first(), None);
+            simulation
+                .nodes
+                .keys()
+                .for_each(|index| simulation.kill_node(*index));
+            result
+        })
+    }
+
+    pub fn add_nodes(&mut self, count: usize, roles: Roles) {
+        for _ in 0..count {
+            self.start_node(self.nodes.len(), self.generate_node_id(), roles);
+        }
+    }
+
+    pub fn generate_node_id(&self) -> NodeId {
+        self.world.sample_index(1 << 53) as NodeId
+    }
+
+    pub fn start_node(&mut self, index: NodeIndex, id: NodeId, roles: Roles) {
+        let url = format!("http://node-{index}.example:7070");
+        let info = NodeInfo {
+            id,
+            url,
+            rpc_address: index.to_string(),
+            zone: String::new(),
+            roles,
+        };
+        let process = Arc::new(Process::new(self.world.clone(), index));
+        let router = Arc::<Router>::default();
+        self.world
+            .endpoints
+            .lock()
+            .insert(index, (process.id, router.clone()));
+        let environment = Environment {
+            runtime: process.clone(),
+            store: process.clone(),
+            transport: process.clone(),
+            router,
+        };
+        let (slot, workload) = (Arc::<OnceLock<Cluster>>::default(), self.workload);
+        self.nodes.insert(
+            index,
+            Node {
+                info: info.clone(),
+                process: process.id,
+                cluster: slot.clone(),
+            },
+        );
+        self.world.executor.spawn(Some(process.id), async move {
+            let cluster = Cluster::start_in(info, environment).await;
+            let cluster = slot.get_or_init(|| cluster);
+            futures::join!(
+                send_lookups(&process, cluster.open_head(INDEX), workload),
+                publish_while_leading(&process, cluster, workload),
+            );
+        });
+    }
+
+    pub fn restart_node(&mut self, index: NodeIndex) {
+        self.kill_node(index);
+        let NodeInfo { id, roles, .. } = self.nodes[&index].info;
+        self.start_node(index, id, roles);
+    }
+
+    pub fn kill_node(&self, index: NodeIndex) {
+        self.set_node_state(index, ProcessState::Killed);
+        // The process never runs again; this only releases its memory.
+        self.nodes[&index].cluster.get().map(Cluster::stop);
+    }
+
+    pub fn set_node_state(&self, index: NodeIndex, state: ProcessState) {
+        self.world
+            .executor
+            .set_state(self.nodes[&index].process, state);
+    }
+
+    pub fn get_cluster(&self, index: NodeIndex) -> &Cluster {
+        self.nodes[&index]
+            .cluster
+            .get()
+            .expect("the node has started")
+    }
+
+    pub fn list_nodes(&self, state: ProcessState) -> Vec<NodeIndex> {
+        let has_state =
+            |index: &NodeIndex| self.world.executor.get_state(self.nodes[index].process) == state;
+        self.nodes.keys().copied().filter(has_state).collect()
+    }
+
+    pub fn list_leaders(&self) -> Vec<NodeIndex> {
+        let mut indexes = self.list_nodes(ProcessState::Running);
+        indexes.retain(|index| {
+            self.nodes[index]
+                .cluster
+                .get()
+                .is_some_and(|cluster| cluster.leadership().borrow().is_some())
+        });
+        indexes
+    }
+
+    pub fn get_active_version(&self) -> Option<Version> {
+        self.world.auditor.lock().active_version
+    }
+
+    /// Returns whether every running node lists exactly the running nodes.
+    pub fn has_converged_membership(&self) -> bool {
+        let running = self.list_nodes(ProcessState::Running);
+        let mut expected: Vec<_> = running
+            .iter()
+            .map(|index| self.nodes[index].info.clone())
+            .collect();
+        expected.sort_by_key(|info| info.id);
+        running.iter().all(|index| {
+            self.nodes[index]
+                .cluster
+                .get()
+                .is_some_and(|cluster| **cluster.members().borrow() == expected)
+        })
+    }
+
+    /// Returns the simulated time until `condition` held.
+    pub async fn wait_until(
+        &self,
+        description: &str,
+        timeout_s: u64,
+        condition: impl Fn(&Self) -> bool,
+    ) -> Duration {
+        let started_at = Instant::now();
+        while !condition(self) {
+            assert!(
+                started_at.elapsed().as_secs() < timeout_s,
+                "no {description} within {timeout_s} simulated seconds"
+            );
+            sleep(Duration::from_millis(100)).await;
+        }
+        started_at.elapsed()
+    }
+
+    /// Returns the simulated time until a call to `publish` next returned.
+    pub async fn wait_for_publication(&self, timeout_s: u64) -> Duration {
+        let count_publications =
+            |simulation: &Self| simulation.world.auditor.lock().publication_count;
+        let initial_count = count_publications(self);
+        self.wait_until("publication", timeout_s, |simulation| {
+            count_publications(simulation) > initial_count
+        })
+        .await
+    }
+
+    /// Waits for a working cluster, then resets the statistics.
+    pub async fn wait_until_stable(&self) {
+        self.wait_until("converged membership", 30, Self::has_converged_membership)
+            .await;
+        self.wait_for_publication(30).await;
+        self.wait_until("single leader", 15, |simulation| {
+            simulation.list_leaders().len() == 1
+        })
+        .await;
+        let version = self.get_active_version();
+        for index in self.list_nodes(ProcessState::Running) {
+            let head = self.get_cluster(index).open_head(INDEX);
+            self.wait_until("lease", 10, |_| head.get_lease() >= version)
+                .await;
+        }
+        self.world.auditor.lock().lookups = Default::default();
+        *self.world.traffic.lock() = Default::default();
+    }
+}
+
+async fn publish_while_leading(process: &Process, cluster: &Cluster, workload: Workload) {
+    let mut leadership = cluster.leadership();
+    loop {
+        let epoch = leadership.wait_for(Option::is_some).await.unwrap().unwrap();
+        // The term is not watched from here on, so only the head can stop a deposed publisher.
+        let _ = publish_versions(process, cluster, epoch, workload).await;
+        sleep(Duration::from_millis(500)).await;
+    }
+}
+
+async fn publish_versions(
+    process: &Process,
+    cluster: &Cluster,
+    epoch: u64,
+    workload: Workload,
+) -> Result<(), ClusterError> {
+    let auditor = &process.world.auditor;
+    let mut publisher = cluster.open_publisher(INDEX, epoch).await?;
+    loop {
+        // The jitter keeps commits out of phase with the polls.
+        let next_commit =
+            Instant::now() + workload.commit_interval + process.world.sample_duration(0..100);
+        let synced_at_unix_ms = process.get_unix_time().as_millis() as u64;
+        let (version, file_ids) = publisher
+            .allocate(process.world.sample_index(4) as u64)
+            .await?;
+        auditor
+            .lock()
+            .record_allocation(publisher.get_state().incarnation, version, file_ids);
+        publisher.publish(version, synced_at_unix_ms).await?;
+        auditor.lock().record_answer(None, version);
+        auditor.lock().publication_count += 1;
+        cluster.report_progress(
+            INDEX,
+            IndexProgress {
+                version: Some(version),
+                synced_at_unix_ms,
+                ..Default::default()
+            },
+        );
+        sleep_until(next_commit).await;
+    }
+}
+
+async fn send_lookups(process: &Process, head: HeadWatcher, workload: Workload) {
+    loop {
+        sleep(
+            process
+                .world
+                .sample_duration(1..2 * workload.batch_interval_ms),
+        )
+        .await;
+        for _ in 0..workload.lookups_per_batch {
+            start_lookup(process, &head);
+        }
+    }
+}
+
+fn start_lookup(process: &Process, head: &HeadWatcher) {
+    let mut auditor = process.world.auditor.lock();
+    let active_at_arrival = auditor.active_version;
+    if let Some(version) = head.get_lease() {
+        auditor.lookups.leased_count += 1;
+        return auditor.record_answer(active_at_arrival, version);
+    }
+    let (head, world) = (head.clone(), process.world.clone());
+    let (arrival, started_at) = (process.now(), Instant::now());
+    process.spawn(Box::pin(async move {
+        let result = timeout(LOOKUP_TIMEOUT, head.confirm(arrival)).await;
+        let mut auditor = world.auditor.lock();
+        if let Ok(Ok(version)) = result {
+            auditor
+                .lookups
+                .confirmation_latencies
+                .push(started_at.elapsed());
+            auditor.record_answer(active_at_arrival, version);
+        } else {
+            auditor.lookups.refusal_count += 1;
+        }
+    }));
+}

@@ -1,0 +1,163 @@
+//! Random overlapping faults. Safety must hold throughout, and the cluster must recover afterwards.
+
+use std::hash::Hasher;
+use std::ops::Range;
+use std::panic::catch_unwind;
+
+use lakeseek_types::Roles;
+use tokio::time::sleep;
+
+use crate::executor::ProcessState;
+use crate::nodes::{SERVE_ONLY, Simulation};
+use crate::world::{Conditions, HEAD_PATH, NodeIndex};
+
+const DEFAULT_SEEDS: Range<u64> = 0..300;
+const FAULTS_PER_SEED: usize = 30;
+
+/// Returns the digest of the run's trace.
+fn run_seed(seed: u64) -> u64 {
+    Simulation::run(seed, async |simulation| {
+        let world = simulation.world.clone();
+        simulation.workload.commit_interval = world.sample_duration(0..5000);
+        simulation.add_nodes(1 + world.sample_index(3), Roles::ALL);
+        // Some clusters are large enough to need relays.
+        simulation.add_nodes(
+            if seed.is_multiple_of(15) {
+                38
+            } else {
+                world.sample_index(4)
+            },
+            SERVE_ONLY,
+        );
+        for _ in 0..FAULTS_PER_SEED {
+            sleep(world.sample_duration(1..5000)).await;
+            // Versions increase across a lost store only if wall clocks are right or a node survives.
+            inject_fault(simulation, seed.is_multiple_of(2));
+        }
+        remove_faults(simulation);
+        simulation.wait_until_stable().await;
+        world.trace.lock().finish()
+    })
+}
+
+fn inject_fault(simulation: &mut Simulation, may_lose_store: bool) {
+    let world = simulation.world.clone();
+    let node_count = simulation.nodes.len();
+    let leader = simulation
+        .list_leaders()
+        .pop()
+        .filter(|_| world.sample_bool(0.5));
+    let node = leader.unwrap_or(world.sample_index(node_count));
+    match world.sample_index(20) {
+        0 => simulation.kill_node(node),
+        1 => simulation.restart_node(node),
+        2 => {
+            simulation.kill_node(node);
+            simulation.start_node(
+                node,
+                simulation.generate_node_id(),
+                simulation.nodes[&node].info.roles,
+            );
+        }
+        3 => (0..node_count).for_each(|node| simulation.restart_node(node)),
+        4..=6 => simulation.set_node_state(node, ProcessState::Paused),
+        7 | 8 => partition_node(simulation, node),
+        9 => drop(world.conditions.lock().nodes_without_store.insert(node)),
+        10 => world.conditions.lock().store_fault_rate = [0.02, 0.2, 1.0][world.sample_index(3)],
+        11 => world.conditions.lock().network_fault_rate = 0.2,
+        12 if may_lose_store => damage_store(simulation),
+        12 => {
+            let error_s = world.sample_index(7200) as f64 - 3600.0;
+            world
+                .conditions
+                .lock()
+                .wall_clock_errors_s
+                .insert(node, error_s);
+        }
+        13 => resume_nodes(simulation),
+        14..=16 => remove_faults(simulation),
+        _ => {}
+    }
+}
+
+/// Blocks a node's outgoing messages, its incoming ones, or both.
+fn partition_node(simulation: &Simulation, node: NodeIndex) {
+    let directions = [0..1, 1..2, 0..2][simulation.world.sample_index(3)].clone();
+    let links = &mut simulation.world.conditions.lock().blocked_links;
+    for &peer in simulation.nodes.keys() {
+        links.extend(&[(node, peer), (peer, node)][directions.clone()]);
+    }
+}
+
+fn damage_store(simulation: &Simulation) {
+    let world = &simulation.world;
+    let path = [HEAD_PATH, "cluster/leader", "cluster/members"][world.sample_index(3)];
+    let mut objects = world.objects.lock();
+    match world.sample_index(3) {
+        0 => objects.clear(),
+        1 => drop(objects.remove(path)),
+        _ => drop(objects.insert(
+            path.into(),
+            format!("corrupt at {:?}", world.started_at.elapsed()).into(),
+        )),
+    }
+}
+
+fn resume_nodes(simulation: &Simulation) {
+    for node in simulation.list_nodes(ProcessState::Paused) {
+        simulation.set_node_state(node, ProcessState::Running);
+    }
+}
+
+fn remove_faults(simulation: &mut Simulation) {
+    *simulation.world.conditions.lock() = Conditions::default();
+    resume_nodes(simulation);
+    for node in simulation.list_nodes(ProcessState::Killed) {
+        simulation.restart_node(node);
+    }
+}
+
+fn parse_seeds(text: &str) -> Range<u64> {
+    let parse_seed = |text: &str| {
+        text.parse::<u64>()
+            .expect("LAKESEEK_SIMULATION_SEEDS is N or START..END")
+    };
+    match text.split_once("..") {
+        Some((start, end)) => parse_seed(start)..parse_seed(end),
+        None => parse_seed(text)..parse_seed(text) + 1,
+    }
+}
+
+#[test]
+fn answers_are_linearizable_under_faults_and_the_cluster_recovers() {
+    let seeds =
+        std::env::var("LAKESEEK_SIMULATION_SEEDS").map_or(DEFAULT_SEEDS, |text| parse_seeds(&text));
+    let thread_count = std::thread::available_parallelism()
+        .map_or(1, usize::from)
+        .min(8);
+    let failed_seeds: Vec<_> = std::thread::scope(|scope| {
+        let spawn_worker = |offset| {
+            let seeds = seeds.clone().skip(offset).step_by(thread_count);
+            scope.spawn(|| {
+                Vec::from_iter(seeds.filter(|seed| catch_unwind(|| run_seed(*seed)).is_err()))
+            })
+        };
+        let workers: Vec<_> = (0..thread_count).map(spawn_worker).collect();
+        workers
+            .into_iter()
+            .flat_map(|worker| worker.join().unwrap())
+            .collect()
+    });
+    assert!(
+        failed_seeds.is_empty(),
+        "seeds {failed_seeds:?} failed; replay one with LAKESEEK_SIMULATION_SEEDS=N"
+    );
+}
+
+#[test]
+fn equal_seeds_give_equal_traces() {
+    for seed in 0..6 {
+        assert_eq!(run_seed(seed), run_seed(seed), "seed {seed}");
+    }
+    assert_ne!(run_seed(1), run_seed(2));
+}

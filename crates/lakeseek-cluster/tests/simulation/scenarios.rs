@@ -1,0 +1,256 @@
+//! One failure at a time, with limits on simulated recovery time.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use lakeseek_cluster::{ClusterError, IndexProgress};
+use lakeseek_types::Roles;
+use tokio::time::sleep;
+
+use crate::executor::ProcessState;
+use crate::nodes::{INDEX, SERVE_ONLY, Simulation};
+use crate::world::{HEAD_PATH, NodeIndex};
+
+const SERVING_NODE: NodeIndex = 3;
+
+/// Runs `scenario` on several seeds, with three indexers and a serving node, and passes it the leader.
+fn run_scenario(scenario: impl AsyncFn(&mut Simulation, NodeIndex)) {
+    for seed in 0..20 {
+        Simulation::run(seed, async |simulation| {
+            simulation.add_nodes(3, Roles::ALL);
+            simulation.add_nodes(1, SERVE_ONLY);
+            simulation.wait_until_stable().await;
+            sleep(simulation.world.sample_duration(0..5000)).await;
+            let leader = simulation.list_leaders()[0];
+            scenario(simulation, leader).await;
+        });
+    }
+}
+
+fn count_refusals(simulation: &Simulation) -> u64 {
+    simulation.world.auditor.lock().lookups.refusal_count
+}
+
+fn get_incarnation(simulation: &Simulation) -> u64 {
+    simulation
+        .get_cluster(SERVING_NODE)
+        .open_head(INDEX)
+        .get_latest()
+        .unwrap()
+        .incarnation
+}
+
+#[test]
+fn new_leader_publishes_within_15_seconds() {
+    let faults: [(&str, fn(&Simulation, NodeIndex)); 3] = [
+        ("killed", Simulation::kill_node),
+        ("paused", |simulation, leader| {
+            simulation.set_node_state(leader, ProcessState::Paused)
+        }),
+        ("cut off from the store", |simulation, leader| {
+            simulation
+                .world
+                .conditions
+                .lock()
+                .nodes_without_store
+                .extend([leader])
+        }),
+    ];
+    for (name, inject_fault) in faults {
+        run_scenario(async |simulation, leader| {
+            inject_fault(simulation, leader);
+            println!(
+                "leader {name}: {:?}",
+                simulation.wait_for_publication(15).await
+            );
+        });
+    }
+}
+
+#[test]
+fn restarted_leader_leads_again_without_waiting_for_the_timeout() {
+    run_scenario(async |simulation, leader| {
+        simulation.restart_node(leader);
+        simulation
+            .wait_until("leader", 2, |simulation| {
+                simulation.list_leaders() == [leader]
+            })
+            .await;
+    });
+}
+
+#[test]
+fn rolling_restart_hands_over_leadership_and_refuses_no_lookup() {
+    run_scenario(async |simulation, _| {
+        for node in 0..simulation.nodes.len() {
+            simulation.get_cluster(node).leave().await;
+            simulation.kill_node(node);
+            let has_recovered = |simulation: &Simulation| {
+                simulation.list_leaders().len() == 1 && simulation.has_converged_membership()
+            };
+            simulation.wait_until("handover", 4, has_recovered).await;
+            simulation.restart_node(node);
+            simulation.wait_until("rejoin", 4, has_recovered).await;
+        }
+        assert_eq!(count_refusals(simulation), 0);
+    });
+}
+
+#[test]
+fn nodes_serve_join_and_report_lag_with_all_indexers_down() {
+    run_scenario(async |simulation, _| {
+        (0..SERVING_NODE).for_each(|node| simulation.kill_node(node));
+        simulation.add_nodes(2, SERVE_ONLY);
+        simulation
+            .wait_until(
+                "converged membership",
+                25,
+                Simulation::has_converged_membership,
+            )
+            .await;
+        sleep(Duration::from_secs(60)).await;
+        for node in simulation.list_nodes(ProcessState::Running) {
+            let cluster = simulation.get_cluster(node);
+            let head = cluster.open_head(INDEX);
+            assert_eq!(
+                (cluster.get_leader(), head.get_lease()),
+                (None, simulation.get_active_version())
+            );
+            assert!(
+                (60_000..100_000).contains(&head.get_freshness(head.get_lease().unwrap()).lag_ms)
+            );
+        }
+        simulation.restart_node(0);
+        simulation.wait_for_publication(5).await;
+        assert_eq!(count_refusals(simulation), 0);
+    });
+}
+
+#[test]
+fn statuses_reach_the_leader_and_progress_reaches_a_partitioned_node() {
+    run_scenario(async |simulation, leader| {
+        let (leader_cluster, follower) = (
+            simulation.get_cluster(leader),
+            simulation.get_cluster(SERVING_NODE),
+        );
+        follower.set_status("loaded", "7".into());
+        let expected = [(follower.node().id, Bytes::from("7"))];
+        simulation
+            .wait_until("status", 1, |_| {
+                leader_cluster.get_statuses("loaded") == expected
+            })
+            .await;
+
+        let head = follower.open_head(INDEX);
+        for reason in ["sent by heartbeat", "read from the store"] {
+            simulation.wait_for_publication(10).await;
+            leader_cluster.report_progress(
+                INDEX,
+                IndexProgress {
+                    stale_reason: Some(reason.into()),
+                    ..Default::default()
+                },
+            );
+            simulation
+                .wait_until(reason, 4, |_| {
+                    head.get_freshness(0).stale_reason.as_deref() == Some(reason)
+                })
+                .await;
+            simulation
+                .world
+                .conditions
+                .lock()
+                .blocked_links
+                .insert((SERVING_NODE, leader));
+        }
+    });
+}
+
+#[test]
+fn publisher_is_fenced_by_its_successor_and_rejects_unallocated_versions() {
+    Simulation::run(0, async |simulation| {
+        simulation.add_nodes(1, SERVE_ONLY);
+        sleep(Duration::from_secs(2)).await;
+        let cluster = simulation.get_cluster(0);
+        let mut first = cluster.open_publisher(INDEX, 1).await.unwrap();
+        let (version, _) = first.allocate(1).await.unwrap();
+        let mut second = cluster.open_publisher(INDEX, 2).await.unwrap();
+        assert!(matches!(
+            first.publish(version, 0).await,
+            Err(ClusterError::Fenced { .. })
+        ));
+        assert!(matches!(
+            first.check_fence().await,
+            Err(ClusterError::Fenced { .. })
+        ));
+        assert!(matches!(
+            cluster.open_publisher(INDEX, 1).await,
+            Err(ClusterError::Fenced { .. })
+        ));
+        assert!(matches!(
+            second.publish(version + 1, 0).await,
+            Err(ClusterError::InvalidVersion { .. })
+        ));
+        second.check_fence().await.unwrap();
+    });
+}
+
+#[test]
+fn restored_lost_or_corrupt_store_starts_a_new_incarnation() {
+    run_scenario(async |simulation, _| {
+        let backup = simulation.world.objects.lock().clone();
+        let corrupt = [(HEAD_PATH.to_owned(), Bytes::from("corrupt"))];
+        for objects in [backup, [].into(), corrupt.into()] {
+            sleep(Duration::from_secs(12)).await;
+            let incarnation = get_incarnation(simulation);
+            *simulation.world.objects.lock() = objects;
+            simulation
+                .wait_until("new incarnation", 6, |simulation| {
+                    get_incarnation(simulation) != incarnation
+                })
+                .await;
+            simulation.wait_until_stable().await;
+        }
+    });
+}
+
+#[test]
+fn corruption_in_transit_keeps_the_incarnation() {
+    run_scenario(async |simulation, _| {
+        let incarnation = get_incarnation(simulation);
+        simulation.world.conditions.lock().store_fault_rate = 0.4;
+        sleep(Duration::from_secs(60)).await;
+        simulation.world.conditions.lock().store_fault_rate = 0.0;
+        simulation.wait_until_stable().await;
+        assert_eq!(get_incarnation(simulation), incarnation);
+    });
+}
+
+/// Shows that the auditor detects stale answers, and why leases need `CLOCK_BOOTTIME`.
+#[test]
+fn clock_that_stops_during_a_pause_causes_stale_answers() {
+    Simulation::run(0, async |simulation| {
+        simulation.workload.batch_interval_ms = 1;
+        simulation.add_nodes(1, SERVE_ONLY);
+        simulation.add_nodes(1, Roles::ALL);
+        simulation.wait_until_stable().await;
+        simulation
+            .world
+            .conditions
+            .lock()
+            .blocked_links
+            .insert((1, 0));
+        simulation.set_node_state(0, ProcessState::Paused);
+        let pause = simulation.wait_for_publication(10).await;
+        simulation
+            .world
+            .conditions
+            .lock()
+            .uncounted_time
+            .insert(simulation.nodes[&0].process, pause);
+        simulation.set_node_state(0, ProcessState::Running);
+        sleep(Duration::from_secs(1)).await;
+        let violations = std::mem::take(&mut simulation.world.auditor.lock().violations);
+        assert!(violations[0].starts_with("stale answer"));
+    });
+}

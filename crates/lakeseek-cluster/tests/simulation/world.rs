@@ -1,0 +1,334 @@
+//! The simulated clocks, store and network that each process's `Environment` is made of.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{DefaultHasher, Hash};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use lakeseek_cluster::rpc::{Reply, Router, Transport};
+use lakeseek_cluster::{BootTime, Runtime, Store};
+use lakeseek_storage::ETag;
+use parking_lot::Mutex;
+use rand::prelude::*;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep};
+
+use crate::auditor::Auditor;
+use crate::executor::{Executor, ProcessId, ProcessState};
+
+pub const HEAD_PATH: &str = "indexes/history/head";
+const START_UNIX_TIME: Duration = Duration::from_secs(1_800_000_000);
+
+pub type NodeIndex = usize;
+
+/// The faults in effect.
+#[derive(Default)]
+pub struct Conditions {
+    /// The probability of each of: a failed request, a lost reply, a flipped bit, a false conflict.
+    pub store_fault_rate: f64,
+    /// The probability that a message is lost, and that it is delayed by up to 3 s.
+    pub network_fault_rate: f64,
+    pub nodes_without_store: BTreeSet<NodeIndex>,
+    /// Pairs of sender and receiver.
+    pub blocked_links: BTreeSet<(NodeIndex, NodeIndex)>,
+    pub wall_clock_errors_s: BTreeMap<NodeIndex, f64>,
+    /// Time that a process's monotonic clock did not count. This breaks a protocol assumption.
+    pub uncounted_time: BTreeMap<ProcessId, Duration>,
+}
+
+#[derive(Default)]
+pub struct Traffic {
+    pub read_counts: BTreeMap<String, u64>,
+    pub write_count: u64,
+    pub head_reads_by_second: BTreeMap<u64, u64>,
+    pub calls_by_receiver: BTreeMap<NodeIndex, u64>,
+    pub reply_bytes: u64,
+    pub connections: BTreeSet<(NodeIndex, NodeIndex)>,
+}
+
+pub struct World {
+    pub executor: Arc<Executor>,
+    pub started_at: Instant,
+    pub random: Mutex<StdRng>,
+    pub objects: Mutex<BTreeMap<String, Bytes>>,
+    pub endpoints: Mutex<BTreeMap<NodeIndex, (ProcessId, Arc<Router>)>>,
+    pub conditions: Mutex<Conditions>,
+    pub traffic: Mutex<Traffic>,
+    pub auditor: Mutex<Auditor>,
+    /// A digest of the time and content of every write and call.
+    pub trace: Mutex<DefaultHasher>,
+}
+
+impl World {
+    pub fn new(executor: Arc<Executor>, seed: u64) -> Self {
+        Self {
+            executor,
+            started_at: Instant::now(),
+            random: Mutex::new(StdRng::seed_from_u64(seed)),
+            objects: Mutex::default(),
+            endpoints: Mutex::default(),
+            conditions: Mutex::default(),
+            traffic: Mutex::default(),
+            auditor: Mutex::default(),
+            trace: Mutex::default(),
+        }
+    }
+
+    pub fn sample_bool(&self, probability: f64) -> bool {
+        self.random.lock().random_bool(probability)
+    }
+
+    pub fn sample_index(&self, count: usize) -> usize {
+        self.random.lock().random_range(0..count)
+    }
+
+    pub fn sample_duration(&self, range_ms: Range<u64>) -> Duration {
+        Duration::from_millis(self.random.lock().random_range(range_ms))
+    }
+
+    /// Returns the delays before and after a request takes effect: 15-40 ms in total, or
+    /// 200-1,000 ms for 1% of requests. A faulty request can outlast its caller's timeout.
+    fn sample_store_delays(&self) -> (Duration, Duration) {
+        let range_ms = match (self.sample_store_fault(), self.sample_bool(0.01)) {
+            (true, _) => 15..6000,
+            (false, true) => 200..1001,
+            (false, false) => 15..41,
+        };
+        let total = self.sample_duration(range_ms);
+        let before = self.sample_duration(1..total.as_millis() as u64);
+        (before, total - before)
+    }
+
+    fn sample_store_fault(&self) -> bool {
+        self.sample_bool(self.conditions.lock().store_fault_rate)
+    }
+
+    /// Waits for a message's transit. Returns false if it is lost.
+    async fn transmit_message(&self, sender: NodeIndex, receiver: NodeIndex) -> bool {
+        let fault_rate = self.conditions.lock().network_fault_rate;
+        let limit_ms = if self.sample_bool(fault_rate) {
+            3000
+        } else {
+            2
+        };
+        sleep(self.sample_duration(1..limit_ms)).await;
+        !self.sample_bool(fault_rate)
+            && !self
+                .conditions
+                .lock()
+                .blocked_links
+                .contains(&(sender, receiver))
+    }
+
+    fn record_event(&self, event: impl Hash) {
+        (self.started_at.elapsed(), event).hash(&mut *self.trace.lock());
+    }
+}
+
+/// Like S3's, the ETag depends only on the content, so a restored object has its old one.
+fn compute_etag(bytes: &Bytes) -> ETag {
+    ETag(xxhash_rust::xxh3::xxh3_64(bytes).to_string())
+}
+
+/// One run of one node.
+#[derive(Clone)]
+pub struct Process {
+    pub world: Arc<World>,
+    pub id: ProcessId,
+    node: NodeIndex,
+    clock_rate: f64,
+    clock_offset: Duration,
+}
+
+impl Process {
+    pub fn new(world: Arc<World>, node: NodeIndex) -> Self {
+        Self {
+            id: world.executor.add_process(),
+            node,
+            // Just inside the 1% that the protocol allows between two nodes.
+            clock_rate: [0.9955, 1.0, 1.0045][world.sample_index(3)],
+            clock_offset: world.sample_duration(60_000..1_000_000_000),
+            world,
+        }
+    }
+
+    fn check_store_connection(&self) -> Result<(), String> {
+        let is_cut_off = self
+            .world
+            .conditions
+            .lock()
+            .nodes_without_store
+            .contains(&self.node);
+        if is_cut_off || self.world.sample_store_fault() {
+            return Err("injected store error".into());
+        }
+        Ok(())
+    }
+
+    fn apply_write(&self, path: String, bytes: Bytes, expected: Option<ETag>) -> Option<ETag> {
+        let mut objects = self.world.objects.lock();
+        if objects.get(&path).map(compute_etag) != expected || self.world.sample_store_fault() {
+            return None;
+        }
+        self.world.record_event(&bytes);
+        if path == HEAD_PATH {
+            self.world.auditor.lock().record_head_write(&bytes);
+        }
+        let etag = compute_etag(&bytes);
+        objects.insert(path, bytes);
+        Some(etag)
+    }
+
+    /// Returns `None` if the request or the reply is lost.
+    async fn deliver_call(
+        &self,
+        receiver: NodeIndex,
+        method: u8,
+        request: Bytes,
+    ) -> Option<Result<Reply, String>> {
+        let world = &self.world;
+        world
+            .transmit_message(self.node, receiver)
+            .await
+            .then_some(())?;
+        let endpoint = world.endpoints.lock().get(&receiver).cloned();
+        let Some((process, router)) =
+            endpoint.filter(|(id, _)| world.executor.get_state(*id) != ProcessState::Killed)
+        else {
+            return Some(Err("connection refused".into()));
+        };
+        world.record_event((self.node, receiver, &request));
+        let (sender, reply) = oneshot::channel();
+        world.executor.spawn(Some(process), async move {
+            drop(sender.send(router.dispatch(method, request).await))
+        });
+        let reply: Reply = reply.await.ok()?;
+        {
+            let mut traffic = world.traffic.lock();
+            *traffic.calls_by_receiver.entry(receiver).or_default() += 1;
+            traffic.reply_bytes += reply.as_ref().map_or(0, Bytes::len) as u64;
+            traffic.connections.insert((self.node, receiver));
+        }
+        world
+            .transmit_message(receiver, self.node)
+            .await
+            .then_some(Ok(reply))
+    }
+}
+
+impl Runtime for Process {
+    fn now(&self) -> BootTime {
+        let uncounted = self
+            .world
+            .conditions
+            .lock()
+            .uncounted_time
+            .get(&self.id)
+            .copied();
+        let elapsed = self.world.started_at.elapsed() - uncounted.unwrap_or_default();
+        BootTime::default() + self.clock_offset + elapsed.mul_f64(self.clock_rate)
+    }
+
+    fn get_unix_time(&self) -> Duration {
+        let error_s = self
+            .world
+            .conditions
+            .lock()
+            .wall_clock_errors_s
+            .get(&self.node)
+            .copied();
+        let exact = START_UNIX_TIME + self.world.started_at.elapsed();
+        error_s.map_or(exact, |error_s| {
+            Duration::from_secs_f64(exact.as_secs_f64() + error_s)
+        })
+    }
+
+    fn generate_random(&self) -> u64 {
+        self.world.random.lock().random()
+    }
+
+    fn spawn(&self, task: BoxFuture<'static, ()>) {
+        self.world.executor.spawn(Some(self.id), task);
+    }
+}
+
+#[async_trait]
+impl Store for Process {
+    async fn read(&self, path: &str) -> Result<Option<(Bytes, ETag)>, String> {
+        let world = &self.world;
+        *world
+            .traffic
+            .lock()
+            .read_counts
+            .entry(path.into())
+            .or_default() += 1;
+        if path == HEAD_PATH {
+            let second = world.started_at.elapsed().as_secs();
+            *world
+                .traffic
+                .lock()
+                .head_reads_by_second
+                .entry(second)
+                .or_default() += 1;
+        }
+        let (before, after) = world.sample_store_delays();
+        sleep(before).await;
+        let object = world.objects.lock().get(path).cloned();
+        sleep(after).await;
+        self.check_store_connection()?;
+        Ok(object.map(|stored| {
+            let mut bytes = stored.to_vec();
+            if world.sample_store_fault() {
+                bytes[world.sample_index(stored.len())] ^= 1;
+            }
+            (bytes.into(), compute_etag(&stored))
+        }))
+    }
+
+    async fn write_if(
+        &self,
+        path: &str,
+        bytes: Bytes,
+        expected: Option<ETag>,
+    ) -> Result<Option<ETag>, String> {
+        self.world.traffic.lock().write_count += 1;
+        let (process, path) = (self.clone(), path.to_owned());
+        let (sender, reply) = oneshot::channel();
+        // The write proceeds even if its caller times out or is killed.
+        self.world.executor.spawn(None, async move {
+            let (before, after) = process.world.sample_store_delays();
+            sleep(before).await;
+            let result = process
+                .check_store_connection()
+                .map(|()| process.apply_write(path, bytes, expected));
+            sleep(after).await;
+            let _ = sender.send(process.check_store_connection().and(result));
+        });
+        reply.await.unwrap()
+    }
+}
+
+impl Transport for Process {
+    fn send(
+        &self,
+        address: &str,
+        method: u8,
+        request: Bytes,
+    ) -> BoxFuture<'static, Result<Reply, String>> {
+        let (process, receiver) = (self.clone(), address.parse().unwrap());
+        let (sender, reply) = oneshot::channel();
+        self.world.executor.spawn(None, async move {
+            let _ = sender.send(process.deliver_call(receiver, method, request).await);
+        });
+        Box::pin(async {
+            match reply.await {
+                Ok(Some(result)) => result,
+                _ => std::future::pending().await,
+            }
+        })
+    }
+}
