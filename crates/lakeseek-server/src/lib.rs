@@ -3,8 +3,15 @@
 pub mod config;
 mod context;
 pub mod covering;
+mod http;
+mod lookup;
+mod node;
 mod node_options;
+pub mod replica;
+mod runtimes;
+pub mod versions;
 
 pub use config::Config;
 pub use context::NodeContext;
+pub use node::run_node;
 pub use node_options::NodeOptions;

@@ -1,0 +1,130 @@
+//! The `rows`, `rows:batch` and `summary` endpoints.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use http::header::ACCEPT;
+use http::request::Parts;
+use http::{HeaderMap, Method};
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use hyper::body::Incoming;
+use lakeseek_types::wire::{ARROW_CONTENT_TYPE, LookupRequest};
+use prometheus::{HistogramVec, IntCounterVec, register_histogram_vec, register_int_counter_vec};
+
+use super::Api;
+use super::response::{HttpResponse, build_answer};
+use crate::config::Limits;
+use crate::lookup::{ErrorCode, Format, LookupError, Operation, Query};
+
+const BODY_TIMEOUT: Duration = Duration::from_secs(30);
+
+static LOOKUPS: LazyLock<IntCounterVec> = LazyLock::new(|| {
+    register_int_counter_vec!(
+        "lakeseek_lookups_total",
+        "Lookups by outcome: ok, cached or the refusal's code",
+        &["index", "outcome"]
+    )
+    .expect("the metric name is unique")
+});
+static DURATION: LazyLock<HistogramVec> = LazyLock::new(|| {
+    let buckets = vec![
+        0.001, 0.005, 0.01, 0.02, 0.03, 0.04, 0.05, 0.06, 0.08, 0.1, 0.15, 0.25, 0.5, 1.0, 2.5, 5.0,
+    ];
+    register_histogram_vec!(
+        "lakeseek_lookup_duration_seconds",
+        "Time from a lookup's arrival to its answer",
+        &["index"],
+        buckets
+    )
+    .expect("the metric name is unique")
+});
+
+pub(super) async fn handle_lookup(
+    api: &Api,
+    index: &str,
+    operation: Operation,
+    head: &Parts,
+    body: Incoming,
+) -> Result<HttpResponse, LookupError> {
+    let service = api.find_index(index)?;
+    let limits = &api.context.config.limits;
+    let result = async {
+        let request = read_request(head, body, limits).await?;
+        let query = Query::new(operation, choose_format(&head.headers), request, limits)?;
+        let _permit = api.admission.admit_lookup()?;
+        let answer = service.answer_query(&query).await?;
+        DURATION
+            .with_label_values(&[index])
+            .observe(query.arrival.elapsed().as_secs_f64());
+        Ok::<_, LookupError>((answer, query.format))
+    }
+    .await;
+    let outcome = match &result {
+        Ok((answer, _)) if answer.is_cached => "cached",
+        Ok(_) => "ok",
+        Err(error) => error.code.into(),
+    };
+    LOOKUPS.with_label_values(&[index, outcome]).inc();
+    result.map(|(answer, format)| build_answer(answer, format))
+}
+
+async fn read_request(
+    head: &Parts,
+    body: Incoming,
+    limits: &Limits,
+) -> Result<LookupRequest, LookupError> {
+    let query_string = head.uri.query().unwrap_or_default();
+    if head.method != Method::POST {
+        // Decoding would replace invalid bytes, and so look up another key.
+        if percent_encoding::percent_decode_str(query_string)
+            .decode_utf8()
+            .is_err()
+        {
+            return Err(ErrorCode::BadRequest.with_message("the query string is not UTF-8"));
+        }
+        let deserializer = serde_urlencoded::Deserializer::new(url::form_urlencoded::parse(
+            query_string.as_bytes(),
+        ));
+        return serde_path_to_error::deserialize(deserializer).map_err(|error| {
+            ErrorCode::BadRequest.with_message(format_args!("invalid query string: {error}"))
+        });
+    }
+    if !query_string.is_empty() {
+        return Err(ErrorCode::BadRequest
+            .with_message("a POST request takes its parameters in the JSON body, not in the URL"));
+    }
+    let collect = Limited::new(body, limits.max_request_size.as_u64() as usize).collect();
+    let bytes = match tokio::time::timeout(BODY_TIMEOUT, collect)
+        .await
+        .unwrap_or_else(|elapsed| Err(elapsed.into()))
+    {
+        Ok(collected) => collected.to_bytes(),
+        Err(error) if error.is::<LengthLimitError>() => {
+            return Err(ErrorCode::RequestTooLarge.with_message(format_args!(
+                "the body exceeds limits.max_request_size ({})",
+                limits.max_request_size
+            )));
+        }
+        Err(error) => {
+            return Err(
+                ErrorCode::BadRequest.with_message(format_args!("cannot read the body: {error}"))
+            );
+        }
+    };
+    serde_json::from_slice(&bytes).map_err(|error| {
+        ErrorCode::BadRequest.with_message(format_args!("invalid JSON body: {error}"))
+    })
+}
+
+fn choose_format(headers: &HeaderMap) -> Format {
+    let accepts_arrow = headers.get_all(ACCEPT).iter().any(|value| {
+        value
+            .to_str()
+            .is_ok_and(|text| text.contains(ARROW_CONTENT_TYPE))
+    });
+    if accepts_arrow {
+        Format::Arrow
+    } else {
+        Format::Json
+    }
+}

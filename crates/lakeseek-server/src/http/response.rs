@@ -1,0 +1,137 @@
+//! Builds HTTP responses.
+
+use bytes::buf::Chain;
+use bytes::{Buf, Bytes};
+use http::header::{CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER};
+use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
+use http_body_util::Full;
+use lakeseek_types::wire::{
+    ARROW_CONTENT_TYPE, ErrorDetail, ErrorResponse, Explain, SnapshotInfo, headers,
+};
+use serde::Serialize;
+
+use crate::lookup::{Answer, Format, LookupError};
+
+const JSON_CONTENT_TYPE: &str = "application/json";
+
+/// The body has three parts, so that a JSON answer wraps its cached rows without copying them.
+pub(super) type HttpResponse = Response<Full<Chain<Chain<Bytes, Bytes>, &'static [u8]>>>;
+
+/// The members of a JSON answer that precede its rows.
+#[derive(Serialize)]
+struct Envelope<'a> {
+    #[serde(flatten)]
+    snapshot: &'a SnapshotInfo,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    explain: Option<&'a Explain>,
+    row_count: u64,
+}
+
+fn build_from_parts(
+    content_type: &'static str,
+    prefix: Bytes,
+    body: Bytes,
+    suffix: &'static [u8],
+) -> HttpResponse {
+    let mut response = Response::new(Full::new(prefix.chain(body).chain(suffix)));
+    *response.headers_mut() = HeaderMap::with_capacity(12);
+    response
+        .headers_mut()
+        .insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
+    response
+        .headers_mut()
+        .insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+    response
+}
+
+pub(super) fn build_response(content_type: &'static str, body: impl Into<Bytes>) -> HttpResponse {
+    build_from_parts(content_type, body.into(), Bytes::new(), b"")
+}
+
+pub(super) fn build_text(text: impl Into<Bytes>) -> HttpResponse {
+    build_response("text/plain; charset=utf-8", text)
+}
+
+pub(super) fn build_json(value: &impl Serialize) -> HttpResponse {
+    build_response(JSON_CONTENT_TYPE, serialize_json(value))
+}
+
+pub(super) fn build_refusal(error: &LookupError) -> HttpResponse {
+    let code: &str = error.code.into();
+    let mut response = build_json(&ErrorResponse {
+        error: ErrorDetail {
+            code: code.into(),
+            message: error.message.clone(),
+        },
+    });
+    *response.status_mut() = error.code.status();
+    if response.status() == StatusCode::SERVICE_UNAVAILABLE {
+        response
+            .headers_mut()
+            .insert(RETRY_AFTER, HeaderValue::from_static("1"));
+    }
+    response
+}
+
+pub(super) fn build_answer(answer: Answer, format: Format) -> HttpResponse {
+    let Answer {
+        snapshot,
+        output,
+        is_cached,
+        explain,
+    } = answer;
+    let mut response = match format {
+        Format::Arrow => build_response(ARROW_CONTENT_TYPE, output.body),
+        Format::Json => {
+            let mut prefix = serialize_json(&Envelope {
+                snapshot: &snapshot,
+                explain: explain.as_ref(),
+                row_count: output.row_count,
+            });
+            prefix.pop();
+            prefix.push(b',');
+            build_from_parts(JSON_CONTENT_TYPE, prefix.into(), output.body, b"}\n")
+        }
+    };
+    let from_text = |text: Option<String>| text.and_then(|text| HeaderValue::try_from(text).ok());
+    let values = [
+        (headers::SNAPSHOT_ID, from_text(snapshot.snapshot_id)),
+        (
+            headers::SNAPSHOT_TIMESTAMP_MS,
+            snapshot
+                .snapshot_timestamp
+                .map(|time| time.timestamp_millis().into()),
+        ),
+        (headers::VERSION, Some(snapshot.version.into())),
+        (
+            headers::STALE,
+            Some(HeaderValue::from_static(if snapshot.stale {
+                "true"
+            } else {
+                "false"
+            })),
+        ),
+        (headers::STALE_REASON, from_text(snapshot.stale_reason)),
+        (headers::LAG_MS, Some(snapshot.lag_ms.into())),
+        (headers::ROW_COUNT, Some(output.row_count.into())),
+        (headers::NEXT_CURSOR, from_text(output.next_cursor)),
+        (
+            headers::CACHE,
+            Some(HeaderValue::from_static(if is_cached {
+                "hit"
+            } else {
+                "miss"
+            })),
+        ),
+    ];
+    response.headers_mut().extend(
+        values
+            .into_iter()
+            .filter_map(|(name, value)| Some((HeaderName::from_static(name), value?))),
+    );
+    response
+}
+
+fn serialize_json(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("wire types are serializable")
+}

@@ -1,0 +1,157 @@
+//! The status, topology, readiness and metrics endpoints.
+//!
+//! A status shows a snapshot under the same rule as a lookup, so it never runs ahead of answers.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use lakeseek_types::wire::{ClusterStatus, ColumnInfo, IndexRouting, IndexStatus, Topology};
+use lakeseek_types::{NodeInfo, Shard, place_shard};
+use prometheus::{GaugeVec, TextEncoder, register_gauge_vec};
+
+use super::Api;
+use crate::lookup::{ErrorCode, IndexService, LookupError};
+use crate::versions::{VersionManifest, VersionState};
+
+const VERSION_TIMEOUT: Duration = Duration::from_secs(2);
+
+static LAG: LazyLock<GaugeVec> = LazyLock::new(|| {
+    register_gauge_vec!(
+        "lakeseek_lag_seconds",
+        "Upper bound on the age of the oldest commit that answers may not reflect",
+        &["index"]
+    )
+    .expect("the metric name is unique")
+});
+
+async fn load_active_state(service: &IndexService) -> Result<Arc<VersionState>, LookupError> {
+    let result = tokio::time::timeout(VERSION_TIMEOUT, service.load_active_state()).await;
+    result.map_err(|_| {
+        ErrorCode::NotReady.with_message("cannot confirm the active version with the index store")
+    })?
+}
+
+pub(super) async fn check_readiness(api: &Api) -> Result<(), LookupError> {
+    if api.draining.is_cancelled() {
+        return Err(ErrorCode::NotReady.with_message("the node is shutting down"));
+    }
+    try_join_all(api.indexes.values().map(load_active_state)).await?;
+    match api
+        .indexes
+        .iter()
+        .find(|(_, service)| !service.prober.is_loaded())
+    {
+        Some((name, _)) => {
+            Err(ErrorCode::NotReady
+                .with_message(format_args!("index {name} is loading its shards")))
+        }
+        None => Ok(()),
+    }
+}
+
+pub(super) async fn describe_cluster(api: &Api) -> ClusterStatus {
+    let cluster = &api.context.cluster;
+    let indexes = join_all(
+        api.indexes
+            .iter()
+            .map(|(name, service)| describe_index(api, name, service)),
+    )
+    .await;
+    ClusterStatus {
+        node_id: cluster.node().id,
+        leader_id: cluster.get_leader().map(|leader| leader.node.id),
+        nodes: cluster.members().borrow().to_vec(),
+        indexes,
+    }
+}
+
+pub(super) async fn describe_index(api: &Api, name: &str, service: &IndexService) -> IndexStatus {
+    let _ = api;
+    let status = IndexStatus {
+        name: name.into(),
+        segments: service.prober.get_segment_status(),
+        ..IndexStatus::default()
+    };
+    let Ok(state) = load_active_state(service).await else {
+        return status;
+    };
+    let VersionManifest {
+        schema,
+        definition,
+        totals,
+        shard_bits,
+        ..
+    } = &*state.manifest;
+    let find_name = |field_id| schema.find_by_id(field_id).map(|field| field.name.clone());
+    let columns = schema.fields.iter().map(|field| ColumnInfo {
+        id: field.id,
+        name: field.name.clone(),
+        type_name: field.field_type.to_string(),
+        required: field.is_required,
+    });
+    IndexStatus {
+        ready: true,
+        snapshot: Some(service.describe_snapshot(&state)),
+        key_column: find_name(definition.key_field_id).unwrap_or_default(),
+        order_column: definition.order_field_id.and_then(find_name),
+        schema: columns.collect(),
+        file_count: totals.file_count,
+        table_bytes: totals.table_bytes,
+        shard_count: 1 << shard_bits,
+        ..status
+    }
+}
+
+pub(super) async fn describe_topology(api: &Api) -> Result<Topology, LookupError> {
+    let nodes = api.context.cluster.members().borrow().to_vec();
+    let states: Vec<_> = api
+        .indexes
+        .iter()
+        .filter_map(|(name, service)| {
+            Some((
+                name.clone(),
+                service.versions.subscribe().borrow().active.clone()?,
+            ))
+        })
+        .collect();
+    // Placement costs shards times nodes, which is too long for a serving thread in a large cluster.
+    let build_topology = move || {
+        let indexes: BTreeMap<_, _> = states
+            .into_iter()
+            .filter_map(|(name, state)| Some((name, build_routing(&state.manifest, &nodes)?)))
+            .collect();
+        Topology { nodes, indexes }
+    };
+    api.context
+        .background
+        .spawn_blocking(build_topology)
+        .await
+        .map_err(|error| ErrorCode::NotReady.with_message(error))
+}
+
+fn build_routing(manifest: &VersionManifest, nodes: &[NodeInfo]) -> Option<IndexRouting> {
+    Some(IndexRouting {
+        key_type: manifest
+            .schema
+            .find_by_id(manifest.definition.key_field_id)?
+            .key_type()?,
+        shard_bits: manifest.shard_bits,
+        replicas: Shard::list_all(manifest.shard_bits)
+            .map(|shard| place_shard(shard, nodes).to_vec())
+            .collect(),
+    })
+}
+
+pub(super) fn render_metrics(api: &Api) -> String {
+    for (name, service) in &api.indexes {
+        if let Some(version) = service.head.get_latest().and_then(|head| head.active) {
+            let lag = Duration::from_millis(service.head.get_freshness(version).lag_ms);
+            LAG.with_label_values(&[name]).set(lag.as_secs_f64());
+        }
+    }
+    TextEncoder
+        .encode_to_string(&prometheus::gather())
+        .expect("registered metrics are valid")
+}

@@ -1,0 +1,48 @@
+//! Paging cursors. They hold no server state, so any node continues any page.
+
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use serde::{Deserialize, Serialize};
+
+use super::error::{ErrorCode, Result};
+
+const FORMAT_VERSION: u8 = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Cursor {
+    /// Of the key, the range and the order.
+    pub query_hash: u64,
+    /// Of the key's entries in the whole range, which identify its rows there.
+    pub history_hash: u128,
+    /// The order value of the previous page's last row.
+    pub last_value: i64,
+}
+
+impl Cursor {
+    pub fn encode(&self) -> String {
+        BASE64_URL_SAFE_NO_PAD
+            .encode(postcard::to_stdvec(&(FORMAT_VERSION, self)).expect("a cursor is serializable"))
+    }
+
+    pub fn decode(text: &str) -> Result<Self> {
+        let bytes = BASE64_URL_SAFE_NO_PAD.decode(text).unwrap_or_default();
+        match postcard::take_from_bytes(&bytes) {
+            Ok(((FORMAT_VERSION, cursor), [])) => Ok(cursor),
+            _ => {
+                Err(ErrorCode::BadRequest
+                    .with_message("cursor is not the next_cursor of an answer"))
+            }
+        }
+    }
+
+    /// Refuses unless the next page and the earlier ones are together exact for one snapshot.
+    pub fn check_continuation(&self, query_hash: u64, history_hash: u128) -> Result<()> {
+        if self.query_hash != query_hash {
+            return Err(ErrorCode::BadRequest
+                .with_message("cursor was issued for another key, from, to or order"));
+        }
+        if self.history_hash != history_hash {
+            return Err(ErrorCode::HistoryChanged.with_message("the key's rows in the range changed since the cursor was issued; restart from the first page"));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,100 @@
+//! Refusals, classified by the client's next action.
+
+use std::fmt::Display;
+
+use arrow::error::ArrowError;
+use http::StatusCode;
+use lakeseek_storage::StorageError;
+use lakeseek_table::SchemaError;
+use lakeseek_types::UnsupportedColumnType;
+
+/// The `code` of a refusal.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum ErrorCode {
+    BadRequest,
+    NotFound,
+    UnknownIndex,
+    MethodNotAllowed,
+    HistoryChanged,
+    RequestTooLarge,
+    KeyTooLong,
+    BatchTooLarge,
+    ResponseTooLarge,
+    SumOverflow,
+    UnsupportedColumn,
+    NotReady,
+    VersionUnavailable,
+    LagExceeded,
+    IndexUnavailable,
+    StorageUnavailable,
+    DataMismatch,
+    Overloaded,
+    Timeout,
+}
+
+impl ErrorCode {
+    pub fn status(self) -> StatusCode {
+        match self {
+            Self::BadRequest => StatusCode::BAD_REQUEST,
+            Self::NotFound | Self::UnknownIndex => StatusCode::NOT_FOUND,
+            Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
+            Self::HistoryChanged => StatusCode::CONFLICT,
+            Self::RequestTooLarge
+            | Self::KeyTooLong
+            | Self::BatchTooLarge
+            | Self::ResponseTooLarge
+            | Self::SumOverflow
+            | Self::UnsupportedColumn => StatusCode::UNPROCESSABLE_ENTITY,
+            Self::NotReady
+            | Self::VersionUnavailable
+            | Self::LagExceeded
+            | Self::IndexUnavailable
+            | Self::StorageUnavailable
+            | Self::DataMismatch
+            | Self::Overloaded
+            | Self::Timeout => StatusCode::SERVICE_UNAVAILABLE,
+        }
+    }
+
+    pub fn with_message(self, message: impl Display) -> LookupError {
+        LookupError {
+            code: self,
+            message: format!("{message:#}"),
+        }
+    }
+}
+
+/// A refusal. The message never contains a key or a row's values.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{message}")]
+pub struct LookupError {
+    pub code: ErrorCode,
+    pub message: String,
+}
+
+pub(super) type Result<T, E = LookupError> = std::result::Result<T, E>;
+
+impl From<StorageError> for LookupError {
+    fn from(error: StorageError) -> Self {
+        ErrorCode::StorageUnavailable.with_message(error)
+    }
+}
+
+impl From<SchemaError> for LookupError {
+    fn from(error: SchemaError) -> Self {
+        ErrorCode::UnsupportedColumn.with_message(error)
+    }
+}
+
+impl From<UnsupportedColumnType> for LookupError {
+    fn from(error: UnsupportedColumnType) -> Self {
+        ErrorCode::UnsupportedColumn.with_message(error)
+    }
+}
+
+impl From<ArrowError> for LookupError {
+    fn from(error: ArrowError) -> Self {
+        ErrorCode::DataMismatch.with_message(error)
+    }
+}

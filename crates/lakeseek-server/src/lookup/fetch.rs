@@ -1,0 +1,311 @@
+//! Reads and decodes the rows of entries, in bounded memory.
+//!
+//! All ranges are read in one round, unless they exceed half of `limits.max_read_memory`; such a
+//! lookup takes several rounds. Large lookups decode on low-priority threads, so that they do not
+//! delay small ones.
+
+use std::num::NonZero;
+use std::sync::Arc;
+
+use anyhow::ensure;
+use arrow::array::{Array, BooleanArray, RecordBatch};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::filter_record_batch;
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use lakeseek_storage::{RangeReader, ReadRequest};
+use lakeseek_types::{ByteRange, KeyColumn, ProbeHit};
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+
+use super::Query;
+use super::error::{ErrorCode, Result};
+use super::plan::FilePlan;
+use super::prepare::PreparedLookup;
+use crate::config::Limits;
+
+/// A lookup within both bounds takes a few milliseconds of CPU at most, and runs inline.
+const MAX_INLINE_BYTES: u64 = 1 << 20;
+const MAX_INLINE_ROWS: u64 = 8_192;
+/// The bytes that one permit of the memory semaphore stands for.
+const PERMIT_BYTES: u64 = 1 << 20;
+
+/// Shared by all indexes of a node.
+pub struct Fetcher {
+    reader: RangeReader,
+    background: Handle,
+    limits: Limits,
+    read_memory: Semaphore,
+    decode_threads: Arc<Semaphore>,
+    thread_count: usize,
+}
+
+/// Names an entry of a prepared lookup.
+#[derive(Clone, Copy)]
+pub(super) struct HitIndex {
+    pub history: usize,
+    pub hit: usize,
+}
+
+pub(super) struct FetchReport {
+    pub read_end: Instant,
+    pub is_large: bool,
+}
+
+struct EntryRead {
+    index: HitIndex,
+    file_plan: Arc<FilePlan>,
+    ranges: Vec<ByteRange>,
+}
+
+impl Fetcher {
+    pub fn new(reader: RangeReader, background: Handle, limits: Limits) -> Self {
+        let thread_count = std::thread::available_parallelism().map_or(1, NonZero::get);
+        Self {
+            reader,
+            background,
+            read_memory: Semaphore::new(
+                limits.max_read_memory.as_u64().div_ceil(PERMIT_BYTES) as usize
+            ),
+            decode_threads: Arc::new(Semaphore::new(thread_count)),
+            thread_count,
+            limits,
+        }
+    }
+
+    /// Passes the matching rows of each of `hits` to `consume`, in order, with the history's index.
+    pub(super) async fn fetch_rows(
+        &self,
+        query: &Query,
+        lookup: &Arc<PreparedLookup>,
+        hits: Vec<HitIndex>,
+        mut consume: impl FnMut(usize, RecordBatch) -> Result<()>,
+    ) -> Result<FetchReport> {
+        let reads: Vec<_> = hits
+            .into_iter()
+            .map(|index| EntryRead::plan(lookup, index))
+            .collect::<Result<_>>()?;
+        let row_count: u64 = reads
+            .iter()
+            .map(|read| read.index.get_hit(lookup).entry.rows.row_count())
+            .sum();
+        let is_large = reads.iter().map(EntryRead::byte_count).sum::<u64>() > MAX_INLINE_BYTES
+            || row_count > MAX_INLINE_ROWS;
+        let mut read_end = lookup.probe_end;
+        if is_large {
+            for round in split_into_rounds(reads, self.limits.max_read_memory.as_u64() / 2) {
+                read_end =
+                    Box::pin(self.fetch_large_round(query, lookup, round, &mut consume)).await?;
+            }
+        } else if !reads.is_empty() {
+            let buffers = self.read_ranges(query, lookup, &reads).await?;
+            read_end = Instant::now();
+            let mut remaining = buffers.as_slice();
+            for read in reads {
+                let (own, rest) = remaining.split_at(read.ranges.len());
+                consume(read.index.history, read.decode(lookup, own)?)?;
+                remaining = rest;
+            }
+        }
+        Ok(FetchReport { read_end, is_large })
+    }
+
+    async fn fetch_large_round(
+        &self,
+        query: &Query,
+        lookup: &Arc<PreparedLookup>,
+        reads: Vec<EntryRead>,
+        consume: &mut impl FnMut(usize, RecordBatch) -> Result<()>,
+    ) -> Result<Instant> {
+        let byte_count = reads
+            .iter()
+            .map(EntryRead::byte_count)
+            .sum::<u64>()
+            .min(self.limits.max_read_memory.as_u64());
+        let reservation = async {
+            Ok(self
+                .read_memory
+                .acquire_many(byte_count.div_ceil(PERMIT_BYTES) as u32)
+                .await)
+        };
+        let _memory = query
+            .limit_to_deadline(
+                ErrorCode::Overloaded,
+                "waiting for limits.max_read_memory",
+                reservation,
+            )
+            .await?;
+        let mut buffers = self.read_ranges(query, lookup, &reads).await?.into_iter();
+        let read_end = Instant::now();
+        let decodes = reads.into_iter().map(|read| {
+            let own: Vec<_> = buffers.by_ref().take(read.ranges.len()).collect();
+            let lookup = lookup.clone();
+            self.run_in_background(query, move || {
+                Ok((read.index.history, read.decode(&lookup, &own)?))
+            })
+        });
+        let mut batches = stream::iter(decodes).buffered(2 * self.thread_count);
+        while let Some((history, batch)) = batches.next().await.transpose()? {
+            consume(history, batch)?;
+        }
+        Ok(read_end)
+    }
+
+    async fn read_ranges(
+        &self,
+        query: &Query,
+        lookup: &PreparedLookup,
+        reads: &[EntryRead],
+    ) -> Result<Vec<Bytes>> {
+        let mut requests = Vec::with_capacity(reads.len());
+        for read in reads {
+            let url = &read.index.get_hit(lookup).file.path;
+            requests.extend(read.ranges.iter().map(|&range| ReadRequest {
+                url: url.clone(),
+                range,
+            }));
+        }
+        Ok(self
+            .reader
+            .read_all(requests, query.build_read_options())
+            .await?)
+    }
+
+    /// Runs the work that follows `fetch_rows`, at the priority that the lookup's size calls for.
+    pub(super) async fn finish_lookup<T: Send + 'static>(
+        &self,
+        query: &Query,
+        report: &FetchReport,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        if report.is_large {
+            return Box::pin(self.run_in_background(query, work)).await;
+        }
+        let result = work();
+        self.reader.record_finish_time(report.read_end.elapsed());
+        result
+    }
+
+    async fn run_in_background<T: Send + 'static>(
+        &self,
+        query: &Query,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let task = async {
+            let permit = self.decode_threads.clone().acquire_owned().await;
+            let handle = self.background.spawn_blocking(move || {
+                let _permit = permit;
+                work()
+            });
+            handle
+                .await
+                .map_err(|error| ErrorCode::DataMismatch.with_message(error))?
+        };
+        query
+            .limit_to_deadline(ErrorCode::Timeout, "decoding", task)
+            .await
+    }
+
+    pub(super) fn check_response_size(&self, byte_count: usize) -> Result<()> {
+        let limit = self.limits.max_response_size;
+        if byte_count as u64 <= limit.as_u64() {
+            return Ok(());
+        }
+        Err(ErrorCode::ResponseTooLarge.with_message(format_args!(
+            "the answer exceeds limits.max_response_size ({limit}); use limit, from, to or columns"
+        )))
+    }
+}
+
+fn split_into_rounds(reads: Vec<EntryRead>, max_round_bytes: u64) -> Vec<Vec<EntryRead>> {
+    let mut rounds: Vec<Vec<EntryRead>> = Vec::new();
+    let mut round_bytes = 0;
+    for read in reads {
+        round_bytes += read.byte_count();
+        match rounds.last_mut() {
+            Some(round) if round_bytes <= max_round_bytes => round.push(read),
+            _ => {
+                round_bytes = read.byte_count();
+                rounds.push(vec![read]);
+            }
+        }
+    }
+    rounds
+}
+
+impl HitIndex {
+    fn get_hit(self, lookup: &PreparedLookup) -> &ProbeHit {
+        &lookup.histories[self.history].hits[self.hit]
+    }
+}
+
+impl EntryRead {
+    fn plan(lookup: &PreparedLookup, index: HitIndex) -> Result<Self> {
+        let hit = index.get_hit(lookup);
+        let file_plan = lookup.plan.plan_file(&hit.file)?;
+        let ranges = file_plan
+            .decoder
+            .list_ranges(&hit.entry.location, &hit.entry.rows);
+        Ok(Self {
+            index,
+            file_plan,
+            ranges,
+        })
+    }
+
+    fn byte_count(&self) -> u64 {
+        self.ranges
+            .iter()
+            .map(|range| u64::from(range.length))
+            .sum()
+    }
+
+    /// Returns the entry's rows that the lookup asks for.
+    fn decode(&self, lookup: &PreparedLookup, buffers: &[Bytes]) -> Result<RecordBatch> {
+        let hit = self.index.get_hit(lookup);
+        let batch = self.decode_verified(lookup, buffers).map_err(|error| {
+            ErrorCode::DataMismatch.with_message(format_args!("{}: {error}", hit.file.path))
+        })?;
+        if lookup.page.covers(&hit.entry.order_bounds) {
+            return Ok(batch);
+        }
+        let Some(values) = lookup.plan.read_order_values(&batch)? else {
+            return Ok(batch);
+        };
+        let mask = BooleanBuffer::collect_bool(values.len(), |row| {
+            lookup
+                .page
+                .contains(values.is_valid(row).then(|| values.value(row)))
+        });
+        Ok(filter_record_batch(&batch, &BooleanArray::from(mask))?)
+    }
+
+    fn decode_verified(
+        &self,
+        lookup: &PreparedLookup,
+        buffers: &[Bytes],
+    ) -> anyhow::Result<RecordBatch> {
+        let ProbeHit { file, entry } = self.index.get_hit(lookup);
+        let stored = self
+            .file_plan
+            .decoder
+            .decode(&entry.location, &entry.rows, buffers)?;
+        let batch = self
+            .file_plan
+            .projection
+            .apply(&stored, &file.partition_values)?;
+        let expected_count = entry.rows.row_count();
+        ensure!(
+            batch.num_rows() as u64 == expected_count,
+            "decoded {} rows; the index lists {expected_count}",
+            batch.num_rows()
+        );
+        let keys = KeyColumn::new(batch.column(lookup.plan.key_index))?;
+        ensure!(
+            keys.contains_only(&lookup.histories[self.index.history].key),
+            "a row that the index lists has another key"
+        );
+        Ok(batch)
+    }
+}

@@ -1,0 +1,179 @@
+//! The first phase of a lookup: interpret the request under one version, and probe the index.
+
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use lakeseek_types::{Key, OrderRange, ProbeHit};
+use tokio::time::Instant;
+use xxhash_rust::xxh3::Xxh3Default;
+
+use super::cursor::Cursor;
+use super::error::{ErrorCode, Result};
+use super::paging::PageRequest;
+use super::plan::ColumnPlan;
+use super::{Operation, Query};
+use crate::replica::Prober;
+use crate::versions::VersionState;
+
+pub(super) struct PreparedLookup {
+    pub plan: Arc<ColumnPlan>,
+    pub page: PageRequest,
+    /// In the order of the request's keys.
+    pub histories: Vec<KeyHistory>,
+    /// Equal for two lookups on an index only if their outputs are equal.
+    pub fingerprint: u128,
+    pub probe_end: Instant,
+}
+
+/// The entries of one key in the requested range.
+pub(super) struct KeyHistory {
+    pub key: Key,
+    pub hits: Vec<ProbeHit>,
+    hash: u128,
+}
+
+impl KeyHistory {
+    async fn probe(
+        prober: &Prober,
+        state: &VersionState,
+        key: Key,
+        range: OrderRange,
+    ) -> Result<Self> {
+        let hits = prober
+            .probe(state, &key, range)
+            .await
+            .map_err(|error| ErrorCode::IndexUnavailable.with_message(error))?;
+        // Within a generation, a file id and a row position identify a row.
+        let mut hasher = Xxh3Default::new();
+        (&state.manifest.generation, &key).hash(&mut hasher);
+        for hit in &hits {
+            (hit.entry.file_id, &hit.entry.rows).hash(&mut hasher);
+        }
+        Ok(Self {
+            key,
+            hits,
+            hash: hasher.digest128(),
+        })
+    }
+
+    fn hash_query(&self, page: &PageRequest) -> u64 {
+        let mut hasher = Xxh3Default::new();
+        (&self.key, page.range, page.order).hash(&mut hasher);
+        hasher.finish()
+    }
+
+    pub fn build_cursor(&self, page: &PageRequest, last_value: i64) -> String {
+        Cursor {
+            query_hash: self.hash_query(page),
+            history_hash: self.hash,
+            last_value,
+        }
+        .encode()
+    }
+}
+
+impl PreparedLookup {
+    pub async fn new(
+        query: &Query,
+        plan: Arc<ColumnPlan>,
+        prober: &Prober,
+        state: &VersionState,
+    ) -> Result<Self> {
+        let cursor = query
+            .request
+            .cursor
+            .as_deref()
+            .map(Cursor::decode)
+            .transpose()?;
+        let page = parse_page_request(query, &plan, cursor)?;
+        let keys: Vec<_> = query
+            .keys
+            .iter()
+            .map(|text| plan.key_type.parse_key(&text.0))
+            .collect::<Result<_, _>>()
+            .map_err(|error| ErrorCode::BadRequest.with_message(error))?;
+        let probes = try_join_all(
+            keys.into_iter()
+                .map(|key| KeyHistory::probe(prober, state, key, page.range)),
+        );
+        let histories = query
+            .limit_to_deadline(ErrorCode::IndexUnavailable, "probing the index", probes)
+            .await?;
+        if let Some(cursor) = cursor {
+            cursor.check_continuation(histories[0].hash_query(&page), histories[0].hash)?;
+        }
+
+        let mut hasher = Xxh3Default::new();
+        (
+            state.schema_fingerprint,
+            query.operation,
+            query.format,
+            &query.request.columns,
+            page,
+        )
+            .hash(&mut hasher);
+        histories
+            .iter()
+            .for_each(|history| history.hash.hash(&mut hasher));
+        if query.operation == Operation::Batch {
+            // The answer repeats each key as the request spelled it.
+            query.keys.iter().for_each(|text| text.0.hash(&mut hasher));
+        }
+        Ok(Self {
+            plan,
+            page,
+            histories,
+            fingerprint: hasher.digest128(),
+            probe_end: Instant::now(),
+        })
+    }
+}
+
+fn parse_page_request(
+    query: &Query,
+    plan: &ColumnPlan,
+    cursor: Option<Cursor>,
+) -> Result<PageRequest> {
+    let request = &query.request;
+    let get_order_type = |parameter: &str| {
+        plan.order_column
+            .map(|column| column.order_type)
+            .ok_or_else(|| {
+                ErrorCode::BadRequest.with_message(format_args!(
+                    "{parameter} needs an index with an order_column"
+                ))
+            })
+    };
+    let parse_bound = |parameter: &str, text: &str| {
+        get_order_type(parameter)?
+            .parse_bound(text)
+            .map_err(|error| {
+                ErrorCode::BadRequest.with_message(format_args!("{parameter}: {error}"))
+            })
+    };
+    if request.order.is_some() || request.limit.is_some() || cursor.is_some() {
+        get_order_type("order, limit or cursor")?;
+    }
+    let range = OrderRange {
+        from: request
+            .from
+            .as_ref()
+            .map(|text| parse_bound("from", text))
+            .transpose()?,
+        to: request
+            .to
+            .as_ref()
+            .map(|text| parse_bound("to", text))
+            .transpose()?,
+    };
+    if range.from.zip(range.to).is_some_and(|(from, to)| from > to) {
+        return Err(ErrorCode::BadRequest.with_message("from is later than to"));
+    }
+    Ok(PageRequest {
+        range,
+        order: request.order.unwrap_or_default(),
+        after: cursor.map(|cursor| cursor.last_value),
+        limit: request.limit,
+    })
+}

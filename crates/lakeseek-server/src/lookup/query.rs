@@ -1,0 +1,150 @@
+//! A request, validated as far as is possible without a version's schema.
+
+use std::time::Duration;
+
+use lakeseek_cluster::BootTime;
+use lakeseek_storage::{ReadOptions, ReadTrace};
+use lakeseek_types::wire::{KeyText, LookupRequest};
+use tokio::time::Instant;
+
+use super::Format;
+use super::error::{ErrorCode, Result};
+use crate::config::Limits;
+
+const DEFAULT_TIMEOUT_MS: u64 = 5_000;
+const MAX_TIMEOUT_MS: u64 = 600_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Operation {
+    Rows,
+    Batch,
+    Summary,
+}
+
+pub struct Query {
+    pub operation: Operation,
+    pub format: Format,
+    /// One key, unless the operation is a batch.
+    pub keys: Vec<KeyText>,
+    /// The other parameters.
+    pub request: LookupRequest,
+    pub arrival: Instant,
+    pub(super) arrival_boot_time: BootTime,
+    pub(super) deadline: Instant,
+    pub(super) trace: Option<ReadTrace>,
+}
+
+impl Query {
+    pub fn new(
+        operation: Operation,
+        format: Format,
+        mut request: LookupRequest,
+        limits: &Limits,
+    ) -> Result<Self> {
+        let keys = match (operation, request.key.take(), request.keys.take()) {
+            (Operation::Batch, None, Some(keys)) => keys,
+            (Operation::Batch, ..) => {
+                return Err(ErrorCode::BadRequest
+                    .with_message("rows:batch takes the parameter keys, a list, and not key"));
+            }
+            (_, Some(key), None) => vec![key],
+            (_, _, None) => {
+                return Err(ErrorCode::BadRequest.with_message("the parameter key is required"));
+            }
+            _ => {
+                return Err(
+                    ErrorCode::BadRequest.with_message("only rows:batch takes the parameter keys")
+                );
+            }
+        };
+        check_key_limits(&keys, limits)?;
+        check_paging_parameters(operation, &request)?;
+        let timeout_ms = request.timeout_ms.unwrap_or(DEFAULT_TIMEOUT_MS);
+        if !(1..=MAX_TIMEOUT_MS).contains(&timeout_ms) {
+            return Err(ErrorCode::BadRequest.with_message(format_args!(
+                "timeout_ms is {timeout_ms}; expected 1 to {MAX_TIMEOUT_MS}"
+            )));
+        }
+        let arrival = Instant::now();
+        let format = if operation == Operation::Summary {
+            Format::Json
+        } else {
+            format
+        };
+        Ok(Self {
+            operation,
+            format,
+            keys,
+            arrival,
+            arrival_boot_time: BootTime::now(),
+            deadline: arrival + Duration::from_millis(timeout_ms),
+            trace: (request.explain == Some(true) && format == Format::Json)
+                .then(ReadTrace::default),
+            request,
+        })
+    }
+
+    pub(super) fn build_read_options(&self) -> ReadOptions {
+        ReadOptions {
+            arrival: self.arrival,
+            deadline: self.deadline,
+            trace: self.trace.clone(),
+        }
+    }
+
+    /// Runs `future` until the deadline, then refuses with `code`, naming the `activity`.
+    pub(super) async fn limit_to_deadline<T>(
+        &self,
+        code: ErrorCode,
+        activity: &str,
+        future: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        tokio::time::timeout_at(self.deadline, future)
+            .await
+            .unwrap_or_else(|_| {
+                Err(code.with_message(format_args!(
+                    "timed out after {:?} while {activity}",
+                    self.deadline - self.arrival
+                )))
+            })
+    }
+}
+
+fn check_key_limits(keys: &[KeyText], limits: &Limits) -> Result<()> {
+    if keys.len() > limits.max_batch_keys {
+        return Err(ErrorCode::BatchTooLarge.with_message(format_args!(
+            "the batch has {} keys; limits.max_batch_keys is {}",
+            keys.len(),
+            limits.max_batch_keys
+        )));
+    }
+    match keys
+        .iter()
+        .find(|key| key.0.len() as u64 > limits.max_key_size.as_u64())
+    {
+        Some(key) => Err(ErrorCode::KeyTooLong.with_message(format_args!(
+            "a key has {} bytes; limits.max_key_size is {}",
+            key.0.len(),
+            limits.max_key_size
+        ))),
+        None => Ok(()),
+    }
+}
+
+fn check_paging_parameters(operation: Operation, request: &LookupRequest) -> Result<()> {
+    let has_row_parameter = request.limit.is_some()
+        || request.cursor.is_some()
+        || request.order.is_some()
+        || request.columns.is_some();
+    let message = match operation {
+        Operation::Summary if has_row_parameter => {
+            "summary does not take columns, order, limit or cursor"
+        }
+        Operation::Batch if request.cursor.is_some() => {
+            "rows:batch does not take cursor; continue each key through rows"
+        }
+        _ if request.limit == Some(0) => "limit is 0; expected at least 1",
+        _ => return Ok(()),
+    };
+    Err(ErrorCode::BadRequest.with_message(message))
+}

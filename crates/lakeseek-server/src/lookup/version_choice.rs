@@ -1,0 +1,146 @@
+//! Chooses the version of an answer: one that was active at some instant after the request arrived.
+//!
+//! With a lease, that version is known at once. Without one, a `head` read confirms it while the
+//! lookup already runs for both the active and the pending version. Those two share one execution
+//! unless the commit between them touched the key.
+
+use std::future::pending;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use lakeseek_cluster::BootTime;
+use lakeseek_types::Version;
+
+use super::error::{ErrorCode, LookupError, Result};
+use super::prepare::PreparedLookup;
+use super::{IndexService, Output, Query};
+use crate::versions::VersionState;
+
+#[derive(Clone)]
+pub(super) struct Execution {
+    pub lookup: Arc<PreparedLookup>,
+    pub output: Output,
+    pub is_cached: bool,
+}
+
+type VersionedExecution = (Arc<VersionState>, Execution);
+
+pub(super) async fn execute_at_active_version(
+    service: &IndexService,
+    query: &Query,
+    lease: Option<Version>,
+) -> Result<VersionedExecution> {
+    let (mut version, mut result) = match lease {
+        Some(version) => (version, execute_at(service, query, version).await),
+        None => Box::pin(execute_while_confirming(service, query)).await?,
+    };
+    while let Some(newer) = result
+        .as_ref()
+        .err()
+        .and_then(|error| find_retry_version(service, version, error))
+    {
+        version = newer;
+        result = Box::pin(execute_at(service, query, version)).await;
+    }
+    result
+}
+
+/// A version that was replaced during the lookup may have lost its segments or its data files.
+fn find_retry_version(
+    service: &IndexService,
+    version: Version,
+    error: &LookupError,
+) -> Option<Version> {
+    let is_retryable = matches!(
+        error.code,
+        ErrorCode::IndexUnavailable | ErrorCode::StorageUnavailable
+    );
+    service
+        .head
+        .get_latest()?
+        .active
+        .filter(|active| is_retryable && *active > version)
+}
+
+async fn execute_at(
+    service: &IndexService,
+    query: &Query,
+    version: Version,
+) -> Result<VersionedExecution> {
+    let state = query
+        .limit_to_deadline(
+            ErrorCode::IndexUnavailable,
+            "loading the index version",
+            service.load_state(version),
+        )
+        .await?;
+    let lookup = service.prepare_lookup(query, &state).await?;
+    Ok((state, service.execute_lookup(query, lookup).await?))
+}
+
+async fn execute_while_confirming(
+    service: &IndexService,
+    query: &Query,
+) -> Result<(Version, Result<VersionedExecution>)> {
+    let listed = service
+        .head
+        .get_latest()
+        .into_iter()
+        .flat_map(|head| [head.active, head.pending])
+        .flatten();
+    let states: Vec<_> = listed
+        .filter_map(|version| service.versions.get_cached(version))
+        .collect();
+
+    let started = parking_lot::Mutex::new(Vec::new());
+    let share_execution = |lookup: Arc<PreparedLookup>| {
+        let mut started = started.lock();
+        let index = started
+            .iter()
+            .position(|(fingerprint, _)| *fingerprint == lookup.fingerprint)
+            .unwrap_or_else(|| {
+                started.push((
+                    lookup.fingerprint,
+                    service.execute_lookup(query, lookup).boxed().shared(),
+                ));
+                started.len() - 1
+            });
+        started[index].1.clone()
+    };
+    let speculations: Vec<_> = states
+        .iter()
+        .map(|state| {
+            async { share_execution(service.prepare_lookup(query, state).await?).await }
+                .boxed()
+                .shared()
+        })
+        .collect();
+
+    // After waiting for `min_version`, an earlier `head` read would confirm too old a version.
+    let arrival = query
+        .request
+        .min_version
+        .map_or(query.arrival_boot_time, |_| BootTime::now());
+    let confirmation = query.limit_to_deadline(
+        ErrorCode::VersionUnavailable,
+        "confirming the active version with the index store",
+        service.confirm_version(arrival),
+    );
+    let version = tokio::select! {
+        biased;
+        version = confirmation => version?,
+        never = join_all(speculations.clone()).then(|_| pending()) => never,
+    };
+    let result = match states
+        .iter()
+        .position(|state| state.manifest.version == version)
+    {
+        Some(index) => speculations[index]
+            .clone()
+            .await
+            .map(|execution| (states[index].clone(), execution)),
+        None => Box::pin(execute_at(service, query, version)).await,
+    };
+    Ok((version, result))
+}

@@ -1,0 +1,188 @@
+//! Starts the subsystems of a node, and stops them in order.
+//!
+//! On SIGTERM or SIGINT the node stops being ready, leaves the cluster, keeps answering while
+//! clients move away, finishes the requests in progress, and only then stops background work.
+
+use std::fs::File;
+use std::net::{IpAddr, SocketAddr};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use lakeseek_cluster::{Cluster, load_node_id};
+use lakeseek_storage::{RangeReader, ReaderConfig, Storage};
+use lakeseek_types::NodeInfo;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::runtime::Handle;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio_util::sync::CancellationToken;
+
+use crate::http::{Api, serve_connections};
+use crate::lookup::{Admission, Fetcher, IndexService, ResultCache};
+use crate::replica::ReplicaService;
+use crate::runtimes::{build_background_runtime, build_serving_runtime};
+use crate::versions::VersionLog;
+use crate::{Config, NodeContext, NodeOptions};
+
+const LISTEN_BACKLOG: u32 = 8_192;
+const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The time for peers to learn that this node left.
+const DRAIN_DELAY: Duration = Duration::from_millis(500);
+
+/// Runs a node until the process receives SIGTERM or SIGINT.
+pub fn run_node(config: Config, options: NodeOptions) -> anyhow::Result<()> {
+    let temporary_directory;
+    let data_directory = match &options.data_directory {
+        Some(directory) => directory,
+        None => {
+            temporary_directory = tempfile::TempDir::with_prefix("lakeseek-")?;
+            temporary_directory.path()
+        }
+    };
+    let _lock = lock_data_directory(data_directory)
+        .with_context(|| format!("cannot use data directory {}", data_directory.display()))?;
+    let (serving, background) = (build_serving_runtime()?, build_background_runtime()?);
+    let result = serving.block_on(serve_until_signal(
+        config,
+        &options,
+        data_directory,
+        background.handle().clone(),
+    ));
+    background.shutdown_background();
+    serving.shutdown_background();
+    result
+}
+
+async fn serve_until_signal(
+    config: Config,
+    options: &NodeOptions,
+    data_directory: &Path,
+    background: Handle,
+) -> anyhow::Result<()> {
+    let listener = bind_listener(options.listen)
+        .with_context(|| format!("cannot listen on {}", options.listen))?;
+    let rpc_address = SocketAddr::new(options.listen.ip(), options.rpc_port);
+    let rpc_listener =
+        bind_listener(rpc_address).with_context(|| format!("cannot listen on {rpc_address}"))?;
+    let host = choose_advertised_host(options);
+    let node = NodeInfo {
+        id: load_node_id(data_directory)?,
+        url: format!("http://{host}:{}", listener.local_addr()?.port()),
+        rpc_address: format!("{host}:{}", rpc_listener.local_addr()?.port()),
+        zone: options.zone.clone(),
+        roles: options.roles,
+    };
+    let storage = Storage::new(config.storage.clone())?;
+    let cluster = Cluster::start(node, rpc_listener, storage.clone(), &config.index_store).await?;
+    let context = Arc::new(NodeContext {
+        storage,
+        background_storage: Storage::new(config.storage.clone())?,
+        config,
+        cluster: cluster.clone(),
+        data_directory: data_directory.into(),
+        background,
+        shutdown: CancellationToken::new(),
+    });
+    let api = Arc::new(start_services(&context)?);
+
+    let (mut terminate, mut interrupt) = (
+        signal(SignalKind::terminate())?,
+        signal(SignalKind::interrupt())?,
+    );
+    println!("listening on {}", cluster.node().url);
+    let leave_on_signal = async {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+        tracing::info!("draining");
+        api.draining.cancel();
+        if tokio::time::timeout(LEAVE_TIMEOUT, cluster.leave())
+            .await
+            .is_err()
+        {
+            tracing::warn!("cannot announce the departure; peers will detect it");
+        }
+        tokio::time::sleep(DRAIN_DELAY).await;
+    };
+    serve_connections(listener, api.clone(), leave_on_signal).await;
+    context.shutdown.cancel();
+    cluster.stop();
+    Ok(())
+}
+
+fn start_services(context: &Arc<NodeContext>) -> anyhow::Result<Api> {
+    let config = &context.config;
+    let reader = RangeReader::new(
+        context.storage.clone(),
+        ReaderConfig {
+            latency_target: config.latency_target,
+            ..ReaderConfig::default()
+        },
+    );
+    let fetcher = Arc::new(Fetcher::new(
+        reader,
+        context.background.clone(),
+        config.limits.clone(),
+    ));
+    let results = Arc::new(ResultCache::new(config.cache_size.as_u64()));
+    tokio::spawn(results.clone().run_purges(config.purge_deadline));
+    let admission = Arc::new(Admission::new(Handle::current().metrics().num_workers()));
+    tokio::spawn(admission.clone().run_controller(config.latency_target));
+
+    let replicas = ReplicaService::start(context.clone());
+    let open_index = |index: &crate::config::IndexConfig| {
+        let head = context.cluster.open_head(&index.name);
+        let versions = VersionLog::start(context, &index.name, head.clone());
+        let prober = replicas.open_index(&index.name, versions.clone());
+        let service = IndexService::new(
+            head,
+            versions.clone(),
+            prober,
+            fetcher.clone(),
+            results.clone(),
+            config.stale_after,
+        );
+        (index.name.clone(), service)
+    };
+    let indexes = config.indexes.iter().map(open_index).collect();
+    Ok(Api {
+        context: context.clone(),
+        indexes,
+        admission,
+        draining: CancellationToken::new(),
+    })
+}
+
+fn lock_data_directory(directory: &Path) -> anyhow::Result<File> {
+    std::fs::create_dir_all(directory)?;
+    let file = File::open(directory)?;
+    file.try_lock().context("another node uses it")?;
+    Ok(file)
+}
+
+fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = if address.is_ipv4() {
+        TcpSocket::new_v4()
+    } else {
+        TcpSocket::new_v6()
+    }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+fn choose_advertised_host(options: &NodeOptions) -> String {
+    let host = match (&options.advertise_host, options.listen.ip()) {
+        (Some(host), _) => host.clone(),
+        (None, address) if address.is_unspecified() => {
+            gethostname::gethostname().to_string_lossy().into_owned()
+        }
+        (None, address) => address.to_string(),
+    };
+    match host.parse() {
+        Ok(IpAddr::V6(_)) => format!("[{host}]"),
+        _ => host,
+    }
+}

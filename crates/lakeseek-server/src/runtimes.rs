@@ -1,0 +1,34 @@
+//! The two runtimes of a node.
+
+use std::io;
+use std::num::NonZero;
+
+use tokio::runtime::{Builder, Runtime};
+
+/// Builds the runtime for lookups, probes, leases and heartbeats.
+pub fn build_serving_runtime() -> io::Result<Runtime> {
+    let mut builder = match std::thread::available_parallelism().map(NonZero::get)? {
+        1 => Builder::new_current_thread(),
+        _ => Builder::new_multi_thread(),
+    };
+    builder.thread_name("serving").enable_all().build()
+}
+
+/// Builds the runtime for indexing, merging and large lookups, whose threads yield to serving threads.
+pub fn build_background_runtime() -> io::Result<Runtime> {
+    Builder::new_multi_thread()
+        .thread_name("background")
+        .on_thread_start(lower_thread_priority)
+        .enable_all()
+        .build()
+}
+
+/// Only Linux has a nice value per thread.
+fn lower_thread_priority() {
+    /// Leaves a background thread about a tenth of a saturated core, so indexing never starves.
+    const NICE_INCREMENT: i32 = 10;
+    if cfg!(target_os = "linux") {
+        // SAFETY: `nice` has no memory arguments.
+        unsafe { libc::nice(NICE_INCREMENT) };
+    }
+}
