@@ -1,11 +1,17 @@
 //! The subcommands. Each module has an `Arguments` struct and a `run` function.
 
+mod bench;
 mod status;
 
 use anyhow::Context;
+use lakeseek_bench::demo::{DemoOptions, run_demo};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Start an emulator, a live table and three nodes, and perform one lookup.
+    Demo(DemoOptions),
+    /// Measure a scenario on a generated table, and check every answer.
+    Bench(Box<bench::Arguments>),
     /// Run an S3 emulator with latency profiles and fault injection.
     Emulator(lakeseek_emulator::Arguments),
     /// Show the nodes and indexes of a cluster.
@@ -15,6 +21,8 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Demo(options) => run_demo(&options),
+            Self::Bench(arguments) => bench::run(&arguments),
             Self::Emulator(arguments) => {
                 block_on(async { Ok(lakeseek_emulator::run(arguments).await?) })
             }

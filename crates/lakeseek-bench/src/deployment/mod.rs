@@ -1,0 +1,217 @@
+//! An emulator process and node processes on this machine.
+
+mod config;
+mod emulator;
+mod node;
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures::future::{join_all, select_ok};
+use lakeseek_types::wire::{ClusterStatus, IndexStatus};
+use tokio::time::{Instant, sleep};
+
+use crate::process::find_free_addresses;
+use crate::table::TableEndpoints;
+pub use emulator::{EmulatorProcess, StoreTraffic};
+pub use node::Node;
+use node::NodeSpec;
+
+pub const INDEX_NAME: &str = "history";
+/// The S3 bucket that holds the index store.
+pub const INDEX_BUCKET: &str = "ravel-index";
+const INDEX_STORE_URL: &str = "s3://ravel-index/prod";
+/// The emulator's data directory, relative to the run's directory.
+pub const STORE_DIRECTORY: &str = "store";
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
+const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug)]
+pub struct DeploymentSpec {
+    /// The `lakeseek` executable for the nodes.
+    pub server_binary: PathBuf,
+    /// A storage profile's name or file.
+    pub profile: String,
+    pub emulator_cpus: Vec<usize>,
+    /// One list per node. An empty list leaves a process unpinned.
+    pub node_cpus: Vec<Vec<usize>>,
+    pub cache_bytes_per_node: u64,
+    pub settings: Vec<toml::Table>,
+}
+
+/// All processes are killed when this is dropped.
+#[derive(Debug)]
+pub struct Deployment {
+    pub nodes: Vec<Node>,
+    pub emulator: EmulatorProcess,
+    pub endpoints: TableEndpoints,
+    pub config_path: PathBuf,
+    http_client: reqwest::Client,
+}
+
+impl Deployment {
+    /// Starts the emulator and writes the nodes' configuration in `directory`.
+    pub async fn start(directory: &Path, spec: &DeploymentSpec) -> Result<Self> {
+        let http_client = reqwest::Client::builder()
+            .no_proxy()
+            .timeout(STATUS_TIMEOUT)
+            .build()?;
+        let emulator = EmulatorProcess::start(directory, spec, http_client.clone()).await?;
+        let endpoints = TableEndpoints {
+            storage_endpoint: emulator.endpoint.clone(),
+            catalog_uri: format!("sqlite://{}", directory.join("catalog.db").display()),
+        };
+        let config_path = directory.join("lakeseek.toml");
+        fs_err::write(
+            &config_path,
+            config::render_config(&endpoints, spec.cache_bytes_per_node, &spec.settings)?,
+        )?;
+        let addresses = find_free_addresses(spec.node_cpus.len())?;
+        let nodes = (addresses.into_iter().zip(&spec.node_cpus).enumerate())
+            .map(|(node_index, (address, cpus))| {
+                Node::new(NodeSpec {
+                    binary: spec.server_binary.clone(),
+                    config_path: config_path.clone(),
+                    address,
+                    data_directory: directory.join(format!("node-{node_index}")),
+                    log_path: directory.join(format!("node-{node_index}.log")),
+                    cpus: cpus.clone(),
+                })
+            })
+            .collect();
+        Ok(Self {
+            nodes,
+            emulator,
+            endpoints,
+            config_path,
+            http_client,
+        })
+    }
+
+    pub fn list_urls(&self) -> Vec<String> {
+        self.nodes.iter().map(Node::get_url).collect()
+    }
+
+    /// Starts the nodes, and waits until each knows all the others and can answer lookups.
+    pub async fn start_nodes(&self, timeout: Duration) -> Result<()> {
+        self.nodes.iter().try_for_each(Node::start)?;
+        let start = Instant::now();
+        let mut last_log_time = start;
+        for node in &self.nodes {
+            while let Err(reason) = self.check_ready(node).await {
+                self.check_running()?;
+                if start.elapsed() > timeout {
+                    bail!(
+                        "a node is not ready after {timeout:?}: {reason:#}. {}",
+                        node.read_log_tail()
+                    );
+                }
+                if last_log_time.elapsed() > PROGRESS_LOG_INTERVAL {
+                    tracing::info!("Waiting for the nodes: {reason:#}");
+                    last_log_time = Instant::now();
+                }
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Completes only if a process exits unexpectedly.
+    pub async fn wait_for_failure(&self) -> anyhow::Error {
+        loop {
+            if let Err(error) = self.check_running() {
+                return error;
+            }
+            sleep(5 * POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns the index in `nodes` of the leader.
+    pub async fn find_leader(&self) -> Result<usize> {
+        let queries = self.nodes.iter().enumerate().map(|(node_index, node)| {
+            Box::pin(async move {
+                let status = self.fetch_status(node).await?;
+                (status.leader_id == Some(status.node_id))
+                    .then_some(node_index)
+                    .context("no node is the leader")
+            })
+        });
+        Ok(select_ok(queries)
+            .await
+            .context("cannot find the leader")?
+            .0)
+    }
+
+    /// Returns the index status from each node that answers.
+    pub async fn list_index_statuses(&self) -> Vec<IndexStatus> {
+        let statuses = join_all(self.nodes.iter().map(|node| self.fetch_status(node))).await;
+        statuses
+            .into_iter()
+            .flatten()
+            .flat_map(|status| status.indexes)
+            .collect()
+    }
+
+    /// Returns the unlabelled metric `name` from each node that answers and has it.
+    pub async fn list_metric_values(&self, name: &str) -> Vec<f64> {
+        let pages = self
+            .nodes
+            .iter()
+            .map(async |node| self.fetch_path(node, "/metrics").await?.text().await);
+        let find_value = |page: String| {
+            page.lines()
+                .find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
+        };
+        join_all(pages)
+            .await
+            .into_iter()
+            .flatten()
+            .filter_map(find_value)
+            .collect()
+    }
+
+    fn check_running(&self) -> Result<()> {
+        self.emulator.check_running()?;
+        self.nodes.iter().try_for_each(Node::check_running)
+    }
+
+    async fn check_ready(&self, node: &Node) -> Result<()> {
+        let status = self.fetch_status(node).await?;
+        if status.nodes.len() < self.nodes.len() {
+            bail!(
+                "{} of {} nodes have joined",
+                status.nodes.len(),
+                self.nodes.len()
+            );
+        }
+        for index in status.indexes.iter().filter(|index| !index.ready) {
+            if let Some(blocked) = &index.blocked {
+                bail!("indexing is blocked: {}", blocked.message);
+            }
+            if let Some(progress) = &index.progress {
+                bail!(
+                    "{}% indexed",
+                    progress.completed_bytes * 100 / progress.total_bytes.max(1)
+                );
+            }
+        }
+        self.fetch_path(node, "/ready").await?;
+        Ok(())
+    }
+
+    async fn fetch_status(&self, node: &Node) -> Result<ClusterStatus> {
+        Ok(self.fetch_path(node, "/v1/status").await?.json().await?)
+    }
+
+    /// Sends `GET path` to `node`, and fails unless it succeeds.
+    pub async fn fetch_path(&self, node: &Node, path: &str) -> reqwest::Result<reqwest::Response> {
+        self.http_client
+            .get(node.get_url() + path)
+            .send()
+            .await?
+            .error_for_status()
+    }
+}

@@ -1,0 +1,135 @@
+//! One `lakeseek serve` process, which can be stopped and started again.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::process::Command;
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+
+use crate::process::{ChildProcess, ResourceUsage, Signal};
+
+/// Everything needed to start a node.
+#[derive(Debug)]
+pub struct NodeSpec {
+    pub binary: PathBuf,
+    pub config_path: PathBuf,
+    pub address: SocketAddr,
+    pub data_directory: PathBuf,
+    pub log_path: PathBuf,
+    pub cpus: Vec<usize>,
+}
+
+#[derive(Debug, Default)]
+struct NodeState {
+    process: Option<ChildProcess>,
+    /// A process that was asked to drain. It is killed if it is still running at the next start.
+    draining_process: Option<ChildProcess>,
+    /// The usage of this node's earlier processes.
+    previous_usage: ResourceUsage,
+}
+
+#[derive(Debug)]
+pub struct Node {
+    pub spec: NodeSpec,
+    state: Mutex<NodeState>,
+}
+
+impl NodeState {
+    fn read_usage(&mut self) -> Result<ResourceUsage> {
+        let usage = self
+            .process
+            .as_mut()
+            .map(ChildProcess::read_usage)
+            .transpose()?
+            .unwrap_or_default();
+        Ok(ResourceUsage {
+            cpu_time: self.previous_usage.cpu_time + usage.cpu_time,
+            peak_rss_bytes: self.previous_usage.peak_rss_bytes.max(usage.peak_rss_bytes),
+        })
+    }
+
+    fn take_process(&mut self) -> Option<ChildProcess> {
+        self.previous_usage = self.read_usage().unwrap_or(self.previous_usage);
+        self.process.take()
+    }
+}
+
+impl Node {
+    pub fn new(spec: NodeSpec) -> Self {
+        Self {
+            spec,
+            state: Mutex::default(),
+        }
+    }
+
+    pub fn get_url(&self) -> String {
+        format!("http://{}", self.spec.address)
+    }
+
+    pub fn start(&self) -> Result<()> {
+        self.kill();
+        let spec = &self.spec;
+        let mut command = Command::new(&spec.binary);
+        command.args(["serve", "--listen", &spec.address.to_string()]);
+        command
+            .arg("--config")
+            .arg(&spec.config_path)
+            .arg("--data-dir")
+            .arg(&spec.data_directory);
+        command.env("AWS_EC2_METADATA_DISABLED", "true");
+        self.state.lock().process = Some(ChildProcess::spawn(command, &spec.cpus, &spec.log_path)?);
+        Ok(())
+    }
+
+    pub fn kill(&self) {
+        let mut state = self.state.lock();
+        drop((state.take_process(), state.draining_process.take()));
+    }
+
+    pub fn begin_drain(&self) -> Result<()> {
+        let mut state = self.state.lock();
+        state.draining_process = state.take_process();
+        state
+            .draining_process
+            .as_mut()
+            .context("the node is not running")?
+            .send_signal(Signal::SIGTERM)
+    }
+
+    pub fn send_signal(&self, signal: Signal) -> Result<()> {
+        self.state
+            .lock()
+            .process
+            .as_mut()
+            .context("the node is not running")?
+            .send_signal(signal)
+    }
+
+    pub fn erase_disk(&self) -> Result<()> {
+        Ok(fs_err::remove_dir_all(&self.spec.data_directory)?)
+    }
+
+    /// Fails if the process has exited without being stopped through this type.
+    pub fn check_running(&self) -> Result<()> {
+        self.state
+            .lock()
+            .process
+            .as_mut()
+            .map_or(Ok(()), ChildProcess::check_running)
+    }
+
+    pub fn read_log_tail(&self) -> String {
+        self.state
+            .lock()
+            .process
+            .as_ref()
+            .map(ChildProcess::read_log_tail)
+            .unwrap_or_default()
+    }
+
+    /// Returns the usage of all processes that this node has had.
+    pub fn read_usage(&self) -> Result<ResourceUsage> {
+        self.state.lock().read_usage()
+    }
+}

@@ -1,0 +1,205 @@
+//! `lakeseek bench`: starts a pinned deployment, loads it and reports.
+
+mod cpu_plan;
+mod driver;
+mod faults;
+mod options;
+mod parts;
+mod rate_search;
+mod report;
+mod usage;
+
+use std::time::Instant;
+
+use anyhow::{Context, Result, bail};
+
+use crate::deployment::{Deployment, DeploymentSpec, STORE_DIRECTORY};
+use crate::load::LoadGenerator;
+use crate::process::{list_available_cpus, pin_current_process};
+use crate::run_context::{RunContext, run_until_signal};
+use crate::table::{LiveTable, generate_base_files};
+use cpu_plan::CpuPlan;
+use driver::Driver;
+pub use options::BenchOptions;
+use report::ClusterReport;
+pub use report::Report;
+use usage::UsageSample;
+
+/// The caches of all nodes together hold this share of the table.
+const CACHE_PERCENT: u64 = 2;
+const MIN_CACHE_BYTES_PER_NODE: u64 = 2 << 20;
+const PROBED_SEGMENTS_METRIC: &str = "lakeseek_probe_segments_max";
+
+/// Runs a benchmark. The current executable must be `lakeseek`, and the calling thread its main
+/// thread. Returns no report for the parts that send no lookups.
+pub fn run_benchmark(options: &BenchOptions) -> Result<Option<Report>> {
+    let available_cpus = list_available_cpus()?;
+    let cpus = options
+        .cluster
+        .cpus
+        .as_ref()
+        .map_or(&available_cpus, |list| &list.0);
+    if let Some(cpu) = cpus.iter().find(|cpu| !available_cpus.contains(cpu)) {
+        bail!("--cpus includes CPU {cpu}, but this process may only use {available_cpus:?}");
+    }
+    pin_current_process(cpus)?;
+    let node_count = options.get_node_count(cpus.len());
+    for fault in &options.cluster.faults {
+        fault.validate(node_count, options.get_duration())?;
+    }
+    let cpu_plan = CpuPlan::new(cpus, node_count, options.cluster.cores_per_node);
+    let worker_count = if options.parts.part.is_some() {
+        cpus.len()
+    } else {
+        cpu_plan.load.len()
+    };
+    let parent_directory = options
+        .data_directory
+        .clone()
+        .unwrap_or_else(std::env::temp_dir);
+    let run = async |context: &RunContext| match options.parts.part {
+        Some(part) => parts::run_part(context, options, part).await,
+        None => run_all_parts(context, options, &cpu_plan).await.map(Some),
+    };
+    run_until_signal(&parent_directory, options.keep_files, worker_count, run)?
+        .context("interrupted by a signal")
+}
+
+async fn run_all_parts(
+    context: &RunContext,
+    options: &BenchOptions,
+    cpu_plan: &CpuPlan,
+) -> Result<Report> {
+    let workload = options.workload.build_workload();
+    let cache_directory = options
+        .data_directory
+        .as_ref()
+        .unwrap_or(&context.directory);
+    let store_directory = context.directory.join(STORE_DIRECTORY);
+    let table_bytes = generate_base_files(
+        &workload.schedule.population,
+        workload.layout,
+        cache_directory,
+        &store_directory,
+    )
+    .await?;
+
+    tracing::info!(
+        "CPUs: nodes {:?}, emulator {:?}, load {:?}",
+        cpu_plan.nodes,
+        cpu_plan.emulator,
+        cpu_plan.load
+    );
+    pin_current_process(&cpu_plan.load)?;
+    let deployment = Deployment::start(
+        &context.directory,
+        &build_deployment_spec(options, cpu_plan, table_bytes)?,
+    )
+    .await?;
+    let table =
+        LiveTable::create(&context.writer_runtime, &workload, &deployment.endpoints).await?;
+    let mut cluster = measure_backfill(options, cpu_plan, &deployment, table_bytes).await?;
+    if workload.has_live_changes {
+        table.start_changes();
+    }
+
+    let generator =
+        LoadGenerator::connect(&deployment.list_urls(), &workload, options.format).await?;
+    let driver = Driver {
+        options,
+        cpu_plan,
+        deployment: &deployment,
+        table: &table,
+        generator: &generator,
+    };
+    let measurement = tokio::select! {
+        measurement = driver.run_phases(&mut cluster) => measurement?,
+        error = table.wait_for_failure() => return Err(error),
+        error = deployment.wait_for_failure() => return Err(error),
+    };
+    inspect_index(&deployment, &mut cluster).await?;
+    Ok(Report {
+        cost: Some(measurement.cost),
+        cluster: Some(cluster),
+        ..Report::new(options, &workload, &generator, measurement.load)
+    })
+}
+
+fn build_deployment_spec(
+    options: &BenchOptions,
+    cpu_plan: &CpuPlan,
+    table_bytes: u64,
+) -> Result<DeploymentSpec> {
+    let cache_bytes = table_bytes * CACHE_PERCENT / 100 / cpu_plan.nodes.len() as u64;
+    Ok(DeploymentSpec {
+        server_binary: options
+            .cluster
+            .server_binary
+            .clone()
+            .map_or_else(std::env::current_exe, Ok)?,
+        profile: options.cluster.profile.clone(),
+        emulator_cpus: cpu_plan.emulator.clone(),
+        node_cpus: cpu_plan.nodes.clone(),
+        cache_bytes_per_node: cache_bytes.max(MIN_CACHE_BYTES_PER_NODE),
+        settings: options.cluster.settings.clone(),
+    })
+}
+
+/// Starts the nodes and times the indexing of the base table.
+async fn measure_backfill(
+    options: &BenchOptions,
+    cpu_plan: &CpuPlan,
+    deployment: &Deployment,
+    table_bytes: u64,
+) -> Result<ClusterReport> {
+    let start = Instant::now();
+    deployment
+        .start_nodes(options.cluster.startup_timeout)
+        .await?;
+    let backfill_seconds = start.elapsed().as_secs_f64();
+    let cpu_seconds = UsageSample::read(deployment)
+        .await?
+        .sum_node_cpu_time()
+        .as_secs_f64();
+    tracing::info!(
+        "Indexed the table in {backfill_seconds:.1} s, with {cpu_seconds:.1} s of CPU; status page: {}/",
+        deployment.nodes[0].get_url()
+    );
+    let megabytes = table_bytes as f64 / 1e6;
+    Ok(ClusterReport {
+        profile: options.cluster.profile.clone(),
+        nodes: cpu_plan.nodes.len(),
+        serving_cores: cpu_plan.serving_core_count,
+        table_bytes,
+        backfill_seconds,
+        backfill_megabytes_per_second_per_core: megabytes
+            / backfill_seconds
+            / cpu_plan.serving_core_count as f64,
+        backfill_megabytes_per_cpu_second: megabytes / cpu_seconds.max(0.01),
+        ..ClusterReport::default()
+    })
+}
+
+async fn inspect_index(deployment: &Deployment, report: &mut ClusterReport) -> Result<()> {
+    let statuses = deployment.list_index_statuses().await;
+    let status = statuses
+        .iter()
+        .find(|status| status.ready)
+        .context("no node is ready after the run")?;
+    let replica_count: u64 = statuses
+        .iter()
+        .map(|status| status.segments.local_shard_count)
+        .sum();
+    let replica_bytes: u64 = statuses
+        .iter()
+        .map(|status| status.segments.segment_bytes)
+        .sum();
+    report.index_bytes = replica_bytes * status.shard_count / replica_count.max(1);
+    report.index_store_bytes = deployment.emulator.sum_index_store_bytes().await?;
+    report.table_bytes = status.table_bytes;
+    let segment_counts = deployment.list_metric_values(PROBED_SEGMENTS_METRIC).await;
+    let max_segment_count = segment_counts.into_iter().map(|count| count as u64).max();
+    report.max_probed_segments =
+        max_segment_count.with_context(|| format!("no node reports {PROBED_SEGMENTS_METRIC}"))?;
+    Ok(())
+}

@@ -1,0 +1,136 @@
+//! The options of `lakeseek bench`, and their scenario-dependent defaults.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use clap::builder::RangedU64ValueParser;
+use humantime::parse_duration;
+
+use super::cpu_plan::CpuList;
+use super::faults::Fault;
+use super::parts::PartOptions;
+use crate::oracle::ResponseFormat;
+use crate::scenario::{LATENCY_TARGET, Scenario, WorkloadOptions};
+
+/// Stands for "keeps up with the load" where the layout or the store cannot meet the target.
+const RELAXED_P99_LIMIT: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct BenchOptions {
+    /// Length of the measured run [default: 300s; 1h for ingest; 5s for backfill]
+    #[arg(long, value_parser = parse_run_duration)]
+    pub duration: Option<Duration>,
+    /// Lookups per second [default: search for the highest rate that holds the p99]
+    #[arg(long, value_parser = parse_rate)]
+    pub rate: Option<f64>,
+    /// Print the report as one line of JSON
+    #[arg(long)]
+    pub json: bool,
+    /// Response format
+    #[arg(long, value_enum, default_value = "arrow")]
+    pub format: ResponseFormat,
+    /// The p99 that a rate must hold [default: 60ms; 2s for stock, and with the cold-s3 profile]
+    #[arg(long, value_parser = parse_duration)]
+    pub p99_limit: Option<Duration>,
+    /// Unmeasured load before the first measurement
+    #[arg(long, value_parser = parse_duration, default_value = "5s")]
+    pub warmup: Duration,
+    /// Length of each trial of the rate search, at most --duration
+    #[arg(long, value_parser = parse_run_duration, default_value = "10s")]
+    pub trial_duration: Duration,
+    /// Keeps generated base files for later runs, and holds this run's temporary files
+    #[arg(long = "data-dir", value_name = "DIRECTORY")]
+    pub data_directory: Option<PathBuf>,
+    /// Keep this run's logs, table and index
+    #[arg(long)]
+    pub keep_files: bool,
+    #[command(flatten)]
+    pub workload: WorkloadOptions,
+    #[command(flatten)]
+    pub cluster: ClusterOptions,
+    #[command(flatten)]
+    pub parts: PartOptions,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Cluster")]
+pub struct ClusterOptions {
+    /// Node processes [default: 3, or half the CPUs if that is fewer; 12 for hot-key]
+    #[arg(long, value_parser = RangedU64ValueParser::<usize>::new().range(1..=1_000))]
+    pub nodes: Option<usize>,
+    /// CPUs of each node. Nodes share CPUs if they would take more than half of --cpus
+    #[arg(long, default_value_t = 1, value_parser = RangedU64ValueParser::<usize>::new().range(1..=1_024))]
+    pub cores_per_node: usize,
+    /// The CPUs for all processes, such as 0-7,16 [default: all available]
+    #[arg(long)]
+    pub cpus: Option<CpuList>,
+    /// The emulator's storage profile
+    #[arg(long, default_value = "brief", value_name = "NAME_OR_FILE")]
+    pub profile: String,
+    /// The executable for the nodes, to compare builds [default: this one]
+    #[arg(long, value_name = "FILE")]
+    pub server_binary: Option<PathBuf>,
+    /// Overrides a node setting, such as 'latency_target="80ms"'; `index.KEY=VALUE` sets a key of the index
+    #[arg(long = "set", value_name = "TOML", value_parser = str::parse::<toml::Table>)]
+    pub settings: Vec<toml::Table>,
+    /// A fault in the measured run, such as restart:leader@60s+10s. ACTION is kill, restart,
+    /// replace (empty disk), drain (graceful restart) or pause; NODE is an index or `leader`
+    #[arg(long = "fault", value_name = "ACTION:NODE@TIME[+OUTAGE]")]
+    pub faults: Vec<Fault>,
+    /// Time allowed for indexing the base table
+    #[arg(long, value_parser = parse_duration, default_value = "30m")]
+    pub startup_timeout: Duration,
+}
+
+impl BenchOptions {
+    pub fn get_duration(&self) -> Duration {
+        self.duration
+            .unwrap_or(Duration::from_secs(match self.workload.scenario {
+                Scenario::Ingest => 3_600,
+                Scenario::Backfill => 5,
+                _ => 300,
+            }))
+    }
+
+    pub fn get_p99_limit(&self) -> Duration {
+        let is_relaxed =
+            self.workload.scenario == Scenario::Stock || self.cluster.profile == "cold-s3";
+        self.p99_limit.unwrap_or(if is_relaxed {
+            RELAXED_P99_LIMIT
+        } else {
+            LATENCY_TARGET
+        })
+    }
+
+    pub fn get_node_count(&self, cpu_count: usize) -> usize {
+        self.cluster.nodes.unwrap_or(match self.workload.scenario {
+            Scenario::HotKey => 12,
+            _ if !self.cluster.faults.is_empty() => 3,
+            _ => (cpu_count / 2).clamp(1, 3),
+        })
+    }
+
+    /// The rate per core of the first trial: about a third of the scenario's target.
+    pub fn get_initial_rate_per_core(&self) -> f64 {
+        match self.workload.scenario {
+            Scenario::Stock => 5.0,
+            Scenario::Fanout30 => 70.0,
+            Scenario::Yearly | Scenario::Backfill => 250.0,
+            _ => 800.0,
+        }
+    }
+}
+
+fn parse_rate(text: &str) -> Result<f64, String> {
+    let rate = text.parse().ok().filter(|rate| (1.0..=1e7).contains(rate));
+    rate.ok_or_else(|| "expected a number from 1 to 10000000".to_owned())
+}
+
+fn parse_run_duration(text: &str) -> Result<Duration, String> {
+    let duration = text
+        .parse()
+        .map(Duration::from_secs)
+        .or_else(|_| parse_duration(text));
+    let duration = duration.ok().filter(|duration| duration.as_secs() >= 1);
+    duration.ok_or_else(|| "expected a duration of at least 1s, such as 30s or 5m".to_owned())
+}

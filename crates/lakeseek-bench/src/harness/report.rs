@@ -1,0 +1,194 @@
+//! The result of a benchmark, as JSON and as text.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::Serialize;
+use serde_json::Value;
+
+use super::BenchOptions;
+use super::usage::CostReport;
+use crate::load::{LoadGenerator, LoadStatistics, SecondSummary};
+use crate::model::CommitTimes;
+use crate::oracle::ResponseFormat;
+use crate::scenario::{Scenario, Workload};
+
+const MAX_UNIFORM_CACHE_HIT_RATE: f64 = 0.03;
+
+/// Serializes as one flat object.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub scenario: Scenario,
+    pub listeners: u64,
+    pub format: ResponseFormat,
+    /// Counts every phase, the warm-up and the rate search included.
+    pub checked_answers: u64,
+    pub wrong_answers: u64,
+    /// Why the figures must not be quoted.
+    pub void_reason: Option<String>,
+    #[serde(flatten)]
+    pub load: LoadReport,
+    #[serde(flatten)]
+    pub cost: Option<CostReport>,
+    #[serde(flatten)]
+    pub cluster: Option<ClusterReport>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub first_seen_unix_ms: Option<CommitTimes>,
+}
+
+/// What the clients observed in one period of load.
+#[derive(Clone, Debug, Serialize)]
+pub struct LoadReport {
+    pub duration_seconds: f64,
+    pub offered_rate: f64,
+    /// Answered lookups; refusals are not counted.
+    pub lookups_per_second: f64,
+    /// Lookups answered within `p99_limit_ms`.
+    pub goodput_per_second: f64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub p999_ms: f64,
+    pub worst_minute_p99_ms: f64,
+    pub p99_limit_ms: f64,
+    pub holds_p99: bool,
+    pub refusals: u64,
+    pub refusals_by_code: BTreeMap<String, u64>,
+    pub stale_answers: u64,
+    pub uniform_cache_hit_rate: f64,
+    pub response_bytes_per_lookup: f64,
+    pub late_send_rate: f64,
+    pub seconds: Vec<SecondSummary>,
+}
+
+/// The state of the cluster, and the phases around the measured run.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct ClusterReport {
+    pub profile: String,
+    pub nodes: usize,
+    pub serving_cores: usize,
+    /// Commits during the measured run. With none, the freshness is 0.
+    pub commits: usize,
+    pub freshness_p99_seconds: f64,
+    pub max_probed_segments: u64,
+    /// One copy of the segments.
+    pub index_bytes: u64,
+    /// Everything in the index store, objects that await garbage collection included.
+    pub index_store_bytes: u64,
+    pub table_bytes: u64,
+    /// From the start of the node processes until all of them serve lookups.
+    pub backfill_seconds: f64,
+    pub backfill_megabytes_per_second_per_core: f64,
+    pub backfill_megabytes_per_cpu_second: f64,
+    pub faults: Vec<super::faults::InjectedFault>,
+    /// Every period of load before the reported one, failed runs of the full duration included.
+    pub trials: Vec<TrialReport>,
+    /// For `overload`: 2x the reported rate, 3x, and 1x again.
+    pub overload: Vec<TrialReport>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct TrialReport {
+    pub offered_rate: f64,
+    pub duration_seconds: f64,
+    pub goodput_per_second: f64,
+    pub p99_ms: f64,
+    pub refusals: u64,
+    pub gets_per_lookup: f64,
+    pub serving_utilization: f64,
+    pub peak_rss_bytes: u64,
+}
+
+impl LoadReport {
+    pub fn new(
+        statistics: &LoadStatistics,
+        offered_rate: f64,
+        duration: Duration,
+        p99_limit: Duration,
+    ) -> Self {
+        let distribution = statistics.build_distribution();
+        let lookup_count = distribution.count_lookups() as u64;
+        let answer_count = lookup_count - statistics.count_refusals();
+        let duration_seconds = duration.as_secs_f64();
+        let (p99_ms, p99_limit_ms) = (
+            distribution.get_quantile_ms(0.99),
+            p99_limit.as_secs_f64() * 1e3,
+        );
+        Self {
+            duration_seconds,
+            offered_rate,
+            lookups_per_second: answer_count as f64 / duration_seconds,
+            goodput_per_second: distribution.count_within(p99_limit) as f64 / duration_seconds,
+            p50_ms: distribution.get_quantile_ms(0.5),
+            p99_ms,
+            p999_ms: distribution.get_quantile_ms(0.999),
+            worst_minute_p99_ms: statistics.find_worst_minute_p99_ms(),
+            p99_limit_ms,
+            holds_p99: answer_count > 0 && p99_ms <= p99_limit_ms,
+            refusals: statistics.count_refusals(),
+            refusals_by_code: statistics.refusals_by_code.clone(),
+            stale_answers: statistics.stale_answer_count,
+            uniform_cache_hit_rate: divide_counts(
+                statistics.uniform_cache_hit_count,
+                statistics.uniform_answer_count,
+            ),
+            response_bytes_per_lookup: divide_counts(statistics.response_bytes, answer_count),
+            late_send_rate: divide_counts(statistics.late_send_count, lookup_count),
+            seconds: statistics.summarize_seconds(p99_limit),
+        }
+    }
+}
+
+impl Report {
+    pub fn new(
+        options: &BenchOptions,
+        workload: &Workload,
+        generator: &LoadGenerator,
+        load: LoadReport,
+    ) -> Self {
+        let wrong_answers = generator.checker.count_wrong_answers();
+        let void_reason = if wrong_answers > 0 {
+            Some(format!("{wrong_answers} answers were wrong"))
+        } else {
+            (load.uniform_cache_hit_rate > MAX_UNIFORM_CACHE_HIT_RATE).then(|| {
+                format!("uniform_cache_hit_rate is above {MAX_UNIFORM_CACHE_HIT_RATE}; use more --listeners")
+            })
+        };
+        Self {
+            scenario: options.workload.scenario,
+            listeners: workload.schedule.population.listener_count,
+            format: options.format,
+            checked_answers: generator.checker.count_checked_answers(),
+            wrong_answers,
+            void_reason,
+            load,
+            cost: None,
+            cluster: None,
+            first_seen_unix_ms: None,
+        }
+    }
+
+    /// Lists the scalar fields, one per line.
+    pub fn format_text(&self) -> serde_json::Result<String> {
+        let fields: indexmap::IndexMap<String, Value> =
+            serde_json::from_str(&serde_json::to_string(self)?)?;
+        let lines: Vec<String> = (fields.iter())
+            .filter_map(|(name, value)| Some(format!("{name:<40}{}", format_value(value)?)))
+            .collect();
+        Ok(lines.join("\n"))
+    }
+}
+
+fn format_value(value: &Value) -> Option<String> {
+    match value {
+        Value::Null | Value::Array(_) => None,
+        Value::Object(entries) if entries.is_empty() => None,
+        Value::String(text) => Some(text.clone()),
+        Value::Number(number) if number.is_f64() => Some(format!("{:.3}", number.as_f64()?)),
+        _ => Some(value.to_string()),
+    }
+}
+
+/// Treats a `denominator` of 0 as 1, so that reports hold no NaN.
+pub fn divide_counts(numerator: u64, denominator: u64) -> f64 {
+    numerator as f64 / denominator.max(1) as f64
+}

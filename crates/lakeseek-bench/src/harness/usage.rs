@@ -1,0 +1,128 @@
+//! CPU, memory and storage requests over a period, and their price.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use serde::Serialize;
+
+use super::cpu_plan::CpuPlan;
+use super::report::{LoadReport, divide_counts};
+use crate::deployment::{Deployment, Node, StoreTraffic};
+use crate::process::{ResourceUsage, read_own_usage};
+
+const DOLLARS_PER_GET: f64 = 0.40 / 1e6;
+const DOLLARS_PER_PUT: f64 = 5.0 / 1e6;
+const DOLLARS_PER_CORE_SECOND: f64 = 0.04 / 3_600.0;
+
+/// The cumulative counters of all processes at one time.
+#[derive(Clone, Debug)]
+pub struct UsageSample {
+    time: Instant,
+    nodes: Vec<ResourceUsage>,
+    emulator: ResourceUsage,
+    generator: ResourceUsage,
+    pub traffic: StoreTraffic,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct CostReport {
+    /// Divides by the cores that the nodes are pinned to, however busy they were.
+    pub lookups_per_second_per_core: f64,
+    pub cpu_microseconds_per_lookup: f64,
+    pub gets_per_lookup: f64,
+    /// In the last tenth of the run, when the most live files have accumulated.
+    pub final_gets_per_lookup: f64,
+    pub bytes_per_lookup: f64,
+    pub dollars_per_million: f64,
+    /// The highest of any one node since it started.
+    pub peak_rss_bytes: u64,
+    /// The CPU time of the busiest node, divided by the mean.
+    pub busiest_node_ratio: f64,
+    pub serving_utilization: f64,
+    pub emulator_utilization: f64,
+    pub generator_utilization: f64,
+}
+
+impl UsageSample {
+    pub async fn read(deployment: &Deployment) -> Result<Self> {
+        Ok(Self {
+            traffic: deployment.emulator.fetch_traffic().await?,
+            time: Instant::now(),
+            nodes: deployment
+                .nodes
+                .iter()
+                .map(Node::read_usage)
+                .collect::<Result<_>>()?,
+            emulator: deployment.emulator.read_usage()?,
+            generator: read_own_usage()?,
+        })
+    }
+
+    pub fn sum_node_cpu_time(&self) -> Duration {
+        self.nodes.iter().map(|usage| usage.cpu_time).sum()
+    }
+}
+
+impl CostReport {
+    /// `final_get_count` counts the GETs from second `final_start_second` of the run to its end.
+    pub fn new(
+        [start, end]: [&UsageSample; 2],
+        (final_start_second, final_get_count): (u64, u64),
+        load: &LoadReport,
+        cpu_plan: &CpuPlan,
+    ) -> Self {
+        let subtract_cpu_seconds = |start: &ResourceUsage, end: &ResourceUsage| {
+            end.cpu_time.saturating_sub(start.cpu_time).as_secs_f64()
+        };
+        let node_seconds: Vec<f64> = start
+            .nodes
+            .iter()
+            .zip(&end.nodes)
+            .map(|(start, end)| subtract_cpu_seconds(start, end))
+            .collect();
+        let serving_seconds: f64 = node_seconds.iter().sum();
+        let mean_node_seconds = (serving_seconds / node_seconds.len() as f64).max(f64::EPSILON);
+        let elapsed_seconds = (end.time - start.time).as_secs_f64();
+        let compute_utilization =
+            |cpu_seconds: f64, core_count: usize| cpu_seconds / elapsed_seconds / core_count as f64;
+
+        let core_count = cpu_plan.serving_core_count;
+        let answer_count = (load.lookups_per_second * load.duration_seconds).max(1.0);
+        let final_lookup_count: usize = load
+            .seconds
+            .iter()
+            .skip(final_start_second as usize)
+            .map(|second| second.lookups)
+            .sum();
+        let get_count = (end.traffic.get_count - start.traffic.get_count) as f64;
+        let dollars = get_count * DOLLARS_PER_GET
+            + (end.traffic.put_count - start.traffic.put_count) as f64 * DOLLARS_PER_PUT
+            + core_count as f64 * load.duration_seconds * DOLLARS_PER_CORE_SECOND;
+        Self {
+            lookups_per_second_per_core: load.lookups_per_second / core_count as f64,
+            cpu_microseconds_per_lookup: serving_seconds * 1e6 / answer_count,
+            gets_per_lookup: get_count / answer_count,
+            final_gets_per_lookup: divide_counts(final_get_count, final_lookup_count as u64),
+            bytes_per_lookup: (end.traffic.get_bytes - start.traffic.get_bytes) as f64
+                / answer_count,
+            dollars_per_million: dollars * 1e6 / answer_count,
+            peak_rss_bytes: end
+                .nodes
+                .iter()
+                .map(|usage| usage.peak_rss_bytes)
+                .max()
+                .unwrap_or(0),
+            busiest_node_ratio: node_seconds.iter().copied().fold(0.0, f64::max)
+                / mean_node_seconds,
+            serving_utilization: compute_utilization(serving_seconds, core_count),
+            emulator_utilization: compute_utilization(
+                subtract_cpu_seconds(&start.emulator, &end.emulator),
+                cpu_plan.emulator.len(),
+            ),
+            generator_utilization: compute_utilization(
+                subtract_cpu_seconds(&start.generator, &end.generator),
+                cpu_plan.load.len(),
+            ),
+        }
+    }
+}

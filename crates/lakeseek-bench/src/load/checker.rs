@@ -1,0 +1,103 @@
+//! Checks answers on low-priority threads, after their latency has been recorded.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use tokio_util::task::task_tracker::TaskTrackerToken;
+
+use crate::model::CommitNumber;
+use crate::oracle::{Mismatch, Oracle, Query, ResponseFormat};
+
+const QUEUE_CAPACITY: usize = 4_096;
+const LOGGED_MISMATCH_LIMIT: u64 = 20;
+const THREAD_NICENESS: i32 = 10;
+
+/// An answer that has not been checked yet.
+pub struct UncheckedAnswer {
+    pub query: Query,
+    pub snapshot_id: Option<i64>,
+    /// The newest commit that any answer had stated when the request was sent.
+    pub minimum_commit: CommitNumber,
+    pub body: Bytes,
+}
+
+struct CheckerState {
+    oracle: Oracle,
+    format: ResponseFormat,
+    checked_count: AtomicU64,
+    wrong_count: AtomicU64,
+}
+
+/// A queue of answers and the threads that check them. The threads end when it is dropped.
+pub struct Checker {
+    sender: async_channel::Sender<(UncheckedAnswer, TaskTrackerToken)>,
+    state: Arc<CheckerState>,
+}
+
+impl Checker {
+    pub fn start(oracle: Oracle, format: ResponseFormat) -> std::io::Result<Self> {
+        let (sender, receiver) = async_channel::bounded(QUEUE_CAPACITY);
+        let state = Arc::new(CheckerState {
+            oracle,
+            format,
+            checked_count: 0.into(),
+            wrong_count: 0.into(),
+        });
+        for _ in 0..std::thread::available_parallelism()?.get() {
+            let (receiver, state) = (receiver.clone(), state.clone());
+            std::thread::Builder::new()
+                .name("oracle".into())
+                .spawn(move || {
+                    crate::process::lower_thread_priority(THREAD_NICENESS);
+                    while let Ok((answer, _token)) = receiver.recv_blocking() {
+                        state.record_check(&answer);
+                    }
+                })?;
+        }
+        Ok(Self { sender, state })
+    }
+
+    /// Queues `answer`. `token` is dropped once it has been checked.
+    pub async fn submit_answer(&self, answer: UncheckedAnswer, token: TaskTrackerToken) {
+        if self.sender.send((answer, token)).await.is_err() {
+            // Every checking thread has panicked. An unchecked answer must not count as correct.
+            self.state.wrong_count.fetch_add(1, Ordering::Relaxed);
+        }
+    }
+
+    pub fn count_checked_answers(&self) -> u64 {
+        self.state.checked_count.load(Ordering::Relaxed)
+    }
+
+    pub fn count_wrong_answers(&self) -> u64 {
+        self.state.wrong_count.load(Ordering::Relaxed)
+    }
+}
+
+impl CheckerState {
+    fn record_check(&self, answer: &UncheckedAnswer) {
+        if let Err(mismatch) = self.check_answer(answer)
+            && self.wrong_count.fetch_add(1, Ordering::Relaxed) < LOGGED_MISMATCH_LIMIT
+        {
+            let Query {
+                listener, range, ..
+            } = answer.query;
+            tracing::error!(
+                ?listener,
+                ?range,
+                answer.snapshot_id,
+                "Wrong answer: {mismatch}"
+            );
+        }
+        self.checked_count.fetch_add(1, Ordering::Relaxed);
+    }
+
+    fn check_answer(&self, answer: &UncheckedAnswer) -> Result<(), Mismatch> {
+        let commit = self
+            .oracle
+            .check_snapshot(answer.snapshot_id, answer.minimum_commit)?;
+        self.oracle
+            .check_rows(&answer.query, commit, self.format, &answer.body)
+    }
+}

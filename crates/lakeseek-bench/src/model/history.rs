@@ -1,0 +1,90 @@
+//! Any listener's rows at any commit.
+
+use std::collections::HashMap;
+
+use super::{Change, ChangeSchedule, CommitNumber, Listener, Play, Series, TimeRange};
+
+/// The changes up to some commit, grouped by listener.
+#[derive(Debug)]
+pub struct History {
+    schedule: ChangeSchedule,
+    last_commit: CommitNumber,
+    additions: HashMap<Listener, Vec<(CommitNumber, Series)>>,
+    deletions: HashMap<Listener, Vec<(CommitNumber, TimeRange)>>,
+}
+
+impl History {
+    pub fn new(schedule: ChangeSchedule) -> Self {
+        Self {
+            schedule,
+            last_commit: 0,
+            additions: HashMap::new(),
+            deletions: HashMap::new(),
+        }
+    }
+
+    pub fn get_last_commit(&self) -> CommitNumber {
+        self.last_commit
+    }
+
+    /// Replays the schedule up to and including `commit`.
+    pub fn advance_to(&mut self, commit: CommitNumber) {
+        for commit in self.last_commit + 1..=commit {
+            self.last_commit = commit;
+            let Some(Change::Rows { deletions, files }) = self.schedule.plan_change(commit) else {
+                continue;
+            };
+            for deletion in deletions {
+                self.deletions
+                    .entry(deletion.listener)
+                    .or_default()
+                    .push((commit, deletion.range));
+            }
+            for (listener, series) in files.into_iter().flat_map(|file| file.contents) {
+                self.additions
+                    .entry(listener)
+                    .or_default()
+                    .push((commit, series));
+            }
+        }
+    }
+
+    /// Returns the rows of `listener` in `range` at `commit`, which must have been replayed.
+    pub fn list_plays(
+        &self,
+        listener: Listener,
+        range: TimeRange,
+        commit: CommitNumber,
+    ) -> Vec<Play> {
+        let population = &self.schedule.population;
+        let base =
+            (listener.0 < population.listener_count).then(|| (0, population.get_series(listener)));
+        let additions = self.additions.get(&listener).into_iter().flatten().copied();
+        let mut plays = Vec::new();
+        for (added_commit, series) in base.into_iter().chain(additions) {
+            if added_commit <= commit {
+                let deleted = self.list_deleted_ranges(listener, added_commit, commit);
+                plays.extend(series.generate_remaining_plays(range, &deleted));
+            }
+        }
+        plays
+    }
+
+    /// Returns the ranges deleted after `added_commit`, up to and including `commit`.
+    pub fn list_deleted_ranges(
+        &self,
+        listener: Listener,
+        added_commit: CommitNumber,
+        commit: CommitNumber,
+    ) -> Vec<TimeRange> {
+        assert!(
+            commit <= self.last_commit,
+            "commit {commit} has not been replayed"
+        );
+        let deletions = self.deletions.get(&listener).into_iter().flatten();
+        deletions
+            .filter(|(deleted_commit, _)| (added_commit + 1..=commit).contains(deleted_commit))
+            .map(|&(_, range)| range)
+            .collect()
+    }
+}

@@ -1,0 +1,23 @@
+//! The logical contents of the Ravel table, as pure functions of a seed.
+//!
+//! Nothing here performs I/O or knows about files. The table writer and the oracle both derive
+//! their rows from this model, so they agree without communicating, even on separate machines.
+
+mod changes;
+mod history;
+mod play;
+mod population;
+mod random;
+mod series;
+mod time_range;
+
+pub use changes::{
+    Change, ChangeSchedule, ChangeSpec, CommitNumber, CommitTimes, DeleteKind, Deletion,
+    PlannedFile,
+};
+pub use history::History;
+pub use play::{Column, Play, TextBuffer, Value};
+pub use population::{Listener, Population};
+pub use random::{Random, Stream, mix_bits};
+pub use series::Series;
+pub use time_range::{BASE_PERIOD, MICROS_PER_DAY, TimeRange};

@@ -1,0 +1,86 @@
+//! The listeners of the base table and its division into files.
+
+use super::{BASE_PERIOD, Random, Series, Stream, TimeRange};
+
+const HOT_LISTENER_COUNT: u64 = 1_000;
+
+/// A listener's ordinal. The base table holds `0..listener_count`, and the lowest are the hot keys.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Listener(pub u64);
+
+impl Listener {
+    /// The hottest key; Rashida in the demo.
+    pub const FEATURED: Self = Self(0);
+    /// `ABSENT_START..BULK_START` never have rows.
+    pub const ABSENT_START: u64 = 1 << 40;
+    /// Listeners from here on appear only in bulk files, and are never looked up.
+    pub const BULK_START: u64 = 1 << 41;
+}
+
+/// The parameters that determine every row of the base table, and the file that holds it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Population {
+    pub seed: u64,
+    pub listener_count: u64,
+    /// Rows per listener are lognormal with this mean and `row_count_sigma`.
+    pub mean_row_count: u64,
+    pub row_count_sigma: f64,
+    /// Overrides the row count of [`Listener::FEATURED`].
+    pub featured_row_count: Option<u64>,
+    /// The table is partitioned by `bucket(bucket_count, listener_id)`.
+    pub bucket_count: u32,
+    /// Each bucket has one base file per tier. The tiers cover [`BASE_PERIOD`].
+    pub tiers: Vec<TimeRange>,
+}
+
+impl Population {
+    /// Returns a random 64-bit id. Different listeners have different ids.
+    pub fn get_listener_id(&self, listener: Listener) -> i64 {
+        Random::new(self.seed, Stream::ListenerId, listener.0).sample_bits() as i64
+    }
+
+    /// Returns the Iceberg bucket of the listener's id.
+    pub fn get_bucket(&self, listener: Listener) -> u32 {
+        let key = lakeseek_types::Key::from_i64(self.get_listener_id(listener));
+        (key.bucket_hash() & i32::MAX as u32) % self.bucket_count
+    }
+
+    pub fn get_hot_listener_count(&self) -> u64 {
+        self.listener_count.min(HOT_LISTENER_COUNT)
+    }
+
+    /// Returns the rows that `listener` has if it belongs to the base table or to a bulk file.
+    pub fn get_series(&self, listener: Listener) -> Series {
+        let mut random = Random::new(self.seed, Stream::BaseSeries, listener.0);
+        let sigma = self.row_count_sigma;
+        let scale = libm::exp(sigma * random.sample_normal() - sigma * sigma / 2.0);
+        let row_count = match self.featured_row_count {
+            Some(row_count) if listener == Listener::FEATURED => row_count,
+            _ => ((self.mean_row_count as f64 * scale).round() as u64).max(1),
+        };
+        Series {
+            listener_id: self.get_listener_id(listener),
+            seed: random.sample_bits(),
+            row_count,
+            period: BASE_PERIOD,
+        }
+    }
+
+    /// Returns `(bucket, tier index)` of every base file, oldest tier first.
+    pub fn list_base_files(&self) -> impl Iterator<Item = (u32, usize)> {
+        (0..self.tiers.len())
+            .flat_map(|tier_index| (0..self.bucket_count).map(move |bucket| (bucket, tier_index)))
+    }
+
+    /// Returns the listeners of each bucket, in ascending order of id.
+    pub fn group_by_bucket(&self) -> Vec<Vec<Listener>> {
+        let mut buckets = vec![Vec::new(); self.bucket_count as usize];
+        for listener in (0..self.listener_count).map(Listener) {
+            buckets[self.get_bucket(listener) as usize].push(listener);
+        }
+        for listeners in &mut buckets {
+            listeners.sort_by_cached_key(|&listener| self.get_listener_id(listener));
+        }
+        buckets
+    }
+}

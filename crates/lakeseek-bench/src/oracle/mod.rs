@@ -1,0 +1,110 @@
+//! Checks answers against the model.
+//!
+//! The oracle reads no file and uses no index or Parquet code. It regenerates the listener's rows
+//! for the snapshot that the answer states, and compares row counts and digests of all values.
+
+mod answer;
+mod digest;
+#[cfg(test)]
+mod tests;
+
+use bytes::Bytes;
+use parking_lot::RwLock;
+
+use crate::model::{ChangeSchedule, Column, CommitNumber, History, Listener, Play, TimeRange};
+use digest::Digest;
+
+/// The encoding of an answer's body.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum ResponseFormat {
+    Arrow,
+    Json,
+}
+
+/// One lookup, in the model's terms.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Query {
+    pub listener: Listener,
+    pub range: TimeRange,
+    pub columns: &'static [Column],
+}
+
+/// The way in which an answer is wrong.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Mismatch {
+    #[error("snapshot id {0:?} is not a snapshot of the table")]
+    UnknownSnapshot(Option<i64>),
+    #[error("commit {actual} was served to a request sent after an answer with commit {minimum}")]
+    SnapshotRegression {
+        actual: CommitNumber,
+        minimum: CommitNumber,
+    },
+    #[error("malformed body: {0}")]
+    MalformedBody(String),
+    #[error("rows are not in ascending order of played_at")]
+    Unordered,
+    #[error("{actual} rows, expected {expected}")]
+    RowCount { actual: usize, expected: usize },
+    #[error("the row count matches, but the values differ")]
+    Values,
+}
+
+/// Knows every listener's rows in every snapshot.
+#[derive(Debug)]
+pub struct Oracle {
+    schedule: ChangeSchedule,
+    history: RwLock<History>,
+}
+
+impl Oracle {
+    pub fn new(schedule: ChangeSchedule) -> Self {
+        Self {
+            history: RwLock::new(History::new(schedule.clone())),
+            schedule,
+        }
+    }
+
+    /// Returns the commit that `snapshot_id` names. `minimum_commit` is the newest commit that any
+    /// answer had stated when the request was sent.
+    pub fn check_snapshot(
+        &self,
+        snapshot_id: Option<i64>,
+        minimum_commit: CommitNumber,
+    ) -> Result<CommitNumber, Mismatch> {
+        let commit = snapshot_id
+            .and_then(|snapshot_id| self.schedule.find_commit(snapshot_id))
+            .ok_or(Mismatch::UnknownSnapshot(snapshot_id))?;
+        if commit < minimum_commit {
+            return Err(Mismatch::SnapshotRegression {
+                actual: commit,
+                minimum: minimum_commit,
+            });
+        }
+        Ok(commit)
+    }
+
+    /// Checks that `body` holds exactly the rows of `query` at `commit`, in ascending time order.
+    pub fn check_rows(
+        &self,
+        query: &Query,
+        commit: CommitNumber,
+        format: ResponseFormat,
+        body: &Bytes,
+    ) -> Result<(), Mismatch> {
+        let actual = answer::digest_body(format, body, query.columns)
+            .map_err(|error| Mismatch::MalformedBody(format!("{error:#}")))?;
+        let expected = Digest::from_plays(&self.list_plays(query, commit), query.columns);
+        actual.compare(&expected)
+    }
+
+    /// Returns the rows of `query` at `commit`, in no particular order.
+    pub fn list_plays(&self, query: &Query, commit: CommitNumber) -> Vec<Play> {
+        if self.history.read().get_last_commit() < commit {
+            self.history.write().advance_to(commit);
+        }
+        self.history
+            .read()
+            .list_plays(query.listener, query.range, commit)
+    }
+}

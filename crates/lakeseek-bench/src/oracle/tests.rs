@@ -1,0 +1,175 @@
+//! The oracle accepts exact answers and rejects each kind of wrong one.
+
+use arrow::ipc::writer::StreamWriter;
+use serde_json::json;
+
+use super::*;
+use crate::model::{Change, TextBuffer, Value};
+use crate::scenario::{Scenario, WorkloadOptions};
+use crate::table::{SCHEMA, build_batch};
+
+const FULL_HISTORY: Query = Query {
+    listener: Listener::FEATURED,
+    range: TimeRange::ALL,
+    columns: &Column::ALL,
+};
+
+fn create_oracle() -> Oracle {
+    Oracle::new(
+        WorkloadOptions::new(Scenario::HotKey, 100_000)
+            .build_workload()
+            .schedule,
+    )
+}
+
+fn check_plays(
+    oracle: &Oracle,
+    query: &Query,
+    commit: CommitNumber,
+    plays: &[Play],
+) -> Result<(), Mismatch> {
+    let mut writer = StreamWriter::try_new(Vec::new(), &SCHEMA).unwrap();
+    for chunk in plays.chunks(100) {
+        writer.write(&build_batch(chunk).unwrap()).unwrap();
+    }
+    oracle.check_rows(
+        query,
+        commit,
+        ResponseFormat::Arrow,
+        &writer.into_inner().unwrap().into(),
+    )
+}
+
+#[test]
+fn rejects_missing_duplicated_foreign_and_unordered_rows() {
+    let oracle = create_oracle();
+    let check_edit = |edit: fn(&mut Vec<Play>)| {
+        let mut plays = oracle.list_plays(&FULL_HISTORY, 0);
+        edit(&mut plays);
+        check_plays(&oracle, &FULL_HISTORY, 0, &plays)
+    };
+    assert_eq!(check_edit(|_| {}), Ok(()));
+    assert_eq!(
+        check_edit(|plays| plays.truncate(299)),
+        Err(Mismatch::RowCount {
+            actual: 299,
+            expected: 300
+        })
+    );
+    assert_eq!(
+        check_edit(|plays| plays[8] = plays[7]),
+        Err(Mismatch::Values)
+    );
+    assert_eq!(
+        check_edit(|plays| plays[7].listener_id += 1),
+        Err(Mismatch::Values)
+    );
+    assert_eq!(
+        check_edit(|plays| (plays[1].played_at, plays[2].played_at) =
+            (plays[2].played_at, plays[1].played_at)),
+        Err(Mismatch::Values)
+    );
+    assert_eq!(
+        check_edit(|plays| plays.swap(99, 100)),
+        Err(Mismatch::Unordered)
+    );
+
+    let narrow_query = Query {
+        columns: &Column::NARROW,
+        ..FULL_HISTORY
+    };
+    let result = check_plays(
+        &oracle,
+        &narrow_query,
+        0,
+        &oracle.list_plays(&narrow_query, 0),
+    );
+    assert!(
+        matches!(result, Err(Mismatch::MalformedBody(_))),
+        "{result:?}"
+    );
+}
+
+#[test]
+fn rejects_the_rows_of_an_adjacent_snapshot() {
+    let oracle = create_oracle();
+    let mut checked_count = 0;
+    for commit in (0..2).flat_map(ChangeSchedule::list_commits) {
+        let Some(Change::Rows { deletions, files }) = oracle.schedule.plan_change(commit) else {
+            continue;
+        };
+        let appended_listener = files.first().map(|file| file.contents[0].0);
+        for listener in deletions
+            .iter()
+            .map(|deletion| deletion.listener)
+            .chain(appended_listener)
+        {
+            let query = Query {
+                listener,
+                ..FULL_HISTORY
+            };
+            let [old_plays, new_plays] =
+                [commit - 1, commit].map(|commit| oracle.list_plays(&query, commit));
+            assert_eq!(check_plays(&oracle, &query, commit, &new_plays), Ok(()));
+            assert!(check_plays(&oracle, &query, commit, &old_plays).is_err());
+            assert!(check_plays(&oracle, &query, commit - 1, &new_plays).is_err());
+            checked_count += 1;
+        }
+    }
+    assert_eq!(checked_count, 14);
+}
+
+#[test]
+fn rejects_unknown_and_older_snapshots() {
+    let oracle = create_oracle();
+    let snapshot_id = oracle.schedule.get_snapshot_id(6);
+    assert_eq!(oracle.check_snapshot(Some(snapshot_id), 6), Ok(6));
+    assert_eq!(
+        oracle.check_snapshot(Some(snapshot_id), 7),
+        Err(Mismatch::SnapshotRegression {
+            actual: 6,
+            minimum: 7
+        })
+    );
+    for snapshot_id in [None, Some(snapshot_id + 1), Some(-1)] {
+        assert_eq!(
+            oracle.check_snapshot(snapshot_id, 0),
+            Err(Mismatch::UnknownSnapshot(snapshot_id))
+        );
+    }
+}
+
+#[test]
+fn json_longs_must_be_strings() {
+    let oracle = create_oracle();
+    let play = oracle.list_plays(&FULL_HISTORY, 0)[0];
+    let range = TimeRange {
+        start: play.played_at,
+        end: play.played_at + 1,
+    };
+    let query = Query {
+        range,
+        columns: &[Column::ListenerId, Column::PlayedAt, Column::MsPlayed],
+        ..FULL_HISTORY
+    };
+    let Value::Integer(ms_played) = play.get_value(Column::MsPlayed, &mut TextBuffer::default())
+    else {
+        panic!("ms_played is not an integer");
+    };
+    let played_at = chrono::DateTime::from_timestamp_micros(play.played_at);
+    let check_listener_id = |listener_id| {
+        let row =
+            json!({"listener_id": listener_id, "played_at": played_at, "ms_played": ms_played});
+        let body = json!({"row_count": 1, "rows": [row]}).to_string();
+        oracle.check_rows(&query, 0, ResponseFormat::Json, &body.into())
+    };
+    assert_eq!(
+        check_listener_id(json!(play.listener_id.to_string())),
+        Ok(())
+    );
+    assert_eq!(check_listener_id(json!("1")), Err(Mismatch::Values));
+    assert!(matches!(
+        check_listener_id(json!(play.listener_id)),
+        Err(Mismatch::MalformedBody(_))
+    ));
+}

@@ -1,0 +1,77 @@
+//! CPU affinity, the parent-death signal and resource accounting on Linux.
+
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::Result;
+use nix::errno::Errno;
+use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
+use nix::unistd::{Pid, getpid, getppid};
+use procfs::process::Process;
+
+use super::{ResourceUsage, Signal};
+
+const CALLING_THREAD: Pid = Pid::from_raw(0);
+
+/// Returns the CPUs on which this thread may run.
+pub fn list_available_cpus() -> Result<Vec<usize>> {
+    let cpu_set = sched_getaffinity(CALLING_THREAD)?;
+    Ok((0..CpuSet::count())
+        .filter(|&cpu| cpu_set.is_set(cpu) == Ok(true))
+        .collect())
+}
+
+/// Restricts all current and future threads of this process to `cpus`.
+pub fn pin_current_process(cpus: &[usize]) -> Result<()> {
+    let cpu_set = build_cpu_set(cpus)?;
+    for task in Process::myself()?.tasks()?.flatten() {
+        match sched_setaffinity(Pid::from_raw(task.tid), &cpu_set) {
+            Ok(()) | Err(Errno::ESRCH) => {}
+            Err(error) => return Err(error.into()),
+        }
+    }
+    Ok(())
+}
+
+pub(super) fn configure_child(command: &mut Command, cpus: &[usize]) -> Result<()> {
+    let cpu_set = (!cpus.is_empty())
+        .then(|| build_cpu_set(cpus))
+        .transpose()?;
+    let parent_id = getpid();
+    let configure = move || {
+        nix::sys::prctl::set_pdeathsig(Signal::SIGKILL)?;
+        if getppid() != parent_id {
+            return Err(Errno::ESRCH.into());
+        }
+        if let Some(cpu_set) = &cpu_set {
+            sched_setaffinity(CALLING_THREAD, cpu_set)?;
+        }
+        Ok(())
+    };
+    // SAFETY: `configure` only makes system calls. It neither allocates nor takes a lock.
+    unsafe { command.pre_exec(configure) };
+    Ok(())
+}
+
+pub(super) fn read_usage(process_id: u32) -> Result<ResourceUsage> {
+    let process = Process::new(process_id.try_into()?)?;
+    let stat = process.stat()?;
+    let cpu_seconds = (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64;
+    Ok(ResourceUsage {
+        cpu_time: Duration::from_secs_f64(cpu_seconds),
+        peak_rss_bytes: process.status()?.vmhwm.unwrap_or(0) * 1024,
+    })
+}
+
+fn build_cpu_set(cpus: &[usize]) -> Result<CpuSet> {
+    let mut cpu_set = CpuSet::new();
+    cpus.iter().try_for_each(|&cpu| cpu_set.set(cpu))?;
+    Ok(cpu_set)
+}
+
+/// Sets the niceness of the calling thread only.
+pub fn lower_thread_priority(niceness: i32) {
+    // SAFETY: `setpriority` takes no pointer. A failure leaves the priority unchanged.
+    unsafe { nix::libc::setpriority(nix::libc::PRIO_PROCESS, 0, niceness) };
+}

@@ -1,0 +1,28 @@
+//! Systems other than Linux can run the demo, which needs no pinning or accounting.
+
+use std::process::Command;
+
+use anyhow::{Result, bail, ensure};
+
+use super::ResourceUsage;
+
+const UNSUPPORTED: &str = "CPU pinning and resource accounting require Linux";
+
+pub fn list_available_cpus() -> Result<Vec<usize>> {
+    bail!(UNSUPPORTED)
+}
+
+pub fn pin_current_process(_cpus: &[usize]) -> Result<()> {
+    bail!(UNSUPPORTED)
+}
+
+pub(super) fn configure_child(_command: &mut Command, cpus: &[usize]) -> Result<()> {
+    ensure!(cpus.is_empty(), UNSUPPORTED);
+    Ok(())
+}
+
+pub(super) fn read_usage(_process_id: u32) -> Result<ResourceUsage> {
+    bail!(UNSUPPORTED)
+}
+
+pub fn lower_thread_priority(_niceness: i32) {}

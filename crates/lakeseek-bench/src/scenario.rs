@@ -1,0 +1,215 @@
+//! The named workloads: a table, its live changes and its traffic.
+
+use std::time::Duration;
+
+use crate::load::TrafficMix;
+use crate::model::{
+    BASE_PERIOD, ChangeSchedule, ChangeSpec, MICROS_PER_DAY, Population, TimeRange,
+};
+use crate::table::FileLayout;
+
+/// The latency within which 99% of lookups must be answered.
+pub const LATENCY_TARGET: Duration = Duration::from_millis(60);
+
+const MEAN_ROW_COUNT: u64 = 300;
+const CLUSTERED_BYTES_PER_ROW: u64 = 31;
+const LONG_HISTORY_ROW_COUNT: u64 = 21_000_000 / CLUSTERED_BYTES_PER_ROW;
+const DEFAULT_TOTAL_ROW_COUNT: u64 = 1_000_000 * MEAN_ROW_COUNT;
+const MAX_DEFAULT_BUCKET_COUNT: u64 = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Scenario {
+    /// Clustered in three time tiers, with live changes and mixed traffic
+    Main,
+    /// Clustered in 8 partitions; uniform keys, full history
+    Yearly,
+    /// Clustered in 30 partitions; uniform keys, full history
+    #[value(name = "fanout-30")]
+    #[serde(rename = "fanout-30")]
+    Fanout30,
+    /// 21 MB per key; a time window and 4 columns return about 300 rows
+    LongHistory,
+    /// As `yearly`, with a writer's default row groups, pages and dictionaries
+    Stock,
+    /// `main` on 12 nodes, with half the traffic on one key that is replaced every 10 s
+    HotKey,
+    /// `main` at 2x and 3x its sustainable rate
+    Overload,
+    /// `main` for an hour, plus a large file of other keys every minute
+    Ingest,
+    /// Index an existing table, then check a sample of lookups
+    Backfill,
+}
+
+/// The options that determine the table and its changes. Every part of a distributed run must be
+/// given the same values.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Workload")]
+pub struct WorkloadOptions {
+    #[arg(value_enum, help_heading = None)]
+    pub scenario: Scenario,
+    /// Listeners in the base table [default: 1000000; 442 for long-history]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..1 << 40))]
+    pub listeners: Option<u64>,
+    /// Mean rows per listener [default: 300; 677419 for long-history]
+    #[arg(long, value_parser = clap::value_parser!(u64).range(1..=100_000_000))]
+    pub rows_per_listener: Option<u64>,
+    /// Buckets of the table [default: grows with the table, up to 256]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=65_536))]
+    pub buckets: Option<u32>,
+    /// Determines all rows and live changes
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Appended files per hour [default: 40000 in scenarios with live changes, otherwise 0]
+    #[arg(long)]
+    pub files_per_hour: Option<u64>,
+    /// Percentage of the base table rewritten per hour [default: 5 in scenarios with live changes]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(0..=72_000))]
+    pub rewrite_percent_per_hour: Option<u32>,
+    /// Erase half of the deleted listeners with equality deletes, which PyIceberg cannot read
+    #[arg(long)]
+    pub equality_deletes: bool,
+    /// Age at which snapshots expire and their files are deleted
+    #[arg(long, value_parser = humantime::parse_duration, default_value = "2m")]
+    pub retention: Duration,
+    /// Size of the file that `ingest` replaces every minute
+    #[arg(long, default_value = "450MB")]
+    pub bulk_file_size: bytesize::ByteSize,
+}
+
+/// A scenario with every default resolved.
+#[derive(Clone, Debug)]
+pub struct Workload {
+    pub schedule: ChangeSchedule,
+    pub layout: FileLayout,
+    pub traffic: TrafficMix,
+    pub has_live_changes: bool,
+    pub retention: Duration,
+}
+
+impl WorkloadOptions {
+    /// Returns the default options of `scenario` for a table of `listener_count` listeners.
+    pub fn new(scenario: Scenario, listener_count: u64) -> Self {
+        Self {
+            scenario,
+            listeners: Some(listener_count),
+            rows_per_listener: None,
+            buckets: None,
+            seed: 1,
+            files_per_hour: None,
+            rewrite_percent_per_hour: None,
+            equality_deletes: false,
+            retention: Duration::from_secs(120),
+            bulk_file_size: bytesize::ByteSize::mb(450),
+        }
+    }
+
+    pub fn build_workload(&self) -> Workload {
+        use Scenario::*;
+        let is_live = matches!(self.scenario, Main | HotKey | Overload | Ingest);
+        let files_per_hour = self
+            .files_per_hour
+            .unwrap_or(if is_live { 40_000 } else { 0 });
+        let rewrite_percent = self
+            .rewrite_percent_per_hour
+            .unwrap_or(if is_live { 5 } else { 0 });
+        let population = self.build_population();
+        let listener_bytes = population.mean_row_count * CLUSTERED_BYTES_PER_ROW;
+        let spec = ChangeSpec {
+            files_per_hour,
+            rewritten_fraction_per_hour: f64::from(rewrite_percent) / 100.0,
+            uses_equality_deletes: self.equality_deletes,
+            replaces_featured_listener: self.scenario == HotKey,
+            bulk_listener_count: match self.scenario {
+                Ingest => self.bulk_file_size.as_u64().div_ceil(listener_bytes) as usize,
+                _ => 0,
+            },
+        };
+        Workload {
+            layout: if self.scenario == Stock {
+                FileLayout::Stock
+            } else {
+                FileLayout::Clustered
+            },
+            traffic: self.build_traffic(population.mean_row_count),
+            has_live_changes: is_live || files_per_hour > 0 || rewrite_percent > 0,
+            retention: self.retention,
+            schedule: ChangeSchedule { population, spec },
+        }
+    }
+
+    fn build_population(&self) -> Population {
+        let is_long_history = self.scenario == Scenario::LongHistory;
+        let default_row_count = if is_long_history {
+            LONG_HISTORY_ROW_COUNT
+        } else {
+            MEAN_ROW_COUNT
+        };
+        let mean_row_count = self.rows_per_listener.unwrap_or(default_row_count);
+        let listener_count = self
+            .listeners
+            .unwrap_or(DEFAULT_TOTAL_ROW_COUNT / default_row_count);
+        // Stock files must be large enough for full pages and dictionaries: about 2 million rows.
+        let rows_per_bucket = if self.scenario == Scenario::Stock {
+            15_000_000
+        } else {
+            1_200_000
+        };
+        let default_bucket_count = (listener_count.saturating_mul(mean_row_count)
+            / rows_per_bucket)
+            .clamp(2, MAX_DEFAULT_BUCKET_COUNT)
+            .next_power_of_two();
+        let tiers = match self.scenario {
+            Scenario::Yearly | Scenario::Stock => (2019..2027)
+                .map(|year| TimeRange::from_years(year, year + 1))
+                .collect(),
+            Scenario::Fanout30 => BASE_PERIOD.split_evenly(30),
+            _ => [(2019, 2025), (2025, 2026), (2026, 2027)]
+                .map(|(start_year, end_year)| TimeRange::from_years(start_year, end_year))
+                .into(),
+        };
+        Population {
+            seed: self.seed,
+            listener_count,
+            mean_row_count,
+            row_count_sigma: if is_long_history { 0.0 } else { 1.0 },
+            featured_row_count: (self.scenario == Scenario::HotKey).then_some(MEAN_ROW_COUNT),
+            bucket_count: self.buckets.unwrap_or(default_bucket_count as u32),
+            tiers,
+        }
+    }
+
+    fn build_traffic(&self, mean_row_count: u64) -> TrafficMix {
+        let uniform = TrafficMix {
+            featured_percent: 0,
+            hot_percent: 0,
+            absent_percent: 0,
+            window_percent: 0,
+            window_micros: 92 * MICROS_PER_DAY,
+        };
+        let mixed = TrafficMix {
+            hot_percent: 20,
+            absent_percent: 2,
+            window_percent: 30,
+            ..uniform
+        };
+        match self.scenario {
+            Scenario::Yearly | Scenario::Fanout30 | Scenario::Stock => uniform,
+            Scenario::LongHistory => {
+                let row_count = mean_row_count.max(MEAN_ROW_COUNT) as i64;
+                TrafficMix {
+                    window_percent: 100,
+                    window_micros: BASE_PERIOD.get_length_micros() / row_count
+                        * MEAN_ROW_COUNT as i64,
+                    ..uniform
+                }
+            }
+            Scenario::HotKey => TrafficMix {
+                featured_percent: 50,
+                ..mixed
+            },
+            Scenario::Main | Scenario::Overload | Scenario::Ingest | Scenario::Backfill => mixed,
+        }
+    }
+}

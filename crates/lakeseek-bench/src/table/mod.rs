@@ -1,0 +1,40 @@
+//! Writes the model as an Iceberg table: base files on disk, then live changes through S3.
+
+mod base;
+mod batch;
+mod contents;
+mod create;
+mod encode;
+mod inventory;
+mod live;
+mod upload;
+mod writer;
+
+pub use base::generate_base_files;
+pub use batch::{SCHEMA, build_batch};
+pub use encode::FileLayout;
+pub use live::LiveTable;
+pub use writer::ChangeWriter;
+
+/// The S3 bucket that holds the table.
+pub const TABLE_BUCKET: &str = "ravel-lake";
+pub const CATALOG_NAME: &str = "lake";
+pub const TABLE_NAME: &str = "ravel.history";
+const TABLE_DIRECTORY: &str = "ravel-lake/history";
+
+/// Where the writer finds the object store and the catalog.
+#[derive(Clone, Debug)]
+pub struct TableEndpoints {
+    pub storage_endpoint: String,
+    /// An `http` URL names a REST catalog; any other, a SQL catalog.
+    pub catalog_uri: String,
+}
+
+/// Returns `S3_BUCKET/KEY` of a file in the prefix of the table bucket `bucket`.
+fn format_file_path(bucket: u32, file_stem: &str) -> String {
+    format!("{TABLE_DIRECTORY}/data/listener_id_bucket={bucket}/{file_stem}.parquet")
+}
+
+fn format_base_file_path(bucket: u32, tier_index: usize) -> String {
+    format_file_path(bucket, &format!("base-{tier_index:02}"))
+}

@@ -1,0 +1,67 @@
+//! Encodes and uploads the data and delete files of live changes.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use arrow::array::{Int64Array, RecordBatch};
+use lakeseek_storage::Storage;
+use lakeseek_table::commit::{EncodedFile, FileContent, Literal, NewFile};
+
+use super::batch::SCHEMA;
+use super::contents::FileContents;
+use super::encode::{FileLayout, encode_file};
+use super::format_file_path;
+use crate::model::Column;
+
+#[derive(Clone)]
+pub struct Uploader {
+    pub storage: Storage,
+    pub layout: FileLayout,
+}
+
+impl Uploader {
+    pub async fn upload_data(self, contents: FileContents) -> Result<(NewFile, FileContents)> {
+        let layout = self.layout;
+        let encode = move || {
+            let mut bytes = Vec::new();
+            let summary = encode_file(contents.generate_plays(), layout, &mut bytes)?;
+            anyhow::Ok((
+                EncodedFile {
+                    bytes: bytes.into(),
+                    content: FileContent::Data,
+                    summary,
+                },
+                contents,
+            ))
+        };
+        let (file, contents) = tokio::task::spawn_blocking(encode).await??;
+        Ok((self.upload_file(contents.bucket, file).await?, contents))
+    }
+
+    pub async fn upload_position_deletes(
+        &self,
+        bucket: u32,
+        data_url: &str,
+        positions: impl IntoIterator<Item = u64>,
+    ) -> Result<NewFile> {
+        let file = EncodedFile::from_position_deletes(
+            positions.into_iter().map(|position| (data_url, position)),
+        )?;
+        self.upload_file(bucket, file).await
+    }
+
+    pub async fn upload_equality_delete(&self, bucket: u32, listener_id: i64) -> Result<NewFile> {
+        let schema = Arc::new(SCHEMA.project(&[Column::ListenerId as usize])?);
+        let rows =
+            RecordBatch::try_new(schema, vec![Arc::new(Int64Array::from(vec![listener_id]))])?;
+        self.upload_file(bucket, EncodedFile::from_equality_deletes(&rows)?)
+            .await
+    }
+
+    async fn upload_file(&self, bucket: u32, file: EncodedFile) -> Result<NewFile> {
+        // Real writers use random names, which cost more index space than sequential ones.
+        let path = format_file_path(bucket, &format!("{:032x}", rand::random::<u128>()));
+        let file = file.upload(&self.storage, format!("s3://{path}")).await?;
+        Ok(file.with_partition([Literal::int(bucket as i32)]))
+    }
+}
