@@ -24,6 +24,8 @@ mod remote;
 mod service;
 mod store_probe;
 mod supervisor;
+#[cfg(test)]
+mod tests;
 mod timings;
 
 pub use error::{ProbeError, ReplicaError};
