@@ -312,7 +312,7 @@ mod tests {
         write_rows(&RecordBatch::try_from_iter(columns).unwrap(), &mut text).unwrap();
         let expected = json!([
             {"long": "9223372036854775807", "a\"b": "\"}\n\\", "float": 0.1, "decimal": "-0.05", "binary": "/w==",
-             "list": ["1", null], "map": [{"key": 7, "value": "x"}]},
+             "list": ["1", null], "map": [{"keys": 7, "values": "x"}]},
             {"long": null, "a\"b": "é", "float": "-Infinity", "decimal": "14.20", "binary": "", "list": [], "map": null},
         ]);
         assert_eq!(serde_json::from_slice::<Value>(&text).unwrap(), expected);

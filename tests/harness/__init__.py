@@ -1,0 +1,1 @@
+"""Real lakeseek processes and real Iceberg writers for the integration tests."""

@@ -1,0 +1,69 @@
+"""Node processes and a plain HTTP client for them."""
+
+import requests
+import tomli_w
+
+from harness.processes import ServerProcess, wait_until
+
+ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream"
+
+
+class Node(ServerProcess):
+    def send_get(self, path, headers=None, **parameters):
+        return requests.get(self.url + path, params=parameters, headers=headers, timeout=120)
+
+    def get_json(self, path, **parameters):
+        response = self.send_get(path, **parameters)
+        assert response.status_code == 200, response.text
+        return response.json()
+
+    def get_rows(self, key, index="history", **parameters):
+        """Return the JSON answer. The long timeout tolerates a loaded machine."""
+        return self.get_json(f"/v1/indexes/{index}/rows", key=key, timeout_ms=60_000, **parameters)
+
+    def get_index_status(self, index="history"):
+        return self.get_json(f"/v1/indexes/{index}")
+
+
+class Cluster:
+    def __init__(self, directory, config):
+        self.directory = directory
+        self.config_path = directory / "lakeseek.toml"
+        self.nodes = []
+        self.write_config(config)
+
+    def write_config(self, config):
+        self.config = config
+        self.config_path.write_text(tomli_w.dumps(config))
+
+    def add_node(self, *arguments, environment=None):
+        data_directory = self.directory / f"node-{len(self.nodes)}"
+        arguments = [
+            "serve",
+            "--config",
+            self.config_path,
+            "--data-dir",
+            data_directory,
+            *arguments,
+        ]
+        self.nodes.append(Node(arguments, data_directory.with_suffix(".log"), environment))
+        return self.nodes[-1]
+
+    def wait_until_ready(self):
+        wait_until(lambda: all(node.send_get("/ready").ok for node in self.nodes), "readiness")
+
+    def wait_for_snapshot(self, table, index="history", node=None):
+        """Wait until `node` serves the current snapshot of the PyIceberg `table`."""
+        expected = str(table.refresh().current_snapshot().snapshot_id)
+        node = node or self.nodes[0]
+        wait_until(
+            lambda: node.get_index_status(index).get("snapshot_id") == expected,
+            f"snapshot {expected}",
+        )
+
+    def stop(self):
+        """Kill all nodes, and fail if one of them panicked."""
+        for node in self.nodes:
+            node.stop()
+            print(f"--- {node.log_path.name}\n{node.read_log()[-6000:]}")
+        assert not any("panicked" in node.read_log() for node in self.nodes)

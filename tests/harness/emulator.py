@@ -1,0 +1,28 @@
+"""The S3 emulator and its control endpoint."""
+
+import requests
+
+from harness.processes import ServerProcess
+
+
+class Emulator(ServerProcess):
+    """Has the buckets `lake` and `index`."""
+
+    def __init__(self, directory, profile="none"):
+        arguments = ["emulator", "--data-dir", directory / "s3", "--profile", profile]
+        super().__init__(arguments, directory / "emulator.log")
+        for bucket in ("lake", "index"):
+            requests.put(f"{self.url}/{bucket}", timeout=30).raise_for_status()
+
+    def send_control(self, method, resource, body=None):
+        response = requests.request(
+            method, f"{self.url}/_control/{resource}", json=body, timeout=30
+        )
+        response.raise_for_status()
+        return response.json() if response.content else None
+
+    def add_fault(self, fault, **conditions):
+        self.send_control("POST", "faults", {"fault": fault, **conditions})
+
+    def clear_faults(self):
+        self.send_control("DELETE", "faults")

@@ -1,0 +1,61 @@
+"""Starts and stops the lakeseek binary."""
+
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+BINARY = Path(os.environ.get("LAKESEEK_BINARY", REPOSITORY / "target/debug/lakeseek"))
+FIXTURES = Path(os.environ.get("LAKESEEK_FIXTURES", REPOSITORY.parent / "shared/fixtures"))
+
+
+def wait_until(get_result, description, timeout_seconds=120):
+    """Return the first truthy result of `get_result`."""
+    deadline = time.monotonic() + timeout_seconds
+    while not (result := get_result()):
+        assert time.monotonic() < deadline, f"timed out waiting for {description}"
+        time.sleep(0.05)
+    return result
+
+
+def run_command(*arguments, check=True, timeout_seconds=600):
+    """Run `lakeseek` to its end."""
+    command = [BINARY, *map(str, arguments)]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=timeout_seconds)
+    assert not check or result.returncode == 0, result.stderr
+    return result
+
+
+class ServerProcess:
+    """A `lakeseek` subcommand whose first output line ends with its URL."""
+
+    def __init__(self, arguments, log_path, environment=None):
+        self.arguments = [str(argument) for argument in arguments]
+        self.log_path = log_path
+        self.environment = environment or {}
+        self.url = "http://127.0.0.1:0"
+        self.start()
+
+    def start(self):
+        """Start the process, on its previous port if it had one."""
+        command = [BINARY, *self.arguments, "--listen", self.url.split("//")[1]]
+        with self.log_path.open("a") as log:
+            self.process = subprocess.Popen(
+                command,
+                stdout=subprocess.PIPE,
+                stderr=log,
+                text=True,
+                env=os.environ | self.environment,
+            )
+        line = self.process.stdout.readline()
+        assert line, self.read_log()
+        self.url = line.split()[-1]
+
+    def stop(self, signal_number=signal.SIGKILL):
+        self.process.send_signal(signal_number)
+        self.process.communicate(timeout=60)
+
+    def read_log(self):
+        return self.log_path.read_text()

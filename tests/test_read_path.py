@@ -1,0 +1,107 @@
+"""A lookup is one round of range reads on data files, verified or refused."""
+
+import struct
+from concurrent.futures import ThreadPoolExecutor
+
+import duckdb
+import pytest
+import requests
+from harness.lake import assert_same_rows, generate_history, group_json_rows
+from harness.processes import wait_until
+
+FILE_COUNT = 3
+LISTENER_ID = 7
+
+
+def write_small_row_groups(table, rows, _path):
+    with table.transaction() as transaction:
+        transaction.set_properties({"write.parquet.row-group-limit": "500"})
+    table.append(rows.sort_by([("listener_id", "ascending"), ("played_at", "ascending")]))
+
+
+def write_pyiceberg_defaults(table, rows, _path):
+    table.append(rows)
+
+
+def write_duckdb_defaults(table, rows, path):
+    duckdb.from_arrow(rows).write_parquet(str(path))
+    url = f"{table.location()}/data/{path.name}"
+    with table.io.new_output(url).create() as output:
+        output.write(path.read_bytes())
+    table.add_files([url])
+
+
+def find_footer_offset(emulator, path):
+    content = requests.get(f"{emulator.url}/{path}", timeout=30).content
+    return len(content) - 8 - struct.unpack("<I", content[-8:-4])[0]
+
+
+def is_periodic_poll(path):
+    return "/cluster/" in path or path.endswith(("/head", "/manifest"))
+
+
+@pytest.mark.parametrize(
+    "write_file", [write_small_row_groups, write_pyiceberg_defaults, write_duckdb_defaults]
+)
+def test_lookup_is_one_round_of_data_reads(write_file, tmp_path, lake, emulator, start_cluster):
+    table = lake.create_table()
+    for seed in range(FILE_COUNT):
+        write_file(table, generate_history(seed, 130_000, 2_000), tmp_path / f"{seed}.parquet")
+    expected = group_json_rows(table.scan(f"listener_id = {LISTENER_ID}").to_arrow())
+    cluster = start_cluster(lake.build_config())
+    [node] = cluster.nodes
+
+    # No data reply is sent until all reads have arrived, so none of them can depend on another.
+    reads = node.get_rows(LISTENER_ID, explain="true")["explain"]["reads"]
+    read_count = len({(read["path"], read["offset"]) for read in reads})
+    emulator.add_fault({"type": "hold_reply"}, suffix=".parquet")
+    emulator.send_control("PUT", "requests")
+
+    def list_reads():
+        log = emulator.send_control("GET", "requests")
+        reads = [item for item in log if item["method"] in ("GET", "HEAD") and "/" in item["path"]]
+        return {
+            (item["path"], item["range"] and item["range"]["end"])
+            for item in reads
+            if item["status"] and not is_periodic_poll(item["path"])
+        }
+
+    with ThreadPoolExecutor() as executor:
+        lookup = executor.submit(node.get_rows, LISTENER_ID)
+        wait_until(lambda: len(list_reads()) >= read_count, "all reads to be held")
+        held_reads = list_reads()
+        assert not lookup.done()
+        emulator.clear_faults()
+        assert_same_rows(lookup.result()["rows"], expected[LISTENER_ID])
+
+    assert list_reads() == held_reads
+    for path, end_offset in held_reads:
+        assert path.endswith(".parquet")
+        assert end_offset <= find_footer_offset(emulator, path)
+    if write_file is write_small_row_groups:
+        assert len(held_reads) == FILE_COUNT
+
+
+@pytest.mark.parametrize(
+    "fault",
+    [
+        {"type": "flip_bit"},
+        {"type": "truncate"},
+        {"type": "short_body"},
+        {"type": "error", "status": 500},
+    ],
+    ids=lambda fault: fault["type"],
+)
+def test_bad_reads_are_retried_and_then_refused(fault, lake, emulator, start_cluster):
+    table = lake.create_table()
+    table.append(generate_history(1))
+    [node] = start_cluster(lake.build_config()).nodes
+
+    emulator.add_fault(fault, suffix=".parquet", max_count=1)
+    assert_same_rows(node.get_rows(1)["rows"], group_json_rows(generate_history(1))[1])
+
+    emulator.add_fault(fault, suffix=".parquet")
+    response = node.send_get("/v1/indexes/history/rows", key=2)
+    assert response.status_code == 503
+    assert list(response.json()) == ["error"]
+    assert response.json()["error"]["code"] == "storage_unavailable"
