@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 
+use lakeseek_parquet::ScanError;
 use lakeseek_storage::StorageError;
 
 /// A failure to read a table. Messages name files and columns, never row values.
@@ -12,6 +13,8 @@ pub enum TableError {
         path: String,
         source: Box<StorageError>,
     },
+    #[error(transparent)]
+    Parquet(#[from] ScanError),
     #[error("cannot load table {table}: {source}")]
     Catalog {
         table: String,
@@ -37,7 +40,9 @@ impl TableError {
     pub fn blocking_file(&self) -> Option<&str> {
         match self {
             Self::Storage { path, source } if source.is_not_found() => Some(path),
-            Self::Unsupported { path, .. }
+            Self::Parquet(ScanError::Read { path, .. }) if self.is_not_found() => Some(path),
+            Self::Parquet(ScanError::Decode { path, .. })
+            | Self::Unsupported { path, .. }
             | Self::Corrupt { path, .. }
             | Self::Schema { path, .. } => Some(path),
             _ => None,
@@ -46,7 +51,11 @@ impl TableError {
 
     /// Returns whether a file is missing, which snapshot expiry can cause.
     pub fn is_not_found(&self) -> bool {
-        matches!(self, Self::Storage { source, .. } if source.is_not_found())
+        match self {
+            Self::Storage { source, .. } => source.is_not_found(),
+            Self::Parquet(source) => source.is_not_found(),
+            _ => false,
+        }
     }
 
     pub(crate) fn storage(path: &str, source: StorageError) -> Self {

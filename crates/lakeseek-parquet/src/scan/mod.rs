@@ -98,6 +98,13 @@ impl FileScanner {
         self.0.size_bytes
     }
 
+    /// Reads the Thrift footer and the trailer again, for callers that need statistics.
+    pub async fn read_footer(&self) -> Result<Bytes, ScanError> {
+        let size_bytes = self.size_bytes();
+        let offset = find_footer_offset(&self.0.tail.bytes, size_bytes).with_path(self.path())?;
+        read_exact(self.0.source.as_ref(), offset..size_bytes).await
+    }
+
     /// The sum of the row groups' row counts.
     pub fn row_count(&self) -> u64 {
         self.row_groups().last().map_or(0, |group| group.rows.end)

@@ -98,12 +98,12 @@ mod tests {
         #![proptest_config(ProptestConfig::with_cases(10_000))]
 
         #[test]
-        fn valid_blobs_parse_and_any_damage_is_detected((positions, bitmap) in generate_bitmap(), index: Index, bit in 0..8) {
+        fn valid_blobs_parse_and_any_damage_is_detected((positions, bitmap) in generate_bitmap(), index: Index, bit in 0..8_u8) {
             let mut blob = frame_bitmap(&bitmap);
             prop_assert_eq!(parse_deletion_vector(&blob, positions.len()), Ok(positions.clone()));
             prop_assert!(parse_deletion_vector(&blob, positions.len() + 1).is_err());
             prop_assert!(parse_deletion_vector(&blob[..index.index(blob.len())], positions.len()).is_err());
-            *index.get_mut(&mut blob) ^= 1 << bit;
+            *index.get_mut(&mut blob) ^= 1_u8 << bit;
             prop_assert!(parse_deletion_vector(&blob, positions.len()).is_err());
         }
 

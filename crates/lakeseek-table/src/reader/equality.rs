@@ -14,7 +14,7 @@ use futures::TryStreamExt;
 use roaring::RoaringTreemap;
 
 use super::parquet_file::ParquetFile;
-use super::row_group_filter::RowGroupFilter;
+use super::row_group_filter::{RowGroupFilter, find_excluded_row_groups};
 use super::{TableReader, run_concurrently};
 use crate::schema::get_leaf;
 use crate::{DataFile, DeleteFile, Field, FieldIds, TableError, TableSchema};
@@ -81,14 +81,8 @@ impl TableReader {
     ) -> Result<(EqualityDeletes, usize), TableError> {
         let to_error = |error| TableError::schema(&delete.path, error);
         let converter = build_converter(&delete.path, paths)?;
-        let file = ParquetFile::open(&self.storage, &delete.path, delete.record_count).await?;
-        let mut batches = file.read_fields(
-            schema,
-            paths,
-            FieldIds::Omit,
-            &delete.partition_values,
-            |_, _| true,
-        )?;
+        let file = ParquetFile::open_deletes(&self.storage, delete).await?;
+        let mut batches = file.read_fields(schema, paths, FieldIds::Omit, |_| true)?;
         let mut rows = converter.empty_rows(0, 0);
         let mut filters: Vec<_> = paths
             .iter()
@@ -112,18 +106,16 @@ impl TableReader {
         file: &DataFile,
         deletes: &[Arc<EqualityDeletes>],
     ) -> Result<RoaringTreemap, TableError> {
-        let parquet_file = ParquetFile::open(&self.storage, &file.path, file.record_count).await?;
-        let mut batches = parquet_file.read_fields(
-            schema,
-            paths,
-            FieldIds::Omit,
-            &file.partition_values,
-            |group, _| {
-                deletes
-                    .iter()
-                    .any(|delete| delete.filters.iter().all(|filter| filter.may_match(group)))
-            },
-        )?;
+        let parquet_file = ParquetFile::open_data(&self.storage, file).await?;
+        let excluded_starts = find_excluded_row_groups(&parquet_file.scanner, |group| {
+            deletes
+                .iter()
+                .any(|delete| delete.filters.iter().all(|filter| filter.may_match(group)))
+        })
+        .await?;
+        let mut batches = parquet_file.read_fields(schema, paths, FieldIds::Omit, |rows| {
+            !excluded_starts.contains(&rows.start)
+        })?;
         let converter = build_converter(&file.path, paths)?;
         let mut deleted_rows: Option<HashSet<&[u8]>> = None;
         let mut positions = RoaringTreemap::new();

@@ -88,14 +88,8 @@ impl TableReader {
         file: &DeleteFile,
     ) -> Result<Vec<Key>, TableError> {
         let fields = select_fields(schema, &[key_field_id], &file.path)?;
-        let parquet_file = ParquetFile::open(&self.storage, &file.path, file.record_count).await?;
-        let mut batches = parquet_file.read_fields(
-            schema,
-            &fields,
-            FieldIds::Omit,
-            &file.partition_values,
-            |_, _| true,
-        )?;
+        let parquet_file = ParquetFile::open_deletes(&self.storage, file).await?;
+        let mut batches = parquet_file.read_fields(schema, &fields, FieldIds::Omit, |_| true)?;
         let mut keys = BTreeSet::new();
         while let Some((_, batch)) = batches.next_batch().await? {
             let column = KeyColumn::new(batch.column(0))
@@ -131,7 +125,7 @@ impl TableReader {
             .collect())
     }
 
-    /// Streams the live rows of one file in file order, through the ordinary Parquet reader.
+    /// Streams the live rows of one file in file order.
     pub async fn scan_file(
         &self,
         schema: &TableSchema,
@@ -142,16 +136,10 @@ impl TableReader {
         let file = &scan.file;
         let fields = select_fields(schema, field_ids, &file.path)?;
         let (parquet_file, deleted) = futures::try_join!(
-            ParquetFile::open(&self.storage, &file.path, file.record_count),
+            ParquetFile::open_data(&self.storage, file),
             self.load_deleted_positions(schema, scan)
         )?;
-        let batches = parquet_file.read_fields(
-            schema,
-            &fields,
-            id_metadata,
-            &file.partition_values,
-            |_, _| true,
-        )?;
+        let batches = parquet_file.read_fields(schema, &fields, id_metadata, |_| true)?;
         let stream = stream::try_unfold(
             (batches, deleted, file.path.clone()),
             |(mut batches, deleted, path)| async move {
@@ -186,14 +174,10 @@ impl TableReader {
             return Ok(rows_by_key);
         }
         let fields = select_fields(schema, &[key_field_id], &file.path)?;
-        let parquet_file = ParquetFile::open(&self.storage, &file.path, file.record_count).await?;
-        let mut batches = parquet_file.read_fields(
-            schema,
-            &fields,
-            FieldIds::Omit,
-            &file.partition_values,
-            |_, rows| iter_range(positions, rows.clone()).next().is_some(),
-        )?;
+        let parquet_file = ParquetFile::open_data(&self.storage, file).await?;
+        let mut batches = parquet_file.read_fields(schema, &fields, FieldIds::Omit, |rows| {
+            iter_range(positions, rows).next().is_some()
+        })?;
         while let Some((first_position, batch)) = batches.next_batch().await? {
             let keys = KeyColumn::new(batch.column(0))
                 .map_err(|error| TableError::schema(&file.path, error))?;

@@ -87,14 +87,8 @@ impl TableReader {
             Field::required(DELETED_PATH_FIELD_ID, "file_path", FieldType::String),
             Field::required(DELETED_POSITION_FIELD_ID, "pos", FieldType::Long),
         ]);
-        let file = ParquetFile::open(&self.storage, &delete.path, delete.record_count).await?;
-        let mut batches = file.read_fields(
-            &schema,
-            &schema.fields,
-            FieldIds::Omit,
-            &delete.partition_values,
-            |_, _| true,
-        )?;
+        let file = ParquetFile::open_deletes(&self.storage, delete).await?;
+        let mut batches = file.read_fields(&schema, &schema.fields, FieldIds::Omit, |_| true)?;
         let mut by_file = PositionsByFile::new();
         while let Some((_, batch)) = batches.next_batch().await? {
             let paths = batch.column(0).as_string::<i32>();

@@ -4,12 +4,38 @@ use std::collections::BTreeSet;
 use std::ops::Bound;
 
 use arrow::array::{Array, AsArray};
+use lakeseek_parquet::FileScanner;
 use lakeseek_types::read_order_values;
 use parquet::basic::SortOrder;
-use parquet::file::metadata::RowGroupMetaData;
+use parquet::file::metadata::{ParquetMetaDataReader, RowGroupMetaData};
 use parquet::file::statistics::Statistics;
 
-use crate::{Field, FieldType};
+use crate::{Field, FieldType, TableError};
+
+/// Returns the first position of each row group for which `may_match` returns false.
+pub(super) async fn find_excluded_row_groups(
+    scanner: &FileScanner,
+    may_match: impl Fn(&RowGroupMetaData) -> bool,
+) -> Result<BTreeSet<u64>, TableError> {
+    let mut first_positions = BTreeSet::new();
+    // The scanner skips statistics, and accepts some footers that this parser rejects.
+    if scanner.row_groups().len() > 1
+        && let Ok(metadata) = ParquetMetaDataReader::decode_metadata(&scanner.read_footer().await?)
+    {
+        let mut position = 0_u64;
+        for group in metadata
+            .row_groups()
+            .iter()
+            .filter(|group| group.num_rows() > 0)
+        {
+            if !may_match(group) {
+                first_positions.insert(position);
+            }
+            position = position.saturating_add_signed(group.num_rows());
+        }
+    }
+    Ok(first_positions)
+}
 
 /// The deleted values of one equality column.
 pub(super) struct RowGroupFilter {

@@ -1,5 +1,6 @@
 //! Compares a tracker with a snapshot and plans the indexing tasks.
 
+use std::collections::HashSet;
 use std::ops::Range;
 
 use futures::future::BoxFuture;
@@ -57,8 +58,7 @@ impl FileTracker {
                 .build_writer_schema()
                 .map_err(|error| TableError::schema(&state.metadata_location, error))?;
             let manifests = load_manifest_list(&reader.storage, state.snapshot.as_ref()).await?;
-            let live_ids: std::collections::HashSet<_> =
-                manifests.iter().map(|manifest| manifest.id).collect();
+            let live_ids: HashSet<_> = manifests.iter().map(|manifest| manifest.id).collect();
             let removed_manifest_ids = self
                 .manifests
                 .keys()

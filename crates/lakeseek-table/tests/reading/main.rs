@@ -1,0 +1,12 @@
+//! Tests of the read API: metadata, snapshot diffs, deletes and projection.
+
+mod deletes;
+mod fixtures;
+mod history;
+mod index_model;
+mod projection;
+mod random_operations;
+mod refusals;
+mod scale;
+mod test_files;
+mod test_table;

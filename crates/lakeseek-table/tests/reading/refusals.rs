@@ -1,0 +1,132 @@
+//! Unsupported features and damaged files give errors that name the blocking file.
+
+use lakeseek_table::{FileTracker, TableError};
+use rand::prelude::*;
+use serde_json::json;
+
+use crate::index_model::{encode_checkpoint, scan_table};
+use crate::test_files::{Content, KEY};
+use crate::test_table::{METADATA_LOCATION, TestTable, build_rows, parse_metadata};
+
+#[track_caller]
+fn assert_blocked<T>(result: Result<T, TableError>, path: &str, reason: &str) {
+    let error = result.err().expect("an error");
+    assert_eq!(error.blocking_file(), Some(path), "{error}");
+    assert!(error.to_string().contains(reason), "{error}");
+}
+
+#[tokio::test]
+async fn unreadable_files_are_refused_by_name() {
+    let cases = [
+        ("file_format", json!("ORC"), "the ORC file format"),
+        ("file_format", json!("avro"), "the AVRO file format"),
+        ("key_metadata", json!("key"), "encryption"),
+        ("record_count", json!(7), "its manifest entry records 7"),
+    ];
+    for (field, value, reason) in cases {
+        for content in [
+            Content::Data(build_rows(&[(1, 1)])),
+            Content::Equality(vec![KEY], build_rows(&[(1, 1)])),
+        ] {
+            let mut table = TestTable::new();
+            table.append_rows(&[(1, 1)]).await;
+            let mut file = table.write_file(None, content).await;
+            file.fields[field] = value.clone();
+            table.commit_change(&[&file], &[]).await;
+            assert_blocked(
+                scan_table(&table.storage, &table.build_state()).await,
+                &file.path,
+                reason,
+            );
+            table.commit_change(&[], &[&file]).await;
+            table.index_and_check().await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn unsupported_metadata_is_refused_by_name() {
+    let mut table = TestTable::new();
+    table.append_rows(&[(1, 1)]).await;
+    let mut metadata = table.build_metadata();
+    metadata["snapshots"][0]["key-id"] = json!("key");
+    assert_blocked(
+        table
+            .index
+            .plan_change(&parse_metadata(&metadata, None).unwrap())
+            .await,
+        &table.current.list_path,
+        "encryption",
+    );
+    metadata["schemas"][0]["fields"][1]["type"] = json!("variant");
+    assert_blocked(
+        table
+            .index
+            .plan_change(&parse_metadata(&metadata, None).unwrap())
+            .await,
+        METADATA_LOCATION,
+        "\"value\" has type variant",
+    );
+    metadata["format-version"] = json!(4);
+    assert_blocked(
+        parse_metadata(&metadata, None),
+        METADATA_LOCATION,
+        "format version 4",
+    );
+}
+
+#[tokio::test]
+async fn a_truncated_manifest_is_never_read_as_a_smaller_one() {
+    let mut table = TestTable::new();
+    table.append_rows(&[(1, 1)]).await;
+    let (state, path) = (table.build_state(), &table.current.manifests[0].path);
+    let bytes = table.storage.get(path).await.unwrap();
+    for length in 0..bytes.len() {
+        table
+            .storage
+            .put(path, bytes.slice(..length))
+            .await
+            .unwrap();
+        assert_blocked(table.index.plan_change(&state).await, path, "is invalid");
+    }
+}
+
+#[tokio::test]
+async fn mutated_manifests_never_panic() {
+    let random = &mut StdRng::seed_from_u64(0);
+    let mut table = TestTable::new();
+    table.merges_manifests = true;
+    // Each commit uses the next Avro codec.
+    for _ in 0..4 {
+        let file = table
+            .write_file(Some(1), Content::Data(build_rows(&[(1, 1)])))
+            .await;
+        table.commit_change(&[&file], &[]).await;
+        let (state, path) = (table.build_state(), &table.current.manifests[0].path);
+        let original = table.storage.get(path).await.unwrap();
+        for _ in 0..2_500 {
+            let mut bytes = original.to_vec();
+            let start = *[0, bytes.len() - 150].choose(random).unwrap();
+            *bytes[start..].choose_mut(random).unwrap() = random.random();
+            table.storage.put(path, bytes.into()).await.unwrap();
+            if let Err(error) = table.index.plan_change(&state).await {
+                assert!(error.blocking_file().is_some(), "{error}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn damaged_checkpoints_and_misordered_changes_are_rejected() {
+    let mut table = TestTable::new();
+    table.append_rows(&[(1, 1)]).await;
+    let change = table.index_and_check().await;
+    assert!(table.index.tracker.apply(&change.tracker_change).is_err());
+    let checkpoint = encode_checkpoint(&table.index.tracker);
+    for index in 0..checkpoint.len() {
+        let mut damaged = checkpoint.clone();
+        damaged[index] ^= 0x80;
+        assert!(FileTracker::read_checkpoint(&damaged[..]).is_err());
+        assert!(FileTracker::read_checkpoint(&checkpoint[..index]).is_err());
+    }
+}
