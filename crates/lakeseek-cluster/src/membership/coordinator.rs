@@ -60,6 +60,9 @@ impl Membership {
         let mut table = self.table.lock();
         table.renewed_at = None;
         table.health.clear();
+        drop(table);
+        // The term may have ended between a change of the list and its publication.
+        self.publish_members();
         tracing::info!(epoch, "term as coordinator ended");
     }
 

@@ -154,6 +154,14 @@ fn answers_are_linearizable_under_faults_and_the_cluster_recovers() {
     );
 }
 
+/// These seeds depose a coordinator between a member list change and its publication.
+#[test]
+fn deposed_coordinator_publishes_its_last_member_list() {
+    for seed in [415, 4348, 5743, 8158, 9753] {
+        run_seed(seed);
+    }
+}
+
 #[test]
 fn equal_seeds_give_equal_traces() {
     for seed in 0..6 {

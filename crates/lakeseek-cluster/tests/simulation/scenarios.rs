@@ -42,7 +42,8 @@ fn get_incarnation(simulation: &Simulation) -> u64 {
 
 #[test]
 fn new_leader_publishes_within_15_seconds() {
-    let faults: [(&str, fn(&Simulation, NodeIndex)); 3] = [
+    type Fault = fn(&Simulation, NodeIndex);
+    let faults: [(&str, Fault); 3] = [
         ("killed", Simulation::kill_node),
         ("paused", |simulation, leader| {
             simulation.set_node_state(leader, ProcessState::Paused)
