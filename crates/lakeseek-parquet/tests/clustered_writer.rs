@@ -1,0 +1,193 @@
+//! The clustered writer's output, checked with the ordinary Parquet reader.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::array::{
+    ArrayRef, AsArray, Decimal128Array, Int64Array, ListArray, RecordBatch, StringArray,
+};
+use arrow::compute::concat_batches;
+use arrow::datatypes::{Field, Int64Type, Schema};
+use bytes::Bytes;
+use lakeseek_parquet::writer::{
+    ClusteredWriter, ColumnEncoding, ColumnSummary, Compression, FileSummary, WriterOptions,
+};
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use parquet::file::metadata::ParquetMetaData;
+use proptest::prelude::*;
+
+/// Key `k` gets `key_row_counts[k]` rows.
+fn generate_rows(key_row_counts: &[usize]) -> RecordBatch {
+    let keys = (0..)
+        .zip(key_row_counts)
+        .flat_map(|(key, &count)| std::iter::repeat_n(key, count));
+    let keys = Int64Array::from_iter_values(keys);
+    let positions = 0..keys.len() as i64;
+    let tracks = positions.clone().map(|row| {
+        (row % 7 != 0).then(|| format!("{:x}", row.wrapping_mul(0x1e37_79b9_7f4a_7c15)))
+    });
+    let tags = positions
+        .clone()
+        .map(|row| (row % 5 != 0).then(|| (0..row % 3).map(Some)));
+    let prices =
+        Decimal128Array::from_iter_values(positions.clone().map(|row| i128::from(row) - 129));
+    let columns: [(&str, ArrayRef); 5] = [
+        ("key", Arc::new(keys)),
+        ("time", Arc::new(Int64Array::from_iter_values(positions))),
+        ("track", Arc::new(StringArray::from_iter(tracks))),
+        (
+            "tags",
+            Arc::new(ListArray::from_iter_primitive::<Int64Type, _, _>(tags)),
+        ),
+        ("price", Arc::new(prices)),
+    ];
+    let fields = (1..).zip(&columns).map(|(id, (name, column))| {
+        Field::new(*name, column.data_type().clone(), true).with_metadata(HashMap::from([(
+            "PARQUET:field_id".to_owned(),
+            format!("{id}"),
+        )]))
+    });
+    let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
+    RecordBatch::try_new(schema, columns.map(|(_, column)| column).into()).unwrap()
+}
+
+/// Writes `rows` in batches of `batch_rows` and asserts that the file holds exactly those rows.
+fn write_and_verify(
+    rows: &RecordBatch,
+    batch_rows: usize,
+    options: &WriterOptions,
+) -> (FileSummary, Arc<ParquetMetaData>) {
+    let mut bytes = Vec::new();
+    let mut writer = ClusteredWriter::new(&mut bytes, rows.schema(), options).unwrap();
+    for start in (0..rows.num_rows()).step_by(batch_rows) {
+        writer
+            .write(&rows.slice(start, batch_rows.min(rows.num_rows() - start)))
+            .unwrap();
+    }
+    let summary = writer.finish().unwrap();
+    assert_eq!(summary.size_bytes, bytes.len() as u64);
+    assert_eq!(summary.record_count, rows.num_rows() as u64);
+    let reader = ParquetRecordBatchReaderBuilder::try_new(Bytes::from(bytes)).unwrap();
+    assert_eq!(reader.schema(), rows.schema_ref());
+    let metadata = reader.metadata().clone();
+    let batches: Vec<_> = reader.build().unwrap().map(Result::unwrap).collect();
+    assert_eq!(&concat_batches(rows.schema_ref(), &batches).unwrap(), rows);
+    (summary, metadata)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    #[test]
+    fn split_keys_share_no_row_group(
+        key_row_counts in prop::collection::vec(prop_oneof![9 => 1..40_usize, 1 => 40..2000_usize], 0..60),
+        batch_rows in prop_oneof![1..50_usize, 50..5000_usize],
+        row_group_bytes in 300..8000_usize,
+        compression in prop::sample::select(vec![
+            Compression::ZSTD(Default::default()),
+            Compression::LZ4_RAW,
+            Compression::UNCOMPRESSED,
+        ]),
+        encoding in prop::sample::select(vec![
+            ColumnEncoding::Dictionary,
+            ColumnEncoding::Plain,
+            ColumnEncoding::Delta,
+            ColumnEncoding::DeltaLength,
+        ]),
+    ) {
+        let rows = generate_rows(&key_row_counts);
+        let defaults = WriterOptions::new("key", Some("time")).with_encoding("track", encoding);
+        let options = WriterOptions { row_group_bytes, compression, ..defaults };
+        let (_, metadata) = write_and_verify(&rows, batch_rows, &options);
+        let mut keys = &rows.column(0).as_primitive::<Int64Type>().values()[..];
+        for row_group in metadata.row_groups() {
+            let group_keys = keys.split_off(..row_group.num_rows() as usize).unwrap();
+            let (first, last) = (group_keys[0] as usize, group_keys[group_keys.len() - 1] as usize);
+            let whole_key_rows: usize = key_row_counts[first..=last].iter().sum();
+            prop_assert!(first == last || group_keys.len() == whole_key_rows);
+        }
+    }
+}
+
+#[test]
+fn row_groups_are_near_the_target_size() {
+    let options = WriterOptions::new("key", Some("time"));
+    for key_row_counts in [vec![25; 2000], vec![50_000]] {
+        let (_, metadata) = write_and_verify(&generate_rows(&key_row_counts), 777, &options);
+        assert!(metadata.num_row_groups() > 10);
+        for row_group in metadata.row_groups().iter().rev().skip(1) {
+            assert!(
+                (13_000..20_000).contains(&row_group.compressed_size()),
+                "{}",
+                row_group.compressed_size()
+            );
+            assert!(key_row_counts.len() == 1 || row_group.num_rows() % 25 == 0);
+        }
+    }
+}
+
+#[test]
+fn row_groups_grow_instead_of_exceeding_the_ordinal_limit() {
+    let rows = generate_rows(&vec![1; 100_000]).project(&[0]).unwrap();
+    let options = WriterOptions {
+        row_group_bytes: 1,
+        ..WriterOptions::new("key", None)
+    };
+    let (summary, _) = write_and_verify(&rows, 8192, &options);
+    assert!((30_000..=32_768).contains(&summary.row_group_count));
+}
+
+#[test]
+fn summary_has_iceberg_bounds() {
+    let mut options = WriterOptions {
+        row_group_bytes: 1000,
+        ..WriterOptions::new("key", None)
+    };
+    for column in ["price", "tags"] {
+        options
+            .columns
+            .entry(column.to_owned())
+            .or_default()
+            .statistics = Some(true);
+    }
+    let (summary, _) = write_and_verify(&generate_rows(&[2; 129]), 100, &options);
+    assert!(summary.row_group_count > 1);
+    let key_bounds = (0_i64.to_le_bytes().into(), 128_i64.to_le_bytes().into());
+    let expected = [
+        ColumnSummary {
+            field_id: 1,
+            null_count: 0,
+            bounds: Some(key_bounds),
+        },
+        // -129 and 128 as minimal big-endian two's complement.
+        ColumnSummary {
+            field_id: 5,
+            null_count: 0,
+            bounds: Some((vec![0xff, 0x7f], vec![0x00, 0x80])),
+        },
+    ];
+    assert_eq!(summary.columns, expected);
+}
+
+#[test]
+fn invalid_options_name_the_column() {
+    let defaults = WriterOptions::new("key", None);
+    for (options, column) in [
+        (WriterOptions::new("listener", None), "listener"),
+        (
+            defaults
+                .clone()
+                .with_encoding("album", ColumnEncoding::Plain),
+            "album",
+        ),
+        (
+            defaults.with_encoding("time", ColumnEncoding::DeltaLength),
+            "time",
+        ),
+    ] {
+        let error = ClusteredWriter::new(Vec::new(), generate_rows(&[]).schema(), &options)
+            .err()
+            .unwrap();
+        assert!(error.to_string().contains(column), "{error}");
+    }
+}

@@ -1,0 +1,7 @@
+//! Catalog operations and snapshot commits.
+
+mod catalogs;
+mod other_readers;
+mod rest_authentication;
+mod snapshots;
+mod support;

@@ -1,0 +1,228 @@
+"""Drives `lakeseek emulator` with boto3, PyIceberg and DuckDB."""
+
+import hashlib
+import io
+import os
+import random
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from importlib.resources import files
+from pathlib import Path
+from typing import Any
+
+import boto3
+import duckdb
+import pyarrow as pa
+import pytest
+import requests
+from botocore.config import Config
+from botocore.exceptions import ClientError
+from pyiceberg.catalog.rest import RestCatalog
+from pyiceberg.exceptions import NoSuchTableError
+
+DEFAULT_BINARY = Path(__file__).parent.parent / "target/debug/lakeseek"
+BUCKET = "lake"
+
+
+@contextmanager
+def run_emulator(data_directory: Path) -> Iterator[str]:
+    command = [os.environ.get("LAKESEEK_BINARY", str(DEFAULT_BINARY)), "emulator"]
+    command += ["--listen=127.0.0.1:0", "--profile=none", f"--data-dir={data_directory}"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            assert process.stdout is not None
+            url = process.stdout.readline().strip()
+            assert url.startswith("http://127.0.0.1:")
+            yield url
+        finally:
+            process.terminate()
+    assert process.returncode == 0
+
+
+@pytest.fixture
+def endpoint(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[str]:
+    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+    with run_emulator(tmp_path) as url:
+        yield url
+
+
+@pytest.fixture
+def s3(endpoint: str) -> Any:
+    client = boto3.client(
+        "s3",
+        endpoint_url=endpoint,
+        region_name="us-east-1",
+        aws_access_key_id="test",
+        aws_secret_access_key="test",
+        config=Config(s3={"addressing_style": "path"}, retries={"total_max_attempts": 1}),
+    )
+    client.create_bucket(Bucket=BUCKET)
+    return client
+
+
+@contextmanager
+def expect_error(code: str) -> Iterator[None]:
+    with pytest.raises(ClientError) as raised:
+        yield
+    assert raised.value.response["Error"]["Code"] == code
+
+
+def read_object(s3: Any, key: str, **parameters: str) -> bytes:
+    return bytes(s3.get_object(Bucket=BUCKET, Key=key, **parameters)["Body"].read())
+
+
+def connect_catalog(endpoint: str) -> RestCatalog:
+    properties = {
+        "s3.endpoint": endpoint,
+        "s3.region": "us-east-1",
+        "s3.access-key-id": "test",
+        "s3.secret-access-key": "test",
+    }
+    return RestCatalog("lake", uri=f"{endpoint}/_catalog", **properties)
+
+
+def test_buckets(s3: Any) -> None:
+    assert [bucket["Name"] for bucket in s3.list_buckets()["Buckets"]] == [BUCKET]
+    s3.put_object(Bucket=BUCKET, Key="a/b")
+    with expect_error("BucketNotEmpty"):
+        s3.delete_bucket(Bucket=BUCKET)
+    s3.delete_object(Bucket=BUCKET, Key="a/b")
+    s3.delete_bucket(Bucket=BUCKET)
+    with expect_error("NoSuchBucket"):
+        s3.put_object(Bucket=BUCKET, Key="a")
+
+
+def test_ranges(s3: Any) -> None:
+    s3.put_object(Bucket=BUCKET, Key="a", Body=b"0123456789")
+    for byte_range, expected in {"2-4": b"234", "8-": b"89", "-3": b"789", "9-99": b"9"}.items():
+        assert read_object(s3, "a", Range=f"bytes={byte_range}") == expected
+    with expect_error("InvalidRange"):
+        read_object(s3, "a", Range="bytes=10-11")
+
+
+def test_conditional_requests(s3: Any) -> None:
+    etag = s3.put_object(Bucket=BUCKET, Key="a", Body=b"1", IfNoneMatch="*")["ETag"]
+    assert etag == f'"{hashlib.md5(b"1").hexdigest()}"'
+    with expect_error("PreconditionFailed"):
+        s3.put_object(Bucket=BUCKET, Key="a", IfNoneMatch="*")
+    with expect_error("304"):
+        read_object(s3, "a", IfNoneMatch=etag)
+    s3.put_object(Bucket=BUCKET, Key="a", Body=b"2", IfMatch=etag)
+    for operation in (s3.put_object, s3.get_object, s3.delete_object):
+        with expect_error("PreconditionFailed"):
+            operation(Bucket=BUCKET, Key="a", IfMatch=etag)
+    with expect_error("NoSuchKey"):
+        s3.put_object(Bucket=BUCKET, Key="absent", IfMatch=etag)
+    assert read_object(s3, "a") == b"2"
+
+
+@pytest.mark.parametrize("operation", ["list_objects", "list_objects_v2"])
+def test_paged_listing_and_batch_deletion(s3: Any, operation: str) -> None:
+    def list_names(**parameters: str) -> list[str]:
+        names = []
+        for page in s3.get_paginator(operation).paginate(Bucket=BUCKET, MaxKeys=1, **parameters):
+            names += [item["Key"] for item in page.get("Contents", [])]
+            names += [item["Prefix"] for item in page.get("CommonPrefixes", [])]
+        return names
+
+    keys = [" +%20&<é> ", "a", "a/", "a/1", "a/b/2", "a/b/3", "c/4"]
+    for key in keys:
+        s3.put_object(Bucket=BUCKET, Key=key)
+    assert list_names() == keys
+    assert list_names(Delimiter="/") == [keys[0], "a", "a/", "c/"]
+    assert list_names(Prefix="a/", Delimiter="/") == ["a/", "a/1", "a/b/"]
+    objects = [{"Key": key} for key in [*keys, "absent"]]
+    assert s3.delete_objects(Bucket=BUCKET, Delete={"Objects": objects})["Deleted"] == objects
+    assert list_names() == []
+
+
+def test_multipart_upload_and_copy(s3: Any) -> None:
+    content = random.Random(1).randbytes(20_000_000)
+    s3.upload_fileobj(io.BytesIO(content), BUCKET, "source file")
+    s3.copy({"Bucket": BUCKET, "Key": "source file"}, BUCKET, "copy")
+    downloaded = io.BytesIO()
+    s3.download_fileobj(BUCKET, "copy", downloaded)
+    assert downloaded.getvalue() == content
+
+
+def test_invalid_multipart_upload_creates_no_object(s3: Any) -> None:
+    upload = {"Bucket": BUCKET, "Key": "a"}
+    upload["UploadId"] = s3.create_multipart_upload(**upload)["UploadId"]
+    parts = [
+        {"PartNumber": number, "ETag": s3.upload_part(**upload, PartNumber=number)["ETag"]}
+        for number in (1, 2)
+    ]
+    with expect_error("EntityTooSmall"):
+        s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts})
+    s3.abort_multipart_upload(**upload)
+    with expect_error("NoSuchUpload"):
+        s3.complete_multipart_upload(**upload, MultipartUpload={"Parts": parts[:1]})
+    with expect_error("NoSuchKey"):
+        read_object(s3, "a")
+
+
+def test_unsupported_operation_leaves_the_object_unchanged(s3: Any) -> None:
+    s3.put_object(Bucket=BUCKET, Key="a", Body=b"1")
+    with expect_error("NotImplemented"):
+        s3.put_object_tagging(Bucket=BUCKET, Key="a", Tagging={"TagSet": []})
+    assert read_object(s3, "a") == b"1"
+
+
+def test_control_endpoint(s3: Any, endpoint: str) -> None:
+    def send_control(method: str, resource: str, body: object = None) -> Any:
+        response = requests.request(method, f"{endpoint}/_control/{resource}", json=body, timeout=60)
+        response.raise_for_status()
+        return response.json() if response.content else None
+
+    s3.put_object(Bucket=BUCKET, Key="a", Body=b"123")
+    send_control("PUT", "profile", "cold-s3")
+    assert send_control("GET", "profile")["latency"]["median_ms"] == 92
+    send_control("PUT", "requests")
+    send_control("POST", "faults", {"prefix": "lake/", "fault": {"type": "error", "status": 503}})
+    with expect_error("SlowDown"):
+        read_object(s3, "a")
+    send_control("DELETE", "faults")
+    assert read_object(s3, "a") == b"123"
+    assert [record["status"] for record in send_control("GET", "requests")] == [503, 200]
+    assert send_control("GET", "counters")["buckets"][BUCKET]["gets"] == 2
+    with pytest.raises(requests.HTTPError, match="400"):
+        send_control("POST", "faults", {"fault": {"type": "unknown"}})
+
+
+def test_pyiceberg_and_duckdb_share_the_rest_catalog(endpoint: str) -> None:
+    catalog = connect_catalog(endpoint)
+    catalog.create_namespace("music")
+    rows = pa.table({"id": [1, 2, 3]})
+    with catalog.create_table_transaction("music.staged", rows.schema) as transaction:
+        transaction.append(rows)
+    catalog.rename_table("music.staged", "music.plays")
+    catalog.load_table("music.plays").delete("id = 1")
+
+    connection = duckdb.connect(config={"autoinstall_known_extensions": False})
+    for name in ("avro", "httpfs", "iceberg"):
+        package = Path(str(files(f"duckdb_extension_{name}")))
+        connection.load_extension(str(next(package.rglob("*.duckdb_extension"))))
+    connection.execute(f"""
+        CREATE SECRET (TYPE s3, KEY_ID 'test', SECRET 'test', REGION 'us-east-1',
+            ENDPOINT '{endpoint.removeprefix("http://")}', URL_STYLE 'path', USE_SSL false);
+        ATTACH '' AS lake (TYPE iceberg, ENDPOINT '{endpoint}/_catalog',
+            AUTHORIZATION_TYPE 'none', ACCESS_DELEGATION_MODE 'none');
+        INSERT INTO lake.music.plays VALUES (4);
+        DELETE FROM lake.music.plays WHERE id = 2;
+        CREATE TABLE lake.music.copied AS FROM lake.music.plays;
+    """)
+    for name in ("music.plays", "music.copied"):
+        assert sorted(catalog.load_table(name).scan().to_arrow()["id"].to_pylist()) == [3, 4]
+    catalog.drop_table("music.copied")
+    with pytest.raises(NoSuchTableError):
+        catalog.load_table("music.copied")
+
+
+def test_catalog_survives_a_restart(tmp_path: Path) -> None:
+    with run_emulator(tmp_path) as url:
+        catalog = connect_catalog(url)
+        catalog.create_namespace("music")
+        table = catalog.create_table("music.plays", pa.schema({"id": pa.int64()}))
+    with run_emulator(tmp_path) as url:
+        assert connect_catalog(url).load_table("music.plays").metadata == table.metadata
