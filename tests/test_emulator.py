@@ -2,9 +2,8 @@
 
 import hashlib
 import io
-import os
 import random
-import subprocess
+import signal
 from collections.abc import Iterator
 from contextlib import contextmanager
 from importlib.resources import files
@@ -18,47 +17,23 @@ import pytest
 import requests
 from botocore.config import Config
 from botocore.exceptions import ClientError
+from harness.emulator import Emulator
 from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.exceptions import NoSuchTableError
 
-DEFAULT_BINARY = Path(__file__).parent.parent / "target/debug/lakeseek"
 BUCKET = "lake"
 
 
-@contextmanager
-def run_emulator(data_directory: Path) -> Iterator[str]:
-    command = [os.environ.get("LAKESEEK_BINARY", str(DEFAULT_BINARY)), "emulator"]
-    command += ["--listen=127.0.0.1:0", "--profile=none", f"--data-dir={data_directory}"]
-    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
-        try:
-            assert process.stdout is not None
-            url = process.stdout.readline().strip()
-            assert url.startswith("http://127.0.0.1:")
-            yield url
-        finally:
-            process.terminate()
-    assert process.returncode == 0
-
-
 @pytest.fixture
-def endpoint(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[str]:
-    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
-    with run_emulator(tmp_path) as url:
-        yield url
-
-
-@pytest.fixture
-def s3(endpoint: str) -> Any:
-    client = boto3.client(
+def s3(emulator: Emulator) -> Any:
+    return boto3.client(
         "s3",
-        endpoint_url=endpoint,
+        endpoint_url=emulator.url,
         region_name="us-east-1",
         aws_access_key_id="test",
         aws_secret_access_key="test",
         config=Config(s3={"addressing_style": "path"}, retries={"total_max_attempts": 1}),
     )
-    client.create_bucket(Bucket=BUCKET)
-    return client
 
 
 @contextmanager
@@ -83,7 +58,8 @@ def connect_catalog(endpoint: str) -> RestCatalog:
 
 
 def test_buckets(s3: Any) -> None:
-    assert [bucket["Name"] for bucket in s3.list_buckets()["Buckets"]] == [BUCKET]
+    s3.create_bucket(Bucket="new")
+    assert [bucket["Name"] for bucket in s3.list_buckets()["Buckets"]] == ["index", BUCKET, "new"]
     s3.put_object(Bucket=BUCKET, Key="a/b")
     with expect_error("BucketNotEmpty"):
         s3.delete_bucket(Bucket=BUCKET)
@@ -169,12 +145,8 @@ def test_unsupported_operation_leaves_the_object_unchanged(s3: Any) -> None:
     assert read_object(s3, "a") == b"1"
 
 
-def test_control_endpoint(s3: Any, endpoint: str) -> None:
-    def send_control(method: str, resource: str, body: object = None) -> Any:
-        response = requests.request(method, f"{endpoint}/_control/{resource}", json=body, timeout=60)
-        response.raise_for_status()
-        return response.json() if response.content else None
-
+def test_control_endpoint(s3: Any, emulator: Emulator) -> None:
+    send_control = emulator.send_control
     s3.put_object(Bucket=BUCKET, Key="a", Body=b"123")
     send_control("PUT", "profile", "cold-s3")
     assert send_control("GET", "profile")["latency"]["median_ms"] == 92
@@ -190,7 +162,11 @@ def test_control_endpoint(s3: Any, endpoint: str) -> None:
         send_control("POST", "faults", {"fault": {"type": "unknown"}})
 
 
-def test_pyiceberg_and_duckdb_share_the_rest_catalog(endpoint: str) -> None:
+def test_pyiceberg_and_duckdb_share_the_rest_catalog(
+    emulator: Emulator, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.chdir(tmp_path)  # DuckDB creates an empty `data` directory.
+    endpoint = emulator.url
     catalog = connect_catalog(endpoint)
     catalog.create_namespace("music")
     rows = pa.table({"id": [1, 2, 3]})
@@ -219,10 +195,11 @@ def test_pyiceberg_and_duckdb_share_the_rest_catalog(endpoint: str) -> None:
         catalog.load_table("music.copied")
 
 
-def test_catalog_survives_a_restart(tmp_path: Path) -> None:
-    with run_emulator(tmp_path) as url:
-        catalog = connect_catalog(url)
-        catalog.create_namespace("music")
-        table = catalog.create_table("music.plays", pa.schema({"id": pa.int64()}))
-    with run_emulator(tmp_path) as url:
-        assert connect_catalog(url).load_table("music.plays").metadata == table.metadata
+@pytest.mark.parametrize("stop_signal", [signal.SIGTERM, signal.SIGKILL])
+def test_catalog_survives_a_restart(emulator: Emulator, stop_signal: signal.Signals) -> None:
+    catalog = connect_catalog(emulator.url)
+    catalog.create_namespace("music")
+    table = catalog.create_table("music.plays", pa.schema({"id": pa.int64()}))
+    emulator.stop(stop_signal)
+    emulator.start()
+    assert connect_catalog(emulator.url).load_table("music.plays").metadata == table.metadata
