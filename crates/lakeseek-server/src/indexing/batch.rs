@@ -1,0 +1,106 @@
+//! Batches of tasks: the messages between the leader and workers, and how tasks are grouped.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use lakeseek_index::SegmentRef;
+use lakeseek_table::{FileTask, TableSchema};
+use lakeseek_types::{FileId, Version};
+use serde::{Deserialize, Serialize};
+
+use super::error::TaskError;
+use crate::versions::{GenerationLayout, IndexDefinition};
+
+pub(super) const RUN_BATCH_METHOD: u8 = 32;
+/// The key of the node status that holds how many batches a worker runs at once, as one byte.
+pub(super) const SLOT_COUNT_STATUS: &str = "indexing/slots";
+
+/// The fixed cost of a task, in bytes of Parquet that take as long to index.
+const TASK_OVERHEAD_BYTES: u64 = 256 << 10;
+/// Below this, another batch would add a request and a segment without saving time.
+const MIN_BATCH_COST_BYTES: u64 = 8 << 20;
+/// Bounds the work that is repeated when a worker fails.
+const MAX_BATCH_COST_BYTES: u64 = 1 << 30;
+
+/// What all tasks of a step share.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct TaskContext {
+    pub layout: GenerationLayout,
+    /// Names the step's objects and dates its deletes. It is at most the version that publishes them.
+    pub version: Version,
+    pub schema: Arc<TableSchema>,
+    pub definition: IndexDefinition,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct BatchRequest {
+    pub context: TaskContext,
+    pub tasks: Vec<FileTask>,
+}
+
+pub(super) type BatchResponse = Result<BatchOutput, TaskError>;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct BatchOutput {
+    /// Segments that the worker has stored.
+    pub deltas: Vec<SegmentRef>,
+    /// A segment too small for an object of its own, which the leader combines with others.
+    pub inline_segment: Option<Bytes>,
+    /// Tasks that produced no record because their data file does not exist.
+    pub deferred_tasks: Vec<FileTask>,
+}
+
+/// Returns the id of the data file that `task` reads.
+pub(super) fn get_file_id(task: &FileTask) -> Option<FileId> {
+    match task {
+        FileTask::IndexFile { file_id, .. } | FileTask::ResolveDeletes { file_id, .. } => Some(*file_id),
+        FileTask::LoadKeyDeletes { .. } => None,
+    }
+}
+
+/// Returns whether `task` reads the data file or delete file at `path`.
+pub(super) fn reads_file(task: &FileTask, path: &str) -> bool {
+    let deletes = match task {
+        FileTask::IndexFile { scan, .. } => &scan.deletes[..],
+        FileTask::ResolveDeletes { deletes, .. } => &deletes.scan.deletes,
+        FileTask::LoadKeyDeletes { .. } => &[],
+    };
+    &**task.path() == path || deletes.iter().any(|delete| &*delete.path == path)
+}
+
+/// Returns the size of the data files that `tasks` add to the index.
+pub(super) fn sum_added_bytes(tasks: &[FileTask]) -> u64 {
+    let get_size = |task: &FileTask| match task {
+        FileTask::IndexFile { scan, .. } => scan.file.size_bytes,
+        _ => 0,
+    };
+    tasks.iter().map(get_size).fold(0, u64::saturating_add)
+}
+
+/// Estimates the work of `tasks`, in bytes of Parquet.
+pub(super) fn estimate_cost_bytes(tasks: &[FileTask]) -> u64 {
+    let estimate_task = |task: &FileTask| match task {
+        FileTask::IndexFile { scan, .. } => scan.file.size_bytes,
+        FileTask::ResolveDeletes { deletes, .. } => deletes.scan.file.size_bytes / 8,
+        FileTask::LoadKeyDeletes { file, .. } => file.record_count.saturating_mul(64),
+    };
+    let overhead = TASK_OVERHEAD_BYTES * tasks.len() as u64;
+    tasks.iter().map(estimate_task).fold(overhead, u64::saturating_add)
+}
+
+/// Cuts `tasks` into runs of similar cost, about two for each of `slot_count` worker slots.
+/// Neighbouring tasks stay together, because they tend to share delete files and shards.
+pub(super) fn split_into_batches(tasks: &[FileTask], slot_count: usize) -> Vec<Range<usize>> {
+    let target_cost = (estimate_cost_bytes(tasks) / (2 * slot_count.max(1) as u64)).clamp(MIN_BATCH_COST_BYTES, MAX_BATCH_COST_BYTES);
+    let mut batches = Vec::new();
+    let (mut start, mut cost) = (0, 0_u64);
+    for end in 1..=tasks.len() {
+        cost = cost.saturating_add(estimate_cost_bytes(&tasks[end - 1..end]));
+        if cost >= target_cost || end == tasks.len() {
+            batches.push(start..end);
+            (start, cost) = (end, 0);
+        }
+    }
+    batches
+}

@@ -1,0 +1,117 @@
+//! Indexing errors.
+
+use lakeseek_cluster::ClusterError;
+use lakeseek_index::IndexError;
+use lakeseek_parquet::ScanError;
+use lakeseek_storage::StorageError;
+use lakeseek_table::TableError;
+use lakeseek_table::catalog::CatalogError;
+use lakeseek_types::wire::BlockedStatus;
+use serde::{Deserialize, Serialize};
+
+use crate::versions::VersionError;
+
+pub(super) type Result<T, E = IndexingError> = std::result::Result<T, E>;
+
+/// Why an index is not advancing. The leader retries after every one of these.
+#[derive(Debug, thiserror::Error)]
+pub enum IndexingError {
+    #[error(
+        "the table was rolled back from snapshot {served_snapshot_id}, and following it could return deleted rows; \
+         see `lakeseek accept-rollback --dry-run`"
+    )]
+    Rollback { served_snapshot_id: i64 },
+    #[error("{0}")]
+    InvalidDefinition(String),
+    #[error("the nodes are configured with different tables or references; indexing resumes when they agree")]
+    ConfigurationMismatch,
+    #[error(transparent)]
+    Task(#[from] TaskError),
+    #[error(transparent)]
+    Table(#[from] TableError),
+    #[error(transparent)]
+    Catalog(#[from] CatalogError),
+    #[error(transparent)]
+    Version(#[from] VersionError),
+    #[error(transparent)]
+    Segment(#[from] IndexError),
+    #[error(transparent)]
+    Cluster(#[from] ClusterError),
+    #[error("an indexing task ended abnormally: {0}")]
+    Join(#[from] tokio::task::JoinError),
+    #[error("cannot use a temporary file in {directory}: {cause}")]
+    TemporaryFile { directory: String, cause: std::io::Error },
+}
+
+impl From<StorageError> for IndexingError {
+    fn from(error: StorageError) -> Self {
+        Self::Version(error.into())
+    }
+}
+
+impl IndexingError {
+    /// Returns whether only a change to the table or the configuration can end the error.
+    pub(super) fn is_blocking(&self) -> bool {
+        matches!(self, Self::Rollback { .. } | Self::InvalidDefinition(_)) || self.get_blocking_file().is_some()
+    }
+
+    pub(super) fn get_blocking_file(&self) -> Option<&str> {
+        match self {
+            Self::Task(error) => error.blocking_file.as_deref(),
+            Self::Table(error) => error.blocking_file(),
+            _ => None,
+        }
+    }
+
+    /// Returns whether an index object is missing or corrupt.
+    pub(super) fn is_index_damage(&self) -> bool {
+        matches!(self, Self::Version(error) if error.get_damaged_url().is_some())
+    }
+
+    pub(super) fn to_blocked_status(&self) -> BlockedStatus {
+        let file = self.get_blocking_file().map(String::from);
+        let reason = match self {
+            Self::Rollback { .. } => "rollback",
+            Self::InvalidDefinition(_) => "invalid_definition",
+            Self::ConfigurationMismatch => "configuration_mismatch",
+            Self::Catalog(_) | Self::Table(TableError::Catalog { .. }) => "catalog_unavailable",
+            _ if file.is_some() => "unindexable_snapshot",
+            _ => "indexing_failed",
+        };
+        BlockedStatus { reason: reason.into(), message: self.to_string(), file }
+    }
+}
+
+/// The failure of a batch of tasks, in a form that crosses the network.
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct TaskError {
+    pub(super) message: String,
+    /// The file of the table that caused the failure. `None` if a retry may succeed.
+    pub(super) blocking_file: Option<String>,
+}
+
+impl TaskError {
+    pub(super) fn transient(cause: impl ToString) -> Self {
+        Self { message: cause.to_string(), blocking_file: None }
+    }
+
+    pub(super) fn in_file(path: &str, cause: impl std::fmt::Display) -> Self {
+        Self { message: format!("cannot index {path}: {cause}"), blocking_file: Some(path.into()) }
+    }
+}
+
+impl From<TableError> for TaskError {
+    fn from(error: TableError) -> Self {
+        Self { message: error.to_string(), blocking_file: error.blocking_file().map(String::from) }
+    }
+}
+
+impl From<ScanError> for TaskError {
+    fn from(error: ScanError) -> Self {
+        match error {
+            ScanError::Decode { path, cause } => Self::in_file(&path, cause),
+            ScanError::Read { .. } => Self::transient(error),
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! Keeps each index in step with its table.
+//!
+//! The leader runs one `session` per index. It turns each snapshot diff into a `step`, whose tasks
+//! run in batches on the `worker` of every node with the index role. A `build` accumulates steps
+//! until they add up to a whole snapshot, and is then published as a version. Everything written
+//! before that is unreferenced, so a crash at any point leaves only garbage.
+
+mod batch;
+mod build;
+mod definition;
+mod dispatch;
+mod error;
+mod garbage;
+mod publication;
+mod rollback;
+mod session;
+mod status;
+mod step;
+mod tracker_store;
+mod worker;
+
+use std::sync::Arc;
+
+pub use definition::{open_table_source, resolve_definition};
+pub use error::IndexingError;
+pub use rollback::PendingRollback;
+pub use status::IndexingStatus;
+
+use crate::NodeContext;
+use crate::config::IndexConfig;
+use crate::versions::VersionLog;
+
+/// One configured index on one node.
+#[derive(Clone)]
+pub struct IndexHandle {
+    pub config: IndexConfig,
+    pub versions: Arc<VersionLog>,
+}
+
+/// Starts this node's part of indexing. Call it on every node, whatever its roles.
+pub fn start(context: Arc<NodeContext>, indexes: Vec<IndexHandle>) {
+    for index in &indexes {
+        definition::announce_definition(&context.cluster, &index.config);
+    }
+    if !context.cluster.node().roles.index {
+        return;
+    }
+    worker::Worker::register(&context);
+    let dispatcher = Arc::new(dispatch::Dispatcher::new(context.cluster.clone()));
+    for index in indexes {
+        let task = session::lead_index(context.clone(), index, dispatcher.clone());
+        context.background.spawn(context.shutdown.clone().run_until_cancelled_owned(task));
+    }
+}

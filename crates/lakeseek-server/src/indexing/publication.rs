@@ -1,0 +1,203 @@
+//! The leader's write access to one index: allocates numbers, and publishes builds as versions.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use lakeseek_cluster::Publisher;
+use lakeseek_storage::Storage;
+use lakeseek_table::TableReader;
+use lakeseek_types::{FileId, Version};
+use prometheus::{HistogramVec, exponential_buckets, register_histogram_vec};
+
+use super::IndexHandle;
+use super::build::BuildState;
+use super::dispatch::Dispatcher;
+use super::error::Result;
+use super::status::get_unix_time_ms;
+use super::step::StepPlan;
+use super::tracker_store::TrackerStore;
+use crate::NodeContext;
+use crate::replica::preload_version;
+use crate::versions::{FileIdSet, IndexLayout, LiveFileChanges, VersionManifest, write_object};
+
+const MIN_SHARD_COUNT: u64 = 4;
+const MAX_SHARD_COUNT: u64 = 1 << 16;
+const SHARDS_PER_SERVING_NODE: u64 = 4;
+const MAX_SHARD_BYTES: u64 = 512 << 20;
+/// Every node reads every manifest, so larger live-file changes are replaced by a checkpoint.
+const MAX_LIVE_FILE_CHANGE_BYTES: usize = if cfg!(test) { 64 } else { 16 << 10 };
+const MAX_LISTED_ANCESTORS: usize = 32;
+const BASE_PRELOAD_TIMEOUT: Duration = Duration::from_secs(3);
+const PRELOAD_BYTES_PER_SECOND: u64 = 5 << 20;
+
+static PUBLICATION_SECONDS: LazyLock<HistogramVec> = LazyLock::new(|| {
+    register_histogram_vec!(
+        "lakeseek_publication_duration_seconds",
+        "Time from the catalog poll that found a snapshot until its version is active",
+        &["index"],
+        exponential_buckets(1.0, 1.5, 14).expect("the bucket parameters are valid")
+    )
+    .expect("the metric is registered once")
+});
+
+pub(super) struct IndexWriter {
+    pub context: Arc<NodeContext>,
+    pub index: IndexHandle,
+    pub dispatcher: Arc<Dispatcher>,
+    pub storage: Storage,
+    pub table_reader: TableReader,
+    pub layout: IndexLayout,
+    /// The newest version that clients are known to have seen. It outlives the loss of its objects.
+    pub served: Option<Arc<VersionManifest>>,
+    publisher: Publisher,
+    /// The numbers that this writer has allocated, apart from gaps.
+    own_versions: Range<Version>,
+    next_file_id: FileId,
+    temporary_directory: PathBuf,
+}
+
+impl IndexWriter {
+    /// Fences all earlier writers.
+    pub async fn open(context: Arc<NodeContext>, index: IndexHandle, dispatcher: Arc<Dispatcher>, epoch: u64) -> Result<Self> {
+        let name = &index.config.name;
+        let mut publisher = context.cluster.open_publisher(name, epoch).await?;
+        let (version, file_ids) = publisher.allocate(0).await?;
+        let storage = context.background_storage.with_verified_reads();
+        let temporary_directory = context.data_directory.join("checkpoints").join(name);
+        // The directory exists only if a checkpoint was too large for memory.
+        let _ = tokio::fs::remove_dir_all(&temporary_directory).await;
+        Ok(Self {
+            layout: IndexLayout::new(&context.config.index_store, name, publisher.get_state().incarnation),
+            table_reader: TableReader::new(storage.clone()),
+            served: index.versions.get_last_active(),
+            own_versions: version..version + 1,
+            next_file_id: file_ids.end,
+            context,
+            index,
+            dispatcher,
+            storage,
+            publisher,
+            temporary_directory,
+        })
+    }
+
+    pub fn get_active_version(&self) -> Option<Version> {
+        self.publisher.get_state().active
+    }
+
+    /// Every number that this or a later writer allocates from now on is higher.
+    pub fn get_last_version(&self) -> Version {
+        self.own_versions.end - 1
+    }
+
+    /// Returns where the next allocation starts, unless a lost reply makes it skip ids.
+    pub fn get_next_file_id(&self) -> FileId {
+        self.next_file_id
+    }
+
+    pub async fn allocate_version(&mut self, file_count: u64) -> Result<(Version, Range<FileId>)> {
+        let (version, file_ids) = self.publisher.allocate(file_count).await?;
+        (self.own_versions.end, self.next_file_id) = (version + 1, file_ids.end);
+        Ok((version, file_ids))
+    }
+
+    pub async fn check_fence(&mut self) -> Result<()> {
+        Ok(self.publisher.check_fence().await?)
+    }
+
+    pub fn open_tracker_store(&self, generation: Version) -> TrackerStore<'_> {
+        TrackerStore { storage: &self.storage, layout: self.layout.generation(generation), temporary_directory: &self.temporary_directory }
+    }
+
+    /// Returns the shard bits that the cluster and the size of `build` call for.
+    pub fn choose_shard_bits(&self, build: &BuildState) -> u8 {
+        let members = self.context.cluster.members().borrow().clone();
+        let serving_node_count = members.iter().filter(|node| node.roles.serve).count();
+        let min_shard_count = self.index.config.min_shard_count.map_or(MIN_SHARD_COUNT, u64::from);
+        compute_shard_bits(build.totals.estimated_index_bytes, serving_node_count as u64, min_shard_count)
+    }
+
+    /// Publishes `build`, whose last step was `plan`, and resets it to continue the new version.
+    pub async fn publish_build(&mut self, build: &mut BuildState, plan: &StepPlan) -> Result<()> {
+        let mut version = plan.context.version;
+        if !self.own_versions.contains(&version) {
+            // The leader that planned the step may have written a manifest with its number.
+            (version, _) = self.allocate_version(0).await?;
+        }
+        let manifest = self.build_manifest(build, plan, version).await?;
+        write_object(&self.storage, &self.layout.manifest_url(version), &manifest).await?;
+        let name = &self.index.config.name;
+        let delta_bytes: u64 = manifest.deltas.iter().map(|delta| delta.info.size_bytes).sum();
+        let preload_timeout = BASE_PRELOAD_TIMEOUT + Duration::from_secs(delta_bytes / PRELOAD_BYTES_PER_SECOND);
+        preload_version(&self.context, name, version, preload_timeout).await;
+        self.publisher.publish(version, plan.polled_at_unix_ms).await?;
+
+        let duration_ms = get_unix_time_ms().saturating_sub(plan.polled_at_unix_ms);
+        PUBLICATION_SECONDS.with_label_values(&[name]).observe(duration_ms as f64 / 1e3);
+        let (snapshot_id, file_count) = (plan.snapshot.map(|snapshot| snapshot.id), manifest.totals.file_count);
+        if manifest.parent.is_none() {
+            tracing::info!(index = name, version, snapshot_id, file_count, "published the first version of a generation");
+        } else {
+            tracing::debug!(index = name, version, snapshot_id, file_count, duration_ms, "published a version");
+        }
+        let stored_build_url = build.get_url(self);
+        *build = BuildState::from_parent(&manifest);
+        self.served = Some(Arc::new(manifest));
+        if plan.is_durable {
+            self.storage.delete(&stored_build_url).await?;
+        }
+        Ok(())
+    }
+
+    async fn build_manifest(&self, build: &BuildState, plan: &StepPlan, version: Version) -> Result<VersionManifest> {
+        let parent_state = match build.parent {
+            Some(parent) => Some(self.index.versions.load(parent).await?),
+            None => None,
+        };
+        let parent = parent_state.as_ref().map(|state| &*state.manifest);
+        let mut live_file_changes = parent.map(|parent| parent.live_file_changes.clone()).unwrap_or_default();
+        live_file_changes.record_change(&build.added_files.0, &build.removed_files.0);
+        if live_file_changes.size_bytes() > MAX_LIVE_FILE_CHANGE_BYTES {
+            let inherited = parent_state.as_ref().map(|state| state.live_files.clone()).unwrap_or_default();
+            let live_files = FileIdSet((inherited | &build.added_files.0) - &build.removed_files.0);
+            write_object(&self.storage, &plan.context.layout.live_files_url(version), &live_files).await?;
+            live_file_changes = LiveFileChanges::from_checkpoint(version);
+        }
+        Ok(VersionManifest {
+            version,
+            parent: build.parent,
+            earlier_ancestors: parent.into_iter().flat_map(VersionManifest::iter_ancestors).take(MAX_LISTED_ANCESTORS).collect(),
+            generation: build.generation,
+            table_uuid: build.table_uuid.clone(),
+            snapshot: plan.snapshot,
+            schema: plan.context.schema.clone(),
+            definition: build.definition.clone(),
+            shard_bits: self.choose_shard_bits(build).max(parent.map_or(0, |parent| parent.shard_bits)),
+            deltas: build.deltas.clone(),
+            live_file_changes,
+            tracker_log: build.tracker_log.clone(),
+            totals: build.totals,
+        })
+    }
+}
+
+fn compute_shard_bits(index_bytes: u64, serving_node_count: u64, min_shard_count: u64) -> u8 {
+    let shard_count = index_bytes.div_ceil(MAX_SHARD_BYTES).max(serving_node_count * SHARDS_PER_SERVING_NODE);
+    shard_count.max(min_shard_count).min(MAX_SHARD_COUNT).next_power_of_two().ilog2() as u8
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shard_count_follows_size_nodes_and_configuration() {
+        assert_eq!(compute_shard_bits(0, 0, 4), 2);
+        assert_eq!(compute_shard_bits(0, 12, 4), 6);
+        assert_eq!(compute_shard_bits(100 << 30, 3, 4), 8);
+        assert_eq!(compute_shard_bits(0, 3, 1024), 10);
+        assert_eq!(compute_shard_bits(u64::MAX, 3, 4), 16);
+    }
+}

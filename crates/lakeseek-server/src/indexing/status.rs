@@ -1,0 +1,75 @@
+//! What the leader tells every node about an index: its lag, progress and blockage.
+
+use lakeseek_cluster::{HeadWatcher, IndexProgress};
+use lakeseek_types::Version;
+use lakeseek_types::wire::{BlockedStatus, IndexingProgress};
+use serde::{Deserialize, Serialize};
+
+use super::error::IndexingError;
+
+/// Errors that a retry may end are reported only after this many in a row.
+const MIN_REPORTED_FAILURE_COUNT: u32 = 3;
+
+/// The leader's last report on an index.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexingStatus {
+    pub progress: Option<IndexingProgress>,
+    pub blocked: Option<BlockedStatus>,
+    /// The age at which the table's settings let snapshots expire.
+    pub snapshot_retention_seconds: Option<u64>,
+}
+
+impl IndexingStatus {
+    /// Returns the default until a report has reached this node.
+    pub fn from_head(head: &HeadWatcher) -> Self {
+        head.get_progress().and_then(|progress| serde_json::from_slice(&progress.detail).ok()).unwrap_or_default()
+    }
+}
+
+#[derive(Default)]
+pub(super) struct StatusReport {
+    pub status: IndexingStatus,
+    /// A version, and a time in Unix milliseconds before which it reflects every commit.
+    pub synced: Option<(Version, u64)>,
+    pub consecutive_failure_count: u32,
+}
+
+impl StatusReport {
+    pub fn record_success(&mut self, index: &str) {
+        self.consecutive_failure_count = 0;
+        if self.status.blocked.take().is_some() {
+            tracing::info!(index, "indexing has resumed");
+        }
+    }
+
+    /// Logs `error` when it starts to block the index, not at every retry.
+    pub fn record_failure(&mut self, index: &str, error: &IndexingError) {
+        self.consecutive_failure_count = self.consecutive_failure_count.saturating_add(1);
+        let is_reported = error.is_blocking()
+            || self.consecutive_failure_count >= MIN_REPORTED_FAILURE_COUNT
+                && self.status.blocked.as_ref().is_none_or(|blocked| blocked.reason != "rollback");
+        let blocked = error.to_blocked_status();
+        let is_new = self.status.blocked.as_ref().is_none_or(|last| (&last.reason, &last.file) != (&blocked.reason, &blocked.file));
+        if is_reported && is_new {
+            tracing::warn!(index, reason = blocked.reason, %error, "indexing is blocked");
+        } else {
+            tracing::debug!(index, %error, "indexing failed; retrying");
+        }
+        if is_reported {
+            self.status.blocked = Some(blocked);
+        }
+    }
+
+    pub fn to_progress(&self) -> IndexProgress {
+        IndexProgress {
+            version: self.synced.map(|(version, _)| version),
+            synced_at_unix_ms: self.synced.map_or(0, |(_, time)| time),
+            stale_reason: self.status.blocked.as_ref().map(|blocked| blocked.reason.as_str().into()),
+            detail: serde_json::to_vec(&self.status).expect("the status is serializable").into(),
+        }
+    }
+}
+
+pub(super) fn get_unix_time_ms() -> u64 {
+    chrono::Utc::now().timestamp_millis().try_into().unwrap_or(0)
+}

@@ -1,0 +1,179 @@
+//! Runs the tasks of one snapshot diff.
+//!
+//! A durable step stores which batches are done, so that it resumes after a failure of the step or
+//! of the leader. Each stored state is complete in itself, so a late write by a deposed leader can
+//! lose progress but cannot list a record twice.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use lakeseek_index::{SegmentRef, combine_segments};
+use lakeseek_storage::Storage;
+use lakeseek_table::FileTask;
+use lakeseek_types::{FileId, Version};
+use serde::{Deserialize, Serialize};
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use super::batch::{BatchOutput, BatchRequest, TaskContext, sum_added_bytes};
+use super::dispatch::Dispatcher;
+use super::error::{Result, TaskError};
+use super::worker::store_delta;
+use crate::versions::{FileIdSet, SnapshotRef, StoredFormat, read_intact_object, write_object};
+
+const SAVE_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_INLINE_BYTES: usize = 16 << 20;
+
+/// One diff and how it is divided. It does not depend on the table's metadata, which may expire.
+#[derive(Serialize, Deserialize)]
+pub(super) struct StepPlan {
+    pub context: TaskContext,
+    pub tasks: Vec<FileTask>,
+    /// Ranges of `tasks`.
+    pub batches: Vec<Range<usize>>,
+    /// This many leading batches failed before. They run first, so that a snapshot that is still
+    /// blocked fails without repeating the other work, and they cannot be deferred.
+    pub retried_batch_count: usize,
+    pub added_file_ids: Range<FileId>,
+    pub removed_file_ids: FileIdSet,
+    /// An encoded `TrackerChange`.
+    pub tracker_change: Bytes,
+    pub snapshot: Option<SnapshotRef>,
+    /// Whether the index matches `snapshot` after this step.
+    pub is_complete: bool,
+    pub is_durable: bool,
+    /// When the catalog poll that found `snapshot` started.
+    pub polled_at_unix_ms: u64,
+    /// The active version against which `snapshot` was checked for a rollback.
+    pub checked_version: Option<Version>,
+}
+
+/// The stored results of some batches.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct StepOutput {
+    completed_batches: BTreeSet<usize>,
+    pub deltas: Vec<SegmentRef>,
+    pub deferred_tasks: Vec<FileTask>,
+}
+
+impl StoredFormat for StepOutput {
+    const MAGIC: [u8; 4] = *b"LSSO";
+    const FORMAT_VERSION: u8 = 1;
+}
+
+/// Counts the table bytes of a step's completed batches.
+#[derive(Default)]
+pub(super) struct StepCounters {
+    /// Completed by earlier runs.
+    pub resumed_bytes: AtomicU64,
+    /// Completed by this run.
+    pub indexed_bytes: AtomicU64,
+}
+
+struct StepRun {
+    plan: Arc<StepPlan>,
+    dispatcher: Arc<Dispatcher>,
+    storage: Storage,
+    counters: Arc<StepCounters>,
+    /// Lacks the records in `inline_segments` until the next save.
+    output: StepOutput,
+    inline_segments: Vec<Bytes>,
+    saved_at: Instant,
+}
+
+/// Runs the batches of `plan` that no earlier run has completed.
+pub(super) async fn run_step(
+    plan: Arc<StepPlan>,
+    dispatcher: Arc<Dispatcher>,
+    storage: Storage,
+    counters: Arc<StepCounters>,
+) -> Result<StepOutput> {
+    let mut output = StepOutput::default();
+    if plan.is_durable {
+        output = read_intact_object(&storage, &plan.output_url()).await?.unwrap_or_default();
+    }
+    let (retried_count, batch_count) = (plan.retried_batch_count, plan.batches.len());
+    let mut run = StepRun { plan, dispatcher, storage, counters, output, inline_segments: Vec::new(), saved_at: Instant::now() };
+    let mut result = run.run_batches(0..retried_count).await;
+    if result.is_ok() {
+        result = run.run_batches(retried_count..batch_count).await;
+    }
+    if result.as_ref().err().is_none_or(|error| run.plan.is_durable && !error.is_blocking()) {
+        run.save_output().await?;
+    }
+    result.map(|()| run.output)
+}
+
+impl StepPlan {
+    fn output_url(&self) -> String {
+        self.context.layout.step_output_url(self.context.version)
+    }
+
+    fn get_batch(&self, batch_index: usize) -> &[FileTask] {
+        &self.tasks[self.batches[batch_index].clone()]
+    }
+}
+
+impl StepRun {
+    async fn run_batches(&mut self, batch_indexes: Range<usize>) -> Result<()> {
+        let (completed, remaining): (Vec<_>, Vec<_>) = batch_indexes.partition(|index| self.output.completed_batches.contains(index));
+        for batch_index in completed {
+            self.counters.resumed_bytes.fetch_add(sum_added_bytes(self.plan.get_batch(batch_index)), Ordering::Relaxed);
+        }
+        let mut remaining = remaining.into_iter();
+        let mut running = JoinSet::new();
+        loop {
+            let free_slot_count = self.dispatcher.count_slots().saturating_sub(running.len());
+            for batch_index in remaining.by_ref().take(free_slot_count) {
+                let dispatcher = self.dispatcher.clone();
+                let request = BatchRequest { context: self.plan.context.clone(), tasks: self.plan.get_batch(batch_index).to_vec() };
+                running.spawn(async move { (batch_index, dispatcher.run_batch(&request).await) });
+            }
+            // The timeout puts nodes that have joined to work before a batch completes.
+            match tokio::time::timeout(Duration::from_secs(1), running.join_next()).await {
+                Ok(Some(joined)) => {
+                    let (batch_index, response) = joined?;
+                    self.record_batch(batch_index, response?).await?;
+                }
+                Ok(None) => return Ok(()),
+                Err(_) => {}
+            }
+        }
+    }
+
+    async fn record_batch(&mut self, batch_index: usize, output: BatchOutput) -> Result<()> {
+        if batch_index < self.plan.retried_batch_count
+            && let Some(task) = output.deferred_tasks.first()
+        {
+            return Err(TaskError::in_file(task.path(), "the file does not exist").into());
+        }
+        self.output.completed_batches.insert(batch_index);
+        self.output.deltas.extend(output.deltas);
+        self.output.deferred_tasks.extend(output.deferred_tasks);
+        self.inline_segments.extend(output.inline_segment);
+        self.counters.indexed_bytes.fetch_add(sum_added_bytes(self.plan.get_batch(batch_index)), Ordering::Relaxed);
+        let inline_bytes: usize = self.inline_segments.iter().map(Bytes::len).sum();
+        if inline_bytes >= MAX_INLINE_BYTES || self.plan.is_durable && self.saved_at.elapsed() >= SAVE_INTERVAL {
+            self.save_output().await?;
+        }
+        Ok(())
+    }
+
+    /// Stores the inline segments as one delta, and then the progress of a durable step.
+    async fn save_output(&mut self) -> Result<()> {
+        if !self.inline_segments.is_empty() {
+            let segment = combine_segments(self.inline_segments.clone())?;
+            self.output.deltas.push(store_delta(&self.storage, &self.plan.context, segment).await?);
+            self.inline_segments.clear();
+        }
+        if self.plan.is_durable {
+            write_object(&self.storage, &self.plan.output_url(), &self.output).await?;
+        }
+        self.saved_at = Instant::now();
+        Ok(())
+    }
+}
