@@ -40,11 +40,12 @@ pub(super) struct GarbageCollector {
 }
 
 impl GarbageCollector {
-    /// Starts a pass if one is due. The caller has just checked its fence.
-    pub async fn start_due_pass<'a>(&mut self, writer: &IndexWriter, builds: impl IntoIterator<Item = &'a BuildState>) {
-        if self.last_pass.as_ref().is_some_and(|pass| !pass.is_finished()) {
-            return;
-        }
+    pub fn is_due(&self) -> bool {
+        self.last_pass.as_ref().is_none_or(|pass| pass.is_finished())
+    }
+
+    /// Starts a pass. The caller has checked its fence since `is_due` returned true.
+    pub async fn start_pass(&mut self, writer: &IndexWriter, builds: &[&BuildState]) {
         let mut roots = Roots { last_version: writer.get_last_version(), ..Roots::default() };
         for build in builds {
             roots.generations.insert(build.generation);

@@ -2,17 +2,19 @@
 //!
 //! ```text
 //! indexes/NAME/head
-//! indexes/NAME/INCARNATION/build                            the unpublished part of a large change
+//! indexes/NAME/INCARNATION/build                            an unpublished generation
 //! indexes/NAME/INCARNATION/accepted-rollback
 //! indexes/NAME/INCARNATION/versions/VERSION                 version manifests
 //! indexes/NAME/INCARNATION/GENERATION/checkpoints/VERSION.* live file ids and file tracker state
 //! indexes/NAME/INCARNATION/GENERATION/deltas/VERSION-*      delta segments
 //! indexes/NAME/INCARNATION/GENERATION/shards/...            shard manifests and merged segments
+//! indexes/NAME/INCARNATION/GENERATION/build                 an unpublished large commit
 //! indexes/NAME/INCARNATION/GENERATION/damaged               a request to rebuild
 //! ```
 
 use lakeseek_storage::join_url;
 use lakeseek_types::Version;
+use serde::{Deserialize, Serialize};
 
 /// The objects of one incarnation of an index.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -101,7 +103,7 @@ impl IndexLayout {
 }
 
 /// The objects of one generation: one build of one index definition on one table.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct GenerationLayout {
     url: String,
 }
@@ -132,6 +134,14 @@ impl GenerationLayout {
 
     pub fn tracker_change_url(&self, version: Version) -> String {
         self.object_url(&format!("checkpoints/{version}.change"))
+    }
+
+    pub fn step_output_url(&self, version: Version) -> String {
+        self.object_url(&format!("checkpoints/{version}.step"))
+    }
+
+    pub fn build_url(&self) -> String {
+        self.object_url("build")
     }
 
     pub fn damage_report_url(&self) -> String {

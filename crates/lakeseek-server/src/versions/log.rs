@@ -7,7 +7,7 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arc_swap::ArcSwap;
+use arc_swap::{ArcSwap, ArcSwapOption};
 use futures::future::try_join_all;
 use lakeseek_cluster::{HeadState, HeadWatcher};
 use lakeseek_index::SegmentRef;
@@ -60,6 +60,7 @@ pub struct VersionLog {
     manifests: Cache<String, Arc<VersionManifest>>,
     checkpoints: Cache<String, Arc<FileIdSet>>,
     listed: watch::Sender<ListedVersions>,
+    last_active: ArcSwapOption<VersionManifest>,
 }
 
 impl VersionLog {
@@ -74,7 +75,7 @@ impl VersionLog {
             states: ArcSwap::default(),
             manifests: Cache::new(CACHED_MANIFEST_COUNT),
             checkpoints: Cache::new(CACHED_CHECKPOINT_COUNT),
-            listed: watch::Sender::default(),
+            listed: watch::Sender::default(), last_active: ArcSwapOption::empty(),
         });
         tokio::spawn(
             context
@@ -87,6 +88,11 @@ impl VersionLog {
 
     pub fn subscribe(&self) -> watch::Receiver<ListedVersions> {
         self.listed.subscribe()
+    }
+
+    /// Returns the last version that this node saw active, even if the index store has lost it.
+    pub fn get_last_active(&self) -> Option<Arc<VersionManifest>> {
+        self.last_active.load_full()
     }
 
     /// Returns `version` if it is loaded. Lock-free.
@@ -304,7 +310,9 @@ impl VersionLog {
             listed.pending = Some(self.load(version).await?);
         }
         if let Some(version) = head.and_then(|head| head.active) {
-            listed.active = Some(self.load(version).await?);
+            let state = self.load(version).await?;
+self.last_active.store(Some(state.manifest.clone()));
+listed.active = Some(state);
         }
         Ok(listed)
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lakeseek_index::SegmentRef;
-use lakeseek_table::TableSchema;
+use lakeseek_table::{Snapshot, TableSchema};
 use lakeseek_types::Version;
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +53,12 @@ pub struct SnapshotRef {
     pub timestamp_ms: i64,
 }
 
+impl From<&Snapshot> for SnapshotRef {
+    fn from(snapshot: &Snapshot) -> Self {
+        Self { id: snapshot.snapshot_id, timestamp_ms: snapshot.timestamp_ms }
+    }
+}
+
 /// The indexed columns, by field id. The ids are constant within a generation.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IndexDefinition {
@@ -64,6 +70,11 @@ pub struct IndexDefinition {
 }
 
 impl IndexDefinition {
+    /// Returns whether both definitions give the same records.
+    pub fn has_same_fields(&self, other: &Self) -> bool {
+        self.order_field_id == other.order_field_id && self.list_field_ids() == other.list_field_ids()
+    }
+
     /// Lists the key, order and sum field ids, in that order. An id may occur more than once.
     pub fn list_field_ids(&self) -> Vec<i32> {
         [

@@ -11,7 +11,7 @@ mod live_files;
 mod log;
 mod manifest;
 
-pub use encoding::{StoredFormat, read_object, write_object};
+pub use encoding::{StoredFormat, read_intact_object, read_object, write_object};
 pub use error::VersionError;
 pub use layout::{GenerationLayout, IndexLayout, ObjectKind};
 pub use live_files::{FileIdSet, LiveFileChanges};
