@@ -1,6 +1,7 @@
 //! The subcommands. Each module has an `Arguments` struct and a `run` function.
 
 mod bench;
+mod accept_rollback;
 mod status;
 
 use anyhow::Context;
@@ -16,6 +17,8 @@ pub enum Command {
     Emulator(lakeseek_emulator::Arguments),
     /// Show the nodes and indexes of a cluster.
     Status(status::Arguments),
+    /// Let an index follow a rollback of its table, which can bring deleted rows back.
+    AcceptRollback(accept_rollback::Arguments),
 }
 
 impl Command {
@@ -26,6 +29,7 @@ impl Command {
             Self::Emulator(arguments) => {
                 block_on(async { Ok(lakeseek_emulator::run(arguments).await?) })
             }
+            Self::AcceptRollback(arguments) => block_on(accept_rollback::run(arguments)),
             Self::Status(arguments) => block_on(status::run(arguments)),
         }
     }

@@ -1,0 +1,58 @@
+//! `lakeseek accept-rollback`.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use lakeseek_server::Config;
+use lakeseek_server::indexing::PendingRollback;
+use lakeseek_storage::Storage;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The index to resume. By default, every index whose table was rolled back.
+    index: Option<String>,
+    /// The cluster's configuration file.
+    #[arg(long, value_name = "FILE", env = "LAKESEEK_CONFIG")]
+    config: PathBuf,
+    /// Change nothing, and print the keys whose rows would return, one per line.
+    #[arg(long)]
+    dry_run: bool,
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let config = Config::load(&arguments.config)?;
+    let storage = Storage::new(config.storage.clone())?;
+    let mut indexes: Vec<_> = config.indexes.iter().collect();
+    if let Some(name) = &arguments.index {
+        indexes.retain(|index| index.name == *name);
+        ensure!(!indexes.is_empty(), "{} has no index named {name:?}", arguments.config.display());
+    }
+    for index in indexes {
+        let name = &index.name;
+        let rollback = PendingRollback::find(&config, index, &storage).await;
+        match rollback.with_context(|| format!("cannot compare index {name} with its table"))? {
+            None => eprintln!("{name}: no rollback to accept"),
+            Some(rollback) if arguments.dry_run => print_revived_keys(name, &rollback).await?,
+            Some(rollback) => {
+                rollback.accept().await?;
+                eprintln!("{name}: accepted {}; indexing resumes within seconds", describe_rollback(&rollback));
+            }
+        }
+    }
+    Ok(())
+}
+
+async fn print_revived_keys(index_name: &str, rollback: &PendingRollback) -> anyhow::Result<()> {
+    let keys = rollback.list_revived_keys().await?;
+    let keys = keys.with_context(|| format!("index {index_name} has no readable version to compare the table with"))?;
+    eprintln!("{index_name}: {} would return rows of {} keys", describe_rollback(rollback), keys.len());
+    let mut output = io::BufWriter::new(io::stdout().lock());
+    keys.iter().try_for_each(|key| writeln!(output, "{key}"))?;
+    Ok(output.flush()?)
+}
+
+fn describe_rollback(rollback: &PendingRollback) -> String {
+    let format_id = |id: Option<i64>| id.map_or("none".into(), |id| id.to_string());
+    format!("the rollback from snapshot {} to {}", format_id(rollback.served_snapshot_id()), format_id(rollback.table_snapshot_id()))
+}
