@@ -4,6 +4,7 @@ pub mod config;
 mod context;
 pub mod covering;
 mod http;
+pub mod indexing;
 mod lookup;
 mod node;
 mod node_options;

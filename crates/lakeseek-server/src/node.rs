@@ -19,6 +19,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
 use crate::http::{Api, serve_connections};
+use crate::indexing::{self, IndexHandle};
 use crate::lookup::{Admission, Fetcher, IndexService, ResultCache};
 use crate::replica::ReplicaService;
 use crate::runtimes::{build_background_runtime, build_serving_runtime};
@@ -147,12 +148,21 @@ fn start_services(context: &Arc<NodeContext>) -> anyhow::Result<Api> {
         (index.name.clone(), service)
     };
     let indexes = config.indexes.iter().map(open_index).collect();
-    Ok(Api {
+    let api = Api {
         context: context.clone(),
         indexes,
         admission,
         draining: CancellationToken::new(),
-    })
+    };
+    let build_handle = |index: &crate::config::IndexConfig| IndexHandle {
+        config: index.clone(),
+        versions: api.indexes[&index.name].versions.clone(),
+    };
+    indexing::start(
+        context.clone(),
+        config.indexes.iter().map(build_handle).collect(),
+    );
+    Ok(api)
 }
 
 fn lock_data_directory(directory: &Path) -> anyhow::Result<File> {

@@ -12,6 +12,7 @@ use lakeseek_types::{NodeInfo, Shard, place_shard};
 use prometheus::{GaugeVec, TextEncoder, register_gauge_vec};
 
 use super::Api;
+use crate::indexing::IndexingStatus;
 use crate::lookup::{ErrorCode, IndexService, LookupError};
 use crate::versions::{VersionManifest, VersionState};
 
@@ -36,6 +37,19 @@ async fn load_active_state(service: &IndexService) -> Result<Arc<VersionState>, 
 pub(super) async fn check_readiness(api: &Api) -> Result<(), LookupError> {
     if api.draining.is_cancelled() {
         return Err(ErrorCode::NotReady.with_message("the node is shutting down"));
+    }
+    for (name, service) in &api.indexes {
+        if service
+            .head
+            .get_latest()
+            .is_some_and(|head| head.active.is_none())
+            && let Some(blocked) = IndexingStatus::from_head(&service.head).blocked
+        {
+            return Err(ErrorCode::NotReady.with_message(format_args!(
+                "index {name} cannot be built: {}",
+                blocked.message
+            )));
+        }
     }
     try_join_all(api.indexes.values().map(load_active_state)).await?;
     match api
@@ -69,7 +83,12 @@ pub(super) async fn describe_cluster(api: &Api) -> ClusterStatus {
 
 pub(super) async fn describe_index(api: &Api, name: &str, service: &IndexService) -> IndexStatus {
     let _ = api;
+    let IndexingStatus {
+        progress, blocked, ..
+    } = IndexingStatus::from_head(&service.head);
     let status = IndexStatus {
+        progress,
+        blocked,
         name: name.into(),
         segments: service.prober.get_segment_status(),
         ..IndexStatus::default()

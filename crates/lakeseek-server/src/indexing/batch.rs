@@ -54,7 +54,9 @@ pub(super) struct BatchOutput {
 /// Returns the id of the data file that `task` reads.
 pub(super) fn get_file_id(task: &FileTask) -> Option<FileId> {
     match task {
-        FileTask::IndexFile { file_id, .. } | FileTask::ResolveDeletes { file_id, .. } => Some(*file_id),
+        FileTask::IndexFile { file_id, .. } | FileTask::ResolveDeletes { file_id, .. } => {
+            Some(*file_id)
+        }
         FileTask::LoadKeyDeletes { .. } => None,
     }
 }
@@ -86,13 +88,17 @@ pub(super) fn estimate_cost_bytes(tasks: &[FileTask]) -> u64 {
         FileTask::LoadKeyDeletes { file, .. } => file.record_count.saturating_mul(64),
     };
     let overhead = TASK_OVERHEAD_BYTES * tasks.len() as u64;
-    tasks.iter().map(estimate_task).fold(overhead, u64::saturating_add)
+    tasks
+        .iter()
+        .map(estimate_task)
+        .fold(overhead, u64::saturating_add)
 }
 
 /// Cuts `tasks` into runs of similar cost, about two for each of `slot_count` worker slots.
 /// Neighbouring tasks stay together, because they tend to share delete files and shards.
 pub(super) fn split_into_batches(tasks: &[FileTask], slot_count: usize) -> Vec<Range<usize>> {
-    let target_cost = (estimate_cost_bytes(tasks) / (2 * slot_count.max(1) as u64)).clamp(MIN_BATCH_COST_BYTES, MAX_BATCH_COST_BYTES);
+    let target_cost = (estimate_cost_bytes(tasks) / (2 * slot_count.max(1) as u64))
+        .clamp(MIN_BATCH_COST_BYTES, MAX_BATCH_COST_BYTES);
     let mut batches = Vec::new();
     let (mut start, mut cost) = (0, 0_u64);
     for end in 1..=tasks.len() {

@@ -15,14 +15,17 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::batch::{TaskContext, estimate_cost_bytes, get_file_id, reads_file, split_into_batches, sum_added_bytes};
+use super::batch::{
+    TaskContext, estimate_cost_bytes, get_file_id, reads_file, split_into_batches, sum_added_bytes,
+};
 use super::error::Result;
 use super::publication::IndexWriter;
 use super::rollback::{check_rollback, is_descendant};
 use super::session::TablePoll;
 use super::step::{StepCounters, StepOutput, StepPlan, run_step};
 use crate::versions::{
-    FileIdSet, IndexDefinition, IndexTotals, SnapshotRef, StoredFormat, TrackerLog, VersionManifest, read_intact_object, write_object,
+    FileIdSet, IndexDefinition, IndexTotals, SnapshotRef, StoredFormat, TrackerLog,
+    VersionManifest, read_intact_object, write_object,
 };
 
 /// Bounds the leader's memory, at about 500 bytes for each task.
@@ -60,7 +63,12 @@ impl StoredFormat for BuildState {
 }
 
 impl BuildState {
-    pub fn new(generation: Version, table_uuid: &str, schema: &Arc<TableSchema>, definition: &IndexDefinition) -> Self {
+    pub fn new(
+        generation: Version,
+        table_uuid: &str,
+        schema: &Arc<TableSchema>,
+        definition: &IndexDefinition,
+    ) -> Self {
         Self {
             generation,
             parent: None,
@@ -83,15 +91,25 @@ impl BuildState {
             parent: Some(parent.version),
             tracker_log: parent.tracker_log.clone(),
             totals: parent.totals,
-            ..Self::new(parent.generation, &parent.table_uuid, &parent.schema, &parent.definition)
+            ..Self::new(
+                parent.generation,
+                &parent.table_uuid,
+                &parent.schema,
+                &parent.definition,
+            )
         }
     }
 
     /// Returns the stored build that continues `parent`, or else an empty one.
-    pub async fn resume_from_parent(writer: &IndexWriter, parent: &VersionManifest) -> Result<Self> {
+    pub async fn resume_from_parent(
+        writer: &IndexWriter,
+        parent: &VersionManifest,
+    ) -> Result<Self> {
         let url = writer.layout.generation(parent.generation).build_url();
         let stored: Option<Self> = read_intact_object(&writer.storage, &url).await?;
-        Ok(stored.filter(|state| state.parent == Some(parent.version)).unwrap_or_else(|| Self::from_parent(parent)))
+        Ok(stored
+            .filter(|state| state.parent == Some(parent.version))
+            .unwrap_or_else(|| Self::from_parent(parent)))
     }
 
     /// Returns whether any step is planned or completed.
@@ -100,7 +118,10 @@ impl BuildState {
     }
 
     pub fn iter_step_versions(&self) -> impl Iterator<Item = Version> {
-        self.step_versions.iter().copied().chain(self.plan.as_ref().map(|plan| plan.context.version))
+        self.step_versions
+            .iter()
+            .copied()
+            .chain(self.plan.as_ref().map(|plan| plan.context.version))
     }
 
     pub fn get_url(&self, writer: &IndexWriter) -> String {
@@ -112,18 +133,28 @@ impl BuildState {
 
     fn record_step(&mut self, plan: &StepPlan, output: StepOutput, tracker: &FileTracker) {
         let totals = tracker.get_totals();
-        let retained_bytes = totals.size_bytes.saturating_sub(sum_added_bytes(&plan.tasks));
-        let retained_share = (retained_bytes as f64 / self.totals.table_bytes.max(1) as f64).min(1.0);
-        let delta_bytes: u64 = output.deltas.iter().map(|delta| delta.info.size_bytes).sum();
+        let retained_bytes = totals
+            .size_bytes
+            .saturating_sub(sum_added_bytes(&plan.tasks));
+        let retained_share =
+            (retained_bytes as f64 / self.totals.table_bytes.max(1) as f64).min(1.0);
+        let delta_bytes: u64 = output
+            .deltas
+            .iter()
+            .map(|delta| delta.info.size_bytes)
+            .sum();
         self.totals = IndexTotals {
             file_count: totals.data_file_count,
             table_bytes: totals.size_bytes,
-            estimated_index_bytes: (self.totals.estimated_index_bytes as f64 * retained_share) as u64 + delta_bytes,
+            estimated_index_bytes: (self.totals.estimated_index_bytes as f64 * retained_share)
+                as u64
+                + delta_bytes,
         };
         self.deltas.extend(output.deltas);
         self.added_files.0.insert_range(plan.added_file_ids.clone());
         self.removed_files.0 |= &plan.removed_file_ids.0;
-        self.deferred_tasks.retain(|task| !plan.is_complete && !is_removed(task, &plan.removed_file_ids));
+        self.deferred_tasks
+            .retain(|task| !plan.is_complete && !is_removed(task, &plan.removed_file_ids));
         self.deferred_tasks.extend(output.deferred_tasks);
         self.step_versions.push(plan.context.version);
         self.plan = None;
@@ -151,13 +182,25 @@ pub(super) struct Build {
 
 impl Build {
     pub async fn open(writer: &IndexWriter, state: BuildState) -> Result<Self> {
-        let tracker = writer.open_tracker_store(state.generation).load_tracker(&state.tracker_log).await?;
-        Ok(Self { state, tracker, running: None, blocking_file: None })
+        let tracker = writer
+            .open_tracker_store(state.generation)
+            .load_tracker(&state.tracker_log)
+            .await?;
+        Ok(Self {
+            state,
+            tracker,
+            running: None,
+            blocking_file: None,
+        })
     }
 
     /// Starts a step if none is running, and waits briefly for it. Returns the step's plan once the
     /// build matches that plan's snapshot and can be published.
-    pub async fn advance(&mut self, writer: &mut IndexWriter, poll: &TablePoll) -> Result<Option<Arc<StepPlan>>> {
+    pub async fn advance(
+        &mut self,
+        writer: &mut IndexWriter,
+        poll: &TablePoll,
+    ) -> Result<Option<Arc<StepPlan>>> {
         if self.state.plan.is_none() {
             self.plan_step(writer, poll).await?;
         }
@@ -166,55 +209,96 @@ impl Build {
         };
         let running = self.running.get_or_insert_with(|| {
             let counters = Arc::<StepCounters>::default();
-            let step = run_step(plan.clone(), writer.dispatcher.clone(), writer.storage.clone(), counters.clone());
-            RunningStep { task: AbortOnDropHandle::new(tokio::spawn(step)), counters, started_at: Instant::now() }
+            let step = run_step(
+                plan.clone(),
+                writer.dispatcher.clone(),
+                writer.storage.clone(),
+                counters.clone(),
+            );
+            RunningStep {
+                task: AbortOnDropHandle::new(tokio::spawn(step)),
+                counters,
+                started_at: Instant::now(),
+            }
         });
         let Ok(joined) = timeout(STEP_WAIT_TIMEOUT, &mut running.task).await else {
             return Ok(None);
         };
         self.running = None;
         let result = joined?;
-        self.blocking_file = result.as_ref().err().and_then(|error| error.get_blocking_file()).map(String::from);
-        if result.as_ref().is_err_and(|error| error.is_blocking() || !plan.is_durable) {
+        self.blocking_file = result
+            .as_ref()
+            .err()
+            .and_then(|error| error.get_blocking_file())
+            .map(String::from);
+        if result
+            .as_ref()
+            .is_err_and(|error| error.is_blocking() || !plan.is_durable)
+        {
             self.state.plan = None;
             if plan.is_durable {
                 self.save_state(writer).await?;
             }
         }
         self.complete_step(writer, &plan, result?).await?;
-        let is_publishable = plan.is_complete && self.state.deferred_tasks.is_empty() && plan.checked_version == writer.get_active_version();
+        let is_publishable = plan.is_complete
+            && self.state.deferred_tasks.is_empty()
+            && plan.checked_version == writer.get_active_version();
         Ok(is_publishable.then_some(plan))
     }
 
     /// Returns how long the current step has been running.
     pub fn get_step_duration(&self) -> Option<Duration> {
-        self.running.as_ref().map(|running| running.started_at.elapsed())
+        self.running
+            .as_ref()
+            .map(|running| running.started_at.elapsed())
     }
 
     /// Returns the progress of the running step, or of the whole backfill that it is part of.
     pub fn estimate_progress(&self, poll: &TablePoll) -> Option<IndexingProgress> {
         let (plan, running) = self.state.plan.as_ref().zip(self.running.as_ref())?;
         let indexed_bytes = running.counters.indexed_bytes.load(Ordering::Relaxed);
-        let mut completed_bytes = running.counters.resumed_bytes.load(Ordering::Relaxed).saturating_add(indexed_bytes);
+        let mut completed_bytes = running
+            .counters
+            .resumed_bytes
+            .load(Ordering::Relaxed)
+            .saturating_add(indexed_bytes);
         let mut total_bytes = sum_added_bytes(&plan.tasks);
         if self.state.parent.is_none() {
-            let table_bytes = poll.table.snapshot.as_ref().and_then(|snapshot| snapshot.total_size_bytes);
+            let table_bytes = poll
+                .table
+                .snapshot
+                .as_ref()
+                .and_then(|snapshot| snapshot.total_size_bytes);
             completed_bytes = completed_bytes.saturating_add(self.state.totals.table_bytes);
-            total_bytes = total_bytes.saturating_add(self.state.totals.table_bytes).max(table_bytes.unwrap_or(0));
+            total_bytes = total_bytes
+                .saturating_add(self.state.totals.table_bytes)
+                .max(table_bytes.unwrap_or(0));
         }
-        let remaining_ratio = total_bytes.saturating_sub(completed_bytes) as f64 / indexed_bytes as f64;
+        let remaining_ratio =
+            total_bytes.saturating_sub(completed_bytes) as f64 / indexed_bytes as f64;
         let remaining_seconds = running.started_at.elapsed().as_secs_f64() * remaining_ratio;
         Some(IndexingProgress {
             completed_bytes,
             total_bytes,
-            estimated_remaining_seconds: remaining_seconds.is_finite().then(|| remaining_seconds.ceil() as u64),
+            estimated_remaining_seconds: remaining_seconds
+                .is_finite()
+                .then(|| remaining_seconds.ceil() as u64),
         })
     }
 
     /// Sets `state.plan`, unless the diff has to be repeated.
     async fn plan_step(&mut self, writer: &mut IndexWriter, poll: &TablePoll) -> Result<()> {
-        let parent = writer.served.clone().filter(|served| self.state.parent == Some(served.version));
-        if parent.is_none() && writer.served.as_ref().is_some_and(|served| !is_descendant(&poll.table, served)) {
+        let parent = writer
+            .served
+            .clone()
+            .filter(|served| self.state.parent == Some(served.version));
+        if parent.is_none()
+            && writer
+                .served
+                .as_ref()
+                .is_some_and(|served| !is_descendant(&poll.table, served))
+        {
             check_rollback(writer, &poll.table).await?;
         }
         let options = DiffOptions {
@@ -222,7 +306,10 @@ impl Build {
             next_file_id: writer.get_next_file_id(),
             max_new_file_count: MAX_STEP_FILE_COUNT,
         };
-        let change = self.tracker.diff(&writer.table_reader, &poll.table, options).await?;
+        let change = self
+            .tracker
+            .diff(&writer.table_reader, &poll.table, options)
+            .await?;
         if let Some((rollback, parent)) = change.rollback.as_ref().zip(parent) {
             if self.state.has_steps() {
                 // What matters is the snapshot that clients have seen, so judge from that one.
@@ -248,7 +335,13 @@ impl Build {
         Ok(())
     }
 
-    fn assemble_plan(&self, writer: &IndexWriter, poll: &TablePoll, change: TableChange, version: Version) -> StepPlan {
+    fn assemble_plan(
+        &self,
+        writer: &IndexWriter,
+        poll: &TablePoll,
+        change: TableChange,
+        version: Version,
+    ) -> StepPlan {
         let removed_file_ids = FileIdSet(change.removed_file_ids.into_iter().collect());
         let mut other_tasks = change.tasks;
         let mut tasks = self.state.deferred_tasks.clone();
@@ -261,7 +354,11 @@ impl Build {
         let slot_count = writer.dispatcher.count_slots();
         let mut batches = split_into_batches(&tasks, slot_count);
         let (retried_batch_count, offset) = (batches.len(), tasks.len());
-        batches.extend(split_into_batches(&other_tasks, slot_count).into_iter().map(|batch| batch.start + offset..batch.end + offset));
+        batches.extend(
+            split_into_batches(&other_tasks, slot_count)
+                .into_iter()
+                .map(|batch| batch.start + offset..batch.end + offset),
+        );
         tasks.append(&mut other_tasks);
         StepPlan {
             context: TaskContext {
@@ -270,7 +367,8 @@ impl Build {
                 schema: poll.table.schema.clone(),
                 definition: self.state.definition.clone(),
             },
-            is_durable: self.state.has_steps() || estimate_cost_bytes(&tasks) >= MIN_DURABLE_COST_BYTES,
+            is_durable: self.state.has_steps()
+                || estimate_cost_bytes(&tasks) >= MIN_DURABLE_COST_BYTES,
             tasks,
             batches,
             retried_batch_count,
@@ -285,11 +383,23 @@ impl Build {
     }
 
     /// Changes nothing if it fails.
-    async fn complete_step(&mut self, writer: &IndexWriter, plan: &StepPlan, output: StepOutput) -> Result<()> {
+    async fn complete_step(
+        &mut self,
+        writer: &IndexWriter,
+        plan: &StepPlan,
+        output: StepOutput,
+    ) -> Result<()> {
         let mut tracker = self.tracker.clone();
         tracker.apply(&TrackerChange::decode(&plan.tracker_change)?)?;
         let store = writer.open_tracker_store(self.state.generation);
-        self.state.tracker_log = store.append_change(&self.state.tracker_log, plan.context.version, &plan.tracker_change, &tracker).await?;
+        self.state.tracker_log = store
+            .append_change(
+                &self.state.tracker_log,
+                plan.context.version,
+                &plan.tracker_change,
+                &tracker,
+            )
+            .await?;
         self.state.record_step(plan, output, &tracker);
         self.tracker = tracker;
         Ok(())

@@ -13,7 +13,10 @@ use lakeseek_types::{NodeId, NodeInfo};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::batch::{BatchOutput, BatchRequest, BatchResponse, RUN_BATCH_METHOD, SLOT_COUNT_STATUS, estimate_cost_bytes};
+use super::batch::{
+    BatchOutput, BatchRequest, BatchResponse, RUN_BATCH_METHOD, SLOT_COUNT_STATUS,
+    estimate_cost_bytes,
+};
 use super::error::TaskError;
 
 const MAX_FAILED_ATTEMPTS: u32 = 4;
@@ -56,18 +59,28 @@ struct Assignment<'a> {
 
 impl Drop for Assignment<'_> {
     fn drop(&mut self) {
-        self.dispatcher.update_worker(self.node.id, |worker| worker.running_count = worker.running_count.saturating_sub(1));
+        self.dispatcher.update_worker(self.node.id, |worker| {
+            worker.running_count = worker.running_count.saturating_sub(1)
+        });
     }
 }
 
 impl Dispatcher {
     pub fn new(cluster: Cluster) -> Self {
-        Self { cluster, table: Mutex::default() }
+        Self {
+            cluster,
+            table: Mutex::default(),
+        }
     }
 
     /// Returns how many batches the cluster runs at once.
     pub fn count_slots(&self) -> usize {
-        self.lock_refreshed_table().workers.values().map(|worker| worker.slot_count).sum::<usize>().max(1)
+        self.lock_refreshed_table()
+            .workers
+            .values()
+            .map(|worker| worker.slot_count)
+            .sum::<usize>()
+            .max(1)
     }
 
     /// Runs `request`, on another node after each failure or stall.
@@ -81,7 +94,11 @@ impl Dispatcher {
             if let Some(assignment) = self.assign_worker(&tried_nodes, &running_nodes) {
                 tried_nodes.push(assignment.node.id);
                 running_nodes.push(assignment.node.id);
-                attempts.push(self.run_attempt(assignment, request, stall_timeout * ATTEMPT_TIMEOUT_FACTOR));
+                attempts.push(self.run_attempt(
+                    assignment,
+                    request,
+                    stall_timeout * ATTEMPT_TIMEOUT_FACTOR,
+                ));
             }
             // The timeout grows fast, so that a batch that is slow everywhere occupies few nodes.
             let wait = stall_timeout * 4_u32.pow(running_nodes.len().clamp(1, 5) as u32 - 1);
@@ -104,9 +121,19 @@ impl Dispatcher {
         }
     }
 
-    async fn run_attempt(&self, assignment: Assignment<'_>, request: &BatchRequest, timeout: Duration) -> (NodeId, BatchResponse) {
+    async fn run_attempt(
+        &self,
+        assignment: Assignment<'_>,
+        request: &BatchRequest,
+        timeout: Duration,
+    ) -> (NodeId, BatchResponse) {
         let node = &assignment.node;
-        let call = self.cluster.rpc().call_typed::<_, BatchResponse>(&node.rpc_address, RUN_BATCH_METHOD, request, timeout);
+        let call = self.cluster.rpc().call_typed::<_, BatchResponse>(
+            &node.rpc_address,
+            RUN_BATCH_METHOD,
+            request,
+            timeout,
+        );
         let mut members = self.cluster.members();
         let response = tokio::select! {
             response = call => response.unwrap_or_else(|error| Err(TaskError::transient(error))),
@@ -114,7 +141,10 @@ impl Dispatcher {
                 Err(TaskError::transient(format!("node {} left the cluster", node.id)))
             }
         };
-        if response.as_ref().is_err_and(|error| error.blocking_file.is_none()) {
+        if response
+            .as_ref()
+            .is_err_and(|error| error.blocking_file.is_none())
+        {
             self.suspect_worker(node.id);
         }
         (node.id, response)
@@ -124,16 +154,31 @@ impl Dispatcher {
     fn assign_worker(&self, tried: &[NodeId], excluded: &[NodeId]) -> Option<Assignment<'_>> {
         let now = Instant::now();
         let mut table = self.lock_refreshed_table();
-        let candidates = table.workers.values_mut().filter(|worker| !excluded.contains(&worker.node.id));
+        let candidates = table
+            .workers
+            .values_mut()
+            .filter(|worker| !excluded.contains(&worker.node.id));
         let worker = candidates.min_by_key(|worker| {
             let is_full = worker.running_count >= worker.slot_count;
-            let is_suspected = worker.suspected_at.is_some_and(|time| now - time < SUSPICION_PERIOD);
+            let is_suspected = worker
+                .suspected_at
+                .is_some_and(|time| now - time < SUSPICION_PERIOD);
             let load_percent = 100 * worker.running_count / worker.slot_count;
-            (tried.contains(&worker.node.id), is_full, is_suspected, load_percent, worker.node.roles.serve, worker.last_assigned_at)
+            (
+                tried.contains(&worker.node.id),
+                is_full,
+                is_suspected,
+                load_percent,
+                worker.node.roles.serve,
+                worker.last_assigned_at,
+            )
         })?;
         worker.running_count += 1;
         worker.last_assigned_at = Some(now);
-        Some(Assignment { dispatcher: self, node: worker.node.clone() })
+        Some(Assignment {
+            dispatcher: self,
+            node: worker.node.clone(),
+        })
     }
 
     fn suspect_worker(&self, node_id: NodeId) {
@@ -148,10 +193,17 @@ impl Dispatcher {
 
     fn lock_refreshed_table(&self) -> parking_lot::MutexGuard<'_, WorkerTable> {
         let mut table = self.table.lock();
-        if table.refreshed_at.is_some_and(|time| time.elapsed() < MEMBER_REFRESH_INTERVAL) {
+        if table
+            .refreshed_at
+            .is_some_and(|time| time.elapsed() < MEMBER_REFRESH_INTERVAL)
+        {
             return table;
         }
-        let statuses: HashMap<_, _> = self.cluster.get_statuses(SLOT_COUNT_STATUS).into_iter().collect();
+        let statuses: HashMap<_, _> = self
+            .cluster
+            .get_statuses(SLOT_COUNT_STATUS)
+            .into_iter()
+            .collect();
         let members = self.cluster.members().borrow().clone();
         let mut previous = std::mem::take(&mut table.workers);
         for node in members.iter().filter(|node| node.roles.index) {

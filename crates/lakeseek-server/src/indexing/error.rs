@@ -23,7 +23,9 @@ pub enum IndexingError {
     Rollback { served_snapshot_id: i64 },
     #[error("{0}")]
     InvalidDefinition(String),
-    #[error("the nodes are configured with different tables or references; indexing resumes when they agree")]
+    #[error(
+        "the nodes are configured with different tables or references; indexing resumes when they agree"
+    )]
     ConfigurationMismatch,
     #[error(transparent)]
     Task(#[from] TaskError),
@@ -40,7 +42,10 @@ pub enum IndexingError {
     #[error("an indexing task ended abnormally: {0}")]
     Join(#[from] tokio::task::JoinError),
     #[error("cannot use a temporary file in {directory}: {cause}")]
-    TemporaryFile { directory: String, cause: std::io::Error },
+    TemporaryFile {
+        directory: String,
+        cause: std::io::Error,
+    },
 }
 
 impl From<StorageError> for IndexingError {
@@ -52,7 +57,8 @@ impl From<StorageError> for IndexingError {
 impl IndexingError {
     /// Returns whether only a change to the table or the configuration can end the error.
     pub(super) fn is_blocking(&self) -> bool {
-        matches!(self, Self::Rollback { .. } | Self::InvalidDefinition(_)) || self.get_blocking_file().is_some()
+        matches!(self, Self::Rollback { .. } | Self::InvalidDefinition(_))
+            || self.get_blocking_file().is_some()
     }
 
     pub(super) fn get_blocking_file(&self) -> Option<&str> {
@@ -78,7 +84,11 @@ impl IndexingError {
             _ if file.is_some() => "unindexable_snapshot",
             _ => "indexing_failed",
         };
-        BlockedStatus { reason: reason.into(), message: self.to_string(), file }
+        BlockedStatus {
+            reason: reason.into(),
+            message: self.to_string(),
+            file,
+        }
     }
 }
 
@@ -93,17 +103,26 @@ pub struct TaskError {
 
 impl TaskError {
     pub(super) fn transient(cause: impl ToString) -> Self {
-        Self { message: cause.to_string(), blocking_file: None }
+        Self {
+            message: cause.to_string(),
+            blocking_file: None,
+        }
     }
 
     pub(super) fn in_file(path: &str, cause: impl std::fmt::Display) -> Self {
-        Self { message: format!("cannot index {path}: {cause}"), blocking_file: Some(path.into()) }
+        Self {
+            message: format!("cannot index {path}: {cause}"),
+            blocking_file: Some(path.into()),
+        }
     }
 }
 
 impl From<TableError> for TaskError {
     fn from(error: TableError) -> Self {
-        Self { message: error.to_string(), blocking_file: error.blocking_file().map(String::from) }
+        Self {
+            message: error.to_string(),
+            blocking_file: error.blocking_file().map(String::from),
+        }
     }
 }
 

@@ -6,7 +6,7 @@
 //! the first of the two listings preceded anything that a later leader wrote.
 
 use std::collections::HashSet;
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -18,7 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::IndexHandle;
 use super::build::BuildState;
-use super::error::Result;
+
 use super::publication::IndexWriter;
 use crate::replica::read_merged_version;
 use crate::versions::{IndexLayout, ObjectKind};
@@ -28,8 +28,12 @@ const MIN_INTERVAL: Duration = Duration::from_secs(1);
 const DELETE_CONCURRENCY: usize = 32;
 
 static STORE_BYTES: LazyLock<IntGaugeVec> = LazyLock::new(|| {
-    register_int_gauge_vec!("lakeseek_index_store_bytes", "Size of an index's objects when this node last collected garbage", &["index"])
-        .expect("the metric is registered once")
+    register_int_gauge_vec!(
+        "lakeseek_index_store_bytes",
+        "Size of an index's objects when this node last collected garbage",
+        &["index"]
+    )
+    .expect("the metric is registered once")
 });
 
 /// Runs at most one pass at a time, in the background.
@@ -41,12 +45,17 @@ pub(super) struct GarbageCollector {
 
 impl GarbageCollector {
     pub fn is_due(&self) -> bool {
-        self.last_pass.as_ref().is_none_or(|pass| pass.is_finished())
+        self.last_pass
+            .as_ref()
+            .is_none_or(|pass| pass.is_finished())
     }
 
     /// Starts a pass. The caller has checked its fence since `is_due` returned true.
     pub async fn start_pass(&mut self, writer: &IndexWriter, builds: &[&BuildState]) {
-        let mut roots = Roots { last_version: writer.get_last_version(), ..Roots::default() };
+        let mut roots = Roots {
+            last_version: writer.get_last_version(),
+            ..Roots::default()
+        };
         for build in builds {
             roots.generations.insert(build.generation);
             roots.step_versions.extend(build.iter_step_versions());
@@ -94,9 +103,13 @@ impl Roots {
         match kind {
             ObjectKind::OtherIncarnation => true,
             ObjectKind::Manifest { version } | ObjectKind::Versioned { version, .. } => {
-                version <= self.last_version && !self.step_versions.contains(&version) && !self.urls.contains(url)
+                version <= self.last_version
+                    && !self.step_versions.contains(&version)
+                    && !self.urls.contains(url)
             }
-            ObjectKind::Unversioned { generation } => generation <= self.last_version && !self.generations.contains(&generation),
+            ObjectKind::Unversioned { generation } => {
+                generation <= self.last_version && !self.generations.contains(&generation)
+            }
         }
     }
 }
@@ -110,19 +123,32 @@ struct Pass {
 
 impl Pass {
     /// Deletes the garbage that is also in `previous`, and returns the rest.
-    async fn run(&self, mut roots: Roots, previous: HashSet<String>) -> anyhow::Result<HashSet<String>> {
+    async fn run(
+        &self,
+        mut roots: Roots,
+        previous: HashSet<String>,
+    ) -> anyhow::Result<HashSet<String>> {
         if let Some(version) = self.active_version {
             self.add_active_roots(&mut roots, version).await?;
         }
         let objects = self.storage.list(self.layout.index_url()).await?;
         let size_bytes: u64 = objects.iter().map(|object| object.size).sum();
-        STORE_BYTES.with_label_values(&[&self.index.config.name]).set(size_bytes as i64);
+        STORE_BYTES
+            .with_label_values(&[&self.index.config.name])
+            .set(size_bytes as i64);
         let urls = objects.into_iter().map(|object| object.url);
-        let garbage = urls.filter(|url| self.layout.classify_url(url).is_some_and(|kind| roots.is_garbage(url, kind)));
-        let (confirmed, remaining): (HashSet<_>, HashSet<_>) = garbage.partition(|url| previous.contains(url));
+        let garbage = urls.filter(|url| {
+            self.layout
+                .classify_url(url)
+                .is_some_and(|kind| roots.is_garbage(url, kind))
+        });
+        let (confirmed, remaining): (HashSet<_>, HashSet<_>) =
+            garbage.partition(|url| previous.contains(url));
         stream::iter(confirmed)
             .map(Ok)
-            .try_for_each_concurrent(DELETE_CONCURRENCY, |url| async move { self.storage.delete(&url).await })
+            .try_for_each_concurrent(DELETE_CONCURRENCY, |url| async move {
+                self.storage.delete(&url).await
+            })
             .await?;
         Ok(remaining)
     }
@@ -130,19 +156,44 @@ impl Pass {
     /// Adds what is needed to load `version` and to bring every shard up to it.
     async fn add_active_roots(&self, roots: &mut Roots, version: Version) -> anyhow::Result<()> {
         let state = self.index.versions.load(version).await?;
-        let merged_version = read_merged_version(&self.storage, &state).await?.min(version);
-        let unmerged = self.index.versions.list_manifests(&state, merged_version).await?;
+        let merged_version = read_merged_version(&self.storage, &state)
+            .await?
+            .min(version);
+        let unmerged = self
+            .index
+            .versions
+            .list_manifests(&state, merged_version)
+            .await?;
         let (generation, tracker_log) = (&state.layout, &state.manifest.tracker_log);
         roots.generations.insert(state.manifest.generation);
         let urls = &mut roots.urls;
         urls.insert(self.layout.manifest_url(merged_version));
-        urls.extend(unmerged.iter().flat_map(|manifest| &manifest.deltas).map(|delta| generation.object_url(&delta.name)));
+        urls.extend(
+            unmerged
+                .iter()
+                .flat_map(|manifest| &manifest.deltas)
+                .map(|delta| generation.object_url(&delta.name)),
+        );
         for manifest in unmerged.iter().chain([&state.manifest]) {
             urls.insert(self.layout.manifest_url(manifest.version));
-            urls.extend(manifest.live_file_changes.checkpoint.map(|version| generation.live_files_url(version)));
+            urls.extend(
+                manifest
+                    .live_file_changes
+                    .checkpoint
+                    .map(|version| generation.live_files_url(version)),
+            );
         }
-        urls.extend(tracker_log.checkpoint.map(|version| generation.tracker_checkpoint_url(version)));
-        urls.extend(tracker_log.changes.iter().map(|version| generation.tracker_change_url(*version)));
+        urls.extend(
+            tracker_log
+                .checkpoint
+                .map(|version| generation.tracker_checkpoint_url(version)),
+        );
+        urls.extend(
+            tracker_log
+                .changes
+                .iter()
+                .map(|version| generation.tracker_change_url(*version)),
+        );
         Ok(())
     }
 }

@@ -49,6 +49,8 @@ pub fn start(context: Arc<NodeContext>, indexes: Vec<IndexHandle>) {
     let dispatcher = Arc::new(dispatch::Dispatcher::new(context.cluster.clone()));
     for index in indexes {
         let task = session::lead_index(context.clone(), index, dispatcher.clone());
-        context.background.spawn(context.shutdown.clone().run_until_cancelled_owned(task));
+        context
+            .background
+            .spawn(context.shutdown.clone().run_until_cancelled_owned(task));
     }
 }

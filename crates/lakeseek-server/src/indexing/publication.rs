@@ -60,16 +60,25 @@ pub(super) struct IndexWriter {
 
 impl IndexWriter {
     /// Fences all earlier writers.
-    pub async fn open(context: Arc<NodeContext>, index: IndexHandle, dispatcher: Arc<Dispatcher>, epoch: u64) -> Result<Self> {
+    pub async fn open(
+        context: Arc<NodeContext>,
+        index: IndexHandle,
+        dispatcher: Arc<Dispatcher>,
+        epoch: u64,
+    ) -> Result<Self> {
         let name = &index.config.name;
         let mut publisher = context.cluster.open_publisher(name, epoch).await?;
         let (version, file_ids) = publisher.allocate(0).await?;
-        let storage = context.background_storage.with_verified_reads();
+        let storage = context.background_storage.clone();
         let temporary_directory = context.data_directory.join("checkpoints").join(name);
         // The directory exists only if a checkpoint was too large for memory.
         let _ = tokio::fs::remove_dir_all(&temporary_directory).await;
         Ok(Self {
-            layout: IndexLayout::new(&context.config.index_store, name, publisher.get_state().incarnation),
+            layout: IndexLayout::new(
+                &context.config.index_store,
+                name,
+                publisher.get_state().incarnation,
+            ),
             table_reader: TableReader::new(storage.clone()),
             served: index.versions.get_last_active(),
             own_versions: version..version + 1,
@@ -108,15 +117,27 @@ impl IndexWriter {
     }
 
     pub fn open_tracker_store(&self, generation: Version) -> TrackerStore<'_> {
-        TrackerStore { storage: &self.storage, layout: self.layout.generation(generation), temporary_directory: &self.temporary_directory }
+        TrackerStore {
+            storage: &self.storage,
+            layout: self.layout.generation(generation),
+            temporary_directory: &self.temporary_directory,
+        }
     }
 
     /// Returns the shard bits that the cluster and the size of `build` call for.
     pub fn choose_shard_bits(&self, build: &BuildState) -> u8 {
         let members = self.context.cluster.members().borrow().clone();
         let serving_node_count = members.iter().filter(|node| node.roles.serve).count();
-        let min_shard_count = self.index.config.min_shard_count.map_or(MIN_SHARD_COUNT, u64::from);
-        compute_shard_bits(build.totals.estimated_index_bytes, serving_node_count as u64, min_shard_count)
+        let min_shard_count = self
+            .index
+            .config
+            .min_shard_count
+            .map_or(MIN_SHARD_COUNT, u64::from);
+        compute_shard_bits(
+            build.totals.estimated_index_bytes,
+            serving_node_count as u64,
+            min_shard_count,
+        )
     }
 
     /// Publishes `build`, whose last step was `plan`, and resets it to continue the new version.
@@ -129,18 +150,43 @@ impl IndexWriter {
         let manifest = self.build_manifest(build, plan, version).await?;
         write_object(&self.storage, &self.layout.manifest_url(version), &manifest).await?;
         let name = &self.index.config.name;
-        let delta_bytes: u64 = manifest.deltas.iter().map(|delta| delta.info.size_bytes).sum();
-        let preload_timeout = BASE_PRELOAD_TIMEOUT + Duration::from_secs(delta_bytes / PRELOAD_BYTES_PER_SECOND);
+        let delta_bytes: u64 = manifest
+            .deltas
+            .iter()
+            .map(|delta| delta.info.size_bytes)
+            .sum();
+        let preload_timeout =
+            BASE_PRELOAD_TIMEOUT + Duration::from_secs(delta_bytes / PRELOAD_BYTES_PER_SECOND);
         preload_version(&self.context, name, version, preload_timeout).await;
-        self.publisher.publish(version, plan.polled_at_unix_ms).await?;
+        self.publisher
+            .publish(version, plan.polled_at_unix_ms)
+            .await?;
 
         let duration_ms = get_unix_time_ms().saturating_sub(plan.polled_at_unix_ms);
-        PUBLICATION_SECONDS.with_label_values(&[name]).observe(duration_ms as f64 / 1e3);
-        let (snapshot_id, file_count) = (plan.snapshot.map(|snapshot| snapshot.id), manifest.totals.file_count);
+        PUBLICATION_SECONDS
+            .with_label_values(&[name])
+            .observe(duration_ms as f64 / 1e3);
+        let (snapshot_id, file_count) = (
+            plan.snapshot.map(|snapshot| snapshot.id),
+            manifest.totals.file_count,
+        );
         if manifest.parent.is_none() {
-            tracing::info!(index = name, version, snapshot_id, file_count, "published the first version of a generation");
+            tracing::info!(
+                index = name,
+                version,
+                snapshot_id,
+                file_count,
+                "published the first version of a generation"
+            );
         } else {
-            tracing::debug!(index = name, version, snapshot_id, file_count, duration_ms, "published a version");
+            tracing::debug!(
+                index = name,
+                version,
+                snapshot_id,
+                file_count,
+                duration_ms,
+                "published a version"
+            );
         }
         let stored_build_url = build.get_url(self);
         *build = BuildState::from_parent(&manifest);
@@ -151,30 +197,51 @@ impl IndexWriter {
         Ok(())
     }
 
-    async fn build_manifest(&self, build: &BuildState, plan: &StepPlan, version: Version) -> Result<VersionManifest> {
+    async fn build_manifest(
+        &self,
+        build: &BuildState,
+        plan: &StepPlan,
+        version: Version,
+    ) -> Result<VersionManifest> {
         let parent_state = match build.parent {
             Some(parent) => Some(self.index.versions.load(parent).await?),
             None => None,
         };
         let parent = parent_state.as_ref().map(|state| &*state.manifest);
-        let mut live_file_changes = parent.map(|parent| parent.live_file_changes.clone()).unwrap_or_default();
+        let mut live_file_changes = parent
+            .map(|parent| parent.live_file_changes.clone())
+            .unwrap_or_default();
         live_file_changes.record_change(&build.added_files.0, &build.removed_files.0);
         if live_file_changes.size_bytes() > MAX_LIVE_FILE_CHANGE_BYTES {
-            let inherited = parent_state.as_ref().map(|state| state.live_files.clone()).unwrap_or_default();
+            let inherited = parent_state
+                .as_ref()
+                .map(|state| state.live_files.clone())
+                .unwrap_or_default();
             let live_files = FileIdSet((inherited | &build.added_files.0) - &build.removed_files.0);
-            write_object(&self.storage, &plan.context.layout.live_files_url(version), &live_files).await?;
+            write_object(
+                &self.storage,
+                &plan.context.layout.live_files_url(version),
+                &live_files,
+            )
+            .await?;
             live_file_changes = LiveFileChanges::from_checkpoint(version);
         }
         Ok(VersionManifest {
             version,
             parent: build.parent,
-            earlier_ancestors: parent.into_iter().flat_map(VersionManifest::iter_ancestors).take(MAX_LISTED_ANCESTORS).collect(),
+            earlier_ancestors: parent
+                .into_iter()
+                .flat_map(VersionManifest::iter_ancestors)
+                .take(MAX_LISTED_ANCESTORS)
+                .collect(),
             generation: build.generation,
             table_uuid: build.table_uuid.clone(),
             snapshot: plan.snapshot,
             schema: plan.context.schema.clone(),
             definition: build.definition.clone(),
-            shard_bits: self.choose_shard_bits(build).max(parent.map_or(0, |parent| parent.shard_bits)),
+            shard_bits: self
+                .choose_shard_bits(build)
+                .max(parent.map_or(0, |parent| parent.shard_bits)),
             deltas: build.deltas.clone(),
             live_file_changes,
             tracker_log: build.tracker_log.clone(),
@@ -184,8 +251,14 @@ impl IndexWriter {
 }
 
 fn compute_shard_bits(index_bytes: u64, serving_node_count: u64, min_shard_count: u64) -> u8 {
-    let shard_count = index_bytes.div_ceil(MAX_SHARD_BYTES).max(serving_node_count * SHARDS_PER_SERVING_NODE);
-    shard_count.max(min_shard_count).min(MAX_SHARD_COUNT).next_power_of_two().ilog2() as u8
+    let shard_count = index_bytes
+        .div_ceil(MAX_SHARD_BYTES)
+        .max(serving_node_count * SHARDS_PER_SERVING_NODE);
+    shard_count
+        .max(min_shard_count)
+        .min(MAX_SHARD_COUNT)
+        .next_power_of_two()
+        .ilog2() as u8
 }
 
 #[cfg(test)]

@@ -17,7 +17,9 @@ use super::error::{IndexingError, Result};
 use super::publication::IndexWriter;
 use super::tracker_store::TrackerStore;
 use crate::config::{Config, IndexConfig};
-use crate::versions::{IndexLayout, StoredFormat, VersionManifest, read_intact_object, write_object};
+use crate::versions::{
+    IndexLayout, StoredFormat, VersionManifest, read_intact_object, write_object,
+};
 
 #[derive(Serialize, Deserialize)]
 struct AcceptedRollback {
@@ -33,25 +35,37 @@ impl StoredFormat for AcceptedRollback {
 /// Judges by history alone whether `table` continues `served`, for a new generation, which has no
 /// tracker of the served files. A recreated table is not a rollback.
 pub(super) fn is_descendant(table: &TableState, served: &VersionManifest) -> bool {
-    let Some(snapshot) = served.snapshot.filter(|_| served.table_uuid == table.table_uuid) else {
+    let Some(snapshot) = served
+        .snapshot
+        .filter(|_| served.table_uuid == table.table_uuid)
+    else {
         return true;
     };
-    table.iter_history().any(|known| known.snapshot_id == snapshot.id || known.parent_snapshot_id == Some(snapshot.id))
-        || table.iter_history().last().is_some_and(|oldest| oldest.timestamp_ms > snapshot.timestamp_ms)
+    table.iter_history().any(|known| {
+        known.snapshot_id == snapshot.id || known.parent_snapshot_id == Some(snapshot.id)
+    }) || table
+        .iter_history()
+        .last()
+        .is_some_and(|oldest| oldest.timestamp_ms > snapshot.timestamp_ms)
 }
 
 /// Fails unless an operator has accepted the rollback that led to `table`.
 pub(super) async fn check_rollback(writer: &IndexWriter, table: &TableState) -> Result<()> {
-    let accepted: Option<AcceptedRollback> = read_intact_object(&writer.storage, &writer.layout.accepted_rollback_url()).await?;
+    let accepted: Option<AcceptedRollback> =
+        read_intact_object(&writer.storage, &writer.layout.accepted_rollback_url()).await?;
     let is_accepted = accepted.is_some_and(|accepted| {
         let is_reviewed = match accepted.snapshot_id {
-            Some(id) => table.iter_history().any(|snapshot| snapshot.snapshot_id == id),
+            Some(id) => table
+                .iter_history()
+                .any(|snapshot| snapshot.snapshot_id == id),
             None => table.snapshot.is_none(),
         };
         is_reviewed && accepted.active_version == writer.get_active_version()
     });
     match writer.served.as_ref().and_then(|served| served.snapshot) {
-        Some(snapshot) if !is_accepted => Err(IndexingError::Rollback { served_snapshot_id: snapshot.id }),
+        Some(snapshot) if !is_accepted => Err(IndexingError::Rollback {
+            served_snapshot_id: snapshot.id,
+        }),
         _ => Ok(()),
     }
 }
@@ -70,17 +84,32 @@ pub struct PendingRollback {
 
 impl PendingRollback {
     /// Compares the table with the active version. It needs the stores, but no running node.
-    pub async fn find(config: &Config, index: &IndexConfig, storage: &Storage) -> Result<Option<Self>> {
+    pub async fn find(
+        config: &Config,
+        index: &IndexConfig,
+        storage: &Storage,
+    ) -> Result<Option<Self>> {
         let Some(head) = read_head(storage, &config.index_store, &index.name).await? else {
             return Ok(None);
         };
-        let storage = storage.with_verified_reads();
-        let table = open_table_source(config, index, storage.clone()).await?.load().await?;
+        let storage = storage.clone();
+        let table = open_table_source(config, index, storage.clone())
+            .await?
+            .load()
+            .await?;
         let layout = IndexLayout::new(&config.index_store, &index.name, head.incarnation);
         let active_version = head.pending.or(head.active);
-        let mut pending = Self { served: None, revived_files: None, table, active_version, layout, storage };
+        let mut pending = Self {
+            served: None,
+            revived_files: None,
+            table,
+            active_version,
+            layout,
+            storage,
+        };
         if let Some(version) = active_version {
-            pending.served = read_intact_object(&pending.storage, &pending.layout.manifest_url(version)).await?;
+            pending.served =
+                read_intact_object(&pending.storage, &pending.layout.manifest_url(version)).await?;
         }
         let Some(served) = &pending.served else {
             return Ok(Some(pending));
@@ -92,7 +121,10 @@ impl PendingRollback {
             Err(error) if error.is_index_damage() => None,
             result => result?,
         };
-        Ok((pending.revived_files.is_some() || !is_descendant(&pending.table, served)).then_some(pending))
+        Ok(
+            (pending.revived_files.is_some() || !is_descendant(&pending.table, served))
+                .then_some(pending),
+        )
     }
 
     pub fn served_snapshot_id(&self) -> Option<i64> {
@@ -109,25 +141,49 @@ impl PendingRollback {
         let Some((served, files)) = self.served.as_ref().zip(self.revived_files.as_ref()) else {
             return Ok(None);
         };
-        let (reader, key_field_id) = (TableReader::new(self.storage.clone()), served.definition.key_field_id);
+        let (reader, key_field_id) = (
+            TableReader::new(self.storage.clone()),
+            served.definition.key_field_id,
+        );
         let mut keys = BTreeSet::new();
         for file in files {
-            keys.extend(reader.list_revived_keys(&self.table.schema, key_field_id, file).await?);
+            keys.extend(
+                reader
+                    .list_revived_keys(&self.table.schema, key_field_id, file)
+                    .await?,
+            );
         }
-        let key_type = served.schema.find_by_id(key_field_id).and_then(|field| field.key_type());
-        let mut texts: Vec<_> = keys.iter().filter_map(|key| key_type?.format_key(key)).collect();
+        let key_type = served
+            .schema
+            .find_by_id(key_field_id)
+            .and_then(|field| field.key_type());
+        let mut texts: Vec<_> = keys
+            .iter()
+            .filter_map(|key| key_type?.format_key(key))
+            .collect();
         texts.sort_unstable();
         Ok(Some(texts))
     }
 
     /// Records the consent. The leader acts on it at its next attempt.
     pub async fn accept(&self) -> Result<()> {
-        let accepted = AcceptedRollback { active_version: self.active_version, snapshot_id: self.table_snapshot_id() };
-        Ok(write_object(&self.storage, &self.layout.accepted_rollback_url(), &accepted).await?)
+        let accepted = AcceptedRollback {
+            active_version: self.active_version,
+            snapshot_id: self.table_snapshot_id(),
+        };
+        Ok(write_object(
+            &self.storage,
+            &self.layout.accepted_rollback_url(),
+            &accepted,
+        )
+        .await?)
     }
 
     /// Returns `None` if the file tracker sees no rollback.
-    async fn find_revived_files(&self, served: &VersionManifest) -> Result<Option<Vec<RevivedFile>>> {
+    async fn find_revived_files(
+        &self,
+        served: &VersionManifest,
+    ) -> Result<Option<Vec<RevivedFile>>> {
         let store = TrackerStore {
             storage: &self.storage,
             layout: self.layout.generation(served.generation),
@@ -135,8 +191,18 @@ impl PendingRollback {
         };
         let tracker = store.load_tracker(&served.tracker_log).await?;
         // No task of this diff runs, so any ids above the real ones will do.
-        let options = DiffOptions { key_field_id: served.definition.key_field_id, next_file_id: 1 << 63, max_new_file_count: usize::MAX };
-        let change = tracker.diff(&TableReader::new(self.storage.clone()), &self.table, options).await?;
+        let options = DiffOptions {
+            key_field_id: served.definition.key_field_id,
+            next_file_id: 1 << 63,
+            max_new_file_count: usize::MAX,
+        };
+        let change = tracker
+            .diff(
+                &TableReader::new(self.storage.clone()),
+                &self.table,
+                options,
+            )
+            .await?;
         Ok(change.rollback.map(|rollback| rollback.revived_files))
     }
 }

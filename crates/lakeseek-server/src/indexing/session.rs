@@ -21,7 +21,8 @@ use super::publication::IndexWriter;
 use super::status::{StatusReport, get_unix_time_ms};
 use crate::NodeContext;
 use crate::versions::{
-    ConfiguredDefinition, FileIdSet, IndexDefinition, SnapshotRef, VersionError, VersionManifest, read_intact_object, read_object,
+    ConfiguredDefinition, FileIdSet, IndexDefinition, SnapshotRef, VersionError, VersionManifest,
+    read_intact_object, read_object,
 };
 
 const SESSION_RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -39,13 +40,24 @@ pub(super) struct TablePoll {
 }
 
 /// Runs sessions for `index` whenever this node leads.
-pub(super) async fn lead_index(context: Arc<NodeContext>, index: IndexHandle, dispatcher: Arc<Dispatcher>) {
+pub(super) async fn lead_index(
+    context: Arc<NodeContext>,
+    index: IndexHandle,
+    dispatcher: Arc<Dispatcher>,
+) {
     let mut leadership = context.cluster.leadership();
     let mut last_error = String::new();
-    while let Some(epoch) = leadership.wait_for(Option::is_some).await.ok().and_then(|epoch| *epoch) {
+    while let Some(epoch) = leadership
+        .wait_for(Option::is_some)
+        .await
+        .ok()
+        .and_then(|epoch| *epoch)
+    {
         let opening = IndexWriter::open(context.clone(), index.clone(), dispatcher.clone(), epoch);
         // A task of its own, so that a panic ends only the session.
-        let session = AbortOnDropHandle::new(tokio::spawn(async move { Session::open(opening.await?).await?.run().await }));
+        let session = AbortOnDropHandle::new(tokio::spawn(async move {
+            Session::open(opening.await?).await?.run().await
+        }));
         let error = tokio::select! {
             _ = leadership.wait_for(|current| *current != Some(epoch)) => continue,
             result = session => match result {
@@ -54,7 +66,11 @@ pub(super) async fn lead_index(context: Arc<NodeContext>, index: IndexHandle, di
             },
         };
         if error != last_error {
-            tracing::warn!(index = index.config.name, error, "restarting indexing from the stored state");
+            tracing::warn!(
+                index = index.config.name,
+                error,
+                "restarting indexing from the stored state"
+            );
         }
         last_error = error;
         sleep(SESSION_RETRY_DELAY).await;
@@ -75,7 +91,12 @@ struct Session {
 
 impl Session {
     async fn open(writer: IndexWriter) -> Result<Self> {
-        let source = open_table_source(&writer.context.config, &writer.index.config, writer.storage.clone()).await?;
+        let source = open_table_source(
+            &writer.context.config,
+            &writer.index.config,
+            writer.storage.clone(),
+        )
+        .await?;
         let mut session = Self {
             writer,
             source,
@@ -96,18 +117,33 @@ impl Session {
         let Some(version) = self.writer.get_active_version() else {
             return Ok(None);
         };
-        let manifest: Arc<VersionManifest> = Arc::new(read_object(&self.writer.storage, &self.writer.layout.manifest_url(version)).await?);
+        let manifest: Arc<VersionManifest> = Arc::new(
+            read_object(
+                &self.writer.storage,
+                &self.writer.layout.manifest_url(version),
+            )
+            .await?,
+        );
         self.writer.served = Some(manifest.clone());
-        let (state, ()) = tokio::try_join!(BuildState::resume_from_parent(&self.writer, &manifest), verify_generation(&self.writer))?;
+        let (state, ()) = tokio::try_join!(
+            BuildState::resume_from_parent(&self.writer, &manifest),
+            verify_generation(&self.writer)
+        )?;
         Build::open(&self.writer, state).await.map(Some)
     }
 
     async fn resume_replacement(&self) -> Result<Option<Build>> {
         let writer = &self.writer;
-        let stored: Option<BuildState> = read_intact_object(&writer.storage, &writer.layout.build_url()).await?;
+        let stored: Option<BuildState> =
+            read_intact_object(&writer.storage, &writer.layout.build_url()).await?;
         // A generation that may have been published must not get a second first version.
-        let active = writer.served.as_ref().filter(|served| Some(served.version) == writer.get_active_version());
-        let published_bound = active.map(|active| active.generation).or(writer.get_active_version());
+        let active = writer
+            .served
+            .as_ref()
+            .filter(|served| Some(served.version) == writer.get_active_version());
+        let published_bound = active
+            .map(|active| active.generation)
+            .or(writer.get_active_version());
         match stored.filter(|state| Some(state.generation) > published_bound) {
             Some(state) => Build::open(writer, state).await.map(Some),
             None => Ok(None),
@@ -136,7 +172,10 @@ impl Session {
                 }
                 Err(error) => self.handle_error(error)?,
             };
-            self.writer.context.cluster.report_progress(&config.name, self.report.to_progress());
+            self.writer
+                .context
+                .cluster
+                .report_progress(&config.name, self.report.to_progress());
             if let (Err(error), ()) = tokio::join!(self.run_due_maintenance(), sleep(delay)) {
                 self.handle_error(error)?;
             }
@@ -148,18 +187,29 @@ impl Session {
         if matches!(error, IndexingError::Cluster(_)) || error.is_index_damage() {
             return Err(error);
         }
-        self.report.record_failure(&self.writer.index.config.name, &error);
-        Ok(RETRY_DELAY_STEP.saturating_mul(self.report.consecutive_failure_count).min(MAX_RETRY_DELAY))
+        self.report
+            .record_failure(&self.writer.index.config.name, &error);
+        Ok(RETRY_DELAY_STEP
+            .saturating_mul(self.report.consecutive_failure_count)
+            .min(MAX_RETRY_DELAY))
     }
 
     fn is_building(&self) -> bool {
-        self.replacement.is_some() || self.current.as_ref().is_some_and(|build| build.state.has_steps())
+        self.replacement.is_some()
+            || self
+                .current
+                .as_ref()
+                .is_some_and(|build| build.state.has_steps())
     }
 
     /// Polls the table and advances each build once.
     async fn synchronize(&mut self) -> Result<()> {
-        let poll = TablePoll { started_at_unix_ms: get_unix_time_ms(), table: self.source.load().await? };
-        self.report.status.snapshot_retention_seconds = Some(poll.table.snapshot_retention.as_secs());
+        let poll = TablePoll {
+            started_at_unix_ms: get_unix_time_ms(),
+            table: self.source.load().await?,
+        };
+        self.report.status.snapshot_retention_seconds =
+            Some(poll.table.snapshot_retention.as_secs());
         let configured = self.choose_configured_definition()?;
         // A replacement that cannot be built must not stop the generation that is being served.
         let replacement_result = self.advance_replacement(&poll, &configured).await;
@@ -171,16 +221,32 @@ impl Session {
         if step_duration.is_none_or(|duration| duration >= SWITCHOVER_TIMEOUT) {
             current_result = self.advance_current(&poll).await;
         }
-        self.report.status.progress = self.replacement.iter().chain(&self.current).find_map(|build| build.estimate_progress(&poll));
+        self.report.status.progress = self
+            .replacement
+            .iter()
+            .chain(&self.current)
+            .find_map(|build| build.estimate_progress(&poll));
         current_result.and(replacement_result)
     }
 
     /// Returns this node's settings if they are in force, and otherwise those of the served version.
     fn choose_configured_definition(&self) -> Result<ConfiguredDefinition> {
-        let IndexWriter { context, index, served, .. } = &self.writer;
+        let IndexWriter {
+            context,
+            index,
+            served,
+            ..
+        } = &self.writer;
         let own = ConfiguredDefinition::from(&index.config);
-        let served = served.as_ref().map_or(&own, |served| &served.definition.configured);
-        let is_adopted = *served == own || self.replacement.iter().chain(&self.current).any(|build| build.state.definition.configured == own);
+        let served = served
+            .as_ref()
+            .map_or(&own, |served| &served.definition.configured);
+        let is_adopted = *served == own
+            || self
+                .replacement
+                .iter()
+                .chain(&self.current)
+                .any(|build| build.state.definition.configured == own);
         if is_adopted || is_definition_unanimous(&context.cluster, &index.config) {
             return Ok(own);
         }
@@ -191,12 +257,29 @@ impl Session {
     }
 
     /// Starts, continues or abandons a new generation, as the table and `configured` require.
-    async fn advance_replacement(&mut self, poll: &TablePoll, configured: &ConfiguredDefinition) -> Result<()> {
+    async fn advance_replacement(
+        &mut self,
+        poll: &TablePoll,
+        configured: &ConfiguredDefinition,
+    ) -> Result<()> {
         let table = &poll.table;
-        let definition = resolve_definition(configured, &table.schema, self.find_previous_definition(table))?;
-        let can_serve = |build: &Build| build.state.definition.has_same_fields(&definition) && can_follow(&build.state, table);
-        if self.replacement.as_ref().is_some_and(|build| !can_serve(build) || self.current.as_ref().is_some_and(can_serve)) {
-            self.writer.storage.delete(&self.writer.layout.build_url()).await?;
+        let definition = resolve_definition(
+            configured,
+            &table.schema,
+            self.find_previous_definition(table),
+        )?;
+        let can_serve = |build: &Build| {
+            build.state.definition.has_same_fields(&definition) && can_follow(&build.state, table)
+        };
+        if self
+            .replacement
+            .as_ref()
+            .is_some_and(|build| !can_serve(build) || self.current.as_ref().is_some_and(can_serve))
+        {
+            self.writer
+                .storage
+                .delete(&self.writer.layout.build_url())
+                .await?;
             self.replacement = None;
         }
         if let Some(current) = self.current.as_mut().filter(|build| can_serve(build)) {
@@ -207,9 +290,15 @@ impl Session {
             Some(build) => build,
             None => {
                 let (generation, _) = self.writer.allocate_version(0).await?;
-                tracing::info!(index = self.writer.index.config.name, generation, "building the index");
-                let state = BuildState::new(generation, &table.table_uuid, &table.schema, &definition);
-                self.replacement.insert(Build::open(&self.writer, state).await?)
+                tracing::info!(
+                    index = self.writer.index.config.name,
+                    generation,
+                    "building the index"
+                );
+                let state =
+                    BuildState::new(generation, &table.table_uuid, &table.schema, &definition);
+                self.replacement
+                    .insert(Build::open(&self.writer, state).await?)
             }
         };
         if let Some(plan) = build.advance(&mut self.writer, poll).await? {
@@ -223,17 +312,32 @@ impl Session {
     }
 
     fn find_previous_definition(&self, table: &TableState) -> Option<&IndexDefinition> {
-        let replacement = self.replacement.iter().map(|build| (&build.state.table_uuid, &build.state.definition));
-        let served = self.writer.served.iter().map(|served| (&served.table_uuid, &served.definition));
-        replacement.chain(served).find_map(|(table_uuid, definition)| (*table_uuid == table.table_uuid).then_some(definition))
+        let replacement = self
+            .replacement
+            .iter()
+            .map(|build| (&build.state.table_uuid, &build.state.definition));
+        let served = self
+            .writer
+            .served
+            .iter()
+            .map(|served| (&served.table_uuid, &served.definition));
+        replacement
+            .chain(served)
+            .find_map(|(table_uuid, definition)| {
+                (*table_uuid == table.table_uuid).then_some(definition)
+            })
     }
 
     async fn advance_current(&mut self, poll: &TablePoll) -> Result<()> {
-        let current = self.current.as_mut().filter(|build| can_follow(&build.state, &poll.table));
+        let current = self
+            .current
+            .as_mut()
+            .filter(|build| can_follow(&build.state, &poll.table));
         let Some((build, served)) = current.zip(self.writer.served.clone()) else {
             return Ok(());
         };
-        let is_synced = served.snapshot == poll.table.snapshot.as_ref().map(SnapshotRef::from) && served.schema == poll.table.schema;
+        let is_synced = served.snapshot == poll.table.snapshot.as_ref().map(SnapshotRef::from)
+            && served.schema == poll.table.schema;
         if is_synced {
             self.report.synced = Some((served.version, poll.started_at_unix_ms));
         }
@@ -249,18 +353,31 @@ impl Session {
 
     /// Detects a lost `head` and damaged objects, and collects garbage.
     async fn run_due_maintenance(&mut self) -> Result<()> {
-        let interval = garbage::compute_interval(self.writer.context.config.purge_deadline).min(MAX_MAINTENANCE_INTERVAL);
-        if self.maintained_at.is_some_and(|time| time.elapsed() < interval) {
+        let interval = garbage::compute_interval(self.writer.context.config.purge_deadline)
+            .min(MAX_MAINTENANCE_INTERVAL);
+        if self
+            .maintained_at
+            .is_some_and(|time| time.elapsed() < interval)
+        {
             return Ok(());
         }
         self.maintained_at = Some(Instant::now());
         let is_collection_due = self.collector.is_due();
         self.writer.check_fence().await?;
-        if self.current.is_some() && self.discard_if_damaged(verify_generation(&self.writer).await)?.is_none() {
+        if self.current.is_some()
+            && self
+                .discard_if_damaged(verify_generation(&self.writer).await)?
+                .is_none()
+        {
             self.current = None;
         }
         if is_collection_due {
-            let builds: Vec<_> = self.current.iter().chain(&self.replacement).map(|build| &build.state).collect();
+            let builds: Vec<_> = self
+                .current
+                .iter()
+                .chain(&self.replacement)
+                .map(|build| &build.state)
+                .collect();
             self.collector.start_pass(&self.writer, &builds).await;
         }
         Ok(())
@@ -270,7 +387,8 @@ impl Session {
 /// Returns whether the records of `build` remain valid for `table`.
 fn can_follow(build: &BuildState, table: &TableState) -> bool {
     let mut field_ids = build.definition.list_field_ids().into_iter();
-    build.table_uuid == table.table_uuid && field_ids.all(|field_id| table.schema.preserves_values(&build.schema, field_id))
+    build.table_uuid == table.table_uuid
+        && field_ids.all(|field_id| table.schema.preserves_values(&build.schema, field_id))
 }
 
 /// Fails with index damage if a node cannot load the served version or a replica reported damage.
@@ -278,12 +396,25 @@ async fn verify_generation(writer: &IndexWriter) -> Result<()> {
     let Some(served) = &writer.served else {
         return Ok(());
     };
-    let (storage, layout) = (&writer.context.background_storage, writer.layout.generation(served.generation));
-    let (manifest_url, report_url) = (writer.layout.manifest_url(served.version), layout.damage_report_url());
-    let (manifest, report) = tokio::join!(read_object::<VersionManifest>(storage, &manifest_url), storage.get_tagged(&report_url));
+    let (storage, layout) = (
+        &writer.context.background_storage,
+        writer.layout.generation(served.generation),
+    );
+    let (manifest_url, report_url) = (
+        writer.layout.manifest_url(served.version),
+        layout.damage_report_url(),
+    );
+    let (manifest, report) = tokio::join!(
+        read_object::<VersionManifest>(storage, &manifest_url),
+        storage.get_tagged(&report_url)
+    );
     if let Some((url, _)) = report? {
         let url = String::from_utf8_lossy(&url).into();
-        return Err(VersionError::Corrupt { url, reason: "a replica found it missing or invalid".into() }.into());
+        return Err(VersionError::Corrupt {
+            url,
+            reason: "a replica found it missing or invalid".into(),
+        }
+        .into());
     }
     if let Some(version) = manifest?.live_file_changes.checkpoint {
         read_object::<FileIdSet>(storage, &layout.live_files_url(version)).await?;

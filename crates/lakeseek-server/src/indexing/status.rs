@@ -22,7 +22,9 @@ pub struct IndexingStatus {
 impl IndexingStatus {
     /// Returns the default until a report has reached this node.
     pub fn from_head(head: &HeadWatcher) -> Self {
-        head.get_progress().and_then(|progress| serde_json::from_slice(&progress.detail).ok()).unwrap_or_default()
+        head.get_progress()
+            .and_then(|progress| serde_json::from_slice(&progress.detail).ok())
+            .unwrap_or_default()
     }
 }
 
@@ -47,9 +49,17 @@ impl StatusReport {
         self.consecutive_failure_count = self.consecutive_failure_count.saturating_add(1);
         let is_reported = error.is_blocking()
             || self.consecutive_failure_count >= MIN_REPORTED_FAILURE_COUNT
-                && self.status.blocked.as_ref().is_none_or(|blocked| blocked.reason != "rollback");
+                && self
+                    .status
+                    .blocked
+                    .as_ref()
+                    .is_none_or(|blocked| blocked.reason != "rollback");
         let blocked = error.to_blocked_status();
-        let is_new = self.status.blocked.as_ref().is_none_or(|last| (&last.reason, &last.file) != (&blocked.reason, &blocked.file));
+        let is_new = self
+            .status
+            .blocked
+            .as_ref()
+            .is_none_or(|last| (&last.reason, &last.file) != (&blocked.reason, &blocked.file));
         if is_reported && is_new {
             tracing::warn!(index, reason = blocked.reason, %error, "indexing is blocked");
         } else {
@@ -64,12 +74,21 @@ impl StatusReport {
         IndexProgress {
             version: self.synced.map(|(version, _)| version),
             synced_at_unix_ms: self.synced.map_or(0, |(_, time)| time),
-            stale_reason: self.status.blocked.as_ref().map(|blocked| blocked.reason.as_str().into()),
-            detail: serde_json::to_vec(&self.status).expect("the status is serializable").into(),
+            stale_reason: self
+                .status
+                .blocked
+                .as_ref()
+                .map(|blocked| blocked.reason.as_str().into()),
+            detail: serde_json::to_vec(&self.status)
+                .expect("the status is serializable")
+                .into(),
         }
     }
 }
 
 pub(super) fn get_unix_time_ms() -> u64 {
-    chrono::Utc::now().timestamp_millis().try_into().unwrap_or(0)
+    chrono::Utc::now()
+        .timestamp_millis()
+        .try_into()
+        .unwrap_or(0)
 }

@@ -6,8 +6,8 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -94,15 +94,29 @@ pub(super) async fn run_step(
 ) -> Result<StepOutput> {
     let mut output = StepOutput::default();
     if plan.is_durable {
-        output = read_intact_object(&storage, &plan.output_url()).await?.unwrap_or_default();
+        output = read_intact_object(&storage, &plan.output_url())
+            .await?
+            .unwrap_or_default();
     }
     let (retried_count, batch_count) = (plan.retried_batch_count, plan.batches.len());
-    let mut run = StepRun { plan, dispatcher, storage, counters, output, inline_segments: Vec::new(), saved_at: Instant::now() };
+    let mut run = StepRun {
+        plan,
+        dispatcher,
+        storage,
+        counters,
+        output,
+        inline_segments: Vec::new(),
+        saved_at: Instant::now(),
+    };
     let mut result = run.run_batches(0..retried_count).await;
     if result.is_ok() {
         result = run.run_batches(retried_count..batch_count).await;
     }
-    if result.as_ref().err().is_none_or(|error| run.plan.is_durable && !error.is_blocking()) {
+    if result
+        .as_ref()
+        .err()
+        .is_none_or(|error| run.plan.is_durable && !error.is_blocking())
+    {
         run.save_output().await?;
     }
     result.map(|()| run.output)
@@ -120,9 +134,13 @@ impl StepPlan {
 
 impl StepRun {
     async fn run_batches(&mut self, batch_indexes: Range<usize>) -> Result<()> {
-        let (completed, remaining): (Vec<_>, Vec<_>) = batch_indexes.partition(|index| self.output.completed_batches.contains(index));
+        let (completed, remaining): (Vec<_>, Vec<_>) =
+            batch_indexes.partition(|index| self.output.completed_batches.contains(index));
         for batch_index in completed {
-            self.counters.resumed_bytes.fetch_add(sum_added_bytes(self.plan.get_batch(batch_index)), Ordering::Relaxed);
+            self.counters.resumed_bytes.fetch_add(
+                sum_added_bytes(self.plan.get_batch(batch_index)),
+                Ordering::Relaxed,
+            );
         }
         let mut remaining = remaining.into_iter();
         let mut running = JoinSet::new();
@@ -130,7 +148,10 @@ impl StepRun {
             let free_slot_count = self.dispatcher.count_slots().saturating_sub(running.len());
             for batch_index in remaining.by_ref().take(free_slot_count) {
                 let dispatcher = self.dispatcher.clone();
-                let request = BatchRequest { context: self.plan.context.clone(), tasks: self.plan.get_batch(batch_index).to_vec() };
+                let request = BatchRequest {
+                    context: self.plan.context.clone(),
+                    tasks: self.plan.get_batch(batch_index).to_vec(),
+                };
                 running.spawn(async move { (batch_index, dispatcher.run_batch(&request).await) });
             }
             // The timeout puts nodes that have joined to work before a batch completes.
@@ -155,9 +176,14 @@ impl StepRun {
         self.output.deltas.extend(output.deltas);
         self.output.deferred_tasks.extend(output.deferred_tasks);
         self.inline_segments.extend(output.inline_segment);
-        self.counters.indexed_bytes.fetch_add(sum_added_bytes(self.plan.get_batch(batch_index)), Ordering::Relaxed);
+        self.counters.indexed_bytes.fetch_add(
+            sum_added_bytes(self.plan.get_batch(batch_index)),
+            Ordering::Relaxed,
+        );
         let inline_bytes: usize = self.inline_segments.iter().map(Bytes::len).sum();
-        if inline_bytes >= MAX_INLINE_BYTES || self.plan.is_durable && self.saved_at.elapsed() >= SAVE_INTERVAL {
+        if inline_bytes >= MAX_INLINE_BYTES
+            || self.plan.is_durable && self.saved_at.elapsed() >= SAVE_INTERVAL
+        {
             self.save_output().await?;
         }
         Ok(())
@@ -167,7 +193,9 @@ impl StepRun {
     async fn save_output(&mut self) -> Result<()> {
         if !self.inline_segments.is_empty() {
             let segment = combine_segments(self.inline_segments.clone())?;
-            self.output.deltas.push(store_delta(&self.storage, &self.plan.context, segment).await?);
+            self.output
+                .deltas
+                .push(store_delta(&self.storage, &self.plan.context, segment).await?);
             self.inline_segments.clear();
         }
         if self.plan.is_durable {

@@ -32,7 +32,10 @@ pub(super) struct TrackerStore<'a> {
 impl TrackerStore<'_> {
     pub async fn load_tracker(&self, log: &TrackerLog) -> Result<FileTracker> {
         let mut tracker = match log.checkpoint {
-            Some(version) => self.read_checkpoint(&self.layout.tracker_checkpoint_url(version)).await?,
+            Some(version) => {
+                self.read_checkpoint(&self.layout.tracker_checkpoint_url(version))
+                    .await?
+            }
             None => FileTracker::default(),
         };
         let mut changes = stream::iter(log.changes.clone())
@@ -42,22 +45,47 @@ impl TrackerStore<'_> {
             })
             .buffered(READ_CONCURRENCY);
         while let Some((url, bytes)) = changes.try_next().await? {
-            TrackerChange::decode(&bytes).and_then(|change| tracker.apply(&change)).map_err(|error| convert_decode_error(&url, error))?;
+            TrackerChange::decode(&bytes)
+                .and_then(|change| tracker.apply(&change))
+                .map_err(|error| convert_decode_error(&url, error))?;
         }
         Ok(tracker)
     }
 
     /// Stores `change`, which led to `tracker`, and returns the log that includes it.
-    pub async fn append_change(&self, log: &TrackerLog, version: Version, change: &Bytes, tracker: &FileTracker) -> Result<TrackerLog> {
+    pub async fn append_change(
+        &self,
+        log: &TrackerLog,
+        version: Version,
+        change: &Bytes,
+        tracker: &FileTracker,
+    ) -> Result<TrackerLog> {
         let file_count = tracker.get_totals().data_file_count;
-        let max_change_count = (file_count / CHECKPOINT_FILES_PER_CHANGE).clamp(MIN_CHANGES_PER_CHECKPOINT, MAX_CHANGES_PER_CHECKPOINT);
+        let max_change_count = (file_count / CHECKPOINT_FILES_PER_CHANGE)
+            .clamp(MIN_CHANGES_PER_CHECKPOINT, MAX_CHANGES_PER_CHECKPOINT);
         if log.changes.len() as u64 >= max_change_count {
-            match self.write_checkpoint(&self.layout.tracker_checkpoint_url(version), tracker, file_count).await {
-                Ok(()) => return Ok(TrackerLog { checkpoint: Some(version), changes: Vec::new() }),
-                Err(error) => tracing::warn!(%error, "cannot checkpoint the file tracker; extending its change log"),
+            match self
+                .write_checkpoint(
+                    &self.layout.tracker_checkpoint_url(version),
+                    tracker,
+                    file_count,
+                )
+                .await
+            {
+                Ok(()) => {
+                    return Ok(TrackerLog {
+                        checkpoint: Some(version),
+                        changes: Vec::new(),
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot checkpoint the file tracker; extending its change log")
+                }
             }
         }
-        self.storage.put(&self.layout.tracker_change_url(version), change.clone()).await?;
+        self.storage
+            .put(&self.layout.tracker_change_url(version), change.clone())
+            .await?;
         let mut log = log.clone();
         log.changes.push(version);
         Ok(log)
@@ -74,10 +102,17 @@ impl TrackerStore<'_> {
         result.map_err(|error| convert_decode_error(url, error))
     }
 
-    async fn write_checkpoint(&self, url: &str, tracker: &FileTracker, file_count: u64) -> Result<()> {
+    async fn write_checkpoint(
+        &self,
+        url: &str,
+        tracker: &FileTracker,
+        file_count: u64,
+    ) -> Result<()> {
         if file_count * CHECKPOINT_BYTES_PER_FILE <= MAX_IN_MEMORY_BYTES {
             let mut bytes = Vec::new();
-            tracker.write_checkpoint(&mut bytes).expect("writing to a Vec cannot fail");
+            tracker
+                .write_checkpoint(&mut bytes)
+                .expect("writing to a Vec cannot fail");
             return Ok(self.storage.put(url, bytes.into()).await?);
         }
         let (file, tracker) = (self.create_temporary_file()?, tracker.clone());
@@ -88,7 +123,9 @@ impl TrackerStore<'_> {
             drop(writer);
             Ok(file)
         };
-        let file = spawn_blocking(write_file).await?.map_err(|cause| self.convert_file_error(cause))?;
+        let file = spawn_blocking(write_file)
+            .await?
+            .map_err(|cause| self.convert_file_error(cause))?;
         Ok(self.storage.upload_file(url, file.path()).await?)
     }
 
@@ -99,10 +136,17 @@ impl TrackerStore<'_> {
     }
 
     fn convert_file_error(&self, cause: io::Error) -> IndexingError {
-        IndexingError::TemporaryFile { directory: self.temporary_directory.display().to_string(), cause }
+        IndexingError::TemporaryFile {
+            directory: self.temporary_directory.display().to_string(),
+            cause,
+        }
     }
 }
 
 fn convert_decode_error(url: &str, error: TableError) -> IndexingError {
-    VersionError::Corrupt { url: url.into(), reason: error.to_string() }.into()
+    VersionError::Corrupt {
+        url: url.into(),
+        reason: error.to_string(),
+    }
+    .into()
 }

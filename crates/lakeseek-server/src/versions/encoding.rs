@@ -64,7 +64,10 @@ pub async fn read_object<T: StoredFormat>(storage: &Storage, url: &str) -> Resul
 }
 
 /// Like [`read_object`], but returns `None` if the object is missing or corrupt.
-pub async fn read_intact_object<T: StoredFormat>(storage: &Storage, url: &str) -> Result<Option<T>, VersionError> {
+pub async fn read_intact_object<T: StoredFormat>(
+    storage: &Storage,
+    url: &str,
+) -> Result<Option<T>, VersionError> {
     match read_object(storage, url).await {
         Err(error) if error.get_damaged_url().is_some() => Ok(None),
         result => result.map(Some),

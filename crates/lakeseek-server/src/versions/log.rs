@@ -75,7 +75,8 @@ impl VersionLog {
             states: ArcSwap::default(),
             manifests: Cache::new(CACHED_MANIFEST_COUNT),
             checkpoints: Cache::new(CACHED_CHECKPOINT_COUNT),
-            listed: watch::Sender::default(), last_active: ArcSwapOption::empty(),
+            listed: watch::Sender::default(),
+            last_active: ArcSwapOption::empty(),
         });
         tokio::spawn(
             context
@@ -311,8 +312,8 @@ impl VersionLog {
         }
         if let Some(version) = head.and_then(|head| head.active) {
             let state = self.load(version).await?;
-self.last_active.store(Some(state.manifest.clone()));
-listed.active = Some(state);
+            self.last_active.store(Some(state.manifest.clone()));
+            listed.active = Some(state);
         }
         Ok(listed)
     }

@@ -55,7 +55,10 @@ pub struct SnapshotRef {
 
 impl From<&Snapshot> for SnapshotRef {
     fn from(snapshot: &Snapshot) -> Self {
-        Self { id: snapshot.snapshot_id, timestamp_ms: snapshot.timestamp_ms }
+        Self {
+            id: snapshot.snapshot_id,
+            timestamp_ms: snapshot.timestamp_ms,
+        }
     }
 }
 
@@ -72,7 +75,8 @@ pub struct IndexDefinition {
 impl IndexDefinition {
     /// Returns whether both definitions give the same records.
     pub fn has_same_fields(&self, other: &Self) -> bool {
-        self.order_field_id == other.order_field_id && self.list_field_ids() == other.list_field_ids()
+        self.order_field_id == other.order_field_id
+            && self.list_field_ids() == other.list_field_ids()
     }
 
     /// Lists the key, order and sum field ids, in that order. An id may occur more than once.

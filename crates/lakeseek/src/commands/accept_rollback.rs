@@ -26,7 +26,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut indexes: Vec<_> = config.indexes.iter().collect();
     if let Some(name) = &arguments.index {
         indexes.retain(|index| index.name == *name);
-        ensure!(!indexes.is_empty(), "{} has no index named {name:?}", arguments.config.display());
+        ensure!(
+            !indexes.is_empty(),
+            "{} has no index named {name:?}",
+            arguments.config.display()
+        );
     }
     for index in indexes {
         let name = &index.name;
@@ -36,7 +40,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             Some(rollback) if arguments.dry_run => print_revived_keys(name, &rollback).await?,
             Some(rollback) => {
                 rollback.accept().await?;
-                eprintln!("{name}: accepted {}; indexing resumes within seconds", describe_rollback(&rollback));
+                eprintln!(
+                    "{name}: accepted {}; indexing resumes within seconds",
+                    describe_rollback(&rollback)
+                );
             }
         }
     }
@@ -45,8 +52,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 
 async fn print_revived_keys(index_name: &str, rollback: &PendingRollback) -> anyhow::Result<()> {
     let keys = rollback.list_revived_keys().await?;
-    let keys = keys.with_context(|| format!("index {index_name} has no readable version to compare the table with"))?;
-    eprintln!("{index_name}: {} would return rows of {} keys", describe_rollback(rollback), keys.len());
+    let keys = keys.with_context(|| {
+        format!("index {index_name} has no readable version to compare the table with")
+    })?;
+    eprintln!(
+        "{index_name}: {} would return rows of {} keys",
+        describe_rollback(rollback),
+        keys.len()
+    );
     let mut output = io::BufWriter::new(io::stdout().lock());
     keys.iter().try_for_each(|key| writeln!(output, "{key}"))?;
     Ok(output.flush()?)
@@ -54,5 +67,9 @@ async fn print_revived_keys(index_name: &str, rollback: &PendingRollback) -> any
 
 fn describe_rollback(rollback: &PendingRollback) -> String {
     let format_id = |id: Option<i64>| id.map_or("none".into(), |id| id.to_string());
-    format!("the rollback from snapshot {} to {}", format_id(rollback.served_snapshot_id()), format_id(rollback.table_snapshot_id()))
+    format!(
+        "the rollback from snapshot {} to {}",
+        format_id(rollback.served_snapshot_id()),
+        format_id(rollback.table_snapshot_id())
+    )
 }

@@ -1,7 +1,7 @@
 //! The subcommands. Each module has an `Arguments` struct and a `run` function.
 
-mod bench;
 mod accept_rollback;
+mod bench;
 mod status;
 
 use anyhow::Context;

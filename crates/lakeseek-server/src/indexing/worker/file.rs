@@ -20,16 +20,26 @@ pub(super) async fn write_entries(
     deleted: &RoaringTreemap,
     sink: &RecordSink<'_>,
 ) -> Result<(), TaskError> {
-    let TaskContext { schema, definition, .. } = sink.context;
+    let TaskContext {
+        schema, definition, ..
+    } = sink.context;
     let path = &file.path;
     if scanner.row_count() != file.record_count {
-        let cause = format!("it has {} rows, but its manifest entry has record_count {}", scanner.row_count(), file.record_count);
+        let cause = format!(
+            "it has {} rows, but its manifest entry has record_count {}",
+            scanner.row_count(),
+            file.record_count
+        );
         return Err(TaskError::in_file(path, cause));
     }
     let convert_error = |error: SchemaError| TaskError::in_file(path, error);
     // A file that lookups could not read must block its snapshot, whichever column is at fault.
-    schema.plan_projection(&scanner.arrow_schema(), &schema.field_ids()).map_err(convert_error)?;
-    let projection = schema.plan_projection(&scanner.arrow_schema(), &definition.list_field_ids()).map_err(convert_error)?;
+    schema
+        .plan_projection(&scanner.arrow_schema(), &schema.field_ids())
+        .map_err(convert_error)?;
+    let projection = schema
+        .plan_projection(&scanner.arrow_schema(), &definition.list_field_ids())
+        .map_err(convert_error)?;
     let order_leaf = find_order_leaf(scanner, sink.context).map_err(convert_error)?;
     let record = Arc::new(file.to_file_record(file_id, scanner.physical_schema()));
     let mut grouper = RowGrouper::new(definition.order_field_id.is_some(), deleted);
@@ -41,15 +51,23 @@ pub(super) async fn write_entries(
         while !is_finished {
             match group.batches.next() {
                 Some(batch) => {
-                    let batch = projection.apply(&batch?, &file.partition_values).map_err(convert_error)?;
-                    grouper.add_batch(&batch).map_err(|error| TaskError::in_file(path, error))?;
+                    let batch = projection
+                        .apply(&batch?, &file.partition_values)
+                        .map_err(convert_error)?;
+                    grouper
+                        .add_batch(&batch)
+                        .map_err(|error| TaskError::in_file(path, error))?;
                 }
                 None => is_finished = true,
             }
             if is_finished || grouper.is_full() {
-                sink.write_records(Some(&record), grouper.drain_groups(), |builder, (key, rows)| {
-                    builder.add_entry(&key, &rows.into_entry(file_id, location));
-                })
+                sink.write_records(
+                    Some(&record),
+                    grouper.drain_groups(),
+                    |builder, (key, rows)| {
+                        builder.add_entry(&key, &rows.into_entry(file_id, location));
+                    },
+                )
                 .await?;
             }
             if matches!(location, Location::Pages(_)) {
@@ -62,10 +80,19 @@ pub(super) async fn write_entries(
 }
 
 /// Returns the leaf column that stores the order column, if the file stores it.
-fn find_order_leaf(scanner: &FileScanner, context: &TaskContext) -> Result<Option<usize>, SchemaError> {
-    let projection = context.schema.plan_projection(&scanner.arrow_schema(), context.definition.order_field_id.as_slice())?;
+fn find_order_leaf(
+    scanner: &FileScanner,
+    context: &TaskContext,
+) -> Result<Option<usize>, SchemaError> {
+    let projection = context.schema.plan_projection(
+        &scanner.arrow_schema(),
+        context.definition.order_field_id.as_slice(),
+    )?;
     let leaf_ranges = scanner.file_schema().list_leaf_ranges();
-    Ok(projection.source_columns().first().map(|column| leaf_ranges[*column].start))
+    Ok(projection
+        .source_columns()
+        .first()
+        .map(|column| leaf_ranges[*column].start))
 }
 
 /// Returns the file position of the first row of each page of leaf column `leaf`.
@@ -73,6 +100,14 @@ fn list_page_starts(location: &Location, leaf: Option<usize>) -> Vec<u64> {
     let (Location::Pages(group), Some(leaf)) = (location, leaf) else {
         return Vec::new();
     };
-    let pages = group.columns.get(leaf).into_iter().flat_map(|column| &column.pages);
-    pages.scan(group.first_row, |start, page| Some(std::mem::replace(start, *start + page.row_count))).collect()
+    let pages = group
+        .columns
+        .get(leaf)
+        .into_iter()
+        .flat_map(|column| &column.pages);
+    pages
+        .scan(group.first_row, |start, page| {
+            Some(std::mem::replace(start, *start + page.row_count))
+        })
+        .collect()
 }

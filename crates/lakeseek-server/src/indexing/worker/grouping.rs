@@ -10,7 +10,9 @@ use std::ops::Range;
 use arrow::array::{Array, ArrayRef, Int64Array, RecordBatch};
 use arrow::compute::partition;
 use bytes::Bytes;
-use lakeseek_types::{Entry, FileId, Key, KeyColumn, Location, OrderBounds, RowSet, read_order_values};
+use lakeseek_types::{
+    Entry, FileId, Key, KeyColumn, Location, OrderBounds, RowSet, read_order_values,
+};
 use roaring::RoaringTreemap;
 
 use crate::covering::Sums;
@@ -31,13 +33,22 @@ pub(super) struct KeyRows {
 
 impl KeyRows {
     fn new() -> Self {
-        Self { rows: RowSet::default(), row_count: 0, order_bounds: OrderBounds::EMPTY, sums: Sums::default() }
+        Self {
+            rows: RowSet::default(),
+            row_count: 0,
+            order_bounds: OrderBounds::EMPTY,
+            sums: Sums::default(),
+        }
     }
 
     /// Returns whether rows with `bounds`, in the page that starts at `page_start`, need a new entry.
     fn should_split(&self, page_start: u64, bounds: &OrderBounds) -> bool {
         self.row_count >= MIN_SPLIT_ROW_COUNT
-            && self.rows.runs().last().is_some_and(|run| run.end <= page_start)
+            && self
+                .rows
+                .runs()
+                .last()
+                .is_some_and(|run| run.end <= page_start)
             && bounds.has_values()
             && (bounds.min >= self.order_bounds.max || bounds.max <= self.order_bounds.min)
     }
@@ -92,14 +103,21 @@ impl<'a> RowGrouper<'a> {
     /// Adds `batch`, which holds the key column, the order column if any, and the sum columns.
     pub fn add_batch(&mut self, batch: &RecordBatch) -> anyhow::Result<()> {
         let keys = KeyColumn::new(batch.column(0))?;
-        let order_values = self.has_order_column.then(|| read_order_values(batch.column(1))).transpose()?;
+        let order_values = self
+            .has_order_column
+            .then(|| read_order_values(batch.column(1)))
+            .transpose()?;
         let sum_columns = &batch.columns()[1 + usize::from(self.has_order_column)..];
         for mut run in partition(&batch.columns()[..1])?.ranges() {
             let Some(key) = keys.get(run.start) else {
                 continue;
             };
             while let Some(rows) = self.take_live_rows(&mut run) {
-                let bounds = order_values.as_ref().map_or(OrderBounds::ALL_NULL, |values| compute_bounds(values, rows.clone()));
+                let bounds = order_values
+                    .as_ref()
+                    .map_or(OrderBounds::ALL_NULL, |values| {
+                        compute_bounds(values, rows.clone())
+                    });
                 self.add_rows(&key, rows, bounds, sum_columns)?;
             }
         }
@@ -108,7 +126,8 @@ impl<'a> RowGrouper<'a> {
     }
 
     pub fn is_full(&self) -> bool {
-        self.groups.len() * GROUP_MEMORY_BYTES + self.run_count * size_of::<Range<u64>>() >= MAX_MEMORY_BYTES
+        self.groups.len() * GROUP_MEMORY_BYTES + self.run_count * size_of::<Range<u64>>()
+            >= MAX_MEMORY_BYTES
     }
 
     pub fn drain_groups(&mut self) -> std::vec::Drain<'_, (Key, KeyRows)> {
@@ -120,7 +139,10 @@ impl<'a> RowGrouper<'a> {
     /// Removes from `run`, a range of the current batch, its leading deleted rows and then the rows
     /// up to the next deleted row or page boundary. Returns the latter.
     fn take_live_rows(&mut self, run: &mut Range<usize>) -> Option<Range<usize>> {
-        let (mut start, mut end) = (self.next_row + run.start as u64, self.next_row + run.end as u64);
+        let (mut start, mut end) = (
+            self.next_row + run.start as u64,
+            self.next_row + run.end as u64,
+        );
         while start < end
             && let Some(deleted) = self.deleted.next_if(|deleted| *deleted <= start)
         {
@@ -129,25 +151,43 @@ impl<'a> RowGrouper<'a> {
         if start == end {
             return None;
         }
-        while let Some(page_start) = self.later_page_starts.next_if(|page_start| *page_start <= start) {
+        while let Some(page_start) = self
+            .later_page_starts
+            .next_if(|page_start| *page_start <= start)
+        {
             self.page_start = page_start;
         }
-        for limit in [self.deleted.peek(), self.later_page_starts.peek()].into_iter().flatten() {
+        for limit in [self.deleted.peek(), self.later_page_starts.peek()]
+            .into_iter()
+            .flatten()
+        {
             end = end.min(*limit);
         }
         run.start = (end - self.next_row) as usize;
         Some((start - self.next_row) as usize..run.start)
     }
 
-    fn add_rows(&mut self, key: &Key, rows: Range<usize>, bounds: OrderBounds, sum_columns: &[ArrayRef]) -> anyhow::Result<()> {
+    fn add_rows(
+        &mut self,
+        key: &Key,
+        rows: Range<usize>,
+        bounds: OrderBounds,
+        sum_columns: &[ArrayRef],
+    ) -> anyhow::Result<()> {
         let new_index = self.groups.len();
         let group_index = self.open_groups.entry(key.clone()).or_insert(new_index);
-        if self.groups.get(*group_index).is_none_or(|(_, group)| group.should_split(self.page_start, &bounds)) {
+        if self
+            .groups
+            .get(*group_index)
+            .is_none_or(|(_, group)| group.should_split(self.page_start, &bounds))
+        {
             *group_index = new_index;
             self.groups.push((key.clone(), KeyRows::new()));
         }
         let (_, group) = &mut self.groups[*group_index];
-        group.rows.push_run(self.next_row + rows.start as u64..self.next_row + rows.end as u64);
+        group
+            .rows
+            .push_run(self.next_row + rows.start as u64..self.next_row + rows.end as u64);
         group.row_count += rows.len() as u64;
         group.order_bounds = group.order_bounds.union(bounds);
         self.run_count += 1;
@@ -158,7 +198,9 @@ impl<'a> RowGrouper<'a> {
 fn compute_bounds(values: &Int64Array, rows: Range<usize>) -> OrderBounds {
     let mut bounds = OrderBounds::EMPTY;
     if values.null_count() == 0 {
-        values.values()[rows].iter().for_each(|value| bounds.insert(Some(*value)));
+        values.values()[rows]
+            .iter()
+            .for_each(|value| bounds.insert(Some(*value)));
     } else {
         rows.for_each(|row| bounds.insert(values.is_valid(row).then(|| values.value(row))));
     }
@@ -179,13 +221,22 @@ mod tests {
     type Row = (Option<i64>, Option<i64>);
 
     /// Groups `(key, order value)` rows, with the order column as the sum column too.
-    fn group_rows(rows: &[Row], deleted: &RoaringTreemap, page_row_count: usize, batch_row_count: usize) -> Vec<(Key, KeyRows)> {
+    fn group_rows(
+        rows: &[Row],
+        deleted: &RoaringTreemap,
+        page_row_count: usize,
+        batch_row_count: usize,
+    ) -> Vec<(Key, KeyRows)> {
         let mut grouper = RowGrouper::new(true, deleted);
         grouper.start_row_group(0, (0..rows.len() as u64).step_by(page_row_count).collect());
         for chunk in rows.chunks(batch_row_count) {
             let keys: ArrayRef = Arc::new(Int64Array::from_iter(chunk.iter().map(|row| row.0)));
             let values: ArrayRef = Arc::new(Int64Array::from_iter(chunk.iter().map(|row| row.1)));
-            let batch = RecordBatch::try_from_iter([("key", keys), ("order", values.clone()), ("sum", values)]);
+            let batch = RecordBatch::try_from_iter([
+                ("key", keys),
+                ("order", values.clone()),
+                ("sum", values),
+            ]);
             grouper.add_batch(&batch.unwrap()).unwrap();
         }
         grouper.drain_groups().collect()
@@ -194,7 +245,9 @@ mod tests {
     #[test]
     fn only_long_sorted_runs_are_cut_at_page_boundaries() {
         let list_first_rows = |compute_order: fn(i64) -> i64| {
-            let rows: Vec<Row> = (0..1000).map(|row| (Some(1), Some(compute_order(row)))).collect();
+            let rows: Vec<Row> = (0..1000)
+                .map(|row| (Some(1), Some(compute_order(row))))
+                .collect();
             let groups = group_rows(&rows, &RoaringTreemap::new(), 100, 170);
             Vec::from_iter(groups.iter().map(|(_, group)| group.rows.runs()[0].start))
         };

@@ -16,10 +16,16 @@ const MAX_BUILDER_BYTES: usize = if cfg!(test) { 16 << 10 } else { 64 << 20 };
 const MAX_INLINE_SEGMENT_BYTES: usize = 1 << 20;
 
 /// Writes `segment` as a new delta of the step.
-pub async fn store_delta(storage: &Storage, context: &TaskContext, segment: (Bytes, SegmentInfo)) -> Result<SegmentRef, StorageError> {
+pub async fn store_delta(
+    storage: &Storage,
+    context: &TaskContext,
+    segment: (Bytes, SegmentInfo),
+) -> Result<SegmentRef, StorageError> {
     let (bytes, info) = segment;
     let name = GenerationLayout::generate_delta_name(context.version);
-    storage.put(&context.layout.object_url(&name), bytes).await?;
+    storage
+        .put(&context.layout.object_url(&name), bytes)
+        .await?;
     Ok(SegmentRef { name, info })
 }
 
@@ -33,7 +39,12 @@ pub(super) struct RecordSink<'a> {
 
 impl<'a> RecordSink<'a> {
     pub fn new(storage: &'a Storage, context: &'a TaskContext) -> Self {
-        Self { context, storage, builder: Mutex::default(), deltas: Mutex::default() }
+        Self {
+            context,
+            storage,
+            builder: Mutex::default(),
+            deltas: Mutex::default(),
+        }
     }
 
     /// Calls `add_record` for each of `records`. `file` is the file that they are entries of.
@@ -57,7 +68,8 @@ impl<'a> RecordSink<'a> {
                 is_full.then(|| std::mem::take(&mut *builder))
             };
             if let Some(builder) = full_builder {
-                self.store_segment(builder.finish().map_err(TaskError::transient)?).await?;
+                self.store_segment(builder.finish().map_err(TaskError::transient)?)
+                    .await?;
             }
         }
         Ok(())
@@ -79,7 +91,9 @@ impl<'a> RecordSink<'a> {
     }
 
     async fn store_segment(&self, segment: (Bytes, SegmentInfo)) -> Result<(), TaskError> {
-        let delta = store_delta(self.storage, self.context, segment).await.map_err(TaskError::transient)?;
+        let delta = store_delta(self.storage, self.context, segment)
+            .await
+            .map_err(TaskError::transient)?;
         self.deltas.lock().push(delta);
         Ok(())
     }
