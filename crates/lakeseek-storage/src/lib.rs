@@ -8,6 +8,8 @@
 
 mod config;
 mod error;
+mod hedging;
+mod http;
 mod local;
 mod object_url;
 mod reader;

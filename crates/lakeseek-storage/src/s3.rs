@@ -71,6 +71,21 @@ impl S3Clients {
         })
     }
 
+    /// Returns false if the environment selects an option that only `object_store` implements.
+    pub fn uses_plain_requests(&self) -> bool {
+        let keys = [
+            AmazonS3ConfigKey::S3Express,
+            AmazonS3ConfigKey::RequestPayer,
+            AmazonS3ConfigKey::UseDualstackEndpoint,
+            AmazonS3ConfigKey::Client(ClientConfigKey::ProxyUrl),
+        ];
+        let customer_key = "aws_sse_customer_key_base64".parse().ok();
+        !keys
+            .into_iter()
+            .chain(customer_key)
+            .any(|key| is_option_set(&self.builder, &key))
+    }
+
     pub fn get_client(&self, bucket: String, retries: Retries) -> Result<Arc<dyn ObjectStore>> {
         let key = (runtime::Handle::current().id(), bucket, retries);
         if let Some(client) = self.clients.load().get(&key) {
@@ -95,6 +110,12 @@ impl S3Clients {
         });
         Ok(client)
     }
+}
+
+fn is_option_set(builder: &AmazonS3Builder, key: &AmazonS3ConfigKey) -> bool {
+    builder
+        .get_config_value(key)
+        .is_some_and(|value| value != "false")
 }
 
 fn parse_endpoint(endpoint: &str) -> Result<url::Url> {
@@ -141,14 +162,15 @@ fn select_credentials(
         Key::ContainerAuthorizationTokenFile,
     ]
     .iter()
-    .any(|key| builder.get_config_value(key).is_some());
+    .any(|key| is_option_set(builder, key));
     let is_aws = endpoint.is_none_or(|url| {
         url.host_str()
             .is_some_and(|host| host.contains(".amazonaws."))
     });
     let is_metadata_disabled = std::env::var("AWS_EC2_METADATA_DISABLED")
         .is_ok_and(|value| value.eq_ignore_ascii_case("true"));
-    if !has_environment_source && (is_metadata_disabled || !is_aws) {
+    let has_no_source = !has_environment_source && (is_metadata_disabled || !is_aws);
+    if has_no_source || is_option_set(builder, &Key::SkipSignature) {
         return Ok(None);
     }
     let client = builder.clone().with_bucket_name("unused").build();

@@ -24,6 +24,7 @@ use crate::{Result, StorageConfig, StorageError, join_url, local};
 
 const TRANSFER_PART_BYTES: usize = 16 << 20;
 const TRANSFER_CONCURRENCY: usize = 4;
+const MAX_COMPARED_READS: usize = 5;
 
 /// Identifies the content of an object. Equal content may have an equal tag.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -58,6 +59,7 @@ pub struct ObjectInfo {
 pub struct Storage {
     config: Arc<StorageConfig>,
     backend: Backend,
+    compares_reads: bool,
 }
 
 #[derive(Clone)]
@@ -82,6 +84,7 @@ impl Storage {
         Ok(Self {
             config: Arc::new(config),
             backend,
+            compares_reads: false,
         })
     }
 
@@ -95,6 +98,7 @@ impl Storage {
         Ok(Self {
             config: Arc::new(config),
             backend,
+            compares_reads: false,
         })
     }
 
@@ -103,6 +107,7 @@ impl Storage {
         Self {
             config: Arc::default(),
             backend: Backend::Custom(store),
+            compares_reads: false,
         }
     }
 
@@ -115,7 +120,55 @@ impl Storage {
         &self.config
     }
 
+    /// Returns a handle for immutable objects that have no checksum of their own.
+    ///
+    /// Where the transport has no integrity check (an `http://` endpoint), `get`, `get_range` and
+    /// `download_file` read twice, and again until two results are equal.
+    pub fn with_verified_reads(&self) -> Self {
+        let endpoint = self
+            .get_s3_clients()
+            .and_then(|clients| clients.endpoint.as_ref());
+        Self {
+            compares_reads: endpoint.is_some_and(|url| url.scheme() == "http"),
+            ..self.clone()
+        }
+    }
+
     pub async fn get(&self, url: &str) -> Result<Bytes> {
+        self.compare_reads(url, || self.get_once(url)).await
+    }
+
+    /// Returns exactly the bytes of `range`. A range past the end of the object is an error.
+    pub async fn get_range(&self, url: &str, range: Range<u64>) -> Result<Bytes> {
+        self.compare_reads(url, || self.get_range_once(url, range.clone()))
+            .await
+    }
+
+    async fn compare_reads<F: Future<Output = Result<Bytes>>>(
+        &self,
+        url: &str,
+        read_bytes: impl Fn() -> F,
+    ) -> Result<Bytes> {
+        if !self.compares_reads || matches!(self.resolve_url(url)?, ObjectUrl::Local(_)) {
+            return read_bytes().await;
+        }
+        let compute_hash = |bytes: &Bytes| xxhash_rust::xxh3::xxh3_128(bytes);
+        let read_hash = async { read_bytes().await.map(|bytes| compute_hash(&bytes)) };
+        let (first_hash, mut bytes) = futures::try_join!(read_hash, read_bytes())?;
+        let mut hashes = std::collections::HashSet::from([first_hash]);
+        while hashes.insert(compute_hash(&bytes)) {
+            if hashes.len() == MAX_COMPARED_READS {
+                return Err(StorageError::unavailable(
+                    url,
+                    format!("{MAX_COMPARED_READS} reads returned different bytes"),
+                ));
+            }
+            bytes = read_bytes().await?;
+        }
+        Ok(bytes)
+    }
+
+    async fn get_once(&self, url: &str) -> Result<Bytes> {
         let (store, path) = self.resolve_store(url, Retries::Enabled)?;
         store
             .get(&path)
@@ -126,8 +179,7 @@ impl Storage {
             .with_url(url)
     }
 
-    /// Returns exactly the bytes of `range`. A range past the end of the object is an error.
-    pub async fn get_range(&self, url: &str, range: Range<u64>) -> Result<Bytes> {
+    async fn get_range_once(&self, url: &str, range: Range<u64>) -> Result<Bytes> {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
@@ -307,7 +359,7 @@ impl Storage {
     }
 }
 
-fn require_etag(url: &str, etag: Option<String>) -> Result<ETag> {
+pub(crate) fn require_etag(url: &str, etag: Option<String>) -> Result<ETag> {
     etag.map(ETag)
         .ok_or_else(|| StorageError::unavailable(url, "the response has no ETag"))
 }

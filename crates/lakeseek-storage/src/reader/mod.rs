@@ -1,5 +1,13 @@
-//! The read path of lookups.
+//! The read path of lookups: one round of parallel, verified, hedged range reads.
+//!
+//! Each read runs in its own task, independent of the lookup that started it. So a lookup that is
+//! cancelled or times out does not affect others that share its reads.
 
+mod hedged_read;
+mod in_flight;
+mod merge;
+mod metrics;
+mod source;
 mod trace;
 
 use std::sync::Arc;
@@ -7,10 +15,21 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lakeseek_types::ByteRange;
-use tokio::time::Instant;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout_at};
 
-pub use trace::{AttemptOutcome, AttemptTrace, ReadTrace};
-
+use self::hedged_read::HedgedRead;
+use self::in_flight::{InFlightReads, ResultReceiver};
+use self::merge::{MergedRead, merge_requests};
+use self::metrics::METRICS;
+use self::source::{Payload, Source};
+use self::trace::ReadTracer;
+pub use self::trace::{AttemptOutcome, AttemptTrace, ReadTrace};
+use crate::hedging::{HedgePlan, HedgePlanner};
+use crate::http::HttpClient;
+use crate::object_url::ObjectUrl;
+use crate::storage::require_etag;
 use crate::{ETag, Result, Storage, StorageError};
 
 #[derive(Clone, Debug)]
@@ -48,45 +67,202 @@ pub struct ReadOptions {
 
 /// Reads verified byte ranges. Cheap to clone. Use it on the serving runtime only.
 #[derive(Clone)]
-pub struct RangeReader {
+pub struct RangeReader(Arc<ReaderState>);
+
+struct ReaderState {
     storage: Storage,
+    http_client: Option<HttpClient>,
+    planner: Mutex<HedgePlanner>,
+    in_flight_reads: InFlightReads,
+}
+
+struct PendingRead {
+    read: Arc<MergedRead>,
+    /// `None` for an empty range, which HTTP cannot request.
+    receiver: Option<ResultReceiver>,
+    /// The trace entry of a shared read.
+    shared_attempt: Option<(ReadTracer, usize)>,
 }
 
 impl RangeReader {
-    pub fn new(storage: Storage, _config: ReaderConfig) -> Self {
-        Self { storage }
+    pub fn new(storage: Storage, config: ReaderConfig) -> Self {
+        let s3_clients = storage
+            .get_s3_clients()
+            .filter(|clients| clients.uses_plain_requests());
+        Self(Arc::new(ReaderState {
+            http_client: s3_clients.map(HttpClient::new),
+            storage,
+            planner: Mutex::new(HedgePlanner::new(&config)),
+            in_flight_reads: InFlightReads::default(),
+        }))
     }
 
-    /// Returns the verified bytes of every request, in order, or the first error.
+    /// Returns the verified bytes of every request, in order, or an error.
+    ///
+    /// The results may be slices of a larger buffer; copy those that are kept for long.
     pub async fn read_all(
         &self,
         requests: Vec<ReadRequest>,
-        _options: ReadOptions,
+        options: ReadOptions,
     ) -> Result<Vec<Bytes>> {
-        futures::future::try_join_all(requests.into_iter().map(
-            |ReadRequest { url, range }| async move {
-                let bytes = self
-                    .storage
-                    .get_range(&url, range.offset..range.end())
-                    .await?;
-                if !range.matches(&bytes) {
-                    return Err(StorageError::Corrupt {
-                        url: url.to_string(),
-                        offset: range.offset,
-                        length: range.length.into(),
-                    });
-                }
-                Ok(bytes)
-            },
-        ))
-        .await
+        let (reads, slices) = merge_requests(&requests);
+        let Some(max_length) = reads.iter().map(MergedRead::length).max() else {
+            return Ok(Vec::new());
+        };
+        let started_at = Instant::now();
+        let age = started_at - options.arrival;
+        let plan = self
+            .0
+            .planner
+            .lock()
+            .plan_reads(started_at, age, reads.len(), max_length);
+        let pending_reads = (reads.into_iter().enumerate())
+            .map(|(index, read)| {
+                self.start_read(Arc::new(read), index, &plan, started_at, &options)
+            })
+            .collect::<Result<Vec<_>>>()?;
+        let buffers = collect_reads(pending_reads, options.deadline).await?;
+        if let Some(time_limit) = plan.time_limit {
+            self.0
+                .planner
+                .lock()
+                .record_lookup(started_at.elapsed() > time_limit);
+        }
+        Ok(slices
+            .into_iter()
+            .map(|slice| buffers[slice.read_index].slice(slice.range))
+            .collect())
     }
 
-    /// Reads a small mutable object with a request that starts after this call.
+    /// Reads a small mutable object, with requests that start after this call and are not shared.
+    /// Only stragglers are hedged. Returns `None` if the object is absent.
     pub async fn get_fresh(&self, url: &str) -> Result<Option<(Bytes, ETag)>> {
-        self.storage.get_tagged(url).await
+        let source @ Source::Http(_) = self.resolve_source(url)? else {
+            return self.0.storage.get_tagged(url).await;
+        };
+        let (sender, mut receiver) = oneshot::channel();
+        let (state, owned_url) = (self.0.clone(), url.to_string());
+        tokio::spawn(async move {
+            let straggler_delay = state.planner.lock().get_straggler_delay();
+            let read = HedgedRead {
+                planner: &state.planner,
+                plan: HedgePlan {
+                    delays: Default::default(),
+                    straggler_delay,
+                    time_limit: None,
+                },
+                started_at: Instant::now(),
+                source,
+                url: &owned_url,
+                merged_read: None,
+                tracer: None,
+            };
+            read.run(sender).await;
+        });
+        match receive_payload(&mut receiver, url).await {
+            Ok(payload) => Ok(Some((payload.bytes, require_etag(url, payload.etag)?))),
+            Err(StorageError::NotFound { .. }) => Ok(None),
+            Err(error) => Err(error),
+        }
     }
 
     /// Reports the time from the return of `read_all` until the lookup's response was ready.
-    pub fn record_finish_time(&self, _duration: Duration) {}
+    /// Hedge schedules leave that much of the latency target unused.
+    pub fn record_finish_time(&self, duration: Duration) {
+        self.0.planner.lock().record_finish_time(duration);
+    }
+
+    fn start_read(
+        &self,
+        read: Arc<MergedRead>,
+        read_index: usize,
+        plan: &HedgePlan,
+        started_at: Instant,
+        options: &ReadOptions,
+    ) -> Result<PendingRead> {
+        let mut pending_read = PendingRead {
+            read: read.clone(),
+            receiver: None,
+            shared_attempt: None,
+        };
+        if read.span.is_empty() {
+            return Ok(pending_read);
+        }
+        let source = self.resolve_source(&read.url)?;
+        let tracer = (options.trace.clone()).map(|trace| ReadTracer {
+            trace,
+            arrival: options.arrival,
+            read_index,
+            read: read.clone(),
+        });
+        let (receiver, registration) = self.0.in_flight_reads.join_read(&read);
+        pending_read.receiver = Some(receiver);
+        let Some(registration) = registration else {
+            METRICS.shared_reads.inc();
+            let attempt_index = tracer.as_ref().map(|tracer| tracer.start_attempt(false));
+            pending_read.shared_attempt = tracer.zip(attempt_index);
+            return Ok(pending_read);
+        };
+        let (state, plan) = (self.0.clone(), plan.clone());
+        tokio::spawn(async move {
+            let hedged_read = HedgedRead {
+                planner: &state.planner,
+                plan,
+                started_at,
+                source,
+                url: &read.url,
+                merged_read: Some(&read),
+                tracer,
+            };
+            hedged_read.run(registration).await;
+        });
+        Ok(pending_read)
+    }
+
+    fn resolve_source(&self, url: &str) -> Result<Source> {
+        Ok(
+            match (self.0.storage.resolve_url(url)?, &self.0.http_client) {
+                (ObjectUrl::Local(path), _) => Source::File(path),
+                (ObjectUrl::S3 { bucket, key }, Some(client)) => {
+                    Source::Http(client.resolve_object(&bucket, &key)?)
+                }
+                (ObjectUrl::S3 { .. }, None) => Source::General(self.0.storage.clone()),
+            },
+        )
+    }
+}
+
+async fn collect_reads(
+    mut pending_reads: Vec<PendingRead>,
+    deadline: Instant,
+) -> Result<Vec<Bytes>> {
+    let mut buffers = Vec::with_capacity(pending_reads.len());
+    let receive_all = async {
+        for pending_read in &mut pending_reads {
+            buffers.push(match &mut pending_read.receiver {
+                Some(receiver) => {
+                    receive_payload(receiver, &pending_read.read.url)
+                        .await?
+                        .bytes
+                }
+                None => Bytes::new(),
+            });
+            if let Some((tracer, index)) = &pending_read.shared_attempt {
+                tracer.finish_attempt(*index, AttemptOutcome::Shared);
+            }
+        }
+        Ok(())
+    };
+    match timeout_at(deadline, receive_all).await {
+        Ok(result) => result.map(|()| buffers),
+        Err(_) => Err(StorageError::Timeout {
+            url: pending_reads[buffers.len()].read.url.to_string(),
+        }),
+    }
+}
+
+async fn receive_payload(receiver: &mut ResultReceiver, url: &str) -> Result<Payload> {
+    receiver
+        .await
+        .map_err(|_| StorageError::unavailable(url, "the read task was cancelled"))?
 }

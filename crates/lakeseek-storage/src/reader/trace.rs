@@ -4,6 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::merge::MergedRead;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum AttemptOutcome {
@@ -41,5 +44,45 @@ impl ReadTrace {
     /// Returns the requests so far, in the order in which they started.
     pub fn list_attempts(&self) -> Vec<AttemptTrace> {
         self.0.lock().clone()
+    }
+}
+
+/// Adds the requests of one read to a trace.
+pub(super) struct ReadTracer {
+    pub trace: ReadTrace,
+    pub arrival: Instant,
+    pub read_index: usize,
+    pub read: Arc<MergedRead>,
+}
+
+impl ReadTracer {
+    /// Returns the index to pass to `finish_attempt`.
+    pub fn start_attempt(&self, is_hedge: bool) -> usize {
+        let mut attempts = self.trace.0.lock();
+        attempts.push(AttemptTrace {
+            read_index: self.read_index,
+            url: self.read.url.clone(),
+            offset: self.read.span.start,
+            length: self.read.length(),
+            is_hedge,
+            started_after: self.arrival.elapsed(),
+            finished_after: None,
+            outcome: AttemptOutcome::Pending,
+        });
+        attempts.len() - 1
+    }
+
+    /// Records `outcome`, or `Lost` if another request of this read has won.
+    pub fn finish_attempt(&self, index: usize, outcome: AttemptOutcome) {
+        let mut attempts = self.trace.0.lock();
+        let has_winner = (attempts.iter()).any(|other| {
+            other.read_index == self.read_index && other.outcome == AttemptOutcome::Won
+        });
+        attempts[index].finished_after = Some(self.arrival.elapsed());
+        attempts[index].outcome = if has_winner {
+            AttemptOutcome::Lost
+        } else {
+            outcome
+        };
     }
 }

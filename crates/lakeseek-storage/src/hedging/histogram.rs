@@ -1,0 +1,67 @@
+//! A decaying histogram of latencies, measured in multiples of the latency target.
+
+/// The number of equal bins between zero and the latency target.
+pub(super) const STEP_COUNT: usize = 120;
+/// Bins above the target grow geometrically.
+const TAIL_BIN_COUNT: usize = 64;
+const TAIL_BIN_RATIO: f64 = 1.1;
+/// Slow requests assumed beyond those observed, so that a few samples cannot rule out a tail.
+const PRIOR_SLOW_WEIGHT: f64 = 2.0;
+const MAX_PRIOR_SLOW_SHARE: f64 = 0.01;
+
+/// Element `step` is the probability that a request takes longer than `step` bins.
+pub(super) type Survival = [f64; STEP_COUNT + 1];
+
+pub(super) struct LatencyHistogram {
+    weights: [f64; STEP_COUNT + TAIL_BIN_COUNT],
+    total_weight: f64,
+}
+
+impl LatencyHistogram {
+    pub fn new() -> Self {
+        Self {
+            weights: [0.0; _],
+            total_weight: 0.0,
+        }
+    }
+
+    pub fn total_weight(&self) -> f64 {
+        self.total_weight
+    }
+
+    pub fn record_latency(&mut self, relative_latency: f64) {
+        let bin = if relative_latency < 1.0 {
+            (relative_latency * STEP_COUNT as f64) as usize
+        } else {
+            STEP_COUNT + (relative_latency.log(TAIL_BIN_RATIO) as usize).min(TAIL_BIN_COUNT - 1)
+        };
+        self.weights[bin] += 1.0;
+        self.total_weight += 1.0;
+    }
+
+    pub fn scale_weights(&mut self, factor: f64) {
+        self.weights.iter_mut().for_each(|weight| *weight *= factor);
+        self.total_weight *= factor;
+    }
+
+    /// Requires at least one sample.
+    pub fn compute_survival(&self) -> Survival {
+        let prior_weight = PRIOR_SLOW_WEIGHT.min(self.total_weight * MAX_PRIOR_SLOW_SHARE);
+        let mut survival = [1.0; _];
+        for step in 0..STEP_COUNT {
+            survival[step + 1] =
+                survival[step] - self.weights[step] / (self.total_weight + prior_weight);
+        }
+        survival
+    }
+
+    /// Returns the least relative latency of 1 or more that at most `share` of requests exceed.
+    pub fn find_tail_start(&self, share: f64) -> f64 {
+        let mut tail_weight = 0.0;
+        let last_body_bin = self.weights[STEP_COUNT..].iter().rposition(|weight| {
+            tail_weight += weight;
+            tail_weight > share * self.total_weight
+        });
+        last_body_bin.map_or(1.0, |bin| TAIL_BIN_RATIO.powi(bin as i32 + 1))
+    }
+}

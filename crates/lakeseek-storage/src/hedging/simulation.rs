@@ -1,0 +1,338 @@
+//! Runs the planner against modelled stores in simulated time.
+//!
+//! To print the comparison of policies:
+//! `cargo test -p lakeseek-storage --lib compare_policies -- --ignored --nocapture`
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::LogNormal;
+use tokio::time::Instant;
+
+use super::{ExtraRequest, HedgePlanner, MAX_DUPLICATES};
+use crate::ReaderConfig;
+
+const TARGET_MS: f64 = 60.0;
+const PROBE_MS: f64 = 0.1;
+const DECODE_MS_PER_READ: f64 = 0.1;
+const CLIENT_MS: f64 = 1.0;
+
+#[derive(Clone, Copy, Debug)]
+enum Store {
+    /// 15-40 ms, and 1% of requests take 200-1,000 ms.
+    Uniform,
+    Lognormal,
+    /// `Uniform`, with slow connections, slow objects and a slow 2 s in each minute.
+    Correlated,
+    /// Median 92 ms, p99 190 ms.
+    Cold,
+    Fast,
+    /// Every request takes about a second.
+    Stalled,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Policy {
+    NoHedge,
+    /// One duplicate after this many milliseconds.
+    Fixed(f64),
+    Learned,
+}
+
+#[derive(Debug)]
+struct Outcome {
+    p99_ms: f64,
+    requests_per_read: f64,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Event {
+    Response(Duration),
+    Read { is_straggler: bool },
+    Lookup { is_late: bool },
+}
+
+struct Simulation {
+    planner: HedgePlanner,
+    policy: Policy,
+    store: Store,
+    rng: SmallRng,
+    started_at: Instant,
+    now: Instant,
+    /// The planner learns of an event only when it happens.
+    events: BinaryHeap<Reverse<(Instant, Event)>>,
+}
+
+fn from_ms(milliseconds: f64) -> Duration {
+    Duration::from_secs_f64(milliseconds / 1000.0)
+}
+
+fn to_ms(duration: Duration) -> f64 {
+    duration.as_secs_f64() * 1000.0
+}
+
+impl Simulation {
+    fn new(store: Store, policy: Policy) -> Self {
+        let now = Instant::now();
+        let planner = HedgePlanner::new(&ReaderConfig::default());
+        Self {
+            planner,
+            policy,
+            store,
+            rng: SmallRng::seed_from_u64(1),
+            started_at: now,
+            now,
+            events: BinaryHeap::new(),
+        }
+    }
+
+    fn sample_latency_ms(&mut self) -> f64 {
+        let rng = &mut self.rng;
+        let is_burst = (30..32).contains(&((self.now - self.started_at).as_secs() % 60));
+        let (normal_ms, slow_share) = match self.store {
+            Store::Uniform => (rng.random_range(15.0..40.0), 0.01),
+            Store::Lognormal => (
+                15.0 + rng.sample(LogNormal::new(8_f64.ln(), 0.6).unwrap()),
+                0.01,
+            ),
+            Store::Correlated => {
+                let connection_ms = 100.0 * f64::from(rng.random_bool(0.01));
+                (
+                    rng.random_range(15.0..40.0) + connection_ms,
+                    if is_burst { 0.1 } else { 0.01 },
+                )
+            }
+            Store::Cold => (rng.sample(LogNormal::new(92_f64.ln(), 0.312).unwrap()), 0.0),
+            Store::Fast => (rng.random_range(0.1..0.4), 0.0),
+            Store::Stalled => (rng.random_range(900.0..1100.0), 0.0),
+        };
+        if rng.random_bool(slow_share) {
+            rng.random_range(200.0..1000.0)
+        } else {
+            normal_ms
+        }
+    }
+
+    fn push_event(&mut self, delay_ms: f64, event: Event) {
+        self.events
+            .push(Reverse((self.now + from_ms(delay_ms), event)));
+    }
+
+    fn advance_time(&mut self, duration: Duration) {
+        self.now += duration;
+        while self
+            .events
+            .peek()
+            .is_some_and(|Reverse((time, _))| *time <= self.now)
+        {
+            match self.events.pop().unwrap().0.1 {
+                Event::Response(latency) => {
+                    self.planner.record_response(latency, Duration::ZERO, 0)
+                }
+                Event::Read { is_straggler } => self.planner.record_read(is_straggler),
+                Event::Lookup { is_late } => self.planner.record_lookup(is_late),
+            }
+        }
+    }
+
+    /// Returns a read's latency and request count.
+    fn run_read(&mut self, hedges: &[(f64, Option<ExtraRequest>)]) -> (f64, usize) {
+        let is_slow_object = matches!(self.store, Store::Correlated) && self.rng.random_bool(0.001);
+        let send_request = |simulation: &mut Self, start_ms: f64| {
+            let latency_ms = simulation.sample_latency_ms() + 150.0 * f64::from(is_slow_object);
+            simulation.push_event(start_ms + latency_ms, Event::Response(from_ms(latency_ms)));
+            start_ms + latency_ms
+        };
+        let (mut end_ms, mut request_count) = (send_request(self, 0.0), 1);
+        let timer_lateness_ms = self.rng.random_range(0.0..2.0);
+        for (delay_ms, request) in hedges.iter().take(MAX_DUPLICATES) {
+            let start_ms = delay_ms + timer_lateness_ms;
+            if start_ms < end_ms
+                && request.is_none_or(|request| self.planner.admit_request(self.now, request))
+            {
+                end_ms = end_ms.min(send_request(self, start_ms));
+                request_count += 1;
+            }
+        }
+        (end_ms, request_count)
+    }
+
+    /// Returns a lookup's latency and request count.
+    fn run_lookup(&mut self, read_count: usize) -> (f64, usize) {
+        let plan = self
+            .planner
+            .plan_reads(self.now, from_ms(PROBE_MS), read_count, 0);
+        let straggler_ms = to_ms(plan.straggler_delay);
+        let hedges: Vec<_> = match self.policy {
+            Policy::NoHedge => Vec::new(),
+            Policy::Fixed(delay_ms) => vec![(delay_ms - 1.0, None)],
+            Policy::Learned => (plan.delays.iter())
+                .map(|delay| (to_ms(*delay), Some(ExtraRequest::PlannedHedge)))
+                .chain(
+                    [1.0, 2.0, 4.0, 8.0]
+                        .map(|factor| (straggler_ms * factor, Some(ExtraRequest::StragglerHedge))),
+                )
+                .collect(),
+        };
+        let (mut reads_ms, mut total_request_count) = (0.0_f64, 0);
+        for _ in 0..read_count {
+            let (end_ms, request_count) = self.run_read(&hedges);
+            self.push_event(
+                end_ms.min(straggler_ms),
+                Event::Read {
+                    is_straggler: end_ms > straggler_ms,
+                },
+            );
+            reads_ms = reads_ms.max(end_ms);
+            total_request_count += request_count;
+        }
+        if let Some(limit) = plan.time_limit {
+            self.push_event(
+                reads_ms,
+                Event::Lookup {
+                    is_late: reads_ms > to_ms(limit),
+                },
+            );
+        }
+        let decode_ms = DECODE_MS_PER_READ * read_count as f64;
+        self.planner.record_finish_time(from_ms(decode_ms));
+        (
+            PROBE_MS + reads_ms + decode_ms + CLIENT_MS,
+            total_request_count,
+        )
+    }
+
+    fn run_traffic(&mut self, read_count: usize, lookups_per_second: u32, seconds: u32) -> Outcome {
+        let (mut latencies_ms, request_counts): (Vec<_>, Vec<_>) = (0..lookups_per_second
+            * seconds)
+            .map(|_| {
+                self.advance_time(Duration::from_secs(1) / lookups_per_second);
+                self.run_lookup(read_count)
+            })
+            .unzip();
+        latencies_ms.sort_by(f64::total_cmp);
+        Outcome {
+            p99_ms: latencies_ms[latencies_ms.len() * 99 / 100],
+            requests_per_read: request_counts.iter().sum::<usize>() as f64
+                / (latencies_ms.len() * read_count) as f64,
+        }
+    }
+}
+
+#[test]
+fn holds_the_target_within_the_request_budget() {
+    for store in [Store::Uniform, Store::Lognormal] {
+        for (read_count, max_requests) in [(1, 1.4), (2, 3.3), (3, 5.4), (8, 16.0), (30, 62.0)] {
+            let outcome = Simulation::new(store, Policy::Learned).run_traffic(read_count, 500, 60);
+            let context = format!("{store:?}, {read_count} reads: {outcome:?}");
+            assert!(outcome.p99_ms <= TARGET_MS, "{context}");
+            assert!(
+                outcome.requests_per_read * read_count as f64 <= max_requests,
+                "{context}"
+            );
+        }
+    }
+}
+
+#[test]
+fn holds_the_target_at_one_lookup_a_second() {
+    let outcome = Simulation::new(Store::Uniform, Policy::Learned).run_traffic(3, 1, 10_000);
+    assert!(outcome.p99_ms <= TARGET_MS, "{outcome:?}");
+}
+
+#[test]
+fn holds_the_target_in_the_first_lookups() {
+    let mut simulation = Simulation::new(Store::Uniform, Policy::Learned);
+    let mut miss_count = 0;
+    for _ in 0..500 {
+        simulation.events.clear();
+        simulation.planner = HedgePlanner::new(&ReaderConfig::default());
+        for _ in 0..40 {
+            simulation.advance_time(Duration::from_secs(1));
+            miss_count += usize::from(simulation.run_lookup(3).0 > TARGET_MS);
+        }
+    }
+    assert!(miss_count <= 200, "{miss_count} of 20,000 lookups missed");
+}
+
+#[test]
+fn does_not_amplify_a_slow_or_a_fast_store() {
+    for (store, max_requests_per_read) in [(Store::Cold, 1.07), (Store::Fast, 1.01)] {
+        for read_count in [1, 30] {
+            let outcome = Simulation::new(store, Policy::Learned).run_traffic(read_count, 200, 30);
+            assert!(
+                outcome.requests_per_read <= max_requests_per_read,
+                "{store:?}: {outcome:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn backs_off_in_a_sudden_slowdown_and_recovers_within_seconds() {
+    let mut simulation = Simulation::new(Store::Uniform, Policy::Learned);
+    simulation.run_traffic(3, 1000, 10);
+    simulation.store = Store::Stalled;
+    let outcome = simulation.run_traffic(3, 1000, 10);
+    assert!(outcome.requests_per_read <= 1.1, "{outcome:?}");
+
+    simulation.store = Store::Lognormal;
+    simulation.run_traffic(3, 1000, 4);
+    let outcome = simulation.run_traffic(3, 1000, 5);
+    assert!(
+        outcome.p99_ms <= TARGET_MS && outcome.requests_per_read <= 1.2,
+        "{outcome:?}"
+    );
+}
+
+#[test]
+fn sustained_throttling_suspends_hedges_but_not_retries() {
+    let (mut planner, now) = (HedgePlanner::new(&ReaderConfig::default()), Instant::now());
+    planner.record_throttling(now);
+    assert!(planner.admit_request(now, ExtraRequest::PlannedHedge));
+    (0..10).for_each(|_| planner.record_throttling(now));
+    assert!(!planner.admit_request(now, ExtraRequest::PlannedHedge));
+    assert!(!planner.admit_request(now, ExtraRequest::StragglerHedge));
+    assert!(planner.admit_request(now, ExtraRequest::Retry));
+    assert!(planner.admit_request(now + Duration::from_secs(6), ExtraRequest::PlannedHedge));
+}
+
+#[test]
+#[ignore = "prints a table"]
+fn compare_policies() {
+    println!(
+        "| Store | Reads | No hedge | At p95 | At 17 ms | Learned |\n|---|---|---|---|---|---|"
+    );
+    for store in [
+        Store::Uniform,
+        Store::Lognormal,
+        Store::Correlated,
+        Store::Cold,
+        Store::Fast,
+    ] {
+        let mut sampler = Simulation::new(store, Policy::NoHedge);
+        let mut samples: Vec<_> = (0..10_000).map(|_| sampler.sample_latency_ms()).collect();
+        samples.sort_by(f64::total_cmp);
+        for read_count in [1, 2, 3, 8, 30] {
+            let policies = [
+                Policy::NoHedge,
+                Policy::Fixed(samples[9500].max(1.0)),
+                Policy::Fixed(17.0),
+                Policy::Learned,
+            ];
+            let outcomes = policies
+                .map(|policy| Simulation::new(store, policy).run_traffic(read_count, 1000, 120));
+            assert!(outcomes[3].p99_ms <= outcomes[0].p99_ms.max(TARGET_MS));
+            let cells = outcomes.map(|outcome| {
+                format!(
+                    "{:.1} ms, {:.2}x",
+                    outcome.p99_ms, outcome.requests_per_read
+                )
+            });
+            println!("| {store:?} | {read_count} | {} |", cells.join(" | "));
+        }
+    }
+}

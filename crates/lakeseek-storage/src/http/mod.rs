@@ -1,0 +1,158 @@
+//! A minimal S3 client for GET requests: HTTP/1.1 on pooled sockets.
+//!
+//! A small read costs one `write`, one `read` and one body allocation, a quarter of the CPU time
+//! of a general client.
+
+mod connector;
+mod pool;
+mod response;
+mod signer;
+
+use std::collections::HashMap;
+use std::fmt::Write;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::RwLock;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use url::{Position, Url};
+
+use self::connector::Connector;
+use self::pool::ConnectionPool;
+pub(crate) use self::response::Response;
+use self::signer::Signer;
+use crate::s3::S3Clients;
+use crate::{Result, StorageError};
+
+/// The characters that Signature Version 4 encodes in an object key.
+const ENCODED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC
+    .remove(b'/')
+    .remove(b'-')
+    .remove(b'.')
+    .remove(b'_')
+    .remove(b'~');
+const MAX_WHOLE_OBJECT_BYTES: usize = 16 << 20;
+
+pub(crate) struct HttpClient {
+    endpoint: Option<Url>,
+    region: String,
+    signer: Option<Arc<Signer>>,
+    /// By bucket for virtual hosts; the empty name has the pool for path-style requests.
+    hosts: RwLock<HashMap<String, Arc<Host>>>,
+}
+
+struct Host {
+    authority: String,
+    base_path: String,
+    pool: Arc<ConnectionPool>,
+    signer: Option<Arc<Signer>>,
+}
+
+/// An object, resolved to a host and an encoded path.
+pub(crate) struct HttpObject {
+    host: Arc<Host>,
+    path: String,
+}
+
+impl HttpClient {
+    pub fn new(clients: &S3Clients) -> Self {
+        let create_signer = |provider| Arc::new(Signer::new(provider, clients.region.clone()));
+        Self {
+            endpoint: clients.endpoint.clone(),
+            region: clients.region.clone(),
+            signer: clients.credentials.clone().map(create_signer),
+            hosts: RwLock::default(),
+        }
+    }
+
+    pub fn resolve_object(&self, bucket: &str, key: &str) -> Result<HttpObject> {
+        // AWS's wildcard certificates do not cover bucket names with dots.
+        let is_virtual_host = self.endpoint.is_none()
+            && bucket
+                .bytes()
+                .all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-'));
+        let host = self.get_host(if is_virtual_host { bucket } else { "" })?;
+        let mut path = String::with_capacity(host.base_path.len() + bucket.len() + key.len() + 32);
+        path.push_str(&host.base_path);
+        if !is_virtual_host {
+            path.extend(["/", bucket]);
+        }
+        path.push('/');
+        path.extend(utf8_percent_encode(key, ENCODED_CHARACTERS));
+        Ok(HttpObject { host, path })
+    }
+
+    fn get_host(&self, bucket: &str) -> Result<Arc<Host>> {
+        if let Some(host) = self.hosts.read().get(bucket) {
+            return Ok(host.clone());
+        }
+        let url = match &self.endpoint {
+            Some(endpoint) => endpoint.clone(),
+            None => {
+                let name = format!("{bucket}.s3.{}.amazonaws.com", self.region);
+                Url::parse(&format!("https://{}", name.trim_start_matches('.')))
+                    .map_err(StorageError::invalid_config)?
+            }
+        };
+        let host = Arc::new(Host {
+            authority: url[Position::BeforeHost..Position::AfterPort].into(),
+            base_path: url.path().trim_end_matches('/').into(),
+            pool: ConnectionPool::start(Connector::new(&url)?),
+            signer: self.signer.clone(),
+        });
+        Ok(self
+            .hosts
+            .write()
+            .entry(bucket.into())
+            .or_insert(host)
+            .clone())
+    }
+}
+
+impl HttpObject {
+    /// Sends one GET for the non-empty `range`, or for the whole object.
+    ///
+    /// A connection is closed when its responses keep taking longer than `slow_threshold`.
+    pub async fn send_get(
+        &self,
+        range: Option<Range<u64>>,
+        slow_threshold: Duration,
+        on_first_byte: impl FnMut(),
+    ) -> io::Result<Response> {
+        let Host {
+            authority,
+            pool,
+            signer,
+            ..
+        } = &*self.host;
+        let mut request = String::with_capacity(self.path.len() + 512);
+        request.extend(["GET ", &self.path, " HTTP/1.1\r\nhost: ", authority, "\r\n"]);
+        let mut max_body_length = MAX_WHOLE_OBJECT_BYTES;
+        if let Some(range) = range {
+            write!(
+                request,
+                "range: bytes={}-{}\r\n",
+                range.start,
+                range.end - 1
+            )
+            .map_err(io::Error::other)?;
+            max_body_length = (range.end - range.start) as usize;
+            pool.keep_warm();
+        }
+        if let Some(signer) = signer {
+            signer
+                .append_headers(&mut request, authority, &self.path)
+                .await?;
+        }
+        request.push_str("\r\n");
+        pool.send_request(
+            request.as_bytes(),
+            max_body_length,
+            slow_threshold,
+            on_first_byte,
+        )
+        .await
+    }
+}

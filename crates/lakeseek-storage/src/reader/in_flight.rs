@@ -1,0 +1,98 @@
+//! Lets concurrent reads of the same immutable bytes share one set of requests.
+
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use smallvec::{SmallVec, smallvec};
+use tokio::sync::oneshot;
+
+use super::hedged_read::ResultSink;
+use super::merge::MergedRead;
+use super::source::Payload;
+use crate::Result;
+
+type ResultSender = oneshot::Sender<Result<Payload>>;
+pub(super) type ResultReceiver = oneshot::Receiver<Result<Payload>>;
+type Waiters = SmallVec<[ResultSender; 1]>;
+
+/// The waiters of each read. The key includes the checksums, so every waiter gets verified bytes.
+#[derive(Clone, Default)]
+pub(super) struct InFlightReads(Arc<Mutex<foldhash::HashMap<Arc<MergedRead>, Waiters>>>);
+
+/// The duty to run a read. Dropping it fails the waiters, so that no entry outlives its task.
+pub(super) struct Registration {
+    reads: InFlightReads,
+    /// `None` once the entry is removed; the key may then belong to a newer read.
+    read: Option<Arc<MergedRead>>,
+}
+
+impl InFlightReads {
+    /// Adds a waiter. Returns a registration if the caller must run the read.
+    pub fn join_read(&self, read: &Arc<MergedRead>) -> (ResultReceiver, Option<Registration>) {
+        let (sender, receiver) = oneshot::channel();
+        match self.0.lock().entry(read.clone()) {
+            Entry::Occupied(mut entry) => {
+                entry.get_mut().push(sender);
+                (receiver, None)
+            }
+            Entry::Vacant(entry) => {
+                entry.insert(smallvec![sender]);
+                (
+                    receiver,
+                    Some(Registration {
+                        reads: self.clone(),
+                        read: Some(read.clone()),
+                    }),
+                )
+            }
+        }
+    }
+}
+
+impl Registration {
+    fn remove_waiters(&mut self) -> Waiters {
+        self.read
+            .take()
+            .and_then(|read| self.reads.0.lock().remove(&read))
+            .unwrap_or_default()
+    }
+}
+
+impl Drop for Registration {
+    fn drop(&mut self) {
+        self.remove_waiters();
+    }
+}
+
+impl ResultSink for Registration {
+    fn close_if_unused(&mut self) -> bool {
+        if let Some(read) = self.read.clone()
+            && let Entry::Occupied(mut entry) = self.reads.0.lock().entry(read)
+        {
+            entry.get_mut().retain(|waiter| !waiter.is_closed());
+            if entry.get().is_empty() {
+                entry.remove();
+                self.read = None;
+            }
+        }
+        self.read.is_none()
+    }
+
+    fn send_result(mut self, result: Result<Payload>) {
+        for waiter in self.remove_waiters() {
+            waiter.send_result(result.clone());
+        }
+    }
+}
+
+impl ResultSink for ResultSender {
+    fn close_if_unused(&mut self) -> bool {
+        self.is_closed()
+    }
+
+    fn send_result(self, result: Result<Payload>) {
+        // The waiter may have timed out.
+        let _ = self.send(result);
+    }
+}

@@ -1,0 +1,101 @@
+//! One request to one object, with its failure classified.
+
+use std::fs::File;
+use std::io::{self, Read, Seek, SeekFrom};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use crate::http::{HttpObject, Response};
+use crate::{Storage, StorageError};
+
+pub(super) enum Source {
+    Http(HttpObject),
+    File(PathBuf),
+    /// For stores and options that the minimal HTTP client does not support.
+    General(Storage),
+}
+
+#[derive(Clone)]
+pub(super) struct Payload {
+    pub bytes: Bytes,
+    pub etag: Option<String>,
+}
+
+pub(super) struct Failure {
+    pub error: StorageError,
+    pub is_throttled: bool,
+}
+
+impl From<StorageError> for Failure {
+    fn from(error: StorageError) -> Self {
+        Self {
+            error,
+            is_throttled: false,
+        }
+    }
+}
+
+impl Source {
+    /// Fetches `span`, or the whole object, which only [`Source::Http`] supports.
+    pub async fn fetch_payload(
+        &self,
+        url: &str,
+        span: Option<Range<u64>>,
+        slow_threshold: Duration,
+        on_first_byte: impl FnMut(),
+    ) -> Result<Payload, Failure> {
+        let bytes = match self {
+            Self::Http(object) => {
+                let response = object.send_get(span, slow_threshold, on_first_byte).await;
+                return classify_response(
+                    url,
+                    response.map_err(|error| StorageError::unavailable(url, error))?,
+                );
+            }
+            Self::File(path) => {
+                let path = path.clone();
+                tokio::task::spawn_blocking(move || read_file_span(&path, span.unwrap_or_default()))
+                    .await
+                    .unwrap_or_else(|error| Err(error.into()))
+                    .map_err(|error| StorageError::from_io(url, error))?
+            }
+            Self::General(storage) => {
+                Box::pin(storage.get_range(url, span.unwrap_or_default())).await?
+            }
+        };
+        Ok(Payload { bytes, etag: None })
+    }
+}
+
+fn read_file_span(path: &Path, span: Range<u64>) -> io::Result<Bytes> {
+    let mut file = File::open(path)?;
+    file.seek(SeekFrom::Start(span.start))?;
+    let length = span.end - span.start;
+    let mut bytes = Vec::with_capacity(length.min(16 << 20) as usize);
+    file.take(length).read_to_end(&mut bytes)?;
+    Ok(bytes.into())
+}
+
+fn classify_response(url: &str, response: Response) -> Result<Payload, Failure> {
+    let error = match response.status {
+        200 | 206 => {
+            return Ok(Payload {
+                bytes: response.body,
+                etag: response.etag,
+            });
+        }
+        404 => StorageError::NotFound { url: url.into() },
+        408 | 429 | 500.. => StorageError::unavailable(url, response.describe_error()),
+        _ => StorageError::Rejected {
+            url: url.into(),
+            reason: response.describe_error(),
+        },
+    };
+    Err(Failure {
+        error,
+        is_throttled: matches!(response.status, 429 | 503),
+    })
+}
