@@ -39,9 +39,20 @@ impl LatencyHistogram {
         self.total_weight += 1.0;
     }
 
-    pub fn scale_weights(&mut self, factor: f64) {
-        self.weights.iter_mut().for_each(|weight| *weight *= factor);
-        self.total_weight *= factor;
+    /// Adds the samples of `other`, each with its weight multiplied by `factor`.
+    pub fn add_histogram(&mut self, other: &Self, factor: f64) {
+        for (weight, other_weight) in self.weights.iter_mut().zip(other.weights) {
+            *weight += other_weight * factor;
+        }
+        self.total_weight += other.total_weight * factor;
+    }
+
+    /// Returns whether the Kolmogorov-Smirnov distance is well beyond sampling noise.
+    pub fn differs_from(&self, other: &Self) -> bool {
+        let threshold =
+            0.02 + 2.0 * (self.total_weight.recip() + other.total_weight.recip()).sqrt();
+        (self.compute_survival().iter().zip(other.compute_survival()))
+            .any(|(left, right)| (left - right).abs() > threshold)
     }
 
     /// Requires at least one sample.

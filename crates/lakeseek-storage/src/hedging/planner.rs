@@ -9,7 +9,8 @@ use super::histogram::{LatencyHistogram, STEP_COUNT, Survival};
 use super::schedule::{MAX_PLANNED_DUPLICATES, Problem, Schedule};
 use crate::ReaderConfig;
 
-/// With fewer samples, every read is duplicated once, after a third of its time.
+/// A model needs this many new samples. Until the first one, a read is duplicated once, after a
+/// third of its time.
 const MIN_SAMPLE_WEIGHT: f64 = 32.0;
 /// Samples do not decay below this total, so that low traffic still has a distribution.
 const RETAINED_SAMPLE_WEIGHT: f64 = 500.0;
@@ -96,10 +97,10 @@ impl Budget {
     }
 }
 
-/// A snapshot of the histogram, with the schedules computed from it.
+/// The learned distribution, with the schedules computed from it.
 struct Model {
     created_at: Instant,
-    sample_weight: f64,
+    histogram: LatencyHistogram,
     survival: Survival,
     relative_straggler_delay: f64,
     /// By read count and deadline step.
@@ -108,7 +109,7 @@ struct Model {
 
 pub(crate) struct HedgePlanner {
     target_seconds: f64,
-    histogram: LatencyHistogram,
+    new_samples: LatencyHistogram,
     model: Option<Model>,
     /// Scales the allowed miss probability; between 0.25 and 1.
     miss_correction: f64,
@@ -129,7 +130,7 @@ impl HedgePlanner {
         let hedge_budget = config.hedge_budget.max(0.0);
         Self {
             target_seconds: config.latency_target.as_secs_f64().clamp(0.001, 3600.0),
-            histogram: LatencyHistogram::new(),
+            new_samples: LatencyHistogram::new(),
             model: None,
             miss_correction: 1.0,
             read_count: MovingAverage::new(1.0, 64.0),
@@ -204,7 +205,7 @@ impl HedgePlanner {
         transfer_time: Duration,
         length: u64,
     ) {
-        self.histogram
+        self.new_samples
             .record_latency(first_byte_time.as_secs_f64() / self.target_seconds);
         self.throttled_share.add_sample(false);
         if length >= MIN_TRANSFER_SAMPLE_BYTES {
@@ -257,24 +258,29 @@ impl HedgePlanner {
     }
 
     fn refresh_model(&mut self, now: Instant) {
-        let sample_weight = self.histogram.total_weight();
-        if sample_weight < MIN_SAMPLE_WEIGHT {
+        let new_weight = self.new_samples.total_weight();
+        let is_current = self.model.as_ref().is_some_and(|model| {
+            now - model.created_at < MODEL_LIFETIME && new_weight < model.histogram.total_weight()
+        });
+        if is_current || new_weight < MIN_SAMPLE_WEIGHT {
             return;
         }
-        if let Some(model) = &self.model {
-            let age = now.saturating_duration_since(model.created_at);
-            if age < MODEL_LIFETIME && sample_weight < 2.0 * model.sample_weight {
-                return;
-            }
-            let decay = 0.5_f64.powf(age.div_duration_f64(SAMPLE_HALF_LIFE));
-            self.histogram
-                .scale_weights(decay.max(RETAINED_SAMPLE_WEIGHT / sample_weight).min(1.0));
+        let mut histogram = std::mem::replace(&mut self.new_samples, LatencyHistogram::new());
+        // After a change of distribution, the old samples are discarded instead of decayed.
+        if let Some(model) = self
+            .model
+            .as_ref()
+            .filter(|old| !old.histogram.differs_from(&histogram))
+        {
+            let decay = 0.5_f64.powf((now - model.created_at).div_duration_f64(SAMPLE_HALF_LIFE));
+            let retained_share = RETAINED_SAMPLE_WEIGHT / model.histogram.total_weight();
+            histogram.add_histogram(&model.histogram, decay.max(retained_share).min(1.0));
         }
         self.model = Some(Model {
             created_at: now,
-            sample_weight: self.histogram.total_weight(),
-            survival: self.histogram.compute_survival(),
-            relative_straggler_delay: self.histogram.find_tail_start(STRAGGLER_SHARE),
+            survival: histogram.compute_survival(),
+            relative_straggler_delay: histogram.find_tail_start(STRAGGLER_SHARE),
+            histogram,
             schedules: foldhash::HashMap::default(),
         });
     }

@@ -66,8 +66,13 @@ impl Problem<'_> {
         let late_probability = self.compute_pending_probability(schedule, self.deadline_step);
         let miss_probability = 1.0 - (1.0 - late_probability).powi(self.read_count as i32);
         let excess_probability = (miss_probability - self.allowed_miss_probability).max(0.0);
-        // Adding `miss_probability` prefers the safer of two equally expensive schedules.
-        (duplicates_per_read + miss_probability) * self.read_count as f64
+        // Of two equally expensive schedules, prefer the one that misses less, then the one that
+        // stays cheap if the store slows down.
+        let duplicates_if_slower: f64 = (schedule.iter().flatten())
+            .map(|step| self.survival[step.saturating_sub(self.deadline_step / 4)])
+            .sum();
+        (duplicates_per_read + miss_probability + 0.002 * duplicates_if_slower)
+            * self.read_count as f64
             + excess_probability * REQUESTS_PER_EXCESS_MISS
     }
 

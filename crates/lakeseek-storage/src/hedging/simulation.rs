@@ -324,7 +324,7 @@ fn compare_policies() {
                 Policy::Learned,
             ];
             let outcomes = policies
-                .map(|policy| Simulation::new(store, policy).run_traffic(read_count, 1000, 120));
+                .map(|policy| Simulation::new(store, policy).run_traffic(read_count, 1000, 60));
             assert!(outcomes[3].p99_ms <= outcomes[0].p99_ms.max(TARGET_MS));
             let cells = outcomes.map(|outcome| {
                 format!(

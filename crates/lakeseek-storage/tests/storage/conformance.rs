@@ -1,0 +1,166 @@
+//! One suite for every backend, and the behavior of writes under faults.
+
+use bytes::Bytes;
+use futures::future::join_all;
+use lakeseek_emulator::{Fault, FaultRule};
+use lakeseek_storage::{PutCondition, PutOutcome, RangeReader, ReaderConfig, Storage, join_url};
+use tempfile::TempDir;
+
+use crate::TestStore;
+use crate::range_reader::{build_options, build_request, generate_content};
+
+async fn check_objects(storage: &Storage, root_url: &str) {
+    let url = join_url(root_url, "objects/day=a%2Fb/c d+é#?.parquet");
+    let content = generate_content(300_000);
+    let reader = RangeReader::new(storage.clone(), ReaderConfig::default());
+    let spans = [200_000..300_000, 5..9, 7..20, 100_000..100_000];
+    let requests = Vec::from(
+        spans
+            .clone()
+            .map(|span| build_request(&url, &content, span)),
+    );
+    assert!(storage.get(&url).await.unwrap_err().is_not_found());
+    assert!(
+        reader
+            .read_all(requests.clone(), build_options())
+            .await
+            .unwrap_err()
+            .is_not_found()
+    );
+    assert_eq!(reader.get_fresh(&url).await.unwrap(), None);
+
+    storage.put(&url, content.clone()).await.unwrap();
+    assert_eq!(storage.get(&url).await.unwrap(), content);
+    assert_eq!(storage.get_range(&url, 3..8).await.unwrap(), content[3..8]);
+    assert!(storage.get_range(&url, 299_999..300_001).await.is_err());
+    assert_eq!(
+        reader.read_all(requests, build_options()).await.unwrap(),
+        spans.map(|span| content.slice(span))
+    );
+    assert_eq!(
+        reader.get_fresh(&url).await.unwrap(),
+        storage.get_tagged(&url).await.unwrap()
+    );
+
+    storage
+        .put(&join_url(root_url, "objects-other"), Bytes::new())
+        .await
+        .unwrap();
+    let directory_url = join_url(root_url, "objects");
+    let listing = storage.list(&directory_url).await.unwrap();
+    assert_eq!(
+        listing
+            .iter()
+            .map(|object| (&object.url, object.size))
+            .collect::<Vec<_>>(),
+        [(&url, 300_000)]
+    );
+    storage.delete(&url).await.unwrap();
+    storage.delete(&url).await.unwrap();
+    assert_eq!(storage.list(&directory_url).await.unwrap(), []);
+    assert_eq!(
+        storage.list(&join_url(root_url, "absent/")).await.unwrap(),
+        []
+    );
+}
+
+async fn check_file_transfer(storage: &Storage, root_url: &str) {
+    let (directory, url) = (TempDir::new().unwrap(), join_url(root_url, "large"));
+    let (source_path, destination_path) = (
+        directory.path().join("source"),
+        directory.path().join("destination"),
+    );
+    for length in [0, 17 << 20] {
+        let content = generate_content(length);
+        std::fs::write(&source_path, &content).unwrap();
+        storage.upload_file(&url, &source_path).await.unwrap();
+        assert_eq!(
+            storage
+                .download_file(&url, &destination_path)
+                .await
+                .unwrap(),
+            length as u64
+        );
+        assert!(std::fs::read(&destination_path).unwrap() == content);
+    }
+}
+
+async fn increment_counter(storage: &Storage, url: &str) {
+    loop {
+        let (value, condition) = match storage.get_tagged(url).await.unwrap() {
+            Some((bytes, etag)) => (bytes[0], PutCondition::Matches(etag)),
+            None => (0, PutCondition::Absent),
+        };
+        if storage
+            .put_if(url, vec![value + 1].into(), condition)
+            .await
+            .unwrap()
+            != PutOutcome::Conflict
+        {
+            return;
+        }
+    }
+}
+
+async fn check_backend(storage: &Storage, root_url: &str) {
+    check_objects(storage, root_url).await;
+    check_file_transfer(storage, root_url).await;
+    let counter_url = join_url(root_url, "state/counter");
+    join_all((0..16).map(|_| increment_counter(storage, &counter_url))).await;
+    assert_eq!(storage.get(&counter_url).await.unwrap()[..], [16]);
+}
+
+#[tokio::test]
+async fn s3_conforms() {
+    check_backend(&TestStore::start().storage, "s3://bucket").await;
+}
+
+#[tokio::test]
+async fn local_files_conform() {
+    let directory = TempDir::new().unwrap();
+    check_backend(
+        &TestStore::start().storage,
+        &format!("file://{}", directory.path().display()),
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn memory_conforms() {
+    check_backend(&Storage::in_memory(), "s3://bucket/prefix/").await;
+}
+
+#[tokio::test]
+async fn conditional_write_with_a_lost_reply_is_an_error_not_a_conflict() {
+    for fault in [Fault::LoseReply, Fault::ReplaceReply { status: 500 }] {
+        let store = TestStore::start();
+        store
+            .emulator
+            .add_fault(FaultRule::new("bucket", fault).with_max_count(1));
+        let result = store
+            .storage
+            .put_if("s3://bucket/head", "1".into(), PutCondition::Absent)
+            .await;
+        assert!(result.is_err(), "{result:?}");
+        assert_eq!(store.storage.get("s3://bucket/head").await.unwrap(), "1");
+    }
+}
+
+#[tokio::test]
+async fn verified_reads_detect_a_flipped_bit() {
+    let (store, url, content) = (
+        TestStore::start(),
+        "s3://bucket/file",
+        generate_content(1 << 20),
+    );
+    let storage = store.storage.with_verified_reads();
+    storage.put(url, content.clone()).await.unwrap();
+    store
+        .emulator
+        .add_fault(FaultRule::new("bucket", Fault::FlipBit).with_max_count(2));
+    assert!(storage.get(url).await.unwrap() == content);
+    store
+        .emulator
+        .add_fault(FaultRule::new("bucket", Fault::FlipBit));
+    assert!(storage.get_range(url, 1..1 << 20).await.is_err());
+}
