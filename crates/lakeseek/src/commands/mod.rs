@@ -2,6 +2,7 @@
 
 mod accept_rollback;
 mod bench;
+mod serve;
 mod status;
 
 use anyhow::Context;
@@ -11,6 +12,8 @@ use lakeseek_bench::demo::{DemoOptions, run_demo};
 pub enum Command {
     /// Start an emulator, a live table and three nodes, and perform one lookup.
     Demo(DemoOptions),
+    /// Run one node. Nodes with the same index_store form a cluster.
+    Serve(serve::Arguments),
     /// Measure a scenario on a generated table, and check every answer.
     Bench(Box<bench::Arguments>),
     /// Run an S3 emulator with latency profiles and fault injection.
@@ -25,6 +28,7 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Demo(options) => run_demo(&options),
+            Self::Serve(arguments) => serve::run(arguments),
             Self::Bench(arguments) => bench::run(&arguments),
             Self::Emulator(arguments) => {
                 block_on(async { Ok(lakeseek_emulator::run(arguments).await?) })
