@@ -9,8 +9,16 @@ use serde_json::Value;
 fn run_lakeseek(arguments: &str) -> String {
     let directory = tempfile::tempdir().unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_lakeseek"));
-    let output = command.args(arguments.split_whitespace()).env("TMPDIR", directory.path()).output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let output = command
+        .args(arguments.split_whitespace())
+        .env("TMPDIR", directory.path())
+        .output()
+        .unwrap();
+    assert!(
+        output.status.success(),
+        "{}",
+        String::from_utf8_lossy(&output.stderr)
+    );
     assert_eq!(directory.path().read_dir().unwrap().count(), 0);
     String::from_utf8(output.stdout).unwrap()
 }
@@ -19,7 +27,10 @@ fn run_scenario(arguments: &str) -> Value {
     let output = run_lakeseek(&format!("bench {arguments} --warmup 1s --json"));
     let report: Value = serde_json::from_str(output.lines().last().unwrap()).unwrap();
     assert_eq!(report["wrong_answers"], 0);
-    assert!(report["lookups_per_second"].as_f64().unwrap() > 0.0, "{report}");
+    assert!(
+        report["lookups_per_second"].as_f64().unwrap() > 0.0,
+        "{report}"
+    );
     assert!(report["checked_answers"].as_u64().unwrap() > 0, "{report}");
     report
 }
@@ -57,13 +68,19 @@ fn stock_layout_is_exact_as_json() {
 
 #[test]
 fn long_histories_are_exact_in_time_windows() {
-    run_scenario("long-history --listeners 4 --rows-per-listener 50000 --nodes 1 --rate 50 --duration 2s");
+    run_scenario(
+        "long-history --listeners 4 --rows-per-listener 50000 --nodes 1 --rate 50 --duration 2s",
+    );
 }
 
 #[test]
 fn demo_answers_from_three_nodes() {
     let output = run_lakeseek("demo --listeners 500 --duration 0s");
-    assert_eq!(output.matches("302 rows from snapshot").count(), 3, "{output}");
+    assert_eq!(
+        output.matches("302 rows from snapshot").count(),
+        3,
+        "{output}"
+    );
     assert!(output.contains("curl 'http://127.0.0.1:"), "{output}");
     assert!(output.contains("Status page:"), "{output}");
 }

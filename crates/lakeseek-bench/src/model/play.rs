@@ -4,6 +4,8 @@ use super::{Random, Stream, TimeRange, mix_bits};
 
 const ARTIST_COUNT: u64 = 400_000;
 const ALBUMS_PER_ARTIST: u64 = 4;
+/// The width of artist and album ids, chosen so that a clustered row takes about 31 bytes.
+const CATALOG_ID_BITS: u32 = 36;
 const TRACK_PREFIX: &[u8] = b"ravel:track:";
 const TRACK_DIGITS: &[u8; 62] = b"0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
 /// A track id has 22 base-62 digits, like a 128-bit identifier.
@@ -181,12 +183,14 @@ impl Play {
         let get_text =
             |names: &[&'static str], index: u8| Value::Text(names[usize::from(index)].as_bytes());
         let get_album = || mix_bits(!u64::from(self.track)) % (ARTIST_COUNT * ALBUMS_PER_ARTIST);
+        let get_catalog_id =
+            |ordinal| Value::Integer((mix_bits(ordinal) >> (64 - CATALOG_ID_BITS)) as i64);
         match column {
             Column::ListenerId => Value::Integer(self.listener_id),
             Column::PlayedAt => Value::Integer(self.played_at),
             Column::TrackId => Value::Text(buffer.format_track_id(self.track)),
-            Column::ArtistId => Value::Integer((get_album() % ARTIST_COUNT) as i64),
-            Column::AlbumId => Value::Integer(get_album() as i64),
+            Column::ArtistId => get_catalog_id(!(get_album() % ARTIST_COUNT)),
+            Column::AlbumId => get_catalog_id(get_album()),
             Column::MsPlayed => Value::Integer(self.ms_played.into()),
             Column::Country => get_text(&COUNTRIES, self.country_index),
             Column::Platform => get_text(&PLATFORMS, self.platform_index),
