@@ -30,7 +30,8 @@ impl Segment {
         }
         match Self::from_source(source, expected.size_bytes) {
             Ok(segment) if segment.info == *expected => Ok(segment),
-            Ok(_) | Err(IndexError::UnsupportedFormat(_)) => {
+            // Only a corrupt trailer leads outside the metadata that `expected` describes.
+            Ok(_) | Err(IndexError::UnsupportedFormat(_) | IndexError::NotFetched) => {
                 Err(IndexError::Corrupt("metadata does not match the manifest"))
             }
             Err(error) => Err(error),

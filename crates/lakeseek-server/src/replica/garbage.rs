@@ -5,23 +5,33 @@
 //! sequence number up to its own, and such a segment that it does not list is garbage forever. That
 //! holds however long the collector pauses between reading the manifest and deleting.
 
+use lakeseek_storage::StorageError;
+
 use super::error::Result;
 use super::manifest::{ShardManifest, ShardStore, list_ancestors, parse_segment_sequence};
 
-/// `manifest` must have been committed as the shard's own manifest.
+/// `manifest` must have been committed as the shard's own manifest. Fails if one of its segments is
+/// absent, so that a loss is noticed while replicas still hold copies.
 pub(super) async fn collect_segments(
     store: ShardStore<'_>,
     manifest: &ShardManifest,
 ) -> Result<()> {
-    for object in store.storage.list(&store.directory_url()).await? {
+    let objects = store.storage.list(&store.directory_url()).await?;
+    let listed_urls: Vec<_> = manifest
+        .segments
+        .iter()
+        .map(|segment| store.layout.object_url(&segment.name))
+        .collect();
+    if let Some(url) = listed_urls
+        .iter()
+        .find(|url| objects.iter().all(|object| object.url != **url))
+    {
+        return Err(StorageError::NotFound { url: url.clone() }.into());
+    }
+    for object in objects {
         let is_fenced = parse_segment_sequence(&object.url)
             .is_some_and(|sequence| sequence <= manifest.sequence);
-        if is_fenced
-            && !manifest
-                .segments
-                .iter()
-                .any(|segment| object.url.ends_with(&segment.name))
-        {
+        if is_fenced && !listed_urls.contains(&object.url) {
             store.storage.delete(&object.url).await?;
         }
     }

@@ -130,9 +130,10 @@ impl Prober {
         }
     }
 
-    /// Returns whether every shard that is placed on this node has the active version.
+    /// Returns whether this node has caught up with its shards since it started. It stays true when
+    /// placement changes, which happens on all nodes at once and is covered by remote probes.
     pub fn is_loaded(&self) -> bool {
-        self.placement.load().count_lagging_shards() == Some(0)
+        self.placement.load().has_caught_up
     }
 
     pub fn get_segment_status(&self) -> SegmentStatus {

@@ -42,6 +42,8 @@ type ReplicaIndexes = SmallVec<[usize; REPLICA_COUNT]>;
 pub(super) struct Placement {
     pub members: Arc<Vec<NodeInfo>>,
     active: Option<Arc<VersionState>>,
+    /// Whether there has been a moment without lagging shards.
+    pub has_caught_up: bool,
     /// For each value of `shard_bits` in use, the replicas of every shard.
     replicas: HashMap<u8, Arc<[ReplicaIndexes]>>,
     pub local_shards: HashMap<(GenerationId, Shard), Arc<LocalShard>>,
@@ -73,7 +75,7 @@ impl Placement {
     }
 
     /// Returns how many of this node's shards lack the active version; `None` if there is none.
-    pub fn count_lagging_shards(&self) -> Option<usize> {
+    fn count_lagging_shards(&self) -> Option<usize> {
         let active = self.active.as_ref()?;
         Some(
             self.list_assigned_shards(active)
@@ -133,6 +135,8 @@ pub(super) async fn supervise_shards(prober: Arc<Prober>) {
         supervisor.start_shards(current_members, &targets);
         supervisor.placement.active = active;
         supervisor.assign_shards(&targets);
+        supervisor.placement.has_caught_up |=
+            supervisor.placement.count_lagging_shards() == Some(0);
         prober
             .placement
             .store(Arc::new(supervisor.placement.clone()));

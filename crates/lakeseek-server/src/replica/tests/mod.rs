@@ -333,6 +333,8 @@ async fn collection_deletes_only_segments_whose_commit_is_fenced() {
             is_kept
         );
     }
+    let error = collect_segments(store, &fenced).await.unwrap_err();
+    assert!(error.get_damaged_url().is_some());
     assert!(
         store
             .commit_manifest(&initial, fenced)
