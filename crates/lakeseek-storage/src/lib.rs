@@ -7,6 +7,7 @@
 //! As in Iceberg metadata, URLs are literal: percent signs are part of the object's name.
 
 mod config;
+mod credentials;
 mod error;
 mod hedging;
 mod http;

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredential, AwsCredentialProvider};
-use object_store::{ClientConfigKey, ObjectStore, RetryConfig, StaticCredentialProvider};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredentialProvider};
+use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
 use tokio::runtime;
 
+use crate::credentials::select_credentials;
 use crate::{Result, StorageConfig, StorageError};
 
 /// Whether a client repeats failed requests.
@@ -112,7 +113,7 @@ impl S3Clients {
     }
 }
 
-fn is_option_set(builder: &AmazonS3Builder, key: &AmazonS3ConfigKey) -> bool {
+pub(crate) fn is_option_set(builder: &AmazonS3Builder, key: &AmazonS3ConfigKey) -> bool {
     builder
         .get_config_value(key)
         .is_some_and(|value| value != "false")
@@ -125,59 +126,4 @@ fn parse_endpoint(endpoint: &str) -> Result<url::Url> {
         .ok_or_else(|| {
             StorageError::invalid_config(format!("endpoint {endpoint:?} is not an http(s) URL"))
         })
-}
-
-/// Selects configured keys, then the environment's keys, web identity or container role, then the
-/// instance role. Requests are unsigned where the instance role is disabled or cannot apply.
-fn select_credentials(
-    config: &StorageConfig,
-    builder: &AmazonS3Builder,
-    endpoint: Option<&url::Url>,
-) -> Result<Option<AwsCredentialProvider>> {
-    use AmazonS3ConfigKey as Key;
-    match (&config.access_key_id, &config.secret_access_key) {
-        (Some(key_id), Some(secret_key)) => {
-            return Ok(Some(Arc::new(StaticCredentialProvider::new(
-                AwsCredential {
-                    key_id: key_id.clone(),
-                    secret_key: secret_key.expose().into(),
-                    token: config
-                        .session_token
-                        .as_ref()
-                        .map(|token| token.expose().into()),
-                },
-            ))));
-        }
-        (None, None) => {}
-        _ => {
-            return Err(StorageError::invalid_config(
-                "access_key_id and secret_access_key must be set together",
-            ));
-        }
-    }
-    let has_environment_source = [
-        Key::AccessKeyId,
-        Key::WebIdentityTokenFile,
-        Key::ContainerCredentialsRelativeUri,
-        Key::ContainerAuthorizationTokenFile,
-    ]
-    .iter()
-    .any(|key| is_option_set(builder, key));
-    let is_aws = endpoint.is_none_or(|url| {
-        url.host_str()
-            .is_some_and(|host| host.contains(".amazonaws."))
-    });
-    let is_metadata_disabled = std::env::var("AWS_EC2_METADATA_DISABLED")
-        .is_ok_and(|value| value.eq_ignore_ascii_case("true"));
-    let has_no_source = !has_environment_source && (is_metadata_disabled || !is_aws);
-    if has_no_source || is_option_set(builder, &Key::SkipSignature) {
-        return Ok(None);
-    }
-    let client = builder.clone().with_bucket_name("unused").build();
-    Ok(Some(
-        client
-            .map_err(StorageError::invalid_config)?
-            .credentials()
-            .clone(),
-    ))
 }

@@ -266,7 +266,7 @@ impl HedgePlanner {
             return;
         }
         let mut histogram = std::mem::replace(&mut self.new_samples, LatencyHistogram::new());
-        // After a change of distribution, the old samples are discarded instead of decayed.
+        // After a change of distribution, what was learned is discarded instead of decayed.
         if let Some(model) = self
             .model
             .as_ref()
@@ -275,6 +275,8 @@ impl HedgePlanner {
             let decay = 0.5_f64.powf((now - model.created_at).div_duration_f64(SAMPLE_HALF_LIFE));
             let retained_share = RETAINED_SAMPLE_WEIGHT / model.histogram.total_weight();
             histogram.add_histogram(&model.histogram, decay.max(retained_share).min(1.0));
+        } else {
+            self.miss_correction = 1.0;
         }
         self.model = Some(Model {
             created_at: now,

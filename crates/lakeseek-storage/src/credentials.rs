@@ -1,0 +1,171 @@
+//! Selects the source of AWS credentials.
+//!
+//! In order: keys in the configuration; the environment's keys, web identity or container role; a
+//! profile with keys in the shared credentials file; the EC2 instance role. With none of the first
+//! three, requests to an endpoint outside AWS are unsigned.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredential, AwsCredentialProvider};
+use object_store::{CredentialProvider, StaticCredentialProvider};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::s3::is_option_set;
+use crate::{Result, StorageConfig, StorageError};
+
+const PROFILE_RELOAD_INTERVAL: Duration = Duration::from_secs(30);
+
+/// Returns `None` for unsigned requests. Sends no request.
+pub(crate) fn select_credentials(
+    config: &StorageConfig,
+    builder: &AmazonS3Builder,
+    endpoint: Option<&url::Url>,
+) -> Result<Option<AwsCredentialProvider>> {
+    if let Some(credential) = get_configured_keys(config)? {
+        return Ok(Some(Arc::new(StaticCredentialProvider::new(credential))));
+    }
+    if is_option_set(builder, &AmazonS3ConfigKey::SkipSignature) {
+        return Ok(None);
+    }
+    let environment_sources = [
+        AmazonS3ConfigKey::AccessKeyId,
+        AmazonS3ConfigKey::WebIdentityTokenFile,
+        AmazonS3ConfigKey::ContainerCredentialsRelativeUri,
+        AmazonS3ConfigKey::ContainerAuthorizationTokenFile,
+    ];
+    if !environment_sources
+        .iter()
+        .any(|key| is_option_set(builder, key))
+    {
+        if let Some(provider) = ProfileProvider::from_environment()? {
+            return Ok(Some(Arc::new(provider)));
+        }
+        let is_aws = endpoint.is_none_or(|url| {
+            url.host_str()
+                .is_some_and(|host| host.contains(".amazonaws."))
+        });
+        let is_metadata_disabled = std::env::var("AWS_EC2_METADATA_DISABLED")
+            .is_ok_and(|value| value.eq_ignore_ascii_case("true"));
+        if is_metadata_disabled || !is_aws {
+            return Ok(None);
+        }
+    }
+    let client = builder
+        .clone()
+        .with_bucket_name("unused")
+        .with_s3_express(false)
+        .build();
+    Ok(Some(
+        client
+            .map_err(StorageError::invalid_config)?
+            .credentials()
+            .clone(),
+    ))
+}
+
+fn get_configured_keys(config: &StorageConfig) -> Result<Option<AwsCredential>> {
+    match (&config.access_key_id, &config.secret_access_key) {
+        (Some(key_id), Some(secret_key)) => Ok(Some(AwsCredential {
+            key_id: key_id.clone(),
+            secret_key: secret_key.expose().into(),
+            token: config
+                .session_token
+                .as_ref()
+                .map(|token| token.expose().into()),
+        })),
+        (None, None) => Ok(None),
+        _ => Err(StorageError::invalid_config(
+            "access_key_id and secret_access_key must be set together",
+        )),
+    }
+}
+
+/// The keys of a profile in the shared credentials file, reloaded so that they can be rotated.
+#[derive(Debug)]
+struct ProfileProvider {
+    path: PathBuf,
+    profile: String,
+    cache: Mutex<(Instant, Arc<AwsCredential>)>,
+}
+
+impl ProfileProvider {
+    fn from_environment() -> Result<Option<Self>> {
+        let path = (std::env::var_os("AWS_SHARED_CREDENTIALS_FILE").map(PathBuf::from))
+            .or_else(|| Some(std::env::home_dir()?.join(".aws/credentials")));
+        let profile = std::env::var("AWS_PROFILE").ok();
+        match (
+            path.and_then(|path| Self::open(path, profile.as_deref().unwrap_or("default"))),
+            profile,
+        ) {
+            (None, Some(profile)) => Err(StorageError::invalid_config(format!(
+                "AWS_PROFILE {profile:?} has no keys in the shared credentials file; for an SSO or \
+                 role profile, set the variables that `aws configure export-credentials` prints"
+            ))),
+            (provider, _) => Ok(provider),
+        }
+    }
+
+    fn open(path: PathBuf, profile: &str) -> Option<Self> {
+        let cache = Mutex::new((Instant::now(), read_profile(&path, profile)?));
+        Some(Self {
+            path,
+            profile: profile.into(),
+            cache,
+        })
+    }
+}
+
+fn read_profile(path: &Path, profile: &str) -> Option<Arc<AwsCredential>> {
+    let file = ini::Ini::load_from_file_noescape(path).ok()?;
+    let section = file.section(Some(profile))?;
+    Some(Arc::new(AwsCredential {
+        key_id: section.get("aws_access_key_id")?.into(),
+        secret_key: section.get("aws_secret_access_key")?.into(),
+        token: section.get("aws_session_token").map(String::from),
+    }))
+}
+
+#[async_trait::async_trait]
+impl CredentialProvider for ProfileProvider {
+    type Credential = AwsCredential;
+
+    async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
+        let (loaded_at, credential) = &mut *self.cache.lock();
+        if loaded_at.elapsed() >= PROFILE_RELOAD_INTERVAL {
+            *loaded_at = Instant::now();
+            // The previous keys stay in use while the file is being rewritten.
+            if let Some(new_credential) = read_profile(&self.path, &self.profile) {
+                *credential = new_credential;
+            }
+        }
+        Ok(credential.clone())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn profile_keys_are_reloaded() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let write_keys = |key_id: &str| {
+            let text =
+                format!("[test]\naws_access_key_id = {key_id}\naws_secret_access_key=a/b=\n");
+            std::fs::write(file.path(), text).unwrap();
+        };
+        write_keys("old");
+        assert!(ProfileProvider::open(file.path().into(), "other").is_none());
+        let provider = ProfileProvider::open(file.path().into(), "test").unwrap();
+        write_keys("new");
+        provider.cache.lock().0 -= PROFILE_RELOAD_INTERVAL;
+        let credential = provider.get_credential().await.unwrap();
+        assert_eq!(
+            [&credential.key_id, &credential.secret_key],
+            ["new", "a/b="]
+        );
+    }
+}
