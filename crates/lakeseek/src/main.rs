@@ -1,6 +1,7 @@
 //! The `lakeseek` command: process setup and dispatch to a subcommand.
 
 mod commands;
+mod text_table;
 
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;
@@ -43,6 +44,13 @@ fn main() -> ExitCode {
     }
     match cli.command.run() {
         Ok(()) => ExitCode::SUCCESS,
+        // The reader of standard output, such as `head`, has all that it needs.
+        Err(error)
+            if error.chain().len() == 1
+                && error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) =>
+        {
+            ExitCode::SUCCESS
+        }
         Err(error) => {
             eprintln!("error: {}", format_error(&error));
             ExitCode::FAILURE

@@ -2,6 +2,9 @@
 
 mod accept_rollback;
 mod bench;
+mod connection;
+mod get;
+mod local_cluster;
 mod serve;
 mod status;
 
@@ -14,6 +17,10 @@ pub enum Command {
     Demo(DemoOptions),
     /// Run one node. Nodes with the same index_store form a cluster.
     Serve(serve::Arguments),
+    /// Run several nodes on this machine.
+    LocalCluster(local_cluster::Arguments),
+    /// Look up the rows of one key.
+    Get(Box<get::Arguments>),
     /// Measure a scenario on a generated table, and check every answer.
     Bench(Box<bench::Arguments>),
     /// Run an S3 emulator with latency profiles and fault injection.
@@ -29,6 +36,8 @@ impl Command {
         match self {
             Self::Demo(options) => run_demo(&options),
             Self::Serve(arguments) => serve::run(arguments),
+            Self::LocalCluster(arguments) => block_on(local_cluster::run(arguments)),
+            Self::Get(arguments) => block_on(get::run(*arguments)),
             Self::Bench(arguments) => bench::run(&arguments),
             Self::Emulator(arguments) => {
                 block_on(async { Ok(lakeseek_emulator::run(arguments).await?) })

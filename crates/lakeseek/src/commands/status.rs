@@ -1,8 +1,130 @@
-//! `lakeseek status`.
+//! `lakeseek status`: the nodes and indexes of a cluster, as one node sees them.
+
+use std::io::{self, Write};
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use lakeseek_types::wire::{ClusterStatus, IndexStatus};
+
+use super::connection::ConnectionArguments;
+use crate::text_table::write_table;
 
 #[derive(clap::Args)]
-pub struct Arguments {}
+pub struct Arguments {
+    /// Print the complete status as JSON.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
 
-pub async fn run(_arguments: Arguments) -> anyhow::Result<()> {
-    todo!()
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let status = arguments.connection.create_client()?.get_status().await?;
+    let output = &mut io::stdout();
+    if arguments.json {
+        return Ok(writeln!(
+            output,
+            "{}",
+            serde_json::to_string_pretty(&status)?
+        )?);
+    }
+    write_nodes(output, &status)?;
+    writeln!(output)?;
+    let header = [
+        "INDEX",
+        "STATE",
+        "SNAPSHOT",
+        "LAG",
+        "FILES",
+        "TABLE SIZE",
+        "SHARDS",
+        "LOCAL SEGMENTS",
+    ];
+    write_table(output, &header, status.indexes.iter().map(format_index))?;
+    Ok(status
+        .indexes
+        .iter()
+        .try_for_each(|index| write_notices(output, index))?)
+}
+
+fn write_nodes(output: &mut impl Write, status: &ClusterStatus) -> io::Result<()> {
+    let mut rows: Vec<_> = (status.nodes.iter())
+        .map(|node| {
+            let roles = [
+                ("serve", node.roles.serve),
+                ("index", node.roles.index),
+                ("leader", status.leader_id == Some(node.id)),
+            ];
+            let role_names: Vec<_> = roles
+                .into_iter()
+                .filter_map(|(name, is_held)| is_held.then_some(name))
+                .collect();
+            [
+                node.url.clone(),
+                node.id.to_string(),
+                role_names.join(","),
+                node.zone.clone(),
+            ]
+        })
+        .collect();
+    rows.sort();
+    write_table(output, &["NODE", "ID", "ROLES", "ZONE"], rows)
+}
+
+fn format_index(index: &IndexStatus) -> [String; 8] {
+    let snapshot = index.snapshot.as_ref();
+    let state = match snapshot.and_then(|snapshot| snapshot.stale_reason.as_ref()) {
+        _ if !index.ready => "not ready".into(),
+        Some(reason) => format!("stale ({reason})"),
+        None => "ready".into(),
+    };
+    [
+        index.name.clone(),
+        state,
+        snapshot
+            .and_then(|snapshot| snapshot.snapshot_id.clone())
+            .unwrap_or("-".into()),
+        snapshot.map_or("-".into(), |snapshot| {
+            format!("{:.1} s", snapshot.lag_ms as f64 / 1000.0)
+        }),
+        index.file_count.to_string(),
+        ByteSize(index.table_bytes).to_string(),
+        index.shard_count.to_string(),
+        format!(
+            "{} ({})",
+            index.segments.segment_count,
+            ByteSize(index.segments.segment_bytes)
+        ),
+    ]
+}
+
+fn write_notices(output: &mut impl Write, index: &IndexStatus) -> io::Result<()> {
+    if let Some(progress) = &index.progress {
+        let estimate = progress
+            .estimated_remaining_seconds
+            .map_or(String::new(), |seconds| {
+                format!(
+                    ", about {} left",
+                    humantime::format_duration(Duration::from_secs(seconds))
+                )
+            });
+        writeln!(
+            output,
+            "\n{}: indexed {} of {}{estimate}",
+            index.name,
+            ByteSize(progress.completed_bytes),
+            ByteSize(progress.total_bytes)
+        )?;
+    }
+    if let Some(blocked) = &index.blocked {
+        writeln!(
+            output,
+            "\n{}: blocked ({}): {}",
+            index.name, blocked.reason, blocked.message
+        )?;
+        if let Some(file) = &blocked.file {
+            writeln!(output, "  file: {file}")?;
+        }
+    }
+    Ok(())
 }

@@ -1,0 +1,43 @@
+//! The options of commands that call a running cluster.
+
+use std::path::PathBuf;
+
+use anyhow::Context;
+use lakeseek_client::{Client, ClientConfig};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Connection")]
+pub struct ConnectionArguments {
+    /// A node or a load balancer. Separate several with commas.
+    #[arg(
+        long = "url",
+        env = "LAKESEEK_URL",
+        value_name = "URL",
+        value_delimiter = ',',
+        default_value = "http://127.0.0.1:7480"
+    )]
+    urls: Vec<String>,
+    /// The bearer token. The environment variable keeps it out of the process list.
+    #[arg(long, env = "LAKESEEK_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// PEM certificates to trust instead of the system's roots.
+    #[arg(long, env = "LAKESEEK_CA_FILE", value_name = "FILE")]
+    ca_file: Option<PathBuf>,
+}
+
+impl ConnectionArguments {
+    pub fn create_client(self) -> anyhow::Result<Client> {
+        let ca_certificates_pem = (self.ca_file)
+            .map(|path| {
+                std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))
+            })
+            .transpose()?;
+        Ok(Client::new(ClientConfig {
+            bearer_token: self.token,
+            ca_certificates_pem,
+            // Discovering the nodes costs more than it saves on one request.
+            routing: false,
+            ..ClientConfig::new(self.urls)
+        })?)
+    }
+}

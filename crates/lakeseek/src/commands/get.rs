@@ -1,0 +1,249 @@
+//! `lakeseek get`: one lookup.
+//!
+//! Standard output has only the rows, in the chosen format. For `table` and `csv`, the snapshot
+//! and the explanation go to standard error.
+
+use std::io::{self, BufWriter, Write};
+
+use lakeseek_client::{Columns, Format, KeyText, LookupRequest, Order};
+use lakeseek_types::wire::{Explain, ExplainRead, RowsResponse};
+use serde_json::Value;
+
+use super::connection::ConnectionArguments;
+use crate::text_table::write_table;
+
+const TIMELINE_WIDTH: usize = 30;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The name of the index.
+    index: String,
+    /// A value of the index's key column.
+    #[arg(allow_negative_numbers = true)]
+    key: String,
+    /// Inclusive lower bound on the order column: an integer, a date or an RFC 3339 timestamp.
+    #[arg(long, allow_negative_numbers = true)]
+    from: Option<String>,
+    /// Exclusive upper bound on the order column.
+    #[arg(long, allow_negative_numbers = true)]
+    to: Option<String>,
+    /// Comma-separated column names [default: all].
+    #[arg(long)]
+    columns: Option<String>,
+    /// The direction of the order column [default: asc].
+    #[arg(long, value_parser = ["asc", "desc"])]
+    order: Option<String>,
+    /// Fetch one page of this many rows, plus ties [default: all rows].
+    #[arg(long)]
+    limit: Option<u64>,
+    /// Continue after an earlier page.
+    #[arg(long, allow_hyphen_values = true)]
+    cursor: Option<String>,
+    /// The output format.
+    #[arg(long, default_value = "table")]
+    format: OutputFormat,
+    /// Show the probe, each read and hedge, and their timing.
+    #[arg(long)]
+    explain: bool,
+    /// Refuse the lookup after this long.
+    #[arg(long, default_value = "5s")]
+    timeout: humantime::Duration,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum OutputFormat {
+    Table,
+    Json,
+    Csv,
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let (client, index) = (arguments.connection.create_client()?, &arguments.index);
+    let request = LookupRequest {
+        key: Some(KeyText(arguments.key)),
+        from: arguments.from,
+        to: arguments.to,
+        columns: arguments.columns.map(Columns::CommaSeparated),
+        order: (arguments.order.as_deref() == Some("desc")).then_some(Order::Desc),
+        limit: arguments.limit,
+        cursor: arguments.cursor,
+        explain: arguments.explain.then_some(true),
+        timeout_ms: Some(arguments.timeout.as_millis().try_into()?),
+        ..LookupRequest::default()
+    };
+    let response: RowsResponse = match request.limit {
+        Some(_) => client
+            .get_page(index, &request, Format::Json)
+            .await?
+            .decode_json()?,
+        None => client.get_json_rows(index, &request).await?,
+    };
+    if arguments.format == OutputFormat::Json {
+        return Ok(writeln!(
+            io::stdout(),
+            "{}",
+            serde_json::to_string(&response)?
+        )?);
+    }
+    // JSON objects are unordered, and an empty answer names no columns.
+    let mut column_names: Vec<String> = match &request.columns {
+        Some(columns) => columns.names().into_iter().map(String::from).collect(),
+        None => client
+            .get_index_status(index)
+            .await?
+            .schema
+            .into_iter()
+            .map(|column| column.name)
+            .collect(),
+    };
+    // The answer decides which columns exist, in case the schema changed in between.
+    if let Some(row) = response.rows.first() {
+        let ordered_names = std::mem::replace(&mut column_names, row.keys().cloned().collect());
+        column_names
+            .sort_by_cached_key(|name| ordered_names.iter().position(|other| other == name));
+    }
+    write_rows(
+        &mut BufWriter::new(io::stdout()),
+        arguments.format,
+        &column_names,
+        &response,
+    )?;
+    write_footer(&mut io::stderr(), &response)?;
+    Ok(())
+}
+
+fn write_rows(
+    output: &mut impl Write,
+    format: OutputFormat,
+    column_names: &[String],
+    response: &RowsResponse,
+) -> io::Result<()> {
+    let null_text = if format == OutputFormat::Csv {
+        ""
+    } else {
+        "null"
+    };
+    let rows = response.rows.iter().map(|row| {
+        column_names.iter().map(|name| match row.get(name) {
+            None | Some(Value::Null) => null_text.to_string(),
+            Some(Value::String(text)) => text.clone(),
+            Some(value) => value.to_string(),
+        })
+    });
+    if format == OutputFormat::Csv {
+        let mut writer = csv::Writer::from_writer(Vec::new());
+        writer.write_record(column_names)?;
+        for row in rows {
+            writer.write_record(row)?;
+        }
+        writer.flush()?;
+        output.write_all(writer.get_ref())?;
+    } else {
+        write_table(output, column_names, rows)?;
+    }
+    output.flush()
+}
+
+fn write_footer(output: &mut impl Write, response: &RowsResponse) -> io::Result<()> {
+    let snapshot = &response.snapshot;
+    writeln!(
+        output,
+        "\n{} {}, snapshot {}, lag {:.1} s",
+        response.row_count,
+        if response.row_count == 1 {
+            "row"
+        } else {
+            "rows"
+        },
+        snapshot.snapshot_id.as_deref().unwrap_or("none"),
+        snapshot.lag_ms as f64 / 1000.0
+    )?;
+    if let Some(reason) = &snapshot.stale_reason {
+        writeln!(output, "warning: this snapshot is stale ({reason})")?;
+    }
+    if let Some(cursor) = &response.next_cursor {
+        writeln!(output, "next page: --cursor {cursor}")?;
+    }
+    response
+        .explain
+        .as_ref()
+        .map_or(Ok(()), |explain| write_explanation(output, explain))
+}
+
+fn write_explanation(output: &mut impl Write, explain: &Explain) -> io::Result<()> {
+    let version_source = if explain.confirmed_version {
+        "confirmed with the index store"
+    } else {
+        "leased"
+    };
+    let hedge_count = explain
+        .reads
+        .iter()
+        .filter(|read| read.kind == "hedge")
+        .count();
+    let phases = [
+        (
+            "probe",
+            explain.probe_end_ms,
+            format!(
+                "shard: {}, entries: {}, version: {version_source}",
+                explain.shard, explain.entry_count
+            ),
+        ),
+        (
+            "read",
+            explain.read_end_ms,
+            format!(
+                "requests: {}, hedges among them: {hedge_count}",
+                explain.reads.len()
+            ),
+        ),
+        ("decode", explain.total_ms, String::new()),
+    ];
+    writeln!(output)?;
+    write_table(
+        output,
+        &["PHASE", "END MS", "DETAIL"],
+        phases.map(|(name, end_ms, detail)| [name.into(), format!("{end_ms:.1}"), detail]),
+    )?;
+    if explain.reads.is_empty() {
+        return Ok(());
+    }
+    let rows = explain.reads.iter().map(|read| {
+        [
+            read.kind.clone(),
+            draw_timeline(read, explain.total_ms),
+            format!("{:.1}", read.start_ms),
+            read.end_ms
+                .map_or("pending".into(), |end_ms| format!("{end_ms:.1}")),
+            read.offset.to_string(),
+            read.length.to_string(),
+            read.path.clone(),
+        ]
+    });
+    writeln!(output)?;
+    write_table(
+        output,
+        &[
+            "REQUEST",
+            "TIMELINE (# USED, - UNUSED)",
+            "START MS",
+            "END MS",
+            "OFFSET",
+            "BYTES",
+            "FILE",
+        ],
+        rows,
+    )
+}
+
+fn draw_timeline(read: &ExplainRead, total_ms: f64) -> String {
+    let to_column = |time_ms: f64| {
+        ((time_ms / total_ms * TIMELINE_WIDTH as f64) as usize).min(TIMELINE_WIDTH - 1)
+    };
+    let start_column = to_column(read.start_ms);
+    let length = to_column(read.end_ms.unwrap_or(total_ms)).saturating_sub(start_column) + 1;
+    " ".repeat(start_column) + &(if read.used { "#" } else { "-" }).repeat(length)
+}
