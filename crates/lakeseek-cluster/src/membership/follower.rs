@@ -111,10 +111,16 @@ impl Membership {
             .read_verified_record::<LeaderRecord>(LEADER_PATH);
         let (record, etag) = stored.await?;
         let now = self.context.now();
-        observation.take_if(|observation| observation.etag != etag);
-        let observation = observation.get_or_insert(LeaderObservation {
+        // A renewal restarts the wait, unless the holder is to be replaced although it is alive.
+        let is_preempting = record
+            .as_ref()
+            .is_some_and(|record| self.can_preempt(&record.holder));
+        let previous = observation
+            .take()
+            .filter(|previous| is_preempting || previous.etag == etag);
+        let observation = observation.insert(LeaderObservation {
             etag,
-            first_seen_at: now,
+            first_seen_at: previous.map_or(now, |previous| previous.first_seen_at),
         });
         let delay = self.compute_takeover_delay(record.as_ref(), is_first_election);
         if let Some(record) = record {

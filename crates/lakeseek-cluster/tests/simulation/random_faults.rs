@@ -134,7 +134,7 @@ fn answers_are_linearizable_under_faults_and_the_cluster_recovers() {
         std::env::var("LAKESEEK_SIMULATION_SEEDS").map_or(DEFAULT_SEEDS, |text| parse_seeds(&text));
     let thread_count = std::thread::available_parallelism()
         .map_or(1, usize::from)
-        .min(8);
+        .min(4);
     let failed_seeds: Vec<_> = std::thread::scope(|scope| {
         let spawn_worker = |offset| {
             let seeds = seeds.clone().skip(offset).step_by(thread_count);
@@ -154,9 +154,9 @@ fn answers_are_linearizable_under_faults_and_the_cluster_recovers() {
     );
 }
 
-/// These seeds depose a coordinator between a member list change and its publication.
+/// In these seeds, an indexer that is not the first candidate finds a serving node coordinating.
 #[test]
-fn deposed_coordinator_publishes_its_last_member_list() {
+fn regression_seeds_recover() {
     for seed in [415, 4348, 5743, 8158, 9753] {
         run_seed(seed);
     }

@@ -128,6 +128,23 @@ fn nodes_serve_join_and_report_lag_with_all_indexers_down() {
 }
 
 #[test]
+fn indexer_with_an_outdated_member_list_preempts_a_serving_coordinator() {
+    run_scenario(async |simulation, _| {
+        let last_candidate = (0..SERVING_NODE)
+            .max_by_key(|node| simulation.nodes[node].info.id)
+            .unwrap();
+        simulation.set_node_state(last_candidate, ProcessState::Paused);
+        (0..SERVING_NODE)
+            .filter(|node| *node != last_candidate)
+            .for_each(|node| simulation.kill_node(node));
+        sleep(Duration::from_secs(30)).await;
+        simulation.set_node_state(last_candidate, ProcessState::Running);
+        sleep(Duration::from_secs(6)).await;
+        assert_eq!(simulation.list_leaders(), [last_candidate]);
+    });
+}
+
+#[test]
 fn statuses_reach_the_leader_and_progress_reaches_a_partitioned_node() {
     run_scenario(async |simulation, leader| {
         let (leader_cluster, follower) = (
