@@ -85,10 +85,7 @@ pub(super) fn parse_manifest(
     })?;
     // An Avro file that is truncated between two blocks is still well-formed. Writers get lengths
     // or counts wrong, so only both together are evidence.
-    let expected = manifest
-        .added_file_count
-        .unwrap_or(0)
-        .saturating_add(manifest.existing_file_count.unwrap_or(0));
+    let expected = manifest.count_live_entries();
     if (entries.len() as i64) < expected && (bytes.len() as i64) < manifest.size_bytes {
         return Err(format!(
             "it has {} live entries, but the manifest list records {expected}",

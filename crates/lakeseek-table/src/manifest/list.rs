@@ -26,6 +26,15 @@ pub(crate) struct ManifestFile {
     pub existing_file_count: Option<i64>,
 }
 
+impl ManifestFile {
+    /// Returns a lower bound, because format version 1 can omit either count.
+    pub(super) fn count_live_entries(&self) -> i64 {
+        self.added_file_count
+            .unwrap_or(0)
+            .saturating_add(self.existing_file_count.unwrap_or(0))
+    }
+}
+
 pub(crate) async fn load_manifest_list(
     storage: &Storage,
     snapshot: Option<&Snapshot>,

@@ -19,8 +19,10 @@ pub(crate) use list::{ManifestFile, load_manifest_list};
 
 use crate::{TableError, TableState};
 
-/// The compressed bytes of the manifests that are loaded ahead of the consumer.
-const READ_AHEAD_BYTES: i64 = 32 << 20;
+/// Bounds the entries, of about 400 bytes each, that are decoded ahead of the consumer.
+const READ_AHEAD_ENTRY_COUNT: i64 = 100_000;
+/// Estimates the entry count of a manifest whose counts are not recorded.
+const COMPRESSED_ENTRY_BYTES: i64 = 100;
 const MAX_CONCURRENCY: i64 = 64;
 
 /// Loads and decodes `manifests` in parallel, and yields their live entries in order. Data files
@@ -31,11 +33,15 @@ pub(crate) fn stream_manifests(
     manifests: Vec<ManifestFile>,
     bounded_field_ids: Vec<i32>,
 ) -> BoxStream<'static, Result<(ManifestFile, Vec<ManifestEntry>), TableError>> {
-    let largest_bytes = manifests
+    let max_entry_count = manifests
         .iter()
-        .map(|manifest| manifest.size_bytes)
+        .map(|manifest| {
+            manifest
+                .count_live_entries()
+                .max(manifest.size_bytes / COMPRESSED_ENTRY_BYTES)
+        })
         .fold(1, i64::max);
-    let concurrency = (READ_AHEAD_BYTES / largest_bytes).clamp(2, MAX_CONCURRENCY);
+    let concurrency = (READ_AHEAD_ENTRY_COUNT / max_entry_count).clamp(2, MAX_CONCURRENCY);
     let context = (
         storage.clone(),
         state.partition_specs.clone(),

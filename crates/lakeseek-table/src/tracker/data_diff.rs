@@ -5,12 +5,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use hashbrown::HashTable;
 use lakeseek_types::FileId;
 
 use super::delete_index::{DeleteIndex, EqualityColumns};
 use super::diff::DiffContext;
 use super::state::{DataManifest, FileIdentity, TrackedFile};
+use super::unmatched::UnmatchedFiles;
 use crate::TableError;
 use crate::manifest::{ManifestEntry, ManifestFile, stream_manifests};
 
@@ -93,7 +93,10 @@ impl DataDiff {
         deletes: &ChangedDeletes<'_>,
         mut manifests: Vec<ManifestFile>,
     ) -> Result<(), TableError> {
-        let mut unmatched = UnmatchedFiles::new(context);
+        let removed_ids = context.removed_manifest_ids.iter();
+        let mut unmatched = UnmatchedFiles::new(
+            removed_ids.filter_map(|id| context.tracker.get_data_manifest(*id)),
+        );
         // Manifests that may carry indexed files come first and are read even past the limit.
         // Leaving such a file for a later diff would be correct, but would index it again.
         let is_only_additions = |manifest: &ManifestFile| manifest.existing_file_count == Some(0);
@@ -119,7 +122,7 @@ impl DataDiff {
                     identities.into_iter().zip(file_ids),
                     deletes,
                 );
-            } else if unmatched.indexes.is_empty() || is_only_additions(&manifest) {
+            } else if unmatched.is_empty() || is_only_additions(&manifest) {
                 break;
             }
         }
@@ -235,51 +238,4 @@ impl DataDiff {
         self.added_file_ids.end += 1;
         self.added_file_ids.end - 1
     }
-}
-
-/// The files of removed manifests that no new manifest has listed yet.
-struct UnmatchedFiles<'a> {
-    manifests: Vec<&'a [TrackedFile]>,
-    /// Manifest index and file index: 8 bytes instead of a copy of 24, for rewrites of all manifests.
-    indexes: HashTable<(u32, u32)>,
-}
-
-impl<'a> UnmatchedFiles<'a> {
-    fn new(context: &DiffContext<'a>) -> Self {
-        let removed = context
-            .removed_manifest_ids
-            .iter()
-            .filter_map(|id| context.tracker.get_data_manifest(*id));
-        let manifests: Vec<_> = removed.map(|manifest| &*manifest.files).collect();
-        let mut indexes = HashTable::with_capacity(manifests.iter().map(|files| files.len()).sum());
-        for (manifest_index, files) in (0..).zip(&manifests) {
-            for (file_index, file) in (0..).zip(*files) {
-                indexes.insert_unique(
-                    file.identity.attribute_hash,
-                    (manifest_index, file_index),
-                    |index| get_file(&manifests, *index).identity.attribute_hash,
-                );
-            }
-        }
-        Self { manifests, indexes }
-    }
-
-    fn take_file_id(&mut self, identity: FileIdentity) -> Option<FileId> {
-        let entry = self.indexes.find_entry(identity.attribute_hash, |index| {
-            get_file(&self.manifests, *index).identity == identity
-        });
-        let (index, _) = entry.ok()?.remove();
-        Some(get_file(&self.manifests, index).id)
-    }
-
-    fn into_file_ids(self) -> Vec<FileId> {
-        self.indexes
-            .into_iter()
-            .map(|index| get_file(&self.manifests, index).id)
-            .collect()
-    }
-}
-
-fn get_file(manifests: &[&[TrackedFile]], (manifest_index, file_index): (u32, u32)) -> TrackedFile {
-    manifests[manifest_index as usize][file_index as usize]
 }

@@ -15,6 +15,7 @@ mod encoding;
 mod retained;
 mod rollback;
 mod state;
+mod unmatched;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
