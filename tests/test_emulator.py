@@ -145,6 +145,19 @@ def test_unsupported_operation_leaves_the_object_unchanged(s3: Any) -> None:
     assert read_object(s3, "a") == b"1"
 
 
+def test_signatures_are_verified_on_request(s3: Any, emulator: Emulator) -> None:
+    key = "a b/+=~é"
+    emulator.send_control("PUT", "credentials", {"test": "test"})
+    s3.put_object(Bucket=BUCKET, Key=key, Body=b"123")
+    assert read_object(s3, key, Range="bytes=1-") == b"23"
+    assert s3.list_objects_v2(Bucket=BUCKET, Prefix=key)["KeyCount"] == 1
+    assert requests.get(f"{emulator.url}/{BUCKET}", timeout=60).status_code == 403
+    for key_id, code in [("test", "SignatureDoesNotMatch"), ("rotated", "InvalidAccessKeyId")]:
+        emulator.send_control("PUT", "credentials", {key_id: "rotated"})
+        with expect_error(code):
+            read_object(s3, key)
+
+
 def test_control_endpoint(s3: Any, emulator: Emulator) -> None:
     send_control = emulator.send_control
     s3.put_object(Bucket=BUCKET, Key="a", Body=b"123")

@@ -12,7 +12,7 @@ const MAX_DEFAULT_THREADS: usize = 8;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Arguments {
-    /// Address to listen on. Port 0 selects a free port. There is no authentication.
+    /// Address to listen on. Port 0 selects a free port. The control endpoint has no authentication.
     #[arg(long, value_name = "ADDRESS", default_value = "127.0.0.1:9000")]
     pub listen: SocketAddr,
     /// Directory that holds each object as the file BUCKET/KEY.
@@ -24,9 +24,17 @@ pub struct Arguments {
     /// Bucket to create unless it exists. Can be repeated.
     #[arg(long = "bucket", value_name = "NAME")]
     pub buckets: Vec<String>,
+    /// Test key that S3 requests must be signed with. Can be repeated [default: accept any].
+    #[arg(long = "credential", value_name = "ID:SECRET", value_parser = parse_credential)]
+    pub credentials: Vec<(String, String)>,
     /// Number of serving threads [default: one per core, at most 8].
     #[arg(long, value_name = "COUNT")]
     pub threads: Option<NonZeroUsize>,
+}
+
+fn parse_credential(text: &str) -> Result<(String, String), &'static str> {
+    let (id, secret) = text.split_once(':').ok_or("expected ID:SECRET")?;
+    Ok((id.to_owned(), secret.to_owned()))
 }
 
 /// Prints the endpoint URL as the first line of standard output, then serves until SIGINT or
@@ -42,6 +50,7 @@ pub async fn run(arguments: Arguments) -> Result<(), EmulatorError> {
         data_directory: arguments.data_directory,
         profile: LatencyProfile::load(&arguments.profile)?,
         buckets: arguments.buckets,
+        credentials: arguments.credentials.into_iter().collect(),
         thread_count: arguments.threads.map_or(default_threads, NonZeroUsize::get),
     })?;
     println!("{}", emulator.endpoint());

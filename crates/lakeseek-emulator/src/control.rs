@@ -29,6 +29,9 @@ fn route_request(state: &State, resource: &str, request: &Request) -> serde_json
             .add_rule(serde_json::from_slice(&request.body)?),
         ("DELETE", "faults") => state.faults.clear_rules(),
         ("DELETE", "held") => state.faults.release_replies(),
+        ("PUT", "credentials") => {
+            *state.s3.credentials.write() = serde_json::from_slice(&request.body)?
+        }
         ("PUT", "profile") => *state.profile.write() = parse_profile(&request.body)?,
         ("PUT", "requests") => state.recorder.start_log(),
         ("DELETE", "requests") => state.recorder.stop_log(),

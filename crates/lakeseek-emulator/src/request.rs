@@ -19,7 +19,8 @@ pub(crate) struct Request {
     pub path: String,
     pub body: Bytes,
     pub keep_alive: bool,
-    parameters: Vec<(String, String)>,
+    /// The decoded query string.
+    pub parameters: Vec<(String, String)>,
     head: String,
     /// The ranges of each header's name and value in `head`.
     headers: Vec<[Range<usize>; 2]>,
@@ -125,10 +126,6 @@ impl Request {
                 .split(',')
                 .any(|item| item.trim().eq_ignore_ascii_case(token))
         })
-    }
-
-    pub fn has_parameters(&self) -> bool {
-        !self.parameters.is_empty()
     }
 
     pub fn get_parameter(&self, name: &str) -> Option<&str> {

@@ -1,5 +1,6 @@
 //! Starts and stops the emulator, and controls it from the same process.
 
+use std::collections::HashMap;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
@@ -55,6 +56,8 @@ pub struct EmulatorConfig {
     pub profile: LatencyProfile,
     /// Buckets to create unless they exist.
     pub buckets: Vec<String>,
+    /// Secret keys by access key id. Unless it is empty, S3 requests must be signed with one.
+    pub credentials: HashMap<String, String>,
     pub thread_count: usize,
 }
 
@@ -66,6 +69,7 @@ impl EmulatorConfig {
             data_directory: data_directory.into(),
             profile: LatencyProfile::default(),
             buckets: Vec::new(),
+            credentials: HashMap::new(),
             thread_count: 2,
         }
     }
@@ -107,7 +111,7 @@ impl Emulator {
         };
         let store = Arc::new(Store::open(&config.data_directory).map_err(to_directory_error)?);
         let state = Arc::new(State {
-            s3: S3Service::new(store.clone()),
+            s3: S3Service::new(store.clone(), config.credentials),
             catalog: RestCatalog::open(store.clone()).map_err(to_directory_error)?,
             profile: RwLock::new(config.profile),
             faults: FaultInjector::default(),
@@ -184,6 +188,11 @@ impl Emulator {
 
     pub fn set_profile(&self, profile: LatencyProfile) {
         *self.state.profile.write() = profile;
+    }
+
+    /// Replaces [`EmulatorConfig::credentials`], as a key rotation does.
+    pub fn set_credentials(&self, credentials: HashMap<String, String>) {
+        *self.state.s3.credentials.write() = credentials;
     }
 
     /// Adds a rule after the existing ones. The first rule that selects a request applies.

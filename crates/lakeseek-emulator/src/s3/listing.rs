@@ -4,20 +4,16 @@ use std::sync::Arc;
 
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
-use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use percent_encoding::utf8_percent_encode;
 use serde_json::json;
 
+use super::signature::ENCODED_IN_PATH;
 use super::xml::{build_xml_response, format_timestamp};
 use super::{S3Error, S3Result};
 use crate::request::Request;
 use crate::store::{Object, Store};
 
 const MAX_PAGE_KEYS: usize = 1000;
-const ENCODED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC
-    .remove(b'/')
-    .remove(b'.')
-    .remove(b'-')
-    .remove(b'_');
 
 /// A key with its object, or a common prefix without one.
 type Item = (String, Option<Arc<Object>>);
@@ -35,7 +31,7 @@ pub(super) fn list_objects(store: &Store, bucket: &str, request: &Request) -> S3
 
     let encoding_type = request.get_parameter("encoding-type");
     let encode_key = |key: &str| match encoding_type {
-        Some(_) => utf8_percent_encode(key, ENCODED_CHARACTERS).to_string(),
+        Some(_) => utf8_percent_encode(key, ENCODED_IN_PATH).to_string(),
         None => key.to_owned(),
     };
     let (mut contents, mut common_prefixes) = (Vec::new(), Vec::new());

@@ -1,14 +1,17 @@
-//! The S3 API with path-style addressing. Signatures and checksums are not verified.
+//! The S3 API with path-style addressing. Checksums are not verified.
 
 mod listing;
 mod multipart;
 mod objects;
+mod signature;
 mod xml;
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use http::Method;
+use parking_lot::RwLock;
 use serde_json::json;
 
 use crate::request::Request;
@@ -32,6 +35,8 @@ type S3Result = Result<Response, S3Error>;
 pub(crate) struct S3Service {
     store: Arc<Store>,
     uploads: Uploads,
+    /// Secret keys by access key id.
+    pub credentials: RwLock<HashMap<String, String>>,
 }
 
 pub(crate) fn is_object_read(request: &Request) -> bool {
@@ -39,15 +44,19 @@ pub(crate) fn is_object_read(request: &Request) -> bool {
 }
 
 impl S3Service {
-    pub fn new(store: Arc<Store>) -> Self {
+    pub fn new(store: Arc<Store>, credentials: HashMap<String, String>) -> Self {
         Self {
             store,
             uploads: Uploads::default(),
+            credentials: RwLock::new(credentials),
         }
     }
 
     pub fn handle_request(&self, request: &Request) -> Response {
-        let is_unsupported = request.has_parameters()
+        if let Err(error) = signature::verify_signature(request, &self.credentials.read()) {
+            return error.into_response();
+        }
+        let is_unsupported = !request.parameters.is_empty()
             && UNSUPPORTED_SUBRESOURCES
                 .split(' ')
                 .any(|name| request.get_parameter(name).is_some());

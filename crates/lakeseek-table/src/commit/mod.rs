@@ -45,6 +45,9 @@ pub enum CommitError {
     #[error("file {0} is not live in the current snapshot")]
     FileNotLive(String),
     /// Plan the change again from the current snapshot.
+    #[error("the snapshot with read_sequence_number {read_sequence_number} was rolled back")]
+    RolledBack { read_sequence_number: i64 },
+    /// Plan the change again from the current snapshot.
     #[error("delete file {delete_path} was committed after data file {data_path} was read")]
     ConcurrentDelete {
         data_path: String,

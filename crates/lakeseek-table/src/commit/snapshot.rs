@@ -235,8 +235,9 @@ fn build_snapshot(
     summary: Summary,
     snapshot_id: i64,
 ) -> Result<Snapshot, CommitError> {
+    // Some servers accept only the conventional name, `snap-ID-ATTEMPT-UUID.avro`.
     let list_path = format!(
-        "{}/snap-{snapshot_id}-{}.avro",
+        "{}/snap-{snapshot_id}-0-{}.avro",
         metadata.metadata_location()?,
         uuid::Uuid::new_v4()
     );

@@ -23,6 +23,7 @@ pub(super) async fn validate_change(
     manifests: &[ManifestFile],
     change: &SnapshotChange,
 ) -> Result<HashSet<String>, CommitError> {
+    check_no_rollback(metadata, change)?;
     let removed_paths: HashSet<&str> = change.removed_paths.iter().map(String::as_str).collect();
     let mut missing_paths = removed_paths.clone();
     missing_paths.extend(list_referenced_paths(change));
@@ -56,6 +57,26 @@ pub(super) async fn validate_change(
     }
     check_unread_deletes(metadata, change, &unread_deletes, &removed_data)?;
     Ok(affected_manifests)
+}
+
+/// Fails if the snapshot that the writer read is no longer an ancestor of the current one, since
+/// the writer may have applied deletes that were rolled back.
+fn check_no_rollback(metadata: &TableMetadata, change: &SnapshotChange) -> Result<(), CommitError> {
+    let Some(read_sequence_number) = change.read_sequence_number else {
+        return Ok(());
+    };
+    let ancestors = std::iter::successors(metadata.current_snapshot(), |snapshot| {
+        metadata.snapshot_by_id(snapshot.parent_snapshot_id()?)
+    });
+    let mut sequence_numbers = ancestors
+        .take(metadata.snapshots().len())
+        .map(|snapshot| snapshot.sequence_number());
+    match sequence_numbers.find(|&number| number <= read_sequence_number) {
+        Some(number) if number < read_sequence_number => Err(CommitError::RolledBack {
+            read_sequence_number,
+        }),
+        _ => Ok(()),
+    }
 }
 
 /// The data files to which the change's position deletes refer, except those that it adds.

@@ -134,6 +134,34 @@ async fn conflicting_changes_never_revive_deleted_rows() {
 }
 
 #[tokio::test]
+async fn rewrite_of_a_rolled_back_snapshot_is_refused() {
+    let lake = Lake::start_sqlite().await;
+    let mut table = lake.create_table().await;
+    let original = append_rows(&mut table, 0..10).await;
+    let reference = SnapshotReference::new(
+        table.metadata().current_snapshot_id().unwrap(),
+        SnapshotRetention::branch(None, None, None),
+    );
+    let delete = upload_position_delete(&table, &original, 0).await;
+    commit_file(&mut table, &delete).await;
+    let rewrite = plan_rewrite(&table, &[&original], &upload_rows(&table, 1..10).await);
+    let rollback = TableUpdate::SetSnapshotRef {
+        ref_name: "main".to_owned(),
+        reference,
+    };
+    assert!(
+        table
+            .try_update_metadata(Vec::new(), vec![rollback])
+            .await
+            .unwrap()
+    );
+    assert!(matches!(
+        table.commit(&rewrite).await,
+        Err(CommitError::RolledBack { .. })
+    ));
+}
+
+#[tokio::test]
 async fn metadata_stays_small_over_many_commits() {
     for lake in Lake::start_each_kind().await {
         let mut table = lake.create_table().await;
