@@ -185,6 +185,24 @@ fn statuses_reach_the_leader_and_progress_reaches_a_partitioned_node() {
 }
 
 #[test]
+fn node_that_cannot_reach_any_relay_falls_back_to_the_store() {
+    Simulation::run(0, async |simulation| {
+        simulation.add_nodes(1, Roles::ALL);
+        simulation.add_nodes(39, SERVE_ONLY);
+        simulation.start_node(40, u64::MAX, SERVE_ONLY);
+        simulation.wait_until_stable().await;
+        simulation
+            .world
+            .conditions
+            .lock()
+            .blocked_links
+            .extend((0..40).map(|peer| (40, peer)));
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(count_refusals(simulation), 0);
+    });
+}
+
+#[test]
 fn publisher_is_fenced_by_its_successor_and_rejects_unallocated_versions() {
     Simulation::run(0, async |simulation| {
         simulation.add_nodes(1, SERVE_ONLY);

@@ -1,0 +1,29 @@
+# Membership, election and RPC
+
+## Problem
+
+1,000 nodes need a member list and a leader without work that grows with nodes squared. Nodes must be able to join while all indexers are down, and probes need a cheap, authenticated transport.
+
+## Membership
+
+| Option | Cost at 1,000 nodes | Result |
+|---|---|---|
+| One store object per node, renewed each second | 1,000 PUT/s, $18 an hour (extrapolated) | Not built |
+| Gossip | A second protocol to secure and simulate | Not built |
+| **Heartbeats to the holder of the leader object** | 1,550 calls/s at the leader and 1.5 PUT/s (simulated); 11-12% of a core (measured) | Chosen |
+
+The measurement ran 1,000 `Cluster` instances in one process over loopback TLS with an in-memory store, the leader on a thread of its own, and a commit every 5 s: 11.9%, 10.8% and 10.9% in three 15 s periods, on a busy machine. All had joined after 2.8 s. It excludes indexing.
+
+Replies carry changes to the list. A list is named by a digest of its content: with a counter, a new leader would have had to send the whole list to every node. A serving node holds the leader object while no indexer does, which reuses all the code instead of adding a second way to join.
+
+## RPC
+
+Plain TCP with a challenge on loopback and TLS elsewhere would have meant two paths, with the less tested one in production. TLS is therefore always on. A call with a 1 KiB reply takes 22.4-23.7 µs for both ends on one thread, 4.5-5.1 µs with 8 in flight and 2.9-3.6 µs with 64 (measured, three runs, `examples/rpc_cost.rs`). Plain TCP was not measured.
+
+All nodes share one certificate. A certificate authority would add nothing, since every node could read its key too.
+
+## What the simulation found
+
+The first 300 seeds passed. Of 10,000, five never converged after the faults ended; none gave a wrong answer.
+
+The first guess was that a deposed coordinator had not published its last list change. That gap was real, but closing it fixed none of the five. Replaying them showed the cause: candidates wait 500 ms per rank, and every renewal of the leader object restarted the wait. An indexer that ranked third or later in an outdated list therefore never replaced a serving node that renewed every second, and indexing would have stayed down. A candidate that preempts a live holder now keeps its timer.
