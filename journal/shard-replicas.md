@@ -2,7 +2,7 @@
 
 ## Problem
 
-A version arrives every 5 s. A probe may touch at most 8 segments, must answer for exactly its version, and must survive the loss of any replica. PUTs and LISTs cost 12 times as much as GETs. All figures here are arithmetic (extrapolated).
+A version arrives every 5 s. A probe may touch at most 8 segments, must answer for exactly its version, and must survive the loss of any replica. PUTs and LISTs cost 12 times as much as GETs. The cost figures are arithmetic (extrapolated).
 
 ## Committing merges
 
@@ -37,3 +37,7 @@ A missing object is usually a race with a merge or with delta collection. It is 
 The first replica is random. The next is asked at once after a failure, or after 3 times the mean round trip (2 to 50 ms). There is no list of suspected nodes: a paused replica costs a third of its shard's remote probes one hedge delay, which is small beside a 15 to 40 ms storage read. The index store is tried when all replicas have failed, or in parallel after 200 ms. An earlier fallback would add GETs exactly when the cluster is overloaded.
 
 A store probe merges all segments up to 1 MiB into one, but reads each larger one separately. So it can exceed 8 segments while a backfill's deltas are unmerged, and `lakeseek_probe_segments_max` shows that.
+
+## First run under faults
+
+Measured once, with a development build: `bench main` on 5 nodes with 20,000 listeners, 200 lookups/s for 100 s, equality deletes and `purge_deadline = "80s"`. One node lost its disk, one was paused for 20 s, and the leader was restarted. Of 21,022 checked answers none was wrong, no lookup was refused, and p99 was 55.6 ms.
