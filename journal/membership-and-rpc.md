@@ -26,4 +26,4 @@ All nodes share one certificate. A certificate authority would add nothing, sinc
 
 The first 300 seeds passed. Of 10,000, five never converged after the faults ended; none gave a wrong answer.
 
-The first guess was that a deposed coordinator had not published its last list change. That gap was real, but closing it fixed none of the five. Replaying them showed the cause: candidates wait 500 ms per rank, and every renewal of the leader object restarted the wait. An indexer that ranked third or later in an outdated list therefore never replaced a serving node that renewed every second, and indexing would have stayed down. A candidate that preempts a live holder now keeps its timer.
+The first guess was that a deposed coordinator had not published its last list change. That gap was real, but closing it fixed none of the five. Replaying them showed the cause: candidates wait 500 ms per rank, and every renewal of the leader object restarted the wait. An indexer that ranked third or later in an outdated list therefore never replaced a serving node that renewed every second, and indexing would have stayed down. A candidate that preempts a live holder now keeps its timer, and all 10,000 seeds pass.
