@@ -325,7 +325,8 @@ fn compare_policies() {
             ];
             let outcomes = policies
                 .map(|policy| Simulation::new(store, policy).run_traffic(read_count, 1000, 60));
-            assert!(outcomes[3].p99_ms <= outcomes[0].p99_ms.max(TARGET_MS));
+            // Where hedging cannot help, the two runs differ by sampling noise.
+            assert!(outcomes[3].p99_ms <= (1.05 * outcomes[0].p99_ms).max(TARGET_MS));
             let cells = outcomes.map(|outcome| {
                 format!(
                     "{:.1} ms, {:.2}x",

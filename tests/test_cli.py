@@ -1,0 +1,79 @@
+"""The get, status and local-cluster commands."""
+
+import csv
+import json
+import os
+import re
+import signal
+import subprocess
+
+import pytest
+import requests
+import tomli_w
+from harness.lake import assert_same_rows, generate_history, group_json_rows
+from harness.processes import BINARY, run_command, wait_until
+
+
+@pytest.fixture
+def table(lake):
+    table = lake.create_table()
+    table.append(generate_history(1, 2_000))
+    return table
+
+
+def run_get(url, *arguments, index="history", key=5, check=True):
+    return run_command("get", index, key, "--url", url, "--timeout=60s", *arguments, check=check)
+
+
+def test_get_and_status(lake, table, start_cluster):
+    url = start_cluster(lake.build_config()).nodes[0].url
+    expected = group_json_rows(table.scan().to_arrow())[5]
+    snapshot_id = str(table.current_snapshot().snapshot_id)
+
+    assert_same_rows(json.loads(run_get(url, "--format=json").stdout)["rows"], expected)
+    lines = run_get(url, "--format=csv", "--columns=track_id,played_at").stdout.splitlines()
+    assert lines[0] == "track_id,played_at"
+    assert sorted(row["played_at"] for row in csv.DictReader(lines)) == sorted(
+        row["played_at"] for row in expected
+    )
+
+    result = run_get(url, "--explain", "--limit=3")
+    print(result.stdout, result.stderr)
+    assert result.stdout.splitlines()[0].split() == [field.name for field in table.schema().fields]
+    assert all(text in result.stderr for text in [snapshot_id, "--cursor", "primary", ".parquet"])
+    assert "\n0 rows" in run_get(url, key=-987654321).stderr
+
+    result = run_get(url, index="absent", check=False)
+    assert (result.returncode, result.stdout) == (1, "")
+    assert "404" in result.stderr
+
+    status = run_command("status", "--url", url).stdout
+    print(status)
+    assert url in status
+    assert re.search(rf"history +ready +{snapshot_id}", status)
+
+
+def test_local_cluster_survives_a_killed_node_and_stops_the_rest(lake, table, tmp_path):
+    config_path = tmp_path / "lakeseek.toml"
+    config_path.write_text(tomli_w.dumps(lake.build_config()))
+    command = [BINARY, "local-cluster", "--config", config_path, "--nodes=3", "--base-port=0"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            lines = [process.stdout.readline() for _ in range(3)]
+            urls = [re.search(r"http://[^,]+", line)[0] for line in lines]
+            process_ids = [int(re.search(r"pid (\d+)", line)[1]) for line in lines]
+            wait_until(
+                lambda: all(requests.get(f"{url}/ready", timeout=60).ok for url in urls),
+                "readiness",
+            )
+            os.kill(process_ids[0], signal.SIGKILL)
+            expected = group_json_rows(table.scan().to_arrow())[5]
+            for _ in range(10):
+                answer = json.loads(run_get(",".join(urls), "--format=json").stdout)
+                assert_same_rows(answer["rows"], expected)
+        finally:
+            process.terminate()
+    assert process.returncode == 0
+    for process_id in process_ids:
+        with pytest.raises(ProcessLookupError):
+            os.kill(process_id, 0)
