@@ -156,6 +156,7 @@ pub(crate) fn encode_directory(group: &PagedRowGroup) -> Bytes {
         if let Some(range) = &column.dictionary {
             write_range(&mut output, range);
         }
+        output.write_varint(column.fallback_run_count);
         output.write_varint(column.pages.len() as u64);
         let mut previous_row_count = group.row_count;
         for page in &column.pages {
@@ -181,6 +182,7 @@ pub(crate) fn decode_directory(bytes: &[u8], first_row: u64) -> Result<PagedRowG
         let dictionary = (input.read_u8()? != 0)
             .then(|| read_range(input))
             .transpose()?;
+        let fallback_run_count = input.read_varint()?;
         let mut page_row_count = row_count;
         let pages = input.read_list(|input| {
             page_row_count = input.read_difference(page_row_count)?;
@@ -189,7 +191,11 @@ pub(crate) fn decode_directory(bytes: &[u8], first_row: u64) -> Result<PagedRowG
                 row_count: page_row_count,
             })
         })?;
-        Ok(ColumnPages { dictionary, pages })
+        Ok(ColumnPages {
+            dictionary,
+            fallback_run_count,
+            pages,
+        })
     })?;
     Ok(PagedRowGroup {
         first_row,

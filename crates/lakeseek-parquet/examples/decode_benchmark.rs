@@ -227,6 +227,17 @@ async fn measure_lookups(file: &Bytes) -> Result<()> {
         decompress_samples[pass] = time_lookups(&lookups, &mut decompress_pages)?;
         ordinary_samples[pass] = time_lookups(&lookups, read_ordinary)?;
     }
+    let lengths = || {
+        lookups
+            .iter()
+            .flat_map(|lookup| &lookup.buffers)
+            .map(Bytes::len)
+    };
+    let mean_range_count = lengths().count() as f64 / lookups.len() as f64;
+    println!(
+        "  per key: {mean_range_count:.1} ranges, {} bytes",
+        lengths().sum::<usize>() / lookups.len()
+    );
     print_samples("decode, us", decode_samples);
     print_samples("decompress whole pages, us", decompress_samples);
     print_samples("ordinary reader, us", ordinary_samples);

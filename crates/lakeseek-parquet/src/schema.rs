@@ -24,6 +24,8 @@ use crate::format::thrift;
 const FORMAT_VERSION: u8 = 1;
 /// Bounds recursion over the schema, and keeps levels within a byte.
 const MAX_SCHEMA_DEPTH: usize = 100;
+/// Bounds the memory of null rows, which occupy a full value in Arrow and nothing in the file.
+const MAX_FIXED_LENGTH_BYTES: i32 = 64 << 10;
 /// The Thrift field header of `FileMetaData.schema`.
 const SCHEMA_FIELD_HEADER: u8 = 2 << 4 | thrift::LIST;
 
@@ -235,6 +237,16 @@ fn normalize_type(node: &TypePtr) -> Result<TypePtr> {
                 .with_id(basic_info.has_id().then(|| basic_info.id()))
                 .with_logical_type(Some(timestamp))
                 .build()?
+        }
+        &Type::PrimitiveType {
+            physical_type: PhysicalType::FIXED_LEN_BYTE_ARRAY,
+            type_length,
+            ..
+        } if type_length > MAX_FIXED_LENGTH_BYTES => {
+            return Err(decode_error!(
+                Unsupported,
+                "a fixed length of {type_length} bytes, above {MAX_FIXED_LENGTH_BYTES}"
+            ));
         }
         Type::PrimitiveType { .. } => return Ok(node.clone()),
     };

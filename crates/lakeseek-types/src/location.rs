@@ -85,6 +85,9 @@ pub struct PagedRowGroup {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ColumnPages {
     pub dictionary: Option<ByteRange>,
+    /// How many trailing items of `pages` do not use `dictionary`, because the writer fell back to
+    /// another encoding.
+    pub fallback_run_count: u64,
     /// In row order; the row counts add up to the row group's.
     pub pages: Vec<PageRun>,
 }

@@ -80,6 +80,7 @@ pub fn create_paged_location(rng: &mut SmallRng, first_row: u64, row_count: u64)
     };
     let create_column = |column_index| ColumnPages {
         dictionary: (column_index < 10).then(&mut create_range),
+        fallback_run_count: u64::from(column_index < 3),
         pages: (0..row_count)
             .step_by(20_000)
             .map(|row| PageRun {

@@ -1,13 +1,15 @@
 //! On-demand page decompression into reused buffers.
 //!
 //! Decoders ask a [`PageData`] for the prefix that they need. A page of which nothing is needed
-//! is never decompressed, and a large zstd page is decompressed only up to that prefix.
+//! is never decompressed, and a Snappy or large zstd page is decompressed only up to that prefix.
 
+mod snappy;
 mod whole_page;
 
 use zstd::zstd_safe::{self, DCtx, InBuffer, OutBuffer, ResetDirective};
 
 use crate::error::{DecodeError, Result, decode_error, ensure_valid};
+use crate::format::reader::ByteReader;
 
 /// zstd decodes whole blocks, so a prefix of a page of this size saves nothing.
 const ZSTD_BLOCK_BYTES: usize = 128 << 10;
@@ -15,6 +17,8 @@ const ZSTD_BLOCK_BYTES: usize = 128 << 10;
 const MIN_STEP_BYTES: usize = 4 << 10;
 /// The most progress of one step, so that a corrupt size cannot allocate ahead of real output.
 const MAX_STEP_BYTES: usize = 2 << 20;
+/// Neither LZ4 nor Snappy can exceed this compression ratio.
+const MAX_BLOCK_RATIO: usize = 255;
 
 /// The discriminants are the specification's codec ids.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -124,6 +128,21 @@ impl PageData<'_> {
         Ok(&self.buffer.output[self.start..self.buffer.output_length])
     }
 
+    /// Returns the first `length` bytes, followed by any number of meaningless bytes.
+    #[inline]
+    pub fn get_padded_prefix(&mut self, length: usize) -> Result<&[u8]> {
+        self.get_prefix(length)?;
+        Ok(&self.get_storage()[self.start..])
+    }
+
+    #[inline]
+    fn get_storage(&self) -> &[u8] {
+        match self.codec {
+            Codec::Uncompressed => self.input,
+            _ => &self.buffer.output,
+        }
+    }
+
     #[inline]
     pub fn get_all(&mut self) -> Result<&[u8]> {
         self.get_prefix(self.end - self.start)
@@ -135,10 +154,7 @@ impl PageData<'_> {
         self.get_prefix(length)?;
         let range = self.start..self.start + length;
         self.start = range.end;
-        Ok(match self.codec {
-            Codec::Uncompressed => &self.input[range],
-            _ => &self.buffer.output[range],
-        })
+        Ok(&self.get_storage()[range])
     }
 
     /// Returns the little-endian 32-bit length at `offset`.
@@ -167,6 +183,7 @@ impl PageData<'_> {
                 .min(self.end);
             self.buffer.output_length = match self.codec {
                 Codec::Zstd => self.decompress_zstd(target_length)?,
+                Codec::Snappy => self.decompress_snappy(target_length)?,
                 codec => {
                     whole_page::decompress(codec, self.input, &mut self.buffer.output, self.end)?;
                     self.end
@@ -174,6 +191,21 @@ impl PageData<'_> {
             };
         }
         Ok(())
+    }
+
+    /// Decompresses at least `target_length` bytes and returns the count.
+    fn decompress_snappy(&mut self, target_length: usize) -> Result<usize> {
+        let buffer = &mut *self.buffer;
+        let mut reader = ByteReader::new(&self.input[buffer.input_offset..]);
+        if buffer.input_offset == 0 {
+            check_length(reader.read_count()?, self.end)?;
+            check_block_ratio(self.input, self.end)?;
+        }
+        let output = reserve_output(&mut buffer.output, self.end + snappy::SLACK_BYTES);
+        let length =
+            snappy::decompress_until(&mut reader, output, buffer.output_length, target_length)?;
+        buffer.input_offset = self.input.len() - reader.remaining.len();
+        Ok(length)
     }
 
     /// Decompresses at least `target_length` bytes, of any number of frames, and returns the count.
@@ -212,6 +244,16 @@ impl PageData<'_> {
         buffer.input_offset = input.pos;
         Ok(target_length)
     }
+}
+
+/// Rejects a stated `length` that LZ4 or Snappy data cannot have, before it is allocated.
+fn check_block_ratio(input: &[u8], length: usize) -> Result<()> {
+    let input_length = input.len();
+    ensure_valid!(
+        length <= input_length * MAX_BLOCK_RATIO,
+        "{input_length} bytes cannot decompress to {length} bytes"
+    );
+    Ok(())
 }
 
 fn check_length(actual_length: usize, expected_length: usize) -> Result<()> {

@@ -3,21 +3,14 @@
 use std::fmt::Display;
 use std::io::Read;
 
-use super::{Codec, check_length, reserve_output};
-use crate::error::{Result, decode_error, ensure_valid};
-
-/// Neither LZ4 nor Snappy can exceed this compression ratio.
-const MAX_BLOCK_RATIO: usize = 255;
+use super::{Codec, check_block_ratio, check_length, reserve_output};
+use crate::error::{Result, decode_error};
 
 /// Decompresses `input` into the first `length` bytes of `output`.
 pub fn decompress(codec: Codec, input: &[u8], output: &mut Vec<u8>, length: usize) -> Result<()> {
     match codec {
         Codec::Gzip => read_stream(flate2::bufread::MultiGzDecoder::new(input), output, length),
         Codec::Brotli => read_stream(brotli::Decompressor::new(input, 4096), output, length),
-        Codec::Snappy => {
-            let output = reserve_block(input, output, length)?;
-            check_result(snap::raw::Decoder::new().decompress(input, output), length)
-        }
         Codec::Lz4Raw => decompress_lz4_block(input, reserve_block(input, output, length)?),
         Codec::Lz4 => {
             if decompress_lz4_hadoop(input, reserve_block(input, output, length)?).is_some() {
@@ -26,16 +19,14 @@ pub fn decompress(codec: Codec, input: &[u8], output: &mut Vec<u8>, length: usiz
             read_stream(lz4_flex::frame::FrameDecoder::new(input), output, length)
                 .or_else(|_| decompress(Codec::Lz4Raw, input, output, length))
         }
-        Codec::Uncompressed | Codec::Zstd => unreachable!("{codec:?} is handled by PageData"),
+        Codec::Uncompressed | Codec::Snappy | Codec::Zstd => {
+            unreachable!("{codec:?} is handled by PageData")
+        }
     }
 }
 
 fn reserve_block<'a>(input: &[u8], output: &'a mut Vec<u8>, length: usize) -> Result<&'a mut [u8]> {
-    let input_length = input.len();
-    ensure_valid!(
-        length <= input_length * MAX_BLOCK_RATIO,
-        "{input_length} bytes cannot decompress to {length} bytes"
-    );
+    check_block_ratio(input, length)?;
     Ok(reserve_output(output, length))
 }
 

@@ -6,12 +6,12 @@ use arrow::array::{
     ArrayRef, BinaryArray, BooleanArray, FixedSizeBinaryArray, PrimitiveArray, StringArray,
     downcast_primitive,
 };
-use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer};
+use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer};
 use arrow::datatypes::{ArrowNativeType, DataType};
 
 use super::leaf::LeafData;
-use crate::encoding::BinaryValues;
 use crate::encoding::values::Values;
+use crate::encoding::{BinaryValues, pack_bits};
 use crate::error::{DecodeError, Result, decode_error, ensure_valid};
 
 /// Returns whether [`build_array`] handles `data_type`. All of Iceberg's primitive types qualify.
@@ -39,64 +39,63 @@ pub fn is_supported(data_type: &DataType) -> bool {
 
 pub fn build_array(data_type: &DataType, leaf: LeafData) -> Result<ArrayRef> {
     let levels = leaf.definition_levels;
-    let nulls = (leaf.values.len() < levels.len()).then(|| {
-        NullBuffer::new(BooleanBuffer::collect_bool(levels.len(), |index| {
-            levels[index] > 0
-        }))
-    });
+    let nulls = (leaf.values.len() < levels.len()).then(|| NullBuffer::new(pack_bits(levels)));
     if let DataType::Decimal128(..) = data_type {
-        return build_primitive(data_type, convert_decimals(leaf.values)?, levels, nulls);
+        return build_primitive(data_type, convert_decimals(leaf.values)?, nulls);
     }
     match leaf.values {
-        Values::Bits32(values) => build_primitive(data_type, values, levels, nulls),
-        Values::Bits64(values) => build_primitive(data_type, values, levels, nulls),
-        Values::Binary(values) => build_binary(data_type, values, levels, nulls),
-        Values::Boolean(mut values) => {
-            insert_null_slots(&mut values, levels);
-            let values = BooleanBuffer::collect_bool(values.len(), |index| values[index]);
+        Values::Bits32(values) => build_primitive(data_type, values, nulls),
+        Values::Bits64(values) => build_primitive(data_type, values, nulls),
+        Values::Binary(values) => build_binary(data_type, values, nulls),
+        Values::Boolean(values) => {
+            let values = pack_bits(&insert_null_slots(values, 1, nulls.as_ref()));
             Ok(Arc::new(BooleanArray::new(values, nulls)))
         }
     }
 }
 
-/// Moves each non-null value to its row's index, and fills the other rows with the default.
-fn insert_null_slots<T: Copy + Default>(values: &mut Vec<T>, levels: &[u8]) {
-    let mut value_count = values.len();
-    if value_count >= levels.len() {
-        return;
+/// Inserts `slot_length` default items into `values` for each null row.
+fn insert_null_slots<T: Copy + Default>(
+    values: Vec<T>,
+    slot_length: usize,
+    nulls: Option<&NullBuffer>,
+) -> Vec<T> {
+    let Some(nulls) = nulls else { return values };
+    let (mut slots, mut offset) = (vec![T::default(); nulls.len() * slot_length], 0);
+    for (start, end) in nulls.valid_slices() {
+        let length = (end - start) * slot_length;
+        slots[start * slot_length..][..length].copy_from_slice(&values[offset..][..length]);
+        offset += length;
     }
-    values.resize(levels.len(), T::default());
-    for (index, &level) in levels.iter().enumerate().rev() {
-        value_count -= usize::from(level);
-        values[index] = if level > 0 {
-            values[value_count]
-        } else {
-            T::default()
-        };
-    }
+    slots
 }
 
 /// Inserts an empty value for each null row.
-fn insert_null_offsets(offsets: &mut Vec<i32>, levels: &[u8]) {
-    let mut value_count = offsets.len() - 1;
-    offsets.resize(levels.len() + 1, 0);
-    for (index, &level) in levels.iter().enumerate().rev() {
-        offsets[index + 1] = offsets[value_count];
-        value_count -= usize::from(level);
+fn insert_null_offsets(offsets: Vec<i32>, nulls: Option<&NullBuffer>) -> Vec<i32> {
+    let Some(nulls) = nulls else { return offsets };
+    let (mut row_offsets, mut value_index) = (Vec::with_capacity(nulls.len() + 1), 0);
+    for (start, end) in nulls.valid_slices() {
+        row_offsets.resize(start, offsets[value_index]);
+        row_offsets.extend_from_slice(&offsets[value_index..][..end - start]);
+        value_index += end - start;
     }
+    row_offsets.resize(nulls.len() + 1, offsets[value_index]);
+    row_offsets
 }
 
 fn build_primitive<T: ArrowNativeType>(
     data_type: &DataType,
-    mut values: Vec<T>,
-    levels: &[u8],
+    values: Vec<T>,
     nulls: Option<NullBuffer>,
 ) -> Result<ArrayRef> {
     if data_type.primitive_width() != Some(size_of::<T>()) {
         return Err(make_type_error(data_type));
     }
-    insert_null_slots(&mut values, levels);
-    wrap_primitive(data_type, Buffer::from_vec(values), nulls)
+    wrap_primitive(
+        data_type,
+        Buffer::from_vec(insert_null_slots(values, 1, nulls.as_ref())),
+        nulls,
+    )
 }
 
 fn wrap_primitive(
@@ -120,39 +119,32 @@ fn wrap_primitive(
 
 fn build_binary(
     data_type: &DataType,
-    mut values: BinaryValues,
-    levels: &[u8],
+    values: BinaryValues,
     nulls: Option<NullBuffer>,
 ) -> Result<ArrayRef> {
-    if nulls.is_some() {
-        insert_null_offsets(&mut values.offsets, levels);
-    }
     if let &DataType::FixedSizeBinary(length) = data_type {
-        let data = match nulls {
-            Some(_) => pad_values(&values, length as usize),
-            None => values.data,
-        };
+        let data = insert_null_slots(values.data, length as usize, nulls.as_ref());
         return Ok(Arc::new(FixedSizeBinaryArray::try_new(
             length,
             data.into(),
             nulls,
         )?));
     }
-    let (offsets, data) = (OffsetBuffer::new(values.offsets.into()), values.data.into());
+    let offsets = OffsetBuffer::new(insert_null_offsets(values.offsets, nulls.as_ref()).into());
+    let array = BinaryArray::try_new(offsets, values.data.into(), nulls)?;
     match data_type {
-        DataType::Utf8 => Ok(Arc::new(StringArray::try_new(offsets, data, nulls)?)),
-        DataType::Binary => Ok(Arc::new(BinaryArray::try_new(offsets, data, nulls)?)),
+        DataType::Binary => Ok(Arc::new(array)),
+        DataType::Utf8 if array.values().is_ascii() => {
+            let (offsets, data, nulls) = array.into_parts();
+            // SAFETY: `BinaryArray::try_new` checked the offsets and nulls, and every part of
+            // ASCII data is valid UTF-8.
+            Ok(Arc::new(unsafe {
+                StringArray::new_unchecked(offsets, data, nulls)
+            }))
+        }
+        DataType::Utf8 => Ok(Arc::new(StringArray::try_from_binary(array)?)),
         _ => Err(make_type_error(data_type)),
     }
-}
-
-/// Concatenates `values`, replacing empty ones by `length` zeros.
-fn pad_values(values: &BinaryValues, length: usize) -> Vec<u8> {
-    let mut data = vec![0; (values.offsets.len() - 1) * length];
-    for (slot, value) in data.chunks_mut(length).zip(values.iter()) {
-        slot[..value.len()].copy_from_slice(value);
-    }
-    data
 }
 
 fn convert_decimals(values: Values) -> Result<Vec<i128>> {

@@ -7,9 +7,9 @@ use parquet::basic::Type as PhysicalType;
 use crate::compression::{Codec, PageBuffer};
 use crate::encoding::levels::DataPage;
 use crate::encoding::values::{Dictionary, Values};
-use crate::encoding::{IndexRanges, push_range};
+use crate::encoding::{EntryTable, IndexRanges, push_range};
 use crate::error::{Result, decode_error, ensure_valid};
-use crate::format::page::{Encoding, Page, PageKind};
+use crate::format::page::{Page, PageKind};
 use crate::schema::Leaf;
 
 /// The most values for which memory is reserved before they are found.
@@ -56,7 +56,7 @@ pub struct LeafData<'a> {
 pub struct LeafReader {
     data_buffer: PageBuffer,
     dictionary_buffer: PageBuffer,
-    dictionary_offsets: Vec<u32>,
+    dictionary_entries: EntryTable,
     dictionary_indices: Vec<u32>,
     repetition_levels: Vec<u8>,
     definition_levels: Vec<u8>,
@@ -82,14 +82,14 @@ impl LeafReader {
     pub fn reset(&mut self) {
         self.data_buffer.reset();
         self.dictionary_buffer.reset();
-        self.dictionary_offsets.clear();
+        self.dictionary_entries.clear();
     }
 
     pub fn capacity_bytes(&self) -> usize {
         self.data_buffer.capacity_bytes()
             + self.dictionary_buffer.capacity_bytes()
-            + size_of::<u32>()
-                * (self.dictionary_offsets.capacity() + self.dictionary_indices.capacity())
+            + self.dictionary_entries.capacity_bytes()
+            + self.dictionary_indices.capacity() * size_of::<u32>()
             + self.repetition_levels.capacity()
             + self.definition_levels.capacity()
     }
@@ -174,11 +174,8 @@ impl LeafReader {
         if ranges.is_empty() {
             return Ok(());
         }
-        let encoding = page.header.encoding;
-        if !matches!(
-            encoding,
-            Encoding::PLAIN_DICTIONARY | Encoding::RLE_DICTIONARY
-        ) {
+        if !page.header.uses_dictionary() {
+            let encoding = page.header.encoding;
             return cursor
                 .values
                 .read_encoded(encoding, &mut data_page.data, &ranges);
@@ -196,7 +193,7 @@ impl LeafReader {
                 header.uncompressed_bytes as usize,
             ),
             entry_count: header.value_count as usize,
-            offsets: &mut self.dictionary_offsets,
+            entry_table: &mut self.dictionary_entries,
             indices: &mut self.dictionary_indices,
         };
         cursor

@@ -294,7 +294,8 @@ fn validate_rows<'a>(location: &Location, rows: &'a RowSet) -> Result<Selection<
     })
 }
 
-/// Returns the first row and the range of the dictionary and of each page run with any of `rows`.
+/// Returns the first row and the range of each page run that holds any of `rows`, preceded by the
+/// dictionary if they use it.
 fn select_page_runs(
     column: &ColumnPages,
     first_row: u64,
@@ -308,6 +309,20 @@ fn select_page_runs(
         pending_runs = &pending_runs[pending_runs.partition_point(|run| run.end <= start_row)..];
         Some((pending_runs.first()?.start < end_row).then_some((start_row, page_run.range)))
     });
-    let dictionary = column.dictionary.map(|range| (first_row, range));
+    let encoded_run_count = column
+        .pages
+        .len()
+        .saturating_sub(column.fallback_run_count as usize);
+    let fallback_row = column.pages[..encoded_run_count]
+        .iter()
+        .fold(first_row, |row, run| row.saturating_add(run.row_count));
+    let needs_dictionary = rows
+        .runs()
+        .first()
+        .is_some_and(|run| run.start < fallback_row);
+    let dictionary = column
+        .dictionary
+        .filter(|_| needs_dictionary)
+        .map(|range| (first_row, range));
     dictionary.into_iter().chain(data_runs.flatten())
 }

@@ -11,8 +11,40 @@ use crate::error::{Result, decode_error, ensure_valid};
 use crate::format::page::Encoding;
 use crate::format::reader::ByteReader;
 
-/// The initial capacity per value.
-const TYPICAL_VALUE_BYTES: usize = 24;
+/// The variable-length entries that have been found at the start of a dictionary.
+#[derive(Default)]
+pub struct EntryTable {
+    /// The offset and length of each entry.
+    bounds: Vec<(u32, u32)>,
+    max_length: usize,
+}
+
+impl EntryTable {
+    pub fn clear(&mut self) {
+        self.bounds.clear();
+        self.max_length = 0;
+    }
+
+    pub fn capacity_bytes(&self) -> usize {
+        self.bounds.capacity() * size_of::<(u32, u32)>()
+    }
+
+    /// Finds at least `entry_count` entries and returns the offset after the last one found.
+    #[inline(never)]
+    fn extend_to(&mut self, data: &mut PageData, entry_count: usize) -> Result<usize> {
+        let offset = self
+            .bounds
+            .last()
+            .map_or(0, |(offset, length)| offset + length);
+        let missing_count = entry_count.saturating_sub(self.bounds.len());
+        walk_plain_values(data, offset as usize, missing_count, |value, end| {
+            self.bounds
+                .push(((end - value.len()) as u32, value.len() as u32));
+            self.max_length = self.max_length.max(value.len());
+            Ok(())
+        })
+    }
+}
 
 /// Byte arrays in Arrow's layout.
 pub struct BinaryValues {
@@ -28,7 +60,7 @@ impl BinaryValues {
         offsets.push(0);
         Self {
             offsets,
-            data: Vec::with_capacity(capacity * TYPICAL_VALUE_BYTES),
+            data: Vec::new(),
             fixed_length,
         }
     }
@@ -41,12 +73,7 @@ impl BinaryValues {
 
     #[inline(always)]
     fn push(&mut self, value: &[u8]) -> Result<()> {
-        let Ok(end) = i32::try_from(self.data.len() + value.len()) else {
-            return Err(decode_error!(
-                Unsupported,
-                "more than 2 GiB of values in one column of a batch"
-            ));
-        };
+        let end = convert_offset(self.data.len() + value.len())?;
         self.data.extend_from_slice(value);
         self.offsets.push(end);
         Ok(())
@@ -144,35 +171,56 @@ impl BinaryValues {
     }
 
     /// Appends the dictionary entries at `indices`, which are all below `used_count`.
-    /// `entry_offsets` holds the entry boundaries that earlier calls found in `data`.
     pub(super) fn gather_entries(
         &mut self,
         data: &mut PageData,
-        entry_offsets: &mut Vec<u32>,
+        entries: &mut EntryTable,
         used_count: usize,
-        mut indices: impl Iterator<Item = usize>,
+        indices: impl ExactSizeIterator<Item = usize>,
     ) -> Result<()> {
         if let Some(length) = self.fixed_length {
             return self.gather_fixed(data, length, used_count, indices);
         }
-        if entry_offsets.is_empty() {
-            entry_offsets.push(0);
+        let end = entries.extend_to(data, used_count)?;
+        let (bytes, max_length, bounds) = (
+            data.get_padded_prefix(end)?,
+            entries.max_length,
+            &entries.bounds[..],
+        );
+        let mut values =
+            indices.map(move |index| (bounds[index].0 as usize, bounds[index].1 as usize));
+        match max_length {
+            0..=16 => self.copy_blocks::<16>(bytes, max_length, values),
+            17..=64 => self.copy_blocks::<64>(bytes, max_length, values),
+            _ => values.try_for_each(|(offset, length)| self.push(&bytes[offset..offset + length])),
         }
-        let known_count = entry_offsets.len() - 1;
-        let offset = entry_offsets[known_count] as usize;
-        let end = walk_plain_values(
-            data,
-            offset,
-            used_count.saturating_sub(known_count),
-            |_, end| {
-                entry_offsets.push(end as u32);
-                Ok(())
-            },
-        )?;
-        let bytes = data.get_prefix(end)?;
-        indices.try_for_each(|index| {
-            self.push(&bytes[entry_offsets[index] as usize + 4..entry_offsets[index + 1] as usize])
-        })
+    }
+
+    /// Copies each value, an offset and a length in `bytes`, as a block whose excess the next
+    /// value overwrites. That avoids a mispredicted branch on every length.
+    #[inline(never)]
+    fn copy_blocks<const BLOCK_BYTES: usize>(
+        &mut self,
+        bytes: &[u8],
+        max_length: usize,
+        values: impl ExactSizeIterator<Item = (usize, usize)>,
+    ) -> Result<()> {
+        let (first_index, mut end) = (self.offsets.len(), self.data.len());
+        let max_end = end + values.len() * max_length;
+        convert_offset(max_end)?;
+        self.data.resize(max_end + BLOCK_BYTES, 0);
+        self.offsets.resize(first_index + values.len(), 0);
+        let output = self.data.as_mut_slice();
+        for ((offset, length), end_offset) in values.zip(&mut self.offsets[first_index..]) {
+            match bytes.get(offset..offset + BLOCK_BYTES) {
+                Some(block) => output[end..end + BLOCK_BYTES].copy_from_slice(block),
+                None => copy_tail(&bytes[offset..], &mut output[end..]),
+            }
+            end += length;
+            *end_offset = end as i32;
+        }
+        self.data.truncate(end);
+        Ok(())
     }
 
     pub(super) fn encode_plain(&self, output: &mut Vec<u8>) {
@@ -183,6 +231,23 @@ impl BinaryValues {
             output.extend_from_slice(value);
         }
     }
+}
+
+/// Out of line, so that the compiler cannot merge it with the copy of a constant size.
+#[cold]
+#[inline(never)]
+fn copy_tail(tail: &[u8], output: &mut [u8]) {
+    output[..tail.len()].copy_from_slice(tail);
+}
+
+#[inline]
+fn convert_offset(offset: usize) -> Result<i32> {
+    offset.try_into().map_err(|_| {
+        decode_error!(
+            Unsupported,
+            "more than 2 GiB of values in one column of a batch"
+        )
+    })
 }
 
 /// Passes `count` length-prefixed values, with their end offsets, to `visit`. Returns the offset

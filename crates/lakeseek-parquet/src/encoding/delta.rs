@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::unpack_value;
+use super::read_bits;
 use crate::error::{DecodeError, Result, ensure_valid};
 use crate::format::reader::ByteReader;
 
@@ -88,8 +88,11 @@ impl<'a> DeltaDecoder<'a> {
                 ..
             } = *self;
             for index in indexes {
-                let delta =
-                    min_delta.wrapping_add_unsigned(unpack_value(miniblock, bit_width, index));
+                let delta = min_delta.wrapping_add_unsigned(read_bits(
+                    miniblock,
+                    index * bit_width,
+                    bit_width,
+                ));
                 last_value = last_value.wrapping_add(delta);
                 visit(last_value);
             }

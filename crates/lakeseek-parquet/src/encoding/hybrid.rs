@@ -4,9 +4,13 @@ use std::ops::Range;
 
 use arrow::util::bit_chunk_iterator::UnalignedBitChunk;
 
-use super::{iterate_steps, unpack_value};
+use super::{iterate_steps, read_bits};
 use crate::error::{Result, ensure_valid};
 use crate::format::reader::{ByteReader, write_varint};
+
+/// The most values allocated ahead of decoding, since a corrupt page can state any count.
+const MAX_STEP_VALUES: usize = 4096;
+const FILL_GROUP_VALUES: usize = 32;
 
 #[derive(Clone, Copy)]
 enum Run<'a> {
@@ -39,12 +43,8 @@ impl<'a> HybridDecoder<'a> {
         let header = self.reader.read_count()?;
         let count = header >> 1;
         if header & 1 == 0 {
-            let bytes = self.reader.read_bytes(self.bit_width.div_ceil(8))?;
-            self.run = Run::Repeated(
-                bytes
-                    .iter()
-                    .rfold(0, |value, &byte| value << 8 | u32::from(byte)),
-            );
+            self.run =
+                Run::Repeated(self.reader.read_little_endian(self.bit_width.div_ceil(8))? as u32);
             self.unread = 0..count;
             return Ok(());
         }
@@ -90,7 +90,9 @@ impl<'a> HybridDecoder<'a> {
                     UnalignedBitChunk::new(bytes, indexes.start, indexes.len()).count_ones()
                 }
                 Run::Packed(bytes) => indexes
-                    .filter(|&index| unpack_value(bytes, bit_width, index) as u32 == expected)
+                    .filter(|&index| {
+                        read_bits(bytes, index * bit_width, bit_width) as u32 == expected
+                    })
                     .count(),
             }
         })?;
@@ -101,16 +103,24 @@ impl<'a> HybridDecoder<'a> {
     #[inline]
     pub fn read_values<T: Copy>(
         &mut self,
-        count: usize,
+        mut count: usize,
         output: &mut Vec<T>,
         convert: impl Fn(u32) -> T,
     ) -> Result<()> {
         let bit_width = self.bit_width;
-        self.consume(count, |run, indexes| match run {
-            Run::Repeated(value) => output.resize(output.len() + indexes.len(), convert(value)),
-            Run::Packed(bytes) => output
-                .extend(indexes.map(|index| convert(unpack_value(bytes, bit_width, index) as u32))),
-        })
+        while count > 0 {
+            let (mut offset, step_count) = (output.len(), count.min(MAX_STEP_VALUES));
+            output.resize(offset + step_count + FILL_GROUP_VALUES, convert(0));
+            let slots = output.as_mut_slice();
+            self.consume(step_count, |run, indexes| {
+                let run_length = indexes.len();
+                write_run(run, bit_width, indexes, &mut slots[offset..], &convert);
+                offset += run_length;
+            })?;
+            output.truncate(offset);
+            count -= step_count;
+        }
+        Ok(())
     }
 
     /// Appends the values at `ranges` to `output`. Skipping costs one step per run.
@@ -126,6 +136,52 @@ impl<'a> HybridDecoder<'a> {
             self.read_values(read_count, output, &convert)?;
         }
         Ok(())
+    }
+}
+
+/// Writes the values at `indexes` in whole groups, because runs are short and a loop per value
+/// ends in a mispredicted branch. `output` has [`FILL_GROUP_VALUES`] slots to spare.
+#[inline(always)]
+fn write_run<T: Copy>(
+    run: Run,
+    bit_width: usize,
+    indexes: Range<usize>,
+    output: &mut [T],
+    convert: impl Fn(u32) -> T,
+) {
+    match run {
+        Run::Repeated(value) => {
+            let groups = &mut output.as_chunks_mut().0[..indexes.len().div_ceil(FILL_GROUP_VALUES)];
+            groups.fill([convert(value); FILL_GROUP_VALUES]);
+        }
+        Run::Packed(bytes) if bit_width <= 7 => {
+            unpack_groups::<8, T>(bytes, bit_width, indexes, output, convert)
+        }
+        Run::Packed(bytes) if bit_width <= 14 => {
+            unpack_groups::<4, T>(bytes, bit_width, indexes, output, convert)
+        }
+        Run::Packed(bytes) => unpack_groups::<1, T>(bytes, bit_width, indexes, output, convert),
+    }
+}
+
+/// Unpacks `GROUP_SIZE` values from each 64-bit load.
+#[inline(always)]
+fn unpack_groups<const GROUP_SIZE: usize, T>(
+    bytes: &[u8],
+    bit_width: usize,
+    indexes: Range<usize>,
+    output: &mut [T],
+    convert: impl Fn(u32) -> T,
+) {
+    let groups = &mut output.as_chunks_mut::<GROUP_SIZE>().0[..indexes.len().div_ceil(GROUP_SIZE)];
+    let (mask, mut bit_offset) = ((1 << bit_width) - 1, indexes.start * bit_width);
+    for group in groups {
+        let mut word = read_bits(bytes, bit_offset, GROUP_SIZE * bit_width);
+        bit_offset += GROUP_SIZE * bit_width;
+        for slot in group {
+            *slot = convert((word & mask) as u32);
+            word >>= bit_width;
+        }
     }
 }
 

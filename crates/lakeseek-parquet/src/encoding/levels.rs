@@ -110,16 +110,24 @@ impl<'a> DataPage<'a> {
             let value_start = value_end + decoder.count_equal(skip_count, max_level.into())?;
             decoder.read_values(read_count, levels, |level| level as u8)?;
             let new_levels = &levels[levels.len() - read_count..];
-            value_end = value_start
-                + new_levels
-                    .iter()
-                    .filter(|&&level| level == max_level)
-                    .count();
+            value_end = value_start + count_level(new_levels, max_level);
             push_range(&mut value_ranges, value_start..value_end);
         }
         check_levels(&levels[page_offset..], max_level)?;
         Ok(value_ranges)
     }
+}
+
+/// Counts in 8-bit lanes, which vectorizes eight times wider than `Iterator::count`.
+#[inline]
+pub fn count_level(levels: &[u8], expected: u8) -> usize {
+    let count_chunk = |chunk: &[u8]| {
+        chunk
+            .iter()
+            .map(|&level| u8::from(level == expected))
+            .sum::<u8>()
+    };
+    levels.chunks(128).map(count_chunk).map(usize::from).sum()
 }
 
 fn get_bit_width(max_level: u8) -> usize {

@@ -9,7 +9,8 @@ pub mod values;
 
 use std::ops::Range;
 
-pub use binary::BinaryValues;
+use arrow::buffer::BooleanBuffer;
+pub use binary::{BinaryValues, EntryTable};
 
 /// Ascending disjoint ranges of the levels or values in one page.
 pub type IndexRanges = smallvec::SmallVec<[Range<usize>; 4]>;
@@ -36,10 +37,21 @@ fn iterate_steps(ranges: &[Range<usize>]) -> impl Iterator<Item = (usize, usize)
     })
 }
 
-/// Returns value `index` of a little-endian bit-packed array. Bits past `bytes` are zero.
+/// Packs bytes that are 0 or 1 into a bitmap.
+pub fn pack_bits(bits: &[u8]) -> BooleanBuffer {
+    let (groups, remainder) = bits.as_chunks();
+    // The product moves the low bit of each byte into the top byte.
+    let pack_group =
+        |&group| (u64::from_le_bytes(group).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8;
+    let last_byte = remainder.iter().rfold(0, |byte, bit| byte << 1 | bit);
+    let bytes: Vec<u8> = groups.iter().map(pack_group).chain([last_byte]).collect();
+    BooleanBuffer::new(bytes.into(), 0, bits.len())
+}
+
+/// Returns up to 64 bits of a little-endian bit stream. Bits past the end of `bytes` are zero.
 #[inline(always)]
-fn unpack_value(bytes: &[u8], bit_width: usize, index: usize) -> u64 {
-    let (offset, shift) = (index * bit_width / 8, index * bit_width % 8);
+fn read_bits(bytes: &[u8], bit_offset: usize, bit_width: usize) -> u64 {
+    let (offset, shift) = (bit_offset / 8, bit_offset % 8);
     match bytes.get(offset..offset + 8).and_then(<[u8]>::first_chunk) {
         Some(&word) if bit_width <= 56 => {
             (u64::from_le_bytes(word) >> shift) & ((1 << bit_width) - 1)
@@ -48,7 +60,7 @@ fn unpack_value(bytes: &[u8], bit_width: usize, index: usize) -> u64 {
     }
 }
 
-#[cold]
+#[inline(never)]
 fn unpack_padded(bytes: &[u8], bit_width: usize, shift: usize) -> u64 {
     let word = bytes
         .iter()

@@ -104,14 +104,15 @@ pub fn read_booleans(
     encoding: Encoding,
     data: &mut PageData,
     ranges: &[Range<usize>],
-    output: &mut Vec<bool>,
+    output: &mut Vec<u8>,
 ) -> Result<()> {
     match encoding {
         Encoding::PLAIN => ranges
             .iter()
             .try_for_each(|range| gather_booleans(data, range.end, range.clone(), output)),
         Encoding::RLE => {
-            HybridDecoder::new(data.take_section()?, 1)?.read_ranges(ranges, output, |bit| bit != 0)
+            HybridDecoder::new(data.take_section()?, 1)?
+                .read_ranges(ranges, output, |bit| u8::from(bit != 0))
         }
         _ => Err(make_encoding_error(encoding)),
     }
@@ -122,9 +123,9 @@ pub fn gather_booleans(
     data: &mut PageData,
     used_count: usize,
     indices: impl Iterator<Item = usize>,
-    output: &mut Vec<bool>,
+    output: &mut Vec<u8>,
 ) -> Result<()> {
     let bytes = data.get_prefix(used_count.div_ceil(8))?;
-    output.extend(indices.map(|index| bytes[index / 8] >> (index % 8) & 1 == 1));
+    output.extend(indices.map(|index| bytes[index / 8] >> (index % 8) & 1));
     Ok(())
 }

@@ -6,7 +6,7 @@ use parquet::basic::Type as PhysicalType;
 use parquet::data_type::Int96;
 
 use super::hybrid::HybridDecoder;
-use super::{BinaryValues, primitive};
+use super::{BinaryValues, EntryTable, pack_bits, primitive};
 use crate::compression::PageData;
 use crate::error::{DecodeError, Result, decode_error, ensure_valid};
 use crate::format::page::Encoding;
@@ -16,7 +16,8 @@ const INT96_BYTES: usize = 12;
 
 /// Floating-point values are held as integers with the same bits.
 pub enum Values {
-    Boolean(Vec<bool>),
+    /// Each is 0 or 1.
+    Boolean(Vec<u8>),
     Bits32(Vec<i32>),
     Bits64(Vec<i64>),
     Binary(BinaryValues),
@@ -26,8 +27,7 @@ pub enum Values {
 pub struct Dictionary<'a> {
     pub data: PageData<'a>,
     pub entry_count: usize,
-    /// The boundaries of the variable-length entries that have been found so far.
-    pub offsets: &'a mut Vec<u32>,
+    pub entry_table: &'a mut EntryTable,
     /// Reused memory for one data page's indices.
     pub indices: &'a mut Vec<u32>,
 }
@@ -83,7 +83,7 @@ impl Values {
         let Dictionary {
             data: entries,
             entry_count,
-            offsets,
+            entry_table,
             indices,
         } = dictionary;
         let bit_width = data.take_prefix(1)?[0];
@@ -105,7 +105,9 @@ impl Values {
             }
             Self::Bits32(values) => primitive::gather_numbers(entries, used_count, indices, values),
             Self::Bits64(values) => primitive::gather_numbers(entries, used_count, indices, values),
-            Self::Binary(values) => values.gather_entries(entries, offsets, used_count, indices),
+            Self::Binary(values) => {
+                values.gather_entries(entries, entry_table, used_count, indices)
+            }
         }
     }
 
@@ -134,11 +136,7 @@ impl Values {
     /// Appends the values in the `PLAIN` encoding.
     pub fn encode_plain(&self, output: &mut Vec<u8>) {
         match self {
-            Self::Boolean(values) => output.extend(
-                values
-                    .chunks(8)
-                    .map(|bits| bits.iter().rfold(0, |byte, &bit| byte << 1 | u8::from(bit))),
-            ),
+            Self::Boolean(values) => output.extend_from_slice(pack_bits(values).values()),
             Self::Bits32(values) => {
                 output.extend(values.iter().flat_map(|value| value.to_le_bytes()))
             }

@@ -126,6 +126,14 @@ impl PageHeader {
         }
     }
 
+    /// Returns whether a data page's values are dictionary indices.
+    pub fn uses_dictionary(&self) -> bool {
+        matches!(
+            self.encoding,
+            Encoding::PLAIN_DICTIONARY | Encoding::RLE_DICTIONARY
+        )
+    }
+
     /// Returns whether this is a data page with at least one value or null.
     pub fn has_data(&self) -> bool {
         matches!(self.kind, PageKind::DataV1 | PageKind::DataV2) && self.value_count > 0

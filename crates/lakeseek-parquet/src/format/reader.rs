@@ -26,6 +26,15 @@ impl<'a> ByteReader<'a> {
         Ok(self.read_bytes(1)?[0])
     }
 
+    /// Reads an unsigned integer of `length` bytes, at most 4.
+    #[inline(always)]
+    pub fn read_little_endian(&mut self, length: usize) -> Result<usize> {
+        Ok(self
+            .read_bytes(length)?
+            .iter()
+            .rfold(0, |value, &byte| value << 8 | usize::from(byte)))
+    }
+
     /// Advances by `length` bytes, or to the end if fewer remain.
     #[inline]
     pub fn skip_up_to(&mut self, length: usize) {

@@ -7,7 +7,7 @@ use lakeseek_types::{ByteRange, ColumnPages, PageRun};
 
 use super::prefetch::PrefetchReader;
 use crate::compression::{Codec, PageBuffer};
-use crate::encoding::levels::DataPage;
+use crate::encoding::levels::{DataPage, count_level};
 use crate::error::{DecodeError, Result, ScanError, WithPath, decode_error, ensure_valid};
 use crate::format::page::{Page, PageHeader, PageKind};
 use crate::format::reader::ByteReader;
@@ -48,6 +48,7 @@ impl ChunkScanner<'_> {
     ) -> Result<ColumnPages, ScanError> {
         let mut directory = ColumnPages {
             dictionary: None,
+            fallback_run_count: 0,
             pages: Vec::new(),
         };
         let mut next_row = self.rows.start;
@@ -100,10 +101,14 @@ impl ChunkScanner<'_> {
             "the column chunk's first page, at offset {offset}, starts inside a row"
         );
         if starts_run {
+            directory.fallback_run_count += u64::from(directory.dictionary.is_some());
             directory.pages.push(PageRun {
                 range: empty_range,
                 row_count: 0,
             });
+        }
+        if page.header.uses_dictionary() {
+            directory.fallback_run_count = 0;
         }
         let run_index = directory.pages.len() - 1;
         directory.pages[run_index].row_count += row_count;
@@ -125,10 +130,7 @@ impl ChunkScanner<'_> {
                 self.buffer.reset();
                 let levels = DataPage::open(page, self.codec, self.buffer)?
                     .read_repetition_levels(max_level)?;
-                Ok((
-                    levels[0] == 0,
-                    levels.iter().filter(|&&level| level == 0).count() as u64,
-                ))
+                Ok((levels[0] == 0, count_level(&levels, 0) as u64))
             }
         }
     }

@@ -20,6 +20,9 @@ pub trait ByteSource: Send + Sync + 'static {
 }
 
 /// A file in object storage or on the local file system.
+///
+/// Reads are verified: most files have no page checksums, and a bit flipped in a key would leave
+/// that key out of the index.
 pub struct StorageSource {
     storage: Storage,
     url: String,
@@ -28,7 +31,7 @@ pub struct StorageSource {
 impl StorageSource {
     pub fn new(storage: &Storage, url: impl AsRef<str>) -> Self {
         Self {
-            storage: storage.clone(),
+            storage: storage.with_verified_reads(),
             url: url.as_ref().to_owned(),
         }
     }

@@ -11,7 +11,20 @@ use parquet::basic::Type;
 use parquet::file::metadata::ParquetMetaDataReader;
 use rand::prelude::*;
 
-use crate::support::{assert_decodes_exactly, read_with_library};
+use crate::support::{assert_decodes_exactly, index_file, read_with_library};
+
+fn find_fixture_directory() -> Option<PathBuf> {
+    let default_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/fixtures");
+    let directory = std::env::var_os("LAKESEEK_FIXTURES").map_or(default_directory, PathBuf::from);
+    if !directory.is_dir() {
+        eprintln!(
+            "SKIPPED: no fixtures in {}; set LAKESEEK_FIXTURES",
+            directory.display()
+        );
+        return None;
+    }
+    Some(directory)
+}
 
 fn list_parquet_files(directory: &Path) -> Vec<PathBuf> {
     let paths = std::fs::read_dir(directory)
@@ -65,16 +78,23 @@ fn read_expected_rows(path: &Path, file: &Bytes) -> RecordBatch {
 }
 
 #[test]
-fn every_fixture_matches_the_ordinary_reader() {
-    let default_directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../shared/fixtures");
-    let directory = std::env::var_os("LAKESEEK_FIXTURES").map_or(default_directory, PathBuf::from);
-    if !directory.is_dir() {
-        eprintln!(
-            "SKIPPED: no fixtures in {}; set LAKESEEK_FIXTURES",
-            directory.display()
-        );
+fn page_checksum_detects_a_flipped_bit() {
+    let Some(directory) = find_fixture_directory() else {
         return;
-    }
+    };
+    let mut file =
+        std::fs::read(directory.join("parquet/datapage_v1-snappy-compressed-checksum.parquet"))
+            .unwrap();
+    file[100] ^= 1;
+    let error = index_file(&file.into()).map(drop).unwrap_err();
+    assert!(error.to_string().contains("CRC-32"), "{error}");
+}
+
+#[test]
+fn every_fixture_matches_the_ordinary_reader() {
+    let Some(directory) = find_fixture_directory() else {
+        return;
+    };
     let paths = list_parquet_files(&directory);
     assert!(!paths.is_empty());
     for path in paths {

@@ -6,7 +6,10 @@ use std::sync::{Arc, Mutex};
 use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 use async_trait::async_trait;
 use bytes::Bytes;
-use lakeseek_parquet::{ByteSource, DecodeError, FileScanner, ScanError, SourceError};
+use lakeseek_parquet::{
+    ByteSource, DecodeError, FileScanner, ScanError, SourceError, StorageSource,
+};
+use lakeseek_storage::Storage;
 use lakeseek_types::{Location, RowSet};
 use parquet::file::properties::WriterProperties;
 use rand::prelude::*;
@@ -281,4 +284,35 @@ fn mismatched_requests_are_rejected() {
             ));
         }
     }
+}
+
+#[test]
+fn dictionary_is_not_read_for_fallback_pages() {
+    let (batch, _) = write_numbers(100_000, 100_000);
+    let properties = WriterProperties::builder().set_dictionary_page_size_limit(80_000);
+    let indexed = index_file(&write_file(&batch, properties.build())).unwrap();
+    let decoder = indexed.schema.select(&[0]).unwrap();
+    let count_ranges = |row| {
+        decoder
+            .list_ranges(&indexed.locations[0], &RowSet::from(row..row + 1))
+            .len()
+    };
+    assert_eq!((count_ranges(5000), count_ranges(50_000)), (2, 1));
+}
+
+#[tokio::test]
+async fn storage_source_reads_objects_and_reports_missing_ones() {
+    let storage = Storage::in_memory();
+    storage
+        .put("s3://bucket/present", write_numbers(500, 100).1)
+        .await
+        .unwrap();
+    let count_rows = |url| count_scanned_rows(StorageSource::new(&storage, url), Some(1 << 20));
+    assert_eq!(count_rows("s3://bucket/present").await.unwrap(), 500);
+    assert!(
+        count_rows("s3://bucket/absent")
+            .await
+            .unwrap_err()
+            .is_not_found()
+    );
 }
