@@ -10,6 +10,8 @@ mod node;
 mod node_options;
 pub mod replica;
 mod runtimes;
+#[cfg(test)]
+mod test_support;
 pub mod versions;
 
 pub use config::Config;

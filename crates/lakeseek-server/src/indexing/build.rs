@@ -18,20 +18,21 @@ use tokio_util::task::AbortOnDropHandle;
 use super::batch::{
     TaskContext, estimate_cost_bytes, get_file_id, reads_file, split_into_batches, sum_added_bytes,
 };
-use super::error::Result;
+use super::error::{IndexingError, Result};
 use super::publication::IndexWriter;
 use super::rollback::{check_rollback, is_descendant};
 use super::session::TablePoll;
-use super::step::{StepCounters, StepOutput, StepPlan, run_step};
+use super::step::{StepCounters, StepOutput, StepPlan, has_all_deltas, run_step};
 use crate::versions::{
-    FileIdSet, IndexDefinition, IndexTotals, SnapshotRef, StoredFormat, TrackerLog,
-    VersionManifest, read_intact_object, write_object,
+    FileIdSet, IndexDefinition, IndexTotals, StoredFormat, TrackerLog, VersionManifest,
+    read_intact_object, write_object,
 };
 
 /// Bounds the leader's memory, at about 500 bytes for each task.
 const MAX_STEP_FILE_COUNT: usize = if cfg!(test) { 8 } else { 100_000 };
 /// Smaller steps are cheaper to repeat than to store.
 const MIN_DURABLE_COST_BYTES: u64 = if cfg!(test) { 2 << 20 } else { 1 << 30 };
+const MAX_OUTDATED_STEP_FAILURES: u32 = 16;
 /// How often the leader polls the table and reports progress during a long step.
 const STEP_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -100,18 +101,6 @@ impl BuildState {
         }
     }
 
-    /// Returns the stored build that continues `parent`, or else an empty one.
-    pub async fn resume_from_parent(
-        writer: &IndexWriter,
-        parent: &VersionManifest,
-    ) -> Result<Self> {
-        let url = writer.layout.generation(parent.generation).build_url();
-        let stored: Option<Self> = read_intact_object(&writer.storage, &url).await?;
-        Ok(stored
-            .filter(|state| state.parent == Some(parent.version))
-            .unwrap_or_else(|| Self::from_parent(parent)))
-    }
-
     /// Returns whether any step is planned or completed.
     pub fn has_steps(&self) -> bool {
         self.iter_step_versions().next().is_some()
@@ -129,6 +118,10 @@ impl BuildState {
             Some(_) => writer.layout.generation(self.generation).build_url(),
             None => writer.layout.build_url(),
         }
+    }
+
+    async fn save(&self, writer: &IndexWriter) -> Result<()> {
+        Ok(write_object(&writer.storage, &self.get_url(writer), self).await?)
     }
 
     fn record_step(&mut self, plan: &StepPlan, output: StepOutput, tracker: &FileTracker) {
@@ -178,6 +171,8 @@ pub(super) struct Build {
     running: Option<RunningStep>,
     /// The file on which the last step failed.
     blocking_file: Option<String>,
+    /// How many runs of the current plan have failed.
+    failure_count: u32,
 }
 
 impl Build {
@@ -191,7 +186,36 @@ impl Build {
             tracker,
             running: None,
             blocking_file: None,
+            failure_count: 0,
         })
+    }
+
+    /// Resumes the build at `url` if `is_relevant` accepts it and all of its objects exist. A late
+    /// write by a deposed leader can leave a build whose objects have been collected.
+    pub async fn resume(
+        writer: &IndexWriter,
+        url: &str,
+        is_relevant: impl FnOnce(&BuildState) -> bool,
+    ) -> Result<Option<Self>> {
+        let Some(state) = read_intact_object(&writer.storage, url)
+            .await?
+            .filter(is_relevant)
+        else {
+            return Ok(None);
+        };
+        if !has_all_deltas(
+            &writer.storage,
+            &writer.layout.generation(state.generation),
+            &state.deltas,
+        )
+        .await?
+        {
+            return Ok(None);
+        }
+        match Self::open(writer, state).await {
+            Err(error) if error.is_index_damage() => Ok(None),
+            result => result.map(Some),
+        }
     }
 
     /// Starts a step if none is running, and waits briefly for it. Returns the step's plan once the
@@ -225,22 +249,13 @@ impl Build {
             return Ok(None);
         };
         self.running = None;
-        let result = joined?;
-        self.blocking_file = result
-            .as_ref()
-            .err()
-            .and_then(|error| error.get_blocking_file())
-            .map(String::from);
-        if result
-            .as_ref()
-            .is_err_and(|error| error.is_blocking() || !plan.is_durable)
-        {
-            self.state.plan = None;
-            if plan.is_durable {
-                self.save_state(writer).await?;
+        match joined? {
+            Ok(output) => self.complete_step(writer, &plan, output).await?,
+            Err(error) => {
+                self.record_failure(writer, poll, &plan, &error).await?;
+                return Err(error);
             }
         }
-        self.complete_step(writer, &plan, result?).await?;
         let is_publishable = plan.is_complete
             && self.state.deferred_tasks.is_empty()
             && plan.checked_version == writer.get_active_version();
@@ -329,8 +344,9 @@ impl Build {
         let plan = Arc::new(self.assemble_plan(writer, poll, change, version));
         self.state.schema = poll.table.schema.clone();
         self.state.plan = Some(plan.clone());
+        self.failure_count = 0;
         if plan.is_durable {
-            self.save_state(writer).await?;
+            self.state.save(writer).await?;
         }
         Ok(())
     }
@@ -375,11 +391,37 @@ impl Build {
             added_file_ids: change.added_file_ids,
             removed_file_ids,
             tracker_change: change.tracker_change.encode().into(),
-            snapshot: poll.table.snapshot.as_ref().map(SnapshotRef::from),
+            snapshot: poll.get_snapshot(),
             is_complete: change.is_complete,
             polled_at_unix_ms: poll.started_at_unix_ms,
             checked_version: writer.get_active_version(),
         }
+    }
+
+    /// Discards `plan`, unless it has stored progress that a retry can use.
+    async fn record_failure(
+        &mut self,
+        writer: &IndexWriter,
+        poll: &TablePoll,
+        plan: &StepPlan,
+        error: &IndexingError,
+    ) -> Result<()> {
+        self.blocking_file = error.get_blocking_file().map(String::from);
+        self.failure_count = self.failure_count.saturating_add(1);
+        // A file that stays unreadable may have left the table since.
+        let is_outdated = self.failure_count >= MAX_OUTDATED_STEP_FAILURES
+            && plan.snapshot != poll.get_snapshot();
+        if !plan.is_durable {
+            self.state.plan = None;
+        } else if error.is_blocking() || is_outdated {
+            let state = BuildState {
+                plan: None,
+                ..self.state.clone()
+            };
+            state.save(writer).await?;
+            self.state = state;
+        }
+        Ok(())
     }
 
     /// Changes nothing if it fails.
@@ -402,10 +444,7 @@ impl Build {
             .await?;
         self.state.record_step(plan, output, &tracker);
         self.tracker = tracker;
+        self.blocking_file = None;
         Ok(())
-    }
-
-    async fn save_state(&self, writer: &IndexWriter) -> Result<()> {
-        Ok(write_object(&writer.storage, &self.state.get_url(writer), &self.state).await?)
     }
 }

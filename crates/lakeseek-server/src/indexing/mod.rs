@@ -16,6 +16,8 @@ mod rollback;
 mod session;
 mod status;
 mod step;
+#[cfg(test)]
+mod tests;
 mod tracker_store;
 mod worker;
 

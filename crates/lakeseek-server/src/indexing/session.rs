@@ -39,6 +39,12 @@ pub(super) struct TablePoll {
     pub started_at_unix_ms: u64,
 }
 
+impl TablePoll {
+    pub fn get_snapshot(&self) -> Option<SnapshotRef> {
+        self.table.snapshot.as_ref().map(SnapshotRef::from)
+    }
+}
+
 /// Runs sessions for `index` whenever this node leads.
 pub(super) async fn lead_index(
     context: Arc<NodeContext>,
@@ -108,8 +114,7 @@ impl Session {
         };
         let resumed = session.resume_current().await;
         session.current = session.discard_if_damaged(resumed)?.flatten();
-        let resumed = session.resume_replacement().await;
-        session.replacement = session.discard_if_damaged(resumed)?.flatten();
+        session.replacement = session.resume_replacement().await?;
         Ok(session)
     }
 
@@ -125,17 +130,19 @@ impl Session {
             .await?,
         );
         self.writer.served = Some(manifest.clone());
-        let (state, ()) = tokio::try_join!(
-            BuildState::resume_from_parent(&self.writer, &manifest),
-            verify_generation(&self.writer)
-        )?;
-        Build::open(&self.writer, state).await.map(Some)
+        let writer = &self.writer;
+        let build_url = writer.layout.generation(manifest.generation).build_url();
+        let resume = Build::resume(writer, &build_url, |state| state.parent == Some(version));
+        match tokio::try_join!(resume, verify_generation(writer))? {
+            (None, ()) => Build::open(writer, BuildState::from_parent(&manifest))
+                .await
+                .map(Some),
+            (resumed, ()) => Ok(resumed),
+        }
     }
 
     async fn resume_replacement(&self) -> Result<Option<Build>> {
         let writer = &self.writer;
-        let stored: Option<BuildState> =
-            read_intact_object(&writer.storage, &writer.layout.build_url()).await?;
         // A generation that may have been published must not get a second first version.
         let active = writer
             .served
@@ -144,10 +151,10 @@ impl Session {
         let published_bound = active
             .map(|active| active.generation)
             .or(writer.get_active_version());
-        match stored.filter(|state| Some(state.generation) > published_bound) {
-            Some(state) => Build::open(writer, state).await.map(Some),
-            None => Ok(None),
-        }
+        Build::resume(writer, &writer.layout.build_url(), |state| {
+            Some(state.generation) > published_bound
+        })
+        .await
     }
 
     fn discard_if_damaged<T>(&self, result: Result<T>) -> Result<Option<T>> {
@@ -336,8 +343,8 @@ impl Session {
         let Some((build, served)) = current.zip(self.writer.served.clone()) else {
             return Ok(());
         };
-        let is_synced = served.snapshot == poll.table.snapshot.as_ref().map(SnapshotRef::from)
-            && served.schema == poll.table.schema;
+        let is_synced =
+            served.snapshot == poll.get_snapshot() && served.schema == poll.table.schema;
         if is_synced {
             self.report.synced = Some((served.version, poll.started_at_unix_ms));
         }

@@ -4,7 +4,7 @@
 //! of the leader. Each stored state is complete in itself, so a late write by a deposed leader can
 //! lose progress but cannot list a record twice.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -93,10 +93,11 @@ pub(super) async fn run_step(
     counters: Arc<StepCounters>,
 ) -> Result<StepOutput> {
     let mut output = StepOutput::default();
-    if plan.is_durable {
-        output = read_intact_object(&storage, &plan.output_url())
-            .await?
-            .unwrap_or_default();
+    if plan.is_durable
+        && let Some(stored) = read_intact_object::<StepOutput>(&storage, &plan.output_url()).await?
+        && has_all_deltas(&storage, &plan.context.layout, &stored.deltas).await?
+    {
+        output = stored;
     }
     let (retried_count, batch_count) = (plan.retried_batch_count, plan.batches.len());
     let mut run = StepRun {
@@ -120,6 +121,19 @@ pub(super) async fn run_step(
         run.save_output().await?;
     }
     result.map(|()| run.output)
+}
+
+/// Returns whether every one of `deltas` is in the store.
+pub(super) async fn has_all_deltas(
+    storage: &Storage,
+    layout: &GenerationLayout,
+    deltas: &[SegmentRef],
+) -> Result<bool> {
+    let objects = storage.list(&layout.deltas_url()).await?;
+    let urls: HashSet<_> = objects.into_iter().map(|object| object.url).collect();
+    Ok(deltas
+        .iter()
+        .all(|delta| urls.contains(&layout.object_url(&delta.name))))
 }
 
 impl StepPlan {

@@ -119,6 +119,10 @@ impl GenerationLayout {
         format!("{}/{name}", self.url)
     }
 
+    pub fn deltas_url(&self) -> String {
+        self.object_url("deltas")
+    }
+
     /// Returns a name that no other attempt at the same work uses.
     pub fn generate_delta_name(version: Version) -> String {
         format!("deltas/{version}-{:016x}.seg", rand::random::<u64>())
