@@ -20,7 +20,7 @@ use super::batch::{
 };
 use super::error::{IndexingError, Result};
 use super::publication::IndexWriter;
-use super::rollback::{check_rollback, is_descendant};
+use super::rollback::{has_forked, has_marked_revival, mark_revival, require_consent};
 use super::session::TablePoll;
 use super::step::{StepCounters, StepOutput, StepPlan, has_all_deltas, run_step};
 use crate::versions::{
@@ -304,18 +304,6 @@ impl Build {
 
     /// Sets `state.plan`, unless the diff has to be repeated.
     async fn plan_step(&mut self, writer: &mut IndexWriter, poll: &TablePoll) -> Result<()> {
-        let parent = writer
-            .served
-            .clone()
-            .filter(|served| self.state.parent == Some(served.version));
-        if parent.is_none()
-            && writer
-                .served
-                .as_ref()
-                .is_some_and(|served| !is_descendant(&poll.table, served))
-        {
-            check_rollback(writer, &poll.table).await?;
-        }
         let options = DiffOptions {
             key_field_id: self.state.definition.key_field_id,
             next_file_id: writer.get_next_file_id(),
@@ -325,16 +313,14 @@ impl Build {
             .tracker
             .diff(&writer.table_reader, &poll.table, options)
             .await?;
-        if let Some((rollback, parent)) = change.rollback.as_ref().zip(parent) {
-            if self.state.has_steps() {
+        if let Some(served) = &writer.served {
+            if change.rollback.is_some() && self.state.parent.is_some() && self.state.has_steps() {
                 // What matters is the snapshot that clients have seen, so judge from that one.
                 writer.storage.delete(&self.state.get_url(writer)).await?;
-                *self = Self::open(writer, BuildState::from_parent(&parent)).await?;
+                *self = Self::open(writer, BuildState::from_parent(served)).await?;
                 return Ok(());
             }
-            if !rollback.can_resume() {
-                check_rollback(writer, &poll.table).await?;
-            }
+            self.check_rollback(writer, poll, served, &change).await?;
         }
         let file_count = change.added_file_ids.end - change.added_file_ids.start;
         let (version, file_ids) = writer.allocate_version(file_count).await?;
@@ -347,6 +333,32 @@ impl Build {
         self.failure_count = 0;
         if plan.is_durable {
             self.state.save(writer).await?;
+        }
+        Ok(())
+    }
+
+    /// Fails if publishing `change` after `served` needs a consent that has not been given.
+    async fn check_rollback(
+        &self,
+        writer: &IndexWriter,
+        poll: &TablePoll,
+        served: &VersionManifest,
+        change: &TableChange,
+    ) -> Result<()> {
+        let (is_blocked, may_revive_rows) = match (self.state.parent, &change.rollback) {
+            (Some(_), Some(rollback)) => {
+                (!rollback.can_resume(), !rollback.revived_files.is_empty())
+            }
+            (None, _) if has_forked(&poll.table, served) => (true, true),
+            _ => (false, false),
+        };
+        let is_marked =
+            has_marked_revival(&writer.storage, &writer.layout, &poll.table, served).await?;
+        if may_revive_rows && !is_marked {
+            mark_revival(writer, served).await?;
+        }
+        if is_blocked || is_marked {
+            require_consent(writer, &poll.table).await?;
         }
         Ok(())
     }

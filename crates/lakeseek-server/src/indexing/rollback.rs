@@ -18,7 +18,7 @@ use super::publication::IndexWriter;
 use super::tracker_store::TrackerStore;
 use crate::config::{Config, IndexConfig};
 use crate::versions::{
-    IndexLayout, StoredFormat, VersionManifest, read_intact_object, write_object,
+    IndexLayout, SnapshotRef, StoredFormat, VersionManifest, read_intact_object, write_object,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -32,25 +32,69 @@ impl StoredFormat for AcceptedRollback {
     const FORMAT_VERSION: u8 = 1;
 }
 
-/// Judges by history alone whether `table` continues `served`, for a new generation, which has no
-/// tracker of the served files. A recreated table is not a rollback.
-pub(super) fn is_descendant(table: &TableState, served: &VersionManifest) -> bool {
-    let Some(snapshot) = served
-        .snapshot
-        .filter(|_| served.table_uuid == table.table_uuid)
-    else {
-        return true;
+/// Records that a rollback would revive rows. Compaction and expiry can later erase the evidence
+/// from the table while its files keep the rows.
+#[derive(Serialize, Deserialize)]
+struct RevivalMarker {
+    served_version: Version,
+}
+
+impl StoredFormat for RevivalMarker {
+    const MAGIC: [u8; 4] = *b"LSRM";
+    const FORMAT_VERSION: u8 = 1;
+}
+
+/// Records that following the table could bring back rows that the served version lacks.
+pub(super) async fn mark_revival(writer: &IndexWriter, served: &VersionManifest) -> Result<()> {
+    let marker = RevivalMarker {
+        served_version: served.version,
     };
-    table.iter_history().any(|known| {
-        known.snapshot_id == snapshot.id || known.parent_snapshot_id == Some(snapshot.id)
-    }) || table
-        .iter_history()
-        .last()
-        .is_some_and(|oldest| oldest.timestamp_ms > snapshot.timestamp_ms)
+    Ok(write_object(
+        &writer.storage,
+        &writer.layout.revival_marker_url(),
+        &marker,
+    )
+    .await?)
+}
+
+/// Returns whether a revival was marked for `served`, and `table` has not returned to that history.
+pub(super) async fn has_marked_revival(
+    storage: &Storage,
+    layout: &IndexLayout,
+    table: &TableState,
+    served: &VersionManifest,
+) -> Result<bool> {
+    if find_departed_snapshot(table, served).is_none() {
+        return Ok(false);
+    }
+    let marker: Option<RevivalMarker> =
+        read_intact_object(storage, &layout.revival_marker_url()).await?;
+    Ok(marker.is_some_and(|marker| marker.served_version == served.version))
+}
+
+/// Judges by history alone whether `table` was rolled back from `served`, for a new generation,
+/// which has no tracker of the served files.
+pub(super) fn has_forked(table: &TableState, served: &VersionManifest) -> bool {
+    let oldest = table.iter_history().last();
+    find_departed_snapshot(table, served).is_some_and(|snapshot| {
+        oldest.is_none_or(|oldest| oldest.timestamp_ms <= snapshot.timestamp_ms)
+    })
+}
+
+/// Returns the snapshot of `served` if the history of the same table does not name it.
+fn find_departed_snapshot(table: &TableState, served: &VersionManifest) -> Option<SnapshotRef> {
+    let is_named = |id| {
+        table
+            .iter_history()
+            .any(|known| known.snapshot_id == id || known.parent_snapshot_id == Some(id))
+    };
+    served
+        .snapshot
+        .filter(|snapshot| served.table_uuid == table.table_uuid && !is_named(snapshot.id))
 }
 
 /// Fails unless an operator has accepted the rollback that led to `table`.
-pub(super) async fn check_rollback(writer: &IndexWriter, table: &TableState) -> Result<()> {
+pub(super) async fn require_consent(writer: &IndexWriter, table: &TableState) -> Result<()> {
     let accepted: Option<AcceptedRollback> =
         read_intact_object(&writer.storage, &writer.layout.accepted_rollback_url()).await?;
     let is_accepted = accepted.is_some_and(|accepted| {
@@ -74,7 +118,7 @@ pub(super) async fn check_rollback(writer: &IndexWriter, table: &TableState) -> 
 pub struct PendingRollback {
     /// `None` if the active version's manifest is lost.
     served: Option<VersionManifest>,
-    /// `None` if the active version's file tracker is lost.
+    /// `None` if the file tracker is lost or the table's history has expired.
     revived_files: Option<Vec<RevivedFile>>,
     table: Arc<TableState>,
     active_version: Option<Version>,
@@ -92,7 +136,7 @@ impl PendingRollback {
         let Some(head) = read_head(storage, &config.index_store, &index.name).await? else {
             return Ok(None);
         };
-        let storage = storage.clone();
+        let storage = storage.with_verified_reads();
         let table = open_table_source(config, index, storage.clone())
             .await?
             .load()
@@ -121,10 +165,11 @@ impl PendingRollback {
             Err(error) if error.is_index_damage() => None,
             result => result?,
         };
-        Ok(
-            (pending.revived_files.is_some() || !is_descendant(&pending.table, served))
-                .then_some(pending),
-        )
+        let is_rollback = pending.revived_files.is_some()
+            || has_forked(&pending.table, served)
+            || has_marked_revival(&pending.storage, &pending.layout, &pending.table, served)
+                .await?;
+        Ok(is_rollback.then_some(pending))
     }
 
     pub fn served_snapshot_id(&self) -> Option<i64> {
@@ -136,7 +181,7 @@ impl PendingRollback {
     }
 
     /// Lists the keys whose rows may return, as requests spell them. Returns `None` if the index
-    /// objects that this needs are lost.
+    /// objects or the snapshots that this needs no longer exist.
     pub async fn list_revived_keys(&self) -> Result<Option<Vec<String>>> {
         let Some((served, files)) = self.served.as_ref().zip(self.revived_files.as_ref()) else {
             return Ok(None);

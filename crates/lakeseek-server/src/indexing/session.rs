@@ -22,7 +22,7 @@ use super::status::{StatusReport, get_unix_time_ms};
 use crate::NodeContext;
 use crate::versions::{
     ConfiguredDefinition, FileIdSet, IndexDefinition, SnapshotRef, VersionError, VersionManifest,
-    read_intact_object, read_object,
+    read_object,
 };
 
 const SESSION_RETRY_DELAY: Duration = Duration::from_millis(500);

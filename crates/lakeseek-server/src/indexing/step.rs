@@ -23,7 +23,9 @@ use super::batch::{BatchOutput, BatchRequest, TaskContext, sum_added_bytes};
 use super::dispatch::Dispatcher;
 use super::error::{Result, TaskError};
 use super::worker::store_delta;
-use crate::versions::{FileIdSet, SnapshotRef, StoredFormat, read_intact_object, write_object};
+use crate::versions::{
+    FileIdSet, GenerationLayout, SnapshotRef, StoredFormat, read_intact_object, write_object,
+};
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_INLINE_BYTES: usize = 16 << 20;

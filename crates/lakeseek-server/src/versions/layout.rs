@@ -3,6 +3,7 @@
 //! ```text
 //! indexes/NAME/head
 //! indexes/NAME/INCARNATION/build                            an unpublished generation
+//! indexes/NAME/INCARNATION/detected-rollback
 //! indexes/NAME/INCARNATION/accepted-rollback
 //! indexes/NAME/INCARNATION/versions/VERSION                 version manifests
 //! indexes/NAME/INCARNATION/GENERATION/checkpoints/VERSION.* live file ids and file tracker state
@@ -60,6 +61,10 @@ impl IndexLayout {
 
     pub fn build_url(&self) -> String {
         self.object_url("build")
+    }
+
+    pub fn revival_marker_url(&self) -> String {
+        self.object_url("detected-rollback")
     }
 
     pub fn accepted_rollback_url(&self) -> String {

@@ -53,7 +53,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 async fn print_revived_keys(index_name: &str, rollback: &PendingRollback) -> anyhow::Result<()> {
     let keys = rollback.list_revived_keys().await?;
     let keys = keys.with_context(|| {
-        format!("index {index_name} has no readable version to compare the table with")
+        format!("cannot list the keys for index {index_name}: its version is lost, or the snapshots of the rollback have expired")
     })?;
     eprintln!(
         "{index_name}: {} would return rows of {} keys",

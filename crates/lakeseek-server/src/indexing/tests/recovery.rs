@@ -4,7 +4,6 @@ use std::fs;
 
 use super::node::TestNode;
 use super::table::{INDEX_NAME, TestTable, to_local_path};
-use crate::indexing::PendingRollback;
 use crate::indexing::build::BuildState;
 use crate::indexing::step::StepOutput;
 use crate::test_support::wait_until;
@@ -147,9 +146,7 @@ async fn rebuild_after_a_lost_head_does_not_follow_a_rollback() {
     .await;
     assert_eq!(node.head.get_latest().unwrap().active, None);
 
-    let rollback =
-        PendingRollback::find(&table.config, &table.config.indexes[0], &table.storage).await;
-    rollback.unwrap().unwrap().accept().await.unwrap();
+    table.find_rollback().await.unwrap().accept().await.unwrap();
     let second = node.check_snapshot(&original).await;
     assert!(second.manifest.version > first.manifest.version);
     wait_until("the old incarnation is deleted", async || {

@@ -15,6 +15,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 
 use crate::Config;
+use crate::indexing::PendingRollback;
 
 pub const INDEX_NAME: &str = "history";
 pub const KEY_COUNT: i64 = 40;
@@ -139,6 +140,12 @@ impl TestTable {
     pub async fn roll_back(&mut self, target: &SnapshotModel) {
         self.update_metadata(json!([{"action": "set-snapshot-ref", "ref-name": "main", "type": "branch", "snapshot-id": target.snapshot_id}])).await;
         self.model = target.clone();
+    }
+
+    pub async fn find_rollback(&self) -> Option<PendingRollback> {
+        PendingRollback::find(&self.config, &self.config.indexes[0], &self.storage)
+            .await
+            .unwrap()
     }
 
     pub async fn rename_key_column(&mut self, name: &str) {

@@ -8,7 +8,6 @@ use lakeseek_types::{Key, OrderRange};
 use super::node::TestNode;
 use super::table::{TestTable, to_local_path};
 use crate::covering::{Sum, Sums};
-use crate::indexing::PendingRollback;
 use crate::test_support::wait_until;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -90,17 +89,13 @@ async fn rollback_that_revives_rows_needs_consent_every_time() {
         table.delete_equal(0, erased_key).await;
         let erased = table.model.clone();
         node.check_snapshot(&erased).await;
-        let find_rollback = async |table: &TestTable| {
-            PendingRollback::find(&table.config, &table.config.indexes[0], &table.storage)
-                .await
-                .unwrap()
-        };
-        assert!(find_rollback(&table).await.is_none());
+
+        assert!(table.find_rollback().await.is_none());
 
         table.roll_back(&original).await;
         table.append_files(1, 20..25).await;
         node.wait_until_blocked("rollback").await;
-        let rollback = find_rollback(&table).await.unwrap();
+        let rollback = table.find_rollback().await.unwrap();
         assert_eq!(
             rollback.list_revived_keys().await.unwrap(),
             Some(vec![erased_key.to_string()])
@@ -115,6 +110,28 @@ async fn rollback_that_revives_rows_needs_consent_every_time() {
         node.check_snapshot(&table.model).await;
         node.wait_until_unblocked().await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rollback_stays_blocked_after_rewrites_and_expiry_hide_it() {
+    let mut table = TestTable::create().await;
+    let paths = table.append_files(2, 0..10).await;
+    let original = table.model.clone();
+    table.delete_equal(0, 4).await;
+    let erased = table.model.clone();
+    let node = TestNode::start(&table, 1, "serve,index").await;
+    node.check_snapshot(&erased).await;
+    table.roll_back(&original).await;
+    node.wait_until_blocked("rollback").await;
+
+    drop(node);
+    table.replace_files(&paths, 1, 0..10).await;
+    table.writer.expire_snapshots(Duration::ZERO).await.unwrap();
+    let node = TestNode::start(&table, 2, "serve,index").await;
+    node.wait_until_blocked("rollback").await;
+    node.check_snapshot(&erased).await;
+    table.find_rollback().await.unwrap().accept().await.unwrap();
+    node.check_snapshot(&table.model).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
