@@ -77,7 +77,7 @@ fn long_histories_are_exact_in_time_windows() {
 fn demo_answers_from_three_nodes() {
     let output = run_lakeseek("demo --listeners 500 --duration 0s");
     assert_eq!(
-        output.matches("302 rows from snapshot").count(),
+        output.matches("303 rows from snapshot").count(),
         3,
         "{output}"
     );

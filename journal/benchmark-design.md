@@ -1,0 +1,37 @@
+# Benchmark design
+
+## Problem
+
+Every answer must be checked against its own snapshot of a 9.5 GB table that changes every 5 s, by an oracle that shares no code with the index or decoder. Later, dozens of load machines must do that at once.
+
+## The oracle
+
+| Option | Verdict |
+|---|---|
+| Scan the table with another reader | 0.35-0.7 lookups/s per core (measured earlier for PyIceberg and DuckDB). Only a sample could be checked |
+| Store a digest per listener | Cannot check arbitrary time windows and projections, and the writer must send updates to every load machine. Not built |
+| Regenerate the rows from a seed | Chosen |
+
+Rows are a function of (seed, listener, row index), and changes are a function of (seed, commit number). The low 20 bits of a snapshot id are its commit number, so the answer itself tells the oracle what to replay. Each row's time is random within its own equal interval of the 8 years. That gives random access by time, which `long-history` needs (677,000 rows a key). It also makes a tier with no rows rarer than Poisson times would, so GETs per lookup are slightly overstated.
+
+The writer and the oracle share the model, so a mistake in the model's distributions would not show as a wrong answer; `tests/workload.rs` checks those. The oracle's own tests feed it missing, duplicated, foreign, reordered and outdated rows.
+
+## Compressibility
+
+The reference data takes 31.5 bytes a row when clustered and 22.7 with default settings. Measured:
+
+| Artist and album ids | `main` | `yearly` | `stock` |
+|---|---|---|---|
+| Dense (19 and 21 bits) | 29.0 | 31.1 | 25.6 |
+| Hashed to 36 bits (chosen) | 31.9 (32.3 at full size: 9.7 GB) | not measured | 26.6 |
+
+The first guess matched the reference at its 35 rows per key and file, but the six-year tier compresses better, which would have flattered `main`. The chosen data is less compressible than the reference, by 17% for `stock`.
+
+## Smaller choices
+
+- **The hot listener of a delete loses 92 days, not everything.** Erasing one of the ten hottest keys each minute would soon turn half of the hot traffic into empty answers.
+- **Equality deletes are optional,** because PyIceberg 0.12 cannot read a table that has them.
+- **A thread schedules arrivals,** because Tokio's timer has a resolution of 1 ms and latency counts from the scheduled time. The alternative was not timed.
+- **Base files are hard links into a cache.** Expiry deletes rewritten base files from the store, so the store itself cannot be reused. Generating the full table took 30 s on 32 shared cores (measured).
+- **A trial rate fails only if it fails twice** (or saturates the CPU). On a shared machine, one stall fails a short trial. The reported figures come from a separate run of the full duration, and the report lists all trials.
+- **Time tiers and years are separate files in a bucket's partition,** with `played_at` bounds in the manifests. No Iceberg transform gives tiers of 6, 1 and 1 years, or 30 parts.
