@@ -1,0 +1,1 @@
+//! Table layout for lakeseek: the advisor, the clustered writer and the optimizer.
