@@ -53,7 +53,7 @@ impl fmt::Display for Shard {
 pub type NodeId = u64;
 
 /// The jobs of a node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Roles {
     pub serve: bool,
     pub index: bool,
@@ -90,8 +90,9 @@ impl FromStr for Roles {
 }
 
 /// A member of the cluster.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct NodeInfo {
+    #[schema(value_type = u64)]
     pub id: NodeId,
     /// The base URL of the HTTP API.
     pub url: String,

@@ -5,6 +5,9 @@ use std::collections::BTreeMap;
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
+use utoipa::openapi::schema::SchemaType;
+use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
+use utoipa::{PartialSchema, ToSchema};
 
 use crate::{KeyType, NodeId, NodeInfo, Version};
 
@@ -23,10 +26,12 @@ pub mod headers {
     /// `hit` if the rows came from the result cache, else `miss`.
     pub const CACHE: &str = "lakeseek-cache";
     pub const NEXT_CURSOR: &str = "lakeseek-next-cursor";
+    /// On `/health`, so that a client can verify that an advertised address leads to that node.
+    pub const NODE_ID: &str = "lakeseek-node-id";
 }
 
 /// The direction of the order column. Null values come last in both.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Order {
     #[default]
@@ -50,8 +55,17 @@ impl<'de> Deserialize<'de> for KeyText {
     }
 }
 
+impl PartialSchema for KeyText {
+    fn schema() -> RefOr<Schema> {
+        let types = SchemaType::from_iter([Type::String, Type::Integer]);
+        ObjectBuilder::new().schema_type(types).into()
+    }
+}
+
+impl ToSchema for KeyText {}
+
 /// Column names: a list, or one comma-separated string.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
 #[serde(
     untagged,
     expecting = "columns must be a comma-separated string or a list of strings"
@@ -71,38 +85,53 @@ impl Columns {
 }
 
 /// The parameters of `rows` and `summary` (with `key`) and of `rows:batch` (with `keys`).
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct LookupRequest {
+    /// A value of the key column, spelled as in JSON rows.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub key: Option<KeyText>,
+    /// Values of the key column, spelled as in JSON rows.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub keys: Option<Vec<KeyText>>,
+    /// The inclusive lower bound on the order column: an integer, a date or an RFC 3339 timestamp.
+    #[schema(value_type = Option<KeyText>)]
     #[serde(
         default,
         deserialize_with = "deserialize_bound",
         skip_serializing_if = "Option::is_none"
     )]
     pub from: Option<String>,
+    /// The exclusive upper bound on the order column.
+    #[schema(value_type = Option<KeyText>)]
     #[serde(
         default,
         deserialize_with = "deserialize_bound",
         skip_serializing_if = "Option::is_none"
     )]
     pub to: Option<String>,
+    /// The columns to return. The default is all.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub columns: Option<Columns>,
+    /// The direction of the order column. The default is `asc`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub order: Option<Order>,
-    /// In a batch, it applies to each key.
+    /// The rows in a page, which ties can exceed. In a batch, it applies to each key.
+    #[schema(minimum = 1)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub limit: Option<u64>,
+    /// The `next_cursor` of the previous page.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cursor: Option<String>,
+    /// Waits until the index has reached this `version`.
+    #[schema(value_type = Option<u64>)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub min_version: Option<Version>,
+    /// Refuses an answer with a higher `lag_ms`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_lag_ms: Option<u64>,
+    /// Refuses the lookup after this long. The default is 5,000.
+    #[schema(minimum = 1)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub timeout_ms: Option<u64>,
     /// Adds `explain` to a JSON answer, and bypasses the result cache.
@@ -119,10 +148,11 @@ fn deserialize_bound<'de, D: Deserializer<'de>>(
 }
 
 /// The snapshot that an answer is exact for, and its freshness.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SnapshotInfo {
     pub snapshot_id: Option<String>,
     pub snapshot_timestamp: Option<DateTime<Utc>>,
+    #[schema(value_type = u64)]
     pub version: Version,
     pub stale: bool,
     /// A snake_case code.
@@ -133,19 +163,20 @@ pub struct SnapshotInfo {
 pub type JsonRow = serde_json::Map<String, Value>;
 
 /// The JSON answer of `rows`.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct RowsResponse {
     #[serde(flatten)]
     pub snapshot: SnapshotInfo,
     pub row_count: u64,
     pub next_cursor: Option<String>,
+    #[schema(value_type = Vec<BTreeMap<String, Value>>)]
     pub rows: Vec<JsonRow>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub explain: Option<Explain>,
 }
 
 /// The JSON answer of `rows:batch`. The Arrow answer has one record batch per requested key.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct BatchResponse {
     #[serde(flatten)]
     pub snapshot: SnapshotInfo,
@@ -154,17 +185,18 @@ pub struct BatchResponse {
     pub results: Vec<BatchResult>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct BatchResult {
     pub key: String,
     pub row_count: u64,
     /// Continues this key through `rows`.
     pub next_cursor: Option<String>,
+    #[schema(value_type = Vec<BTreeMap<String, Value>>)]
     pub rows: Vec<JsonRow>,
 }
 
 /// The answer of `summary`. Values are spelled as in JSON rows.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SummaryResponse {
     #[serde(flatten)]
     pub snapshot: SnapshotInfo,
@@ -179,7 +211,7 @@ pub struct SummaryResponse {
 }
 
 /// How a lookup ran. Times are milliseconds since the request arrived.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Explain {
     pub shard: String,
     /// True if the node had no lease and confirmed the version with the index store.
@@ -192,7 +224,7 @@ pub struct Explain {
 }
 
 /// One request to object storage.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ExplainRead {
     pub path: String,
     pub offset: u64,
@@ -207,45 +239,47 @@ pub struct ExplainRead {
 }
 
 /// The body of every refusal.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ErrorResponse {
     pub error: ErrorDetail,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ErrorDetail {
     pub code: String,
     pub message: String,
 }
 
 /// The answer of `GET /v1/topology`: what a client needs to route a key to a replica.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Topology {
     pub nodes: Vec<NodeInfo>,
     /// The indexes that have a version.
     pub indexes: BTreeMap<String, IndexRouting>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct IndexRouting {
     pub key_type: KeyType,
     pub shard_bits: u8,
-    /// For each shard, `place_shard` over `Topology::nodes`.
+    /// For each shard, the indexes in `nodes` of its replicas.
     pub replicas: Vec<Vec<usize>>,
 }
 
 /// The answer of `GET /v1/status`.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct ClusterStatus {
     /// The node that answered.
+    #[schema(value_type = u64)]
     pub node_id: NodeId,
+    #[schema(value_type = Option<u64>)]
     pub leader_id: Option<NodeId>,
     pub nodes: Vec<NodeInfo>,
     pub indexes: Vec<IndexStatus>,
 }
 
 /// The answer of `GET /v1/indexes/{index}`.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct IndexStatus {
     pub name: String,
     /// Whether the answering node can serve lookups.
@@ -266,7 +300,7 @@ pub struct IndexStatus {
     pub blocked: Option<BlockedStatus>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ColumnInfo {
     pub id: i32,
     pub name: String,
@@ -277,7 +311,7 @@ pub struct ColumnInfo {
 }
 
 /// The part of an index that the answering node holds.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct SegmentStatus {
     pub local_shard_count: u64,
     pub segment_count: u64,
@@ -285,14 +319,14 @@ pub struct SegmentStatus {
     pub segment_bytes: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct IndexingProgress {
     pub completed_bytes: u64,
     pub total_bytes: u64,
     pub estimated_remaining_seconds: Option<u64>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct BlockedStatus {
     /// The code that answers carry as `stale_reason`.
     pub reason: String,

@@ -2,6 +2,7 @@
 
 mod listener;
 mod lookups;
+mod openapi;
 mod response;
 mod status;
 
@@ -41,6 +42,7 @@ enum Route<'a> {
     Health,
     Ready,
     Metrics,
+    OpenApi,
 }
 
 impl<'a> Route<'a> {
@@ -52,6 +54,7 @@ impl<'a> Route<'a> {
                 "/health" => Self::Health,
                 "/ready" => Self::Ready,
                 "/metrics" => Self::Metrics,
+                "/openapi.json" => Self::OpenApi,
                 _ => return None,
             });
         };
@@ -107,7 +110,8 @@ impl Api {
             Route::Topology => Ok(response::build_json(
                 &status::describe_topology(self).await?,
             )),
-            Route::Health => Ok(response::build_text("ok\n")),
+            Route::OpenApi => Ok(response::build_json(&*openapi::DOCUMENT)),
+            Route::Health => Ok(response::build_health(self.context.cluster.node().id)),
             Route::Ready => status::check_readiness(self)
                 .await
                 .map(|()| response::build_text("ready\n")),

@@ -9,7 +9,7 @@ use lakeseek_table::SchemaError;
 use lakeseek_types::UnsupportedColumnType;
 
 /// The `code` of a refusal.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr, strum::VariantArray)]
 #[strum(serialize_all = "snake_case")]
 pub enum ErrorCode {
     BadRequest,

@@ -27,17 +27,23 @@ pub struct ConnectionArguments {
 
 impl ConnectionArguments {
     pub fn create_client(self) -> anyhow::Result<Client> {
+        Ok(Client::new(ClientConfig {
+            // Discovering the nodes costs more than it saves on one request.
+            routing: false,
+            ..self.into_config()?
+        })?)
+    }
+
+    pub fn into_config(self) -> anyhow::Result<ClientConfig> {
         let ca_certificates_pem = (self.ca_file)
             .map(|path| {
                 std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))
             })
             .transpose()?;
-        Ok(Client::new(ClientConfig {
+        Ok(ClientConfig {
             bearer_token: self.token,
             ca_certificates_pem,
-            // Discovering the nodes costs more than it saves on one request.
-            routing: false,
             ..ClientConfig::new(self.urls)
-        })?)
+        })
     }
 }

@@ -5,6 +5,7 @@ mod bench;
 mod connection;
 mod get;
 mod local_cluster;
+mod mcp;
 mod serve;
 mod status;
 
@@ -21,6 +22,8 @@ pub enum Command {
     LocalCluster(local_cluster::Arguments),
     /// Look up the rows of one key.
     Get(Box<get::Arguments>),
+    /// Serve lookups to an assistant, as Model Context Protocol tools on standard input and output.
+    Mcp(mcp::Arguments),
     /// Measure a scenario on a generated table, and check every answer.
     Bench(Box<bench::Arguments>),
     /// Run an S3 emulator with latency profiles and fault injection.
@@ -38,6 +41,7 @@ impl Command {
             Self::Serve(arguments) => serve::run(arguments),
             Self::LocalCluster(arguments) => block_on(local_cluster::run(arguments)),
             Self::Get(arguments) => block_on(get::run(*arguments)),
+            Self::Mcp(arguments) => block_on(mcp::run(arguments)),
             Self::Bench(arguments) => bench::run(&arguments),
             Self::Emulator(arguments) => {
                 block_on(async { Ok(lakeseek_emulator::run(arguments).await?) })

@@ -1,0 +1,193 @@
+//! The OpenAPI document. Schemas come from the wire types, methods from the router, and refusals
+//! from `ErrorCode`.
+
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+
+use http::Method;
+use lakeseek_types::wire::{
+    ARROW_CONTENT_TYPE, BatchResponse, ClusterStatus, ErrorResponse, IndexStatus, LookupRequest,
+    RowsResponse, SummaryResponse, Topology, headers,
+};
+use serde_json::{Map, Value, json};
+use strum::VariantArray;
+use utoipa::openapi::{Ref, RefOr, Schema};
+use utoipa::{PartialSchema, ToSchema};
+
+use super::Route;
+use crate::lookup::{ErrorCode, Operation};
+
+pub(super) static DOCUMENT: LazyLock<Value> = LazyLock::new(build_document);
+
+/// Path, operation id without its method, and summary.
+const ENDPOINTS: &[(&str, &str, &str)] = &[
+    ("/v1/indexes/{index}/rows", "Rows", "The rows of one key"),
+    (
+        "/v1/indexes/{index}/rows:batch",
+        "Batch",
+        "The rows of many keys, from one snapshot",
+    ),
+    (
+        "/v1/indexes/{index}/summary",
+        "Summary",
+        "The row count, order bounds and configured sums of one key",
+    ),
+    (
+        "/v1/indexes/{index}",
+        "IndexStatus",
+        "The state of one index",
+    ),
+    ("/v1/status", "Status", "The nodes and indexes"),
+    ("/v1/topology", "Topology", "The replicas of each shard"),
+    ("/health", "Health", "Whether the process responds"),
+    ("/ready", "Readiness", "Whether every index can answer"),
+    ("/metrics", "Metrics", "Prometheus metrics"),
+];
+
+/// Name, JSON Schema type, and whether every answer has it.
+const ANSWER_HEADERS: &[(&str, &str, bool)] = &[
+    (headers::SNAPSHOT_ID, "string", false),
+    (headers::SNAPSHOT_TIMESTAMP_MS, "integer", false),
+    (headers::VERSION, "integer", true),
+    (headers::STALE, "boolean", true),
+    (headers::STALE_REASON, "string", false),
+    (headers::LAG_MS, "integer", true),
+    (headers::ROW_COUNT, "integer", true),
+    (headers::NEXT_CURSOR, "string", false),
+    (headers::CACHE, "string", true),
+];
+
+/// The named schemas that the document refers to.
+#[derive(Default)]
+struct Components(Vec<(String, RefOr<Schema>)>);
+
+impl Components {
+    /// Registers `T`, and returns the `content` of a JSON body of that type.
+    fn register_body<T: ToSchema>(&mut self) -> Value {
+        self.0.push((T::name().into(), T::schema()));
+        T::schemas(&mut self.0);
+        json!({"application/json": {"schema": Ref::from_schema_name(T::name())}})
+    }
+}
+
+fn build_document() -> Value {
+    let mut components = Components::default();
+    LookupRequest::schemas(&mut components.0);
+    let mut paths = json!({});
+    for (path, name, summary) in ENDPOINTS {
+        let route = Route::parse(path).expect("every documented path has a route");
+        for (method, verb) in [(Method::GET, "get"), (Method::POST, "post")] {
+            if route.allows_method(&method) {
+                let mut operation = describe_request(route, &method);
+                operation["operationId"] = json!(format!("{verb}{name}"));
+                operation["summary"] = json!(summary);
+                operation["responses"] = describe_responses(route, &mut components);
+                paths[path][verb] = operation;
+            }
+        }
+    }
+    json!({
+        "openapi": "3.1.0",
+        "info": {
+            "title": "lakeseek",
+            "version": env!("CARGO_PKG_VERSION"),
+            "license": {"name": env!("CARGO_PKG_LICENSE")},
+        },
+        // The empty requirement stands for a cluster without authentication.
+        "security": [{"bearer": []}, {}],
+        "paths": paths,
+        "components": {
+            "schemas": BTreeMap::from_iter(components.0),
+            "securitySchemes": {"bearer": {"type": "http", "scheme": "bearer"}},
+        },
+    })
+}
+
+fn describe_request(route: Route<'_>, method: &Method) -> Value {
+    let mut request = json!({});
+    let mut parameters = Vec::new();
+    if matches!(route, Route::Lookup { .. } | Route::IndexStatus { .. }) {
+        let schema = json!({"type": "string"});
+        parameters.push(json!({"name": "index", "in": "path", "required": true, "schema": schema}));
+    }
+    if let Route::Lookup { operation, .. } = route {
+        let (key_name, properties) = list_parameters(operation);
+        if method == Method::POST {
+            let schema = json!({
+                "type": "object",
+                "required": [key_name],
+                "properties": properties,
+                "additionalProperties": false,
+            });
+            request["requestBody"] =
+                json!({"required": true, "content": {"application/json": {"schema": schema}}});
+        } else {
+            parameters.extend(properties.iter().map(|(name, schema)| {
+                json!({
+                    "name": name,
+                    "in": "query",
+                    "required": name == key_name,
+                    "explode": false,
+                    "schema": schema,
+                })
+            }));
+        }
+    }
+    request["parameters"] = parameters.into();
+    request
+}
+
+/// Returns the name of the required parameter of `operation`, and the schemas of all of them.
+fn list_parameters(operation: Operation) -> (&'static str, Map<String, Value>) {
+    let (key_name, excluded_names): (_, &[&str]) = match operation {
+        Operation::Rows => ("key", &["keys"]),
+        Operation::Batch => ("keys", &["key", "cursor"]),
+        Operation::Summary => ("key", &["keys", "columns", "order", "limit", "cursor"]),
+    };
+    let schema = json!(LookupRequest::schema());
+    let mut properties = (schema["properties"].as_object().cloned()).unwrap_or_default();
+    properties.retain(|name, _| !excluded_names.contains(&name.as_str()));
+    (key_name, properties)
+}
+
+fn describe_responses(route: Route<'_>, components: &mut Components) -> Value {
+    let is_lookup = matches!(route, Route::Lookup { .. });
+    let content = describe_content(route, components);
+    let mut responses = json!({"200": {"description": "A complete answer", "content": content}});
+    if is_lookup {
+        for (name, value_type, is_required) in ANSWER_HEADERS {
+            responses["200"]["headers"][name] =
+                json!({"required": is_required, "schema": {"type": value_type}});
+        }
+    }
+    let refusal = components.register_body::<ErrorResponse>();
+    if !is_lookup {
+        responses["default"] = json!({"description": "A refusal", "content": refusal});
+        return responses;
+    }
+    let mut codes_by_status = BTreeMap::<_, Vec<&str>>::new();
+    for code in ErrorCode::VARIANTS {
+        (codes_by_status.entry(code.status()).or_default()).push(code.into());
+    }
+    for (status, codes) in codes_by_status {
+        let description = format!("A refusal. Codes: {}", codes.join(", "));
+        responses[status.as_str()] = json!({"description": description, "content": refusal});
+    }
+    responses
+}
+
+fn describe_content(route: Route<'_>, components: &mut Components) -> Value {
+    let mut content = match route {
+        Route::Lookup { operation, .. } => match operation {
+            Operation::Rows => components.register_body::<RowsResponse>(),
+            Operation::Batch => components.register_body::<BatchResponse>(),
+            Operation::Summary => return components.register_body::<SummaryResponse>(),
+        },
+        Route::IndexStatus { .. } => return components.register_body::<IndexStatus>(),
+        Route::ClusterStatus => return components.register_body::<ClusterStatus>(),
+        Route::Topology => return components.register_body::<Topology>(),
+        _ => return json!({"text/plain": {"schema": {"type": "string"}}}),
+    };
+    content[ARROW_CONTENT_TYPE] = json!({});
+    content
+}

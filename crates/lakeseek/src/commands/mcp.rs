@@ -1,0 +1,238 @@
+//! `lakeseek mcp`: read-only Model Context Protocol tools on standard input and output.
+//!
+//! A refusal becomes a tool error, not a protocol error, so that the assistant can read it and
+//! correct its call.
+
+use std::num::NonZeroU64;
+
+use anyhow::{Context, bail, ensure};
+use futures::future::try_join_all;
+use lakeseek_client::wire::IndexStatus;
+use lakeseek_client::{Client, Columns, Format, KeyText, LookupRequest, Order};
+use rmcp::handler::server::wrapper::Parameters;
+use rmcp::model::{CallToolResult, ContentBlock};
+use rmcp::{ServerHandler, ServiceExt, schemars, tool, tool_handler, tool_router};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::connection::ConnectionArguments;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// Offer only these indexes. Separate several with commas [default: all].
+    #[arg(long = "index", value_name = "INDEX", value_delimiter = ',')]
+    indexes: Vec<String>,
+    /// Allow only this key, which the assistant then need not know. Needs exactly one --index.
+    #[arg(
+        long,
+        env = "LAKESEEK_KEY",
+        hide_env_values = true,
+        allow_negative_numbers = true
+    )]
+    key: Option<String>,
+    /// The largest page, in rows. It bounds the use of the assistant's context window.
+    #[arg(long, default_value = "500")]
+    max_rows: NonZeroU64,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+#[derive(Deserialize, schemars::JsonSchema)]
+#[serde(deny_unknown_fields)]
+struct Selection {
+    /// The index name from list_indexes. Optional if there is only one.
+    index: Option<String>,
+    /// A value of the key column, as a string. Omit it if list_indexes reports a fixed_key.
+    key: Option<String>,
+    /// Inclusive lower bound on the order column: a date (UTC), an RFC 3339 timestamp or an integer.
+    from: Option<String>,
+    /// Exclusive upper bound on the order column.
+    to: Option<String>,
+}
+
+#[derive(Deserialize, schemars::JsonSchema)]
+#[serde(deny_unknown_fields)]
+struct RowsParameters {
+    #[serde(flatten)]
+    selection: Selection,
+    /// The columns to return. The default is all.
+    columns: Option<Vec<String>>,
+    /// Whether to return the highest order values (the newest rows) first.
+    #[serde(default)]
+    descending: bool,
+    /// The rows in this page. Rows with equal order values stay together, so they can exceed it.
+    limit: Option<NonZeroU64>,
+    /// The next_cursor of the previous page. Repeat the other parameters unchanged.
+    cursor: Option<String>,
+}
+
+struct LookupTools {
+    client: Client,
+    /// Empty if all indexes are allowed.
+    allowed_indexes: Vec<String>,
+    fixed_key: Option<String>,
+    max_rows: NonZeroU64,
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    ensure!(
+        arguments.key.is_none() || arguments.indexes.len() == 1,
+        "--key needs exactly one --index: in another index, the same key selects other rows"
+    );
+    let tools = LookupTools {
+        client: Client::new(arguments.connection.into_config()?)?,
+        allowed_indexes: arguments.indexes,
+        fixed_key: arguments.key,
+        max_rows: arguments.max_rows,
+    };
+    let session = tools.serve(rmcp::transport::stdio()).await;
+    session
+        .context("no MCP client on standard input")?
+        .waiting()
+        .await?;
+    Ok(())
+}
+
+#[tool_router]
+impl LookupTools {
+    /// List the indexes, each with its key column, order column and columns.
+    #[tool(annotations(read_only_hint = true, open_world_hint = false))]
+    async fn list_indexes(&self) -> CallToolResult {
+        build_tool_result(self.fetch_indexes().await.map(|statuses| {
+            let indexes: Vec<_> = statuses.iter().map(describe_index).collect();
+            json!({"indexes": indexes, "fixed_key": self.fixed_key, "max_rows": self.max_rows})
+        }))
+    }
+
+    /// Get one page of a key's rows. If next_cursor is not null, more rows follow.
+    /// Values of type long and decimal are strings.
+    #[tool(annotations(read_only_hint = true, open_world_hint = false))]
+    async fn get_rows(&self, Parameters(parameters): Parameters<RowsParameters>) -> CallToolResult {
+        build_tool_result(self.fetch_page(parameters).await)
+    }
+
+    /// Get a key's row count, lowest and highest order value, and column sums, without its rows.
+    #[tool(annotations(read_only_hint = true, open_world_hint = false))]
+    async fn get_summary(&self, Parameters(selection): Parameters<Selection>) -> CallToolResult {
+        build_tool_result(self.fetch_summary(selection).await)
+    }
+}
+
+#[tool_handler(
+    name = "lakeseek",
+    instructions = "Looks up the history of one key, such as a user, in a table. Call list_indexes first. Use get_summary for counts and totals, and narrow get_rows with from, to and columns. If an answer has stale = true, recent changes may be missing."
+)]
+impl ServerHandler for LookupTools {}
+
+impl LookupTools {
+    async fn fetch_indexes(&self) -> anyhow::Result<Vec<IndexStatus>> {
+        if self.allowed_indexes.is_empty() {
+            return match self.client.get_status().await {
+                Err(error) if error.code() == Some("forbidden") => {
+                    bail!("the token may not list indexes; start lakeseek mcp with --index")
+                }
+                result => Ok(result?.indexes),
+            };
+        }
+        let names = self.allowed_indexes.iter();
+        Ok(try_join_all(names.map(|name| self.client.get_index_status(name))).await?)
+    }
+
+    async fn fetch_page(&self, parameters: RowsParameters) -> anyhow::Result<Value> {
+        let (index, request) = self.resolve_selection(parameters.selection).await?;
+        let limit = parameters.limit.unwrap_or(self.max_rows).min(self.max_rows);
+        let request = LookupRequest {
+            columns: parameters.columns.map(Columns::List),
+            order: parameters.descending.then_some(Order::Desc),
+            limit: Some(limit.get()),
+            cursor: parameters.cursor,
+            ..request
+        };
+        let page = match self.client.get_page(&index, &request, Format::Json).await {
+            Err(error)
+                if error.code() == Some("bad_request")
+                    && self
+                        .client
+                        .get_index_status(&index)
+                        .await?
+                        .order_column
+                        .is_none() =>
+            {
+                return self.fetch_unordered_rows(&index, request).await;
+            }
+            result => result?,
+        };
+        Ok(page.decode_json()?)
+    }
+
+    /// An index without an order column has no pages, so a key is returned whole or not at all.
+    async fn fetch_unordered_rows(
+        &self,
+        index: &str,
+        mut request: LookupRequest,
+    ) -> anyhow::Result<Value> {
+        request.limit = None;
+        let page = self.client.get_page(index, &request, Format::Json).await?;
+        ensure!(
+            page.row_count <= self.max_rows.get(),
+            "the key has {} rows and --max-rows is {}; paging needs an order column",
+            page.row_count,
+            self.max_rows
+        );
+        Ok(page.decode_json()?)
+    }
+
+    async fn fetch_summary(&self, selection: Selection) -> anyhow::Result<Value> {
+        let (index, request) = self.resolve_selection(selection).await?;
+        Ok(json!(self.client.get_summary(&index, &request).await?))
+    }
+
+    /// Applies `--index` and `--key`. Returns the index name and the request.
+    async fn resolve_selection(
+        &self,
+        selection: Selection,
+    ) -> anyhow::Result<(String, LookupRequest)> {
+        let key = match (selection.key, self.fixed_key.clone()) {
+            (Some(key), Some(fixed_key)) if key != fixed_key => {
+                bail!("this server is limited to one key; omit the parameter key")
+            }
+            (key, fixed_key) => key.or(fixed_key).context("the parameter key is required")?,
+        };
+        let request = LookupRequest {
+            key: Some(KeyText(key)),
+            from: selection.from,
+            to: selection.to,
+            ..LookupRequest::default()
+        };
+        Ok((self.resolve_index(selection.index).await?, request))
+    }
+
+    async fn resolve_index(&self, index: Option<String>) -> anyhow::Result<String> {
+        match (index, self.allowed_indexes.as_slice()) {
+            (Some(index), allowed) if allowed.is_empty() || allowed.contains(&index) => Ok(index),
+            (Some(index), allowed) => bail!("index is {index:?}; expected one of {allowed:?}"),
+            (None, [index]) => Ok(index.clone()),
+            (None, _) => match self.fetch_indexes().await?.as_slice() {
+                [status] => Ok(status.name.clone()),
+                _ => bail!("the parameter index is required; list_indexes returns the names"),
+            },
+        }
+    }
+}
+
+fn describe_index(status: &IndexStatus) -> Value {
+    json!({
+        "name": status.name,
+        "ready": status.ready,
+        "key_column": status.key_column,
+        "order_column": status.order_column,
+        "columns": status.schema,
+    })
+}
+
+fn build_tool_result(result: anyhow::Result<Value>) -> CallToolResult {
+    match result {
+        Ok(value) => CallToolResult::structured(value),
+        Err(error) => CallToolResult::error(vec![ContentBlock::text(format!("{error:#}"))]),
+    }
+}
