@@ -1,0 +1,76 @@
+"""Keyword arguments of the clients and their methods."""
+
+import os
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Any, Literal, TypedDict, Unpack
+from urllib.parse import urlsplit
+
+from ._keys import Bound, format_value
+
+
+class ClientOptions(TypedDict, total=False):
+    token: str | Callable[[], str] | None
+    """The bearer token, or a non-blocking function that returns the current one."""
+    ca_file: str | os.PathLike[str] | None
+    """PEM certificates to trust instead of the system's roots."""
+    timeout_ms: int
+    """Bounds one page, retries included."""
+    min_hedge_delay_ms: int
+    """The least time before a request is also sent to another node."""
+    max_attempts: int
+    """The most requests for one page. 1 disables failover and hedging."""
+    routing: bool
+    """Whether to discover the nodes and send each key to its replica."""
+
+
+class LookupOptions(TypedDict, total=False):
+    from_: Bound | None
+    """The inclusive lower bound on the order column."""
+    to: Bound | None
+    """The exclusive upper bound on the order column."""
+    min_version: int | None
+    """Wait until the index has reached this version."""
+    max_lag_ms: int | None
+    """Refuse an answer with more lag."""
+    timeout_ms: int | None
+    """Overrides the client's timeout."""
+
+
+class RowOptions(LookupOptions, total=False):
+    columns: Sequence[str] | None
+    order: Literal["asc", "desc"] | None
+
+
+@dataclass(frozen=True)
+class Settings:
+    urls: list[str]
+    token: str | Callable[[], str] | None = field(default=None, repr=False)
+    ca_file: str | os.PathLike[str] | None = None
+    timeout_ms: int = 5_000
+    min_hedge_delay_ms: int = 100
+    max_attempts: int = 8
+    routing: bool = True
+
+
+def build_settings(urls: str | Sequence[str], **options: Unpack[ClientOptions]) -> Settings:
+    url_list = urls.split(",") if isinstance(urls, str) else urls
+    settings = Settings([url.strip().rstrip("/") for url in url_list], **options)
+    if not settings.urls:
+        raise ValueError("urls must not be empty")
+    for url in settings.urls:
+        parts = urlsplit(url)
+        if parts.scheme not in ("http", "https") or not parts.hostname:
+            raise ValueError(f"{url!r} is not an http:// or https:// URL")
+    for name in ("timeout_ms", "min_hedge_delay_ms", "max_attempts"):
+        if (value := getattr(settings, name)) < 1:
+            raise ValueError(f"{name} is {value}; expected at least 1")
+    return settings
+
+
+def build_parameters(options: Mapping[str, Any]) -> dict[str, Any]:
+    """Convert keyword arguments to a request body. The service refuses unknown names."""
+    parameters = {name.rstrip("_"): value for name, value in options.items() if value is not None}
+    for name in parameters.keys() & {"key", "from", "to"}:
+        parameters[name] = format_value(parameters[name])
+    return parameters

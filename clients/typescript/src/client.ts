@@ -1,0 +1,200 @@
+/** The operations of the HTTP API. */
+
+import { Table } from "apache-arrow";
+
+import {
+  ARROW_BATCH,
+  ARROW_PAGE,
+  decodeResponse,
+  JSON_BATCH,
+  JSON_PAGE,
+  type Operation,
+  SUMMARY,
+} from "./decoding.js";
+import { Dispatcher } from "./dispatch.js";
+import { InvalidResponseError, RefusedError } from "./errors.js";
+import { formatValue } from "./keys.js";
+import { buildSettings } from "./settings.js";
+import { parseJson } from "./transport.js";
+import type {
+  AllRowsOptions,
+  ArrowRows,
+  ClientOptions,
+  ClusterStatus,
+  IndexStatus,
+  JsonRow,
+  JsonRows,
+  Key,
+  LookupOptions,
+  Page,
+  PageOptions,
+  RowOptions,
+  Summary,
+} from "./types.js";
+
+/** The page size after `response_too_large`. Each further refusal divides it by 8. */
+const FALLBACK_PAGE_SIZE = 32_768;
+const MAX_PAGING_RESTARTS = 5;
+/** Added to `timeoutMs`, so that the service's refusal arrives before the client gives up. */
+const TIMEOUT_MARGIN_MS = 250;
+
+/** A client for one cluster. Create one and share it. */
+export class Client {
+  readonly #dispatcher: Dispatcher;
+
+  /** `urls` are the base URLs of some nodes, or of a load balancer. */
+  constructor(urls: string | readonly string[], options: ClientOptions = {}) {
+    this.#dispatcher = new Dispatcher(buildSettings(urls, options));
+  }
+
+  /** Returns all rows of `key` in one snapshot, in as many requests as they need. */
+  async getRows(index: string, key: Key, options: AllRowsOptions = {}): Promise<ArrowRows> {
+    const { pages, lastPage } = await this.#getAllPages(ARROW_PAGE, index, key, options);
+    if (pages.length === 1) return lastPage;
+    return { ...lastPage, table: new Table(pages.flatMap((page) => page.table.batches)) };
+  }
+
+  /** Like `getRows`, with plain objects. `Row` is not verified. */
+  async getJsonRows<Row = JsonRow>(
+    index: string,
+    key: Key,
+    options: AllRowsOptions = {},
+  ): Promise<JsonRows<Row>> {
+    const { pages, lastPage } = await this.#getAllPages(JSON_PAGE, index, key, options);
+    return { ...lastPage, rows: pages.flatMap((page) => page.rows as Row[]) };
+  }
+
+  /** Returns `options.limit` rows of `key`, plus ties. */
+  async getPage(index: string, key: Key, options: PageOptions): Promise<ArrowRows> {
+    return this.#postLookup(ARROW_PAGE, index, { key: formatValue(key) }, options);
+  }
+
+  async getJsonPage<Row = JsonRow>(
+    index: string,
+    key: Key,
+    options: PageOptions,
+  ): Promise<JsonRows<Row>> {
+    const page = await this.#postLookup(JSON_PAGE, index, { key: formatValue(key) }, options);
+    return page as JsonRows<Row>;
+  }
+
+  /** Returns the rows of each of `keys`, in their order, all from one snapshot. */
+  getBatch(index: string, keys: readonly Key[], options: RowOptions = {}): Promise<ArrowRows[]> {
+    return this.#postBatch(ARROW_BATCH, index, keys, options);
+  }
+
+  getJsonBatch<Row = JsonRow>(
+    index: string,
+    keys: readonly Key[],
+    options: RowOptions = {},
+  ): Promise<JsonRows<Row>[]> {
+    return this.#postBatch(JSON_BATCH, index, keys, options) as Promise<JsonRows<Row>[]>;
+  }
+
+  /** Returns the row count, order bounds and configured sums of `key`. */
+  async getSummary(index: string, key: Key, options: LookupOptions = {}): Promise<Summary> {
+    return this.#postLookup(SUMMARY, index, { key: formatValue(key) }, options);
+  }
+
+  async getIndexStatus(index: string): Promise<IndexStatus> {
+    return this.#getJson(buildIndexPath(index));
+  }
+
+  getStatus(): Promise<ClusterStatus> {
+    return this.#getJson("/v1/status");
+  }
+
+  /** Closes all connections. Requests in progress fail. */
+  close(): Promise<void> {
+    return this.#dispatcher.close();
+  }
+
+  /** The service accepts a cursor only while the earlier pages are exact for its snapshot. */
+  async #getAllPages<Result extends Page>(
+    operation: Operation<Result>,
+    index: string,
+    key: Key,
+    { pageSize, ...options }: AllRowsOptions,
+  ): Promise<{ pages: Result[]; lastPage: Result }> {
+    const selection = { key: formatValue(key) };
+    let pages: Result[] = [];
+    let limit = pageSize;
+    let restartCount = 0;
+    for (;;) {
+      try {
+        const pageOptions = { ...options, limit, cursor: pages.at(-1)?.nextCursor };
+        const lastPage = await this.#postLookup(operation, index, selection, pageOptions);
+        pages.push(lastPage);
+        if (lastPage.nextCursor === null) return { pages, lastPage };
+      } catch (error) {
+        const code = error instanceof RefusedError ? error.code : undefined;
+        if (code === "history_changed" && restartCount < MAX_PAGING_RESTARTS) {
+          restartCount += 1;
+          pages = [];
+          continue;
+        }
+        if (code !== "response_too_large" || limit === 1) throw error;
+        if (!(await this.getIndexStatus(index)).order_column) throw error;
+        limit = limit ? Math.ceil(limit / 8) : FALLBACK_PAGE_SIZE;
+      }
+    }
+  }
+
+  async #postBatch<Result>(
+    operation: Operation<Result[]>,
+    index: string,
+    keys: readonly Key[],
+    options: RowOptions,
+  ): Promise<Result[]> {
+    if (keys.length === 0) return [];
+    const selection = { keys: keys.map(formatValue) };
+    const results = await this.#postLookup(operation, index, selection, options);
+    if (results.length !== keys.length) {
+      throw new InvalidResponseError(`expected ${keys.length} results, found ${results.length}`);
+    }
+    return results;
+  }
+
+  async #getJson<Body>(path: string): Promise<Body> {
+    const { timeoutMs } = this.#dispatcher.settings;
+    return decodeResponse(await this.#dispatcher.sendRequest({ path, timeoutMs }), parseJson<Body>);
+  }
+
+  async #postLookup<Result>(
+    { endpoint, accept, decode }: Operation<Result>,
+    index: string,
+    selection: { key?: string; keys?: string[] },
+    options: PageOptions,
+  ): Promise<Result> {
+    const { router, settings } = this.#dispatcher;
+    const {
+      from,
+      to,
+      minVersion,
+      maxLagMs,
+      timeoutMs = settings.timeoutMs,
+      signal,
+      ...others
+    } = options;
+    // The service refuses unknown names in `others`, so a misspelled filter is never ignored.
+    const body = JSON.stringify({
+      ...others,
+      ...selection,
+      from: from === undefined ? undefined : formatValue(from),
+      to: to === undefined ? undefined : formatValue(to),
+      min_version: minVersion,
+      max_lag_ms: maxLagMs,
+      timeout_ms: timeoutMs,
+    });
+    const path = `${buildIndexPath(index)}/${endpoint}`;
+    const request = { path, body, accept, signal, timeoutMs: timeoutMs + TIMEOUT_MARGIN_MS };
+    const nodes =
+      selection.key === undefined ? [] : router.listPreferredNodes(index, selection.key);
+    return decodeResponse(await this.#dispatcher.sendRequest(request, nodes), decode);
+  }
+}
+
+function buildIndexPath(index: string): string {
+  if (!/^[\w.-]+$/.test(index)) throw new TypeError(`"${index}" is not an index name`);
+  return `/v1/indexes/${index}`;
+}

@@ -1,0 +1,30 @@
+/** Validates the client's options and applies their defaults. */
+
+import type { ClientOptions } from "./types.js";
+
+export interface Settings extends ClientOptions {
+  urls: string[];
+  timeoutMs: number;
+  minHedgeDelayMs: number;
+  maxAttempts: number;
+  routing: boolean;
+}
+
+export function buildSettings(urls: string | readonly string[], options: ClientOptions): Settings {
+  const urlList = typeof urls === "string" ? urls.split(",") : urls;
+  if (urlList.length === 0) throw new TypeError("urls must not be empty");
+  const { timeoutMs = 5_000, minHedgeDelayMs = 100, maxAttempts = 8, routing = true } = options;
+  const limits = { timeoutMs, minHedgeDelayMs, maxAttempts };
+  for (const [name, value] of Object.entries(limits)) {
+    if (!(value >= 1)) throw new RangeError(`${name} is ${value}; expected at least 1`);
+  }
+  return { ...options, ...limits, routing, urls: urlList.map(normalizeUrl) };
+}
+
+function normalizeUrl(text: string): string {
+  const url = text.trim().replace(/\/$/, "");
+  if (!/^https?:\/\//.test(url) || !URL.canParse(url)) {
+    throw new TypeError(`"${url}" is not an http:// or https:// URL`);
+  }
+  return url;
+}

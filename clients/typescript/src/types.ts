@@ -1,0 +1,134 @@
+/** Options and answers. */
+
+import type { Table } from "apache-arrow";
+
+/** A `number` must be a safe integer. UUID, date and decimal keys are strings. */
+export type Key = string | bigint | number | Uint8Array;
+export type Bound = string | bigint | number | Date;
+
+export interface ClientOptions {
+  /** The bearer token, or a function that returns the current one. */
+  token?: string | (() => string | Promise<string>);
+  /** PEM certificates to trust instead of the default roots. */
+  ca?: string;
+  /** Bounds one page, retries included. The default is 5,000. */
+  timeoutMs?: number;
+  /** The least time before a request is also sent to another node. The default is 100. */
+  minHedgeDelayMs?: number;
+  /** The most requests for one page. 1 disables failover and hedging. The default is 8. */
+  maxAttempts?: number;
+  /** Whether to discover the nodes and send each key to its replica. The default is true. */
+  routing?: boolean;
+}
+
+export interface LookupOptions {
+  /** The inclusive lower bound on the order column. */
+  from?: Bound;
+  /** The exclusive upper bound on the order column. */
+  to?: Bound;
+  /** Wait until the index has reached this version. */
+  minVersion?: number;
+  /** Refuse an answer with more lag. */
+  maxLagMs?: number;
+  /** Overrides the client's timeout. */
+  timeoutMs?: number;
+  signal?: AbortSignal;
+}
+
+export interface RowOptions extends LookupOptions {
+  columns?: readonly string[];
+  order?: "asc" | "desc";
+}
+
+export interface AllRowsOptions extends RowOptions {
+  /** The rows per request. By default, pages are used only if one response would be too large. */
+  pageSize?: number;
+}
+
+export interface PageOptions extends RowOptions {
+  /** The rows in the page, which ties can exceed. */
+  limit?: number;
+  /** The `nextCursor` of the previous page. */
+  cursor?: string | null;
+}
+
+/** The table snapshot that an answer is exact for, and its freshness. */
+export interface Snapshot {
+  snapshotId: string | null;
+  timestamp: Date | null;
+  version: number;
+  stale: boolean;
+  staleReason: string | null;
+  lagMs: number;
+}
+
+export interface Answer {
+  snapshot: Snapshot;
+  /** The base URL that answered. */
+  nodeUrl: string;
+}
+
+export interface Page extends Answer {
+  /** Not null only if `limit` left rows out. */
+  nextCursor: string | null;
+}
+
+/** Values of type `long` are `bigint`. */
+export interface ArrowRows extends Page {
+  table: Table;
+}
+
+export type JsonValue = string | number | boolean | null | JsonValue[] | JsonRow;
+
+export interface JsonRow {
+  [column: string]: JsonValue;
+}
+
+/** Values of type `long` and `decimal` are strings. */
+export interface JsonRows<Row = JsonRow> extends Page {
+  rows: Row[];
+}
+
+/** `min` and `max` bound the order column. Values are spelled as in JSON rows. */
+export interface Summary extends Answer {
+  rowCount: number;
+  min: string | number | null;
+  max: string | number | null;
+  sums: Record<string, string | number | null>;
+}
+
+/** The snapshot's members are absent while `ready` is false. */
+export interface IndexStatus {
+  name: string;
+  ready: boolean;
+  snapshot_id?: string | null;
+  snapshot_timestamp?: string | null;
+  version?: number;
+  stale?: boolean;
+  stale_reason?: string | null;
+  lag_ms?: number;
+  key_column: string;
+  order_column: string | null;
+  schema: { id: number; name: string; type: string; required: boolean }[];
+  file_count: number;
+  table_bytes: number;
+  shard_count: number;
+  segments: Record<string, number>;
+  progress: Record<string, number | null> | null;
+  blocked: { reason: string; message: string; file: string | null } | null;
+}
+
+export interface NodeInfo {
+  id: number;
+  url: string;
+  rpc_address: string;
+  zone: string;
+  roles: { serve: boolean; index: boolean };
+}
+
+export interface ClusterStatus {
+  node_id: number;
+  leader_id: number | null;
+  nodes: NodeInfo[];
+  indexes: IndexStatus[];
+}
