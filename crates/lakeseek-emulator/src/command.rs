@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::{Emulator, EmulatorConfig, EmulatorError, LatencyProfile};
+use crate::{Emulator, EmulatorConfig, EmulatorError, LatencyProfile, Replication};
 
 const MAX_DEFAULT_THREADS: usize = 8;
 
@@ -30,6 +30,26 @@ pub struct Arguments {
     /// Number of serving threads [default: one per core, at most 8].
     #[arg(long, value_name = "COUNT")]
     pub threads: Option<NonZeroUsize>,
+    /// Let replicas serve copies of the objects whose BUCKET/KEY starts with this prefix.
+    #[arg(
+        long = "replicate",
+        value_name = "PREFIX",
+        conflicts_with = "primary_url"
+    )]
+    pub replicated_prefix: Option<String>,
+    /// Run as a replica of the emulator at this URL, which must have --replicate.
+    #[arg(long = "primary", value_name = "URL", value_parser = parse_http_url)]
+    pub primary_url: Option<String>,
+    /// Another replica from which to download copies [default: the primary].
+    #[arg(long = "copy-from", value_name = "URL", value_parser = parse_http_url, requires = "primary_url")]
+    pub source_url: Option<String>,
+}
+
+fn parse_http_url(text: &str) -> Result<String, &'static str> {
+    let url = url::Url::parse(text)
+        .ok()
+        .filter(|url| url.scheme() == "http");
+    url.map(String::from).ok_or("expected http://HOST:PORT")
 }
 
 fn parse_credential(text: &str) -> Result<(String, String), &'static str> {
@@ -45,7 +65,16 @@ pub async fn run(arguments: Arguments) -> Result<(), EmulatorError> {
     let default_threads = std::thread::available_parallelism()?
         .get()
         .min(MAX_DEFAULT_THREADS);
+    let replication = match (arguments.primary_url, arguments.replicated_prefix) {
+        (Some(primary_url), _) => Replication::Replica {
+            source_url: arguments.source_url.unwrap_or_else(|| primary_url.clone()),
+            primary_url,
+        },
+        (None, Some(prefix)) => Replication::Primary { prefix },
+        (None, None) => Replication::Disabled,
+    };
     let emulator = Emulator::start(EmulatorConfig {
+        replication,
         listen: arguments.listen,
         data_directory: arguments.data_directory,
         profile: LatencyProfile::load(&arguments.profile)?,

@@ -54,6 +54,9 @@ impl Connection {
                         ))
                         .await?
                 }
+                None if request.is_forwarded() => {
+                    connection.serve_forwarded_request(request).await?
+                }
                 None => keep_alive &= connection.emulate_request(Arc::new(request)).await?,
             }
             if !keep_alive {
@@ -66,6 +69,16 @@ impl Connection {
         response
             .send(self.stream.get_mut(), &Delivery::without_delay())
             .await
+    }
+
+    /// The replica that forwarded `request` counts it, and applies latency and faults.
+    async fn serve_forwarded_request(&mut self, request: Request) -> io::Result<()> {
+        let delivery = Delivery {
+            includes_body: request.method != Method::HEAD,
+            ..Delivery::without_delay()
+        };
+        let response = execute_request(&self.state, &Arc::new(request)).await?;
+        response.send(self.stream.get_mut(), &delivery).await
     }
 
     /// Serves an S3 or catalog request. Returns whether the connection stays open.
@@ -181,7 +194,17 @@ async fn execute_with_fault(
 
 /// Executes object reads on this thread. Every other request can block, so it uses a thread pool.
 async fn execute_request(state: &Arc<State>, request: &Arc<Request>) -> io::Result<Response> {
-    if !is_catalog_request(request) && s3::is_object_read(request) {
+    let is_object_read = !is_catalog_request(request) && s3::is_object_read(request);
+    if let Some(replica) = &state.replica {
+        if is_object_read
+            && let Some(response) =
+                state.read_shared_object(&request.path, || state.s3.handle_request(request))
+        {
+            return Ok(response);
+        }
+        return Box::pin(replica.forward_request(request)).await;
+    }
+    if is_object_read {
         return Ok(state.s3.handle_request(request));
     }
     let (state, request) = (state.clone(), request.clone());

@@ -23,6 +23,15 @@ fn route_request(state: &State, resource: &str, request: &Request) -> serde_json
         ("GET", "held") => return reply(json!({"count": state.faults.count_held_replies()})),
         ("GET", "profile") => return reply(json!(*state.profile.read())),
         ("GET", "requests") => return reply(json!(state.recorder.list_requests())),
+        ("GET", "replication") => {
+            let is_synchronized = state
+                .replica
+                .as_ref()
+                .is_none_or(|replica| replica.is_synchronized());
+            return reply(json!({"synchronized": is_synchronized}));
+        }
+        ("POST", "replication/copy") => return Ok(read_copy(state, request)),
+        ("POST", "replication/log") => return read_log(state, request),
         ("DELETE", "counters") => state.recorder.reset_counters(),
         ("POST", "faults") => state
             .faults
@@ -41,6 +50,27 @@ fn route_request(state: &State, resource: &str, request: &Request) -> serde_json
         }
     }
     Ok(Response::new(204))
+}
+
+/// Returns the shared object whose path is the body of `request`.
+fn read_copy(state: &State, request: &Request) -> Response {
+    let path = String::from_utf8_lossy(&request.body);
+    match state.read_shared_object(&path, || state.store.open_object(&path)) {
+        Some(Ok((object, file))) => Response::from_file(200, file, 0..object.size),
+        _ => Response::from_json(404, &json!({"error": format!("no copy of {path}")})),
+    }
+}
+
+fn read_log(state: &State, request: &Request) -> serde_json::Result<Response> {
+    let poll = serde_json::from_slice(&request.body)?;
+    let log = state.store.replication_log.as_ref();
+    Ok(match log.and_then(|log| log.handle_poll(&poll)) {
+        Some(response) => Response::from_json(200, &json!(response)),
+        None => {
+            let message = "the primary lacks --replicate, or has restarted since the replica did";
+            Response::from_json(409, &json!({"error": message}))
+        }
+    })
 }
 
 /// Accepts the name of a built-in profile, or a profile as JSON.

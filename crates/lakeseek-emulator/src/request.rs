@@ -9,6 +9,8 @@ use percent_encoding::percent_decode_str;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
+use crate::replication::FORWARDED_HEADER;
+
 const MAX_HEAD_BYTES: usize = 64 * 1024;
 const MAX_HEADER_COUNT: usize = 64;
 /// S3's limit for one PUT. Memory is allocated only for bytes that have arrived.
@@ -100,7 +102,7 @@ impl Request {
         } else if let Some(length) = self.get_header("content-length") {
             append_exact(stream, length.parse().map_err(to_invalid_data)?, &mut body).await?;
         }
-        if !body.is_empty() && self.is_aws_chunked() {
+        if !body.is_empty() && self.is_aws_chunked() && !self.is_forwarded() {
             body = read_chunks(&mut &body[..]).await.map_err(to_invalid_data)?;
         }
         Ok(body)
@@ -111,6 +113,22 @@ impl Request {
             || self
                 .get_header("x-amz-content-sha256")
                 .is_some_and(|value| value.starts_with("STREAMING-"))
+    }
+
+    pub fn is_forwarded(&self) -> bool {
+        self.get_header(FORWARDED_HEADER).is_some()
+    }
+
+    /// Returns the path and query as the client encoded them.
+    pub fn get_target(&self) -> &str {
+        self.head.split(' ').nth(1).unwrap_or_default()
+    }
+
+    pub fn list_headers(&self) -> impl Iterator<Item = (&str, &str)> {
+        let get_text = |range: &Range<usize>| self.head.get(range.clone()).unwrap_or_default();
+        self.headers
+            .iter()
+            .map(move |[name, value]| (get_text(name), get_text(value)))
     }
 
     pub fn get_header(&self, name: &str) -> Option<&str> {

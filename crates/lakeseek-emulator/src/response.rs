@@ -91,13 +91,16 @@ impl Response {
         }
     }
 
-    pub fn from_text(status: u16, content_type: &str, text: String) -> Self {
+    pub fn from_bytes(status: u16, body: Bytes) -> Self {
         Self {
-            range: 0..text.len() as u64,
-            source: Source::Memory(text.into()),
+            range: 0..body.len() as u64,
+            source: Source::Memory(body),
             ..Self::new(status)
         }
-        .with_header("Content-Type", content_type)
+    }
+
+    pub fn from_text(status: u16, content_type: &str, text: String) -> Self {
+        Self::from_bytes(status, text.into()).with_header("Content-Type", content_type)
     }
 
     pub fn from_json(status: u16, value: &serde_json::Value) -> Self {

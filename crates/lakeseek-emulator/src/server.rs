@@ -19,6 +19,7 @@ use crate::catalog::{self, RestCatalog};
 use crate::connection::Connection;
 use crate::faults::FaultInjector;
 use crate::recorder::Recorder;
+use crate::replication::{Replica, Replication};
 use crate::s3::S3Service;
 use crate::store::Store;
 use crate::throttle::Throttle;
@@ -59,6 +60,7 @@ pub struct EmulatorConfig {
     /// Secret keys by access key id. Unless it is empty, S3 requests must be signed with one.
     pub credentials: HashMap<String, String>,
     pub thread_count: usize,
+    pub replication: Replication,
 }
 
 impl EmulatorConfig {
@@ -71,6 +73,7 @@ impl EmulatorConfig {
             buckets: Vec::new(),
             credentials: HashMap::new(),
             thread_count: 2,
+            replication: Replication::Disabled,
         }
     }
 
@@ -90,6 +93,19 @@ pub(crate) struct State {
     pub throttle: Throttle,
     pub recorder: Recorder,
     pub start_time: Instant,
+    pub store: Arc<Store>,
+    pub replica: Option<Arc<Replica>>,
+}
+
+impl State {
+    /// Returns the result of `read` if `path` had its shared version before and after the call.
+    pub fn read_shared_object<T>(&self, path: &str, read: impl FnOnce() -> T) -> Option<T> {
+        let is_shared = || match (&self.replica, &self.store.replication_log) {
+            (Some(replica), _) => replica.has_valid_copy(path),
+            (None, log) => log.as_ref().is_some_and(|log| log.is_shared(path)),
+        };
+        is_shared().then(read).filter(|_| is_shared())
+    }
 }
 
 /// A running emulator. It has its own threads, so it works inside or outside an async runtime.
@@ -97,7 +113,6 @@ pub(crate) struct State {
 pub struct Emulator {
     address: SocketAddr,
     state: Arc<State>,
-    store: Arc<Store>,
     shutdown: CancellationToken,
     threads: Vec<JoinHandle<()>>,
 }
@@ -109,7 +124,22 @@ impl Emulator {
             path: config.data_directory.clone(),
             source,
         };
-        let store = Arc::new(Store::open(&config.data_directory).map_err(to_directory_error)?);
+        let mut store = Store::open(&config.data_directory).map_err(to_directory_error)?;
+        if let Replication::Primary { prefix } = &config.replication {
+            store.start_replication_log(prefix);
+        }
+        let store = Arc::new(store);
+        let replica = match &config.replication {
+            Replication::Replica {
+                primary_url,
+                source_url,
+            } => Some(Arc::new(Replica::new(
+                primary_url,
+                source_url,
+                store.clone(),
+            ))),
+            _ => None,
+        };
         let state = Arc::new(State {
             s3: S3Service::new(store.clone(), config.credentials),
             catalog: RestCatalog::open(store.clone()).map_err(to_directory_error)?,
@@ -118,6 +148,8 @@ impl Emulator {
             throttle: Throttle::default(),
             recorder: Recorder::default(),
             start_time: std::time::Instant::now().into(),
+            store,
+            replica,
         });
         let listener = bind_listener(config.listen).map_err(|source| EmulatorError::Listen {
             address: config.listen,
@@ -126,7 +158,6 @@ impl Emulator {
         let mut emulator = Self {
             address: listener.local_addr()?,
             state: state.clone(),
-            store,
             shutdown: CancellationToken::new(),
             threads: Vec::new(),
         };
@@ -137,6 +168,9 @@ impl Emulator {
             .map(|_| emulator.spawn_worker())
             .collect::<io::Result<Vec<_>>>()?;
         let _runtime_context = workers[0].enter();
+        if let Some(replica) = &state.replica {
+            tokio::spawn(replica.clone().follow_log());
+        }
         tokio::spawn(accept_connections(
             TcpListener::from_std(listener)?,
             state,
@@ -178,7 +212,8 @@ impl Emulator {
 
     /// Creates `bucket` unless it exists.
     pub fn create_bucket(&self, bucket: &str) -> Result<(), EmulatorError> {
-        self.store
+        self.state
+            .store
             .create_bucket(bucket)
             .map_err(|error| EmulatorError::CreateBucket {
                 bucket: bucket.to_owned(),

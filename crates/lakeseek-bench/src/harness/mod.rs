@@ -3,6 +3,7 @@
 mod cpu_plan;
 mod driver;
 mod faults;
+mod merge;
 mod options;
 mod parts;
 mod rate_search;
@@ -121,7 +122,12 @@ async fn run_all_parts(
     Ok(Report {
         cost: Some(measurement.cost),
         cluster: Some(cluster),
-        ..Report::new(options, &workload, &generator, measurement.load)
+        ..Report::new(
+            options,
+            &workload,
+            generator.checker.get_counts(),
+            measurement.load,
+        )
     })
 }
 

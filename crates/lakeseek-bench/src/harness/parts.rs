@@ -3,12 +3,19 @@
 //! The parts need no channel between them: given the same workload options, they derive the same
 //! table, changes and snapshot ids.
 
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
 use anyhow::{Context, Result};
+use chrono::Utc;
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::BenchOptions;
+use super::merge::{LoadRecord, PartRecord, merge_records};
 use super::report::{LoadReport, Report};
 use crate::deployment::{INDEX_BUCKET, STORE_DIRECTORY};
 use crate::load::LoadGenerator;
+use crate::model::ChangeSchedule;
 use crate::run_context::RunContext;
 use crate::scenario::Workload;
 use crate::table::{LiveTable, TableEndpoints, generate_base_files};
@@ -21,6 +28,8 @@ pub enum Part {
     Write,
     /// Send --rate lookups per second to a running cluster, and check the answers
     Load,
+    /// Combine the --output files of a writer and of simultaneous load generators into one report
+    Merge,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -33,6 +42,7 @@ pub struct PartOptions {
         ("write", "catalog_uri"),
         ("load", "urls"),
         ("load", "rate"),
+        ("merge", "input_paths"),
     ])]
     pub part: Option<Part>,
     /// The emulator's URL, for `write`
@@ -49,9 +59,18 @@ pub struct PartOptions {
         value_name = "URL"
     )]
     pub urls: Vec<String>,
+    /// When the changes of `write` or the measured period of `load` begin, such as 2030-01-31T12:00:00Z
+    #[arg(long = "start-at", requires = "part", value_name = "TIME", value_parser = humantime::parse_rfc3339)]
+    pub start_time: Option<SystemTime>,
+    /// Where `write` or `load` saves its measurements for `merge`
+    #[arg(long = "output", requires = "part", value_name = "FILE")]
+    pub output_path: Option<PathBuf>,
+    /// The files to combine, for `merge`
+    #[arg(long = "input", requires = "part", value_name = "FILE", num_args = 1..)]
+    pub input_paths: Vec<PathBuf>,
 }
 
-/// Returns a report for [`Part::Load`] only.
+/// Returns a report for [`Part::Load`] and [`Part::Merge`] only.
 pub async fn run_part(
     context: &RunContext,
     options: &BenchOptions,
@@ -64,6 +83,7 @@ pub async fn run_part(
             .await
             .map(|()| None),
         Part::Load => send_load(options, &workload).await.map(Some),
+        Part::Merge => merge_records(options, &workload).map(Some),
     }
 }
 
@@ -90,7 +110,6 @@ async fn generate_store(options: &BenchOptions, workload: &Workload) -> Result<(
     Ok(())
 }
 
-/// Prints each commit's time, which with `first_seen_unix_ms` of a load report gives the freshness.
 async fn write_table(
     context: &RunContext,
     options: &BenchOptions,
@@ -111,30 +130,59 @@ async fn write_table(
     let table = LiveTable::create(&context.writer_runtime, workload, &endpoints).await?;
     tracing::info!("Created the table");
     if workload.has_live_changes {
+        sleep_until_time(options.parts.start_time, Duration::ZERO).await;
         table.start_changes();
-        if let Ok(error) =
-            tokio::time::timeout(options.get_duration(), table.wait_for_failure()).await
-        {
+    }
+    let deadline = Instant::now() + options.get_duration();
+    while workload.has_live_changes && Instant::now() < deadline {
+        let next_save_time = deadline.min(Instant::now() + ChangeSchedule::TICK);
+        if let Ok(error) = timeout_at(next_save_time, table.wait_for_failure()).await {
             return Err(error);
         }
+        if let Some(path) = &options.parts.output_path {
+            PartRecord::Commits(table.list_commit_times()).save(path)?;
+        }
     }
-    println!(
-        "{}",
-        serde_json::json!({ "committed_unix_ms": table.list_commit_times() })
-    );
     Ok(())
 }
 
 async fn send_load(options: &BenchOptions, workload: &Workload) -> Result<Report> {
     let rate = options.rate.context("--rate is required")?;
     let generator = LoadGenerator::connect(&options.parts.urls, workload, options.format).await?;
-    generator.run_load(rate, options.warmup).await?;
+    let start_time =
+        (options.parts.start_time).unwrap_or_else(|| SystemTime::now() + options.warmup);
+    sleep_until_time(Some(start_time), options.warmup).await;
+    let warmup = start_time
+        .duration_since(SystemTime::now())
+        .unwrap_or_default();
     let duration = options.get_duration();
-    let statistics = generator.run_load(rate, duration).await?;
+    // The measured period starts on time even if lookups of the warm-up are still in flight.
+    let measure = async {
+        sleep(warmup).await;
+        let start_unix_ms = Utc::now().timestamp_millis();
+        Ok((start_unix_ms, generator.run_load(rate, duration).await?))
+    };
+    let (_, (start_unix_ms, statistics)) =
+        tokio::try_join!(generator.run_load(rate, warmup), measure)?;
     let load = LoadReport::new(&statistics, rate, duration, options.get_p99_limit());
-    let first_seen_unix_ms = Some(generator.observer.list_first_seen_times());
-    Ok(Report {
-        first_seen_unix_ms,
-        ..Report::new(options, workload, &generator, load)
-    })
+    let answers = generator.checker.get_counts();
+    if let Some(path) = &options.parts.output_path {
+        let first_seen_times = generator.observer.list_first_seen_times();
+        PartRecord::Load(LoadRecord {
+            rate,
+            start_unix_ms,
+            duration,
+            answers,
+            first_seen_times,
+            statistics,
+        })
+        .save(path)?;
+    }
+    Ok(Report::new(options, workload, answers, load))
+}
+
+/// Sleeps until `lead_time` before `time`, if that is in the future.
+async fn sleep_until_time(time: Option<SystemTime>, lead_time: Duration) {
+    let delay = time.and_then(|time| time.duration_since(SystemTime::now()).ok());
+    sleep(delay.unwrap_or_default().saturating_sub(lead_time)).await;
 }

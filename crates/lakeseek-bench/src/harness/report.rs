@@ -7,9 +7,9 @@ use serde::Serialize;
 use serde_json::Value;
 
 use super::BenchOptions;
+use super::merge::MergeReport;
 use super::usage::CostReport;
-use crate::load::{LoadGenerator, LoadStatistics, SecondSummary};
-use crate::model::CommitTimes;
+use crate::load::{CheckCounts, LoadStatistics, SecondSummary};
 use crate::oracle::ResponseFormat;
 use crate::scenario::{Scenario, Workload};
 
@@ -32,8 +32,8 @@ pub struct Report {
     pub cost: Option<CostReport>,
     #[serde(flatten)]
     pub cluster: Option<ClusterReport>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub first_seen_unix_ms: Option<CommitTimes>,
+    #[serde(flatten)]
+    pub merge: Option<MergeReport>,
 }
 
 /// What the clients observed in one period of load.
@@ -142,10 +142,10 @@ impl Report {
     pub fn new(
         options: &BenchOptions,
         workload: &Workload,
-        generator: &LoadGenerator,
+        answers: CheckCounts,
         load: LoadReport,
     ) -> Self {
-        let wrong_answers = generator.checker.count_wrong_answers();
+        let wrong_answers = answers.wrong;
         let void_reason = if wrong_answers > 0 {
             Some(format!("{wrong_answers} answers were wrong"))
         } else {
@@ -157,13 +157,13 @@ impl Report {
             scenario: options.workload.scenario,
             listeners: workload.schedule.population.listener_count,
             format: options.format,
-            checked_answers: generator.checker.count_checked_answers(),
+            checked_answers: answers.checked,
             wrong_answers,
             void_reason,
             load,
             cost: None,
             cluster: None,
-            first_seen_unix_ms: None,
+            merge: None,
         }
     }
 

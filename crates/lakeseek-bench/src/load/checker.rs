@@ -22,6 +22,13 @@ pub struct UncheckedAnswer {
     pub body: Bytes,
 }
 
+/// The answers that a generator has checked since it started.
+#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
+pub struct CheckCounts {
+    pub checked: u64,
+    pub wrong: u64,
+}
+
 struct CheckerState {
     oracle: Oracle,
     format: ResponseFormat,
@@ -66,12 +73,11 @@ impl Checker {
         }
     }
 
-    pub fn count_checked_answers(&self) -> u64 {
-        self.state.checked_count.load(Ordering::Relaxed)
-    }
-
-    pub fn count_wrong_answers(&self) -> u64 {
-        self.state.wrong_count.load(Ordering::Relaxed)
+    pub fn get_counts(&self) -> CheckCounts {
+        CheckCounts {
+            checked: self.state.checked_count.load(Ordering::Relaxed),
+            wrong: self.state.wrong_count.load(Ordering::Relaxed),
+        }
     }
 }
 

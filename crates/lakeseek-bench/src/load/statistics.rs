@@ -3,14 +3,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
+
+const SIGNIFICANT_DIGITS: u32 = 3;
 
 /// Everything recorded about the lookups that were scheduled in one period.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct LoadStatistics {
-    /// Latencies in microseconds, by the second of the scheduled send time. A refusal is recorded
+    /// Latencies by the second of the scheduled send time. A refusal is recorded
     /// with at least the request timeout, so that it counts as a miss in every percentile.
-    latencies_by_second: Vec<Vec<u32>>,
+    latencies_by_second: Vec<LatencyDistribution>,
     pub refusals_by_code: BTreeMap<String, u64>,
     pub stale_answer_count: u64,
     pub response_bytes: u64,
@@ -20,11 +22,11 @@ pub struct LoadStatistics {
     pub late_send_count: u64,
 }
 
-/// Sorted latencies in microseconds.
-#[derive(Clone, Debug)]
-pub struct LatencyDistribution(Vec<u32>);
+/// Lookup counts by latency in microseconds, rounded up to three significant digits.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LatencyDistribution(BTreeMap<u64, usize>);
 
-/// One point of the per-second series. Counts from several load generators can be added.
+/// One point of the per-second series.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct SecondSummary {
     pub lookups: usize,
@@ -35,11 +37,31 @@ pub struct SecondSummary {
 
 impl LoadStatistics {
     pub fn record_latency(&mut self, scheduled_offset: Duration, latency: Duration) {
-        let second = scheduled_offset.as_secs() as usize;
-        if self.latencies_by_second.len() <= second {
-            self.latencies_by_second.resize_with(second + 1, Vec::new);
+        self.get_second(scheduled_offset.as_secs() as usize)
+            .record_latency(latency);
+    }
+
+    /// Adds the lookups that another generator sent in the same period.
+    pub fn merge(&mut self, other: &Self) {
+        for (second, distribution) in other.latencies_by_second.iter().enumerate() {
+            self.get_second(second).merge(distribution);
         }
-        self.latencies_by_second[second].push(latency.as_micros().try_into().unwrap_or(u32::MAX));
+        for (code, count) in &other.refusals_by_code {
+            *self.refusals_by_code.entry(code.clone()).or_default() += count;
+        }
+        self.stale_answer_count += other.stale_answer_count;
+        self.response_bytes += other.response_bytes;
+        self.uniform_answer_count += other.uniform_answer_count;
+        self.uniform_cache_hit_count += other.uniform_cache_hit_count;
+        self.late_send_count += other.late_send_count;
+    }
+
+    fn get_second(&mut self, second: usize) -> &mut LatencyDistribution {
+        if self.latencies_by_second.len() <= second {
+            self.latencies_by_second
+                .resize_with(second + 1, Default::default);
+        }
+        &mut self.latencies_by_second[second]
     }
 
     pub fn count_refusals(&self) -> u64 {
@@ -47,16 +69,11 @@ impl LoadStatistics {
     }
 
     pub fn build_distribution(&self) -> LatencyDistribution {
-        LatencyDistribution::new(self.latencies_by_second.concat())
+        LatencyDistribution::from_parts(&self.latencies_by_second)
     }
 
     pub fn summarize_seconds(&self, latency_limit: Duration) -> Vec<SecondSummary> {
-        let distributions = self
-            .latencies_by_second
-            .iter()
-            .cloned()
-            .map(LatencyDistribution::new);
-        distributions
+        (self.latencies_by_second.iter())
             .map(|distribution| SecondSummary {
                 lookups: distribution.count_lookups(),
                 misses: distribution.count_lookups() - distribution.count_within(latency_limit),
@@ -68,29 +85,50 @@ impl LoadStatistics {
     pub fn find_worst_minute_p99_ms(&self) -> f64 {
         self.latencies_by_second
             .chunks(60)
-            .map(|minute| LatencyDistribution::new(minute.concat()).get_quantile_ms(0.99))
+            .map(|minute| LatencyDistribution::from_parts(minute).get_quantile_ms(0.99))
             .fold(0.0, f64::max)
     }
 }
 
 impl LatencyDistribution {
-    fn new(mut latencies_micros: Vec<u32>) -> Self {
-        latencies_micros.sort_unstable();
-        Self(latencies_micros)
+    fn from_parts(parts: &[Self]) -> Self {
+        let mut total = Self::default();
+        parts.iter().for_each(|part| total.merge(part));
+        total
+    }
+
+    fn record_latency(&mut self, latency: Duration) {
+        let micros = latency.as_micros() as u64;
+        let step = 10_u64.pow((micros.max(1).ilog10() + 1).saturating_sub(SIGNIFICANT_DIGITS));
+        *self.0.entry(micros.next_multiple_of(step)).or_default() += 1;
+    }
+
+    fn merge(&mut self, other: &Self) {
+        for (micros, count) in &other.0 {
+            *self.0.entry(*micros).or_default() += count;
+        }
     }
 
     pub fn count_lookups(&self) -> usize {
-        self.0.len()
+        self.0.values().sum()
     }
 
     pub fn count_within(&self, limit: Duration) -> usize {
         self.0
-            .partition_point(|&micros| u128::from(micros) <= limit.as_micros())
+            .range(..=limit.as_micros() as u64)
+            .map(|(_, count)| count)
+            .sum()
     }
 
-    /// Returns 0 if there are no samples.
+    /// Returns the nearest-rank quantile, or 0 if there are no samples.
     pub fn get_quantile_ms(&self, quantile: f64) -> f64 {
-        find_quantile(&self.0, quantile).map_or(0.0, |micros| f64::from(micros) / 1e3)
+        let rank = (quantile * self.count_lookups() as f64).ceil() as usize;
+        let mut cumulative_count = 0;
+        let bucket = self.0.iter().find(|(_, count)| {
+            cumulative_count += **count;
+            cumulative_count >= rank
+        });
+        bucket.map_or(0.0, |(micros, _)| *micros as f64 / 1e3)
     }
 }
 

@@ -19,6 +19,7 @@ use parking_lot::RwLock;
 use tempfile::NamedTempFile;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::replication::ReplicationLog;
 use layout::{Layout, is_valid_bucket_name};
 pub(crate) use object::Object;
 
@@ -70,6 +71,7 @@ pub(crate) struct Store {
     objects: RwLock<BTreeMap<String, Arc<Object>>>,
     /// Striped by path. They keep an object's file and its entry in `objects` consistent.
     path_locks: Vec<RwLock<()>>,
+    pub replication_log: Option<ReplicationLog>,
 }
 
 impl Store {
@@ -86,7 +88,18 @@ impl Store {
             buckets: RwLock::new(buckets.into_iter().collect()),
             objects: RwLock::new(objects),
             path_locks: (0..PATH_LOCK_COUNT).map(|_| RwLock::new(())).collect(),
+            replication_log: None,
         })
+    }
+
+    /// Shares the existing and future objects under `prefix` with replicas.
+    pub fn start_replication_log(&mut self, prefix: &str) {
+        let log = ReplicationLog::new(prefix.to_owned());
+        for (path, object) in self.objects.get_mut() {
+            log.prepare_write(path);
+            log.share_object(path, object);
+        }
+        self.replication_log = Some(log);
     }
 
     /// The path for a file of the emulator's own state, outside every bucket.
@@ -182,6 +195,24 @@ impl Store {
             };
             let object = Arc::new(object);
             self.objects.write().insert(path.to_owned(), object.clone());
+            if let Some(log) = &self.replication_log {
+                log.share_object(path, &object);
+            }
+            Ok(object)
+        })
+    }
+
+    /// Changes an object's modification time, and with it the ETag of a large object.
+    pub fn set_modified_time(
+        &self,
+        path: &str,
+        modified: SystemTime,
+    ) -> Result<Arc<Object>, StoreError> {
+        self.modify_path(path, Precondition::None, |current| {
+            let current = current.ok_or(io::ErrorKind::NotFound)?;
+            current.open_file()?.set_modified(modified)?;
+            let object = Arc::new(Object::from_file(&current.file_path)?);
+            self.objects.write().insert(path.to_owned(), object.clone());
             Ok(object)
         })
     }
@@ -208,6 +239,9 @@ impl Store {
         precondition: Precondition<'_>,
         modify: impl FnOnce(Option<&Object>) -> io::Result<T>,
     ) -> Result<T, StoreError> {
+        if let Some(log) = &self.replication_log {
+            log.prepare_write(path);
+        }
         let _bucket_guard = self.buckets.read();
         self.check_bucket(path)?;
         let path_guard = self.get_path_lock(path).write();

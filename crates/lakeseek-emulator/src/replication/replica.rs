@@ -1,0 +1,262 @@
+//! Follows the primary's log, downloads copies and forwards requests.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::header::CONTENT_LENGTH;
+use http_body_util::{BodyExt, Full};
+use hyper_util::client::legacy::{Client, connect::HttpConnector};
+use hyper_util::rt::TokioExecutor;
+use parking_lot::RwLock;
+use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::{FORWARDED_HEADER, LEASE_DURATION, LogEntry, PollRequest, PollResponse, SharedObject};
+use crate::control;
+use crate::request::Request;
+use crate::response::Response;
+use crate::store::{Precondition, Store, StoreError};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const COPY_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_CONCURRENT_COPIES: usize = 4;
+/// These describe the client's connection or the encoded body, so they are not forwarded.
+const HOP_HEADERS: [&str; 4] = [
+    "connection",
+    "content-length",
+    "expect",
+    "transfer-encoding",
+];
+
+#[derive(PartialEq)]
+enum CopyState {
+    Pending,
+    Stored,
+}
+
+pub(crate) struct Replica {
+    primary_url: String,
+    source_url: String,
+    store: Arc<Store>,
+    http_client: Client<HttpConnector, Full<Bytes>>,
+    /// The paths that are shared and not revoked.
+    copies: RwLock<HashMap<String, CopyState>>,
+    lease_expires_at: RwLock<Instant>,
+    copy_permits: Semaphore,
+}
+
+impl Replica {
+    pub fn new(primary_url: &str, source_url: &str, store: Arc<Store>) -> Self {
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        Self {
+            primary_url: primary_url.trim_end_matches('/').to_owned(),
+            source_url: source_url.trim_end_matches('/').to_owned(),
+            store,
+            http_client: Client::builder(TokioExecutor::new()).build(connector),
+            copies: RwLock::default(),
+            lease_expires_at: RwLock::new(Instant::now()),
+            copy_permits: Semaphore::new(MAX_CONCURRENT_COPIES),
+        }
+    }
+
+    /// Whether the local object at `path` equals the primary's at this moment.
+    pub fn has_valid_copy(&self, path: &str) -> bool {
+        // A lease covers only the revocations that were applied before it, so it is read first.
+        self.has_lease() && self.copies.read().get(path) == Some(&CopyState::Stored)
+    }
+
+    /// Whether it has a valid copy of every object that it knows to be shared.
+    pub fn is_synchronized(&self) -> bool {
+        self.has_lease()
+            && self
+                .copies
+                .read()
+                .values()
+                .all(|state| *state == CopyState::Stored)
+    }
+
+    fn has_lease(&self) -> bool {
+        Instant::now() < *self.lease_expires_at.read()
+    }
+
+    /// Returns the primary's response. After an error, the request may have been executed.
+    pub async fn forward_request(&self, request: &Request) -> io::Result<Response> {
+        let mut builder = http::Request::builder()
+            .method(&request.method)
+            .uri([&self.primary_url, request.get_target()].concat())
+            .header(FORWARDED_HEADER, "1");
+        for (name, value) in request.list_headers() {
+            if !HOP_HEADERS
+                .iter()
+                .any(|hop_name| name.eq_ignore_ascii_case(hop_name))
+            {
+                builder = builder.header(name, value);
+            }
+        }
+        let (head, body) = self
+            .send_request(builder, request.body.clone())
+            .await?
+            .into_parts();
+        let mut response = Response::from_bytes(head.status.as_u16(), body);
+        for (name, value) in &head.headers {
+            let value = value.to_str().map_err(io::Error::other)?;
+            if name == CONTENT_LENGTH {
+                // The response to a HEAD request has a length but no body.
+                response.range.end = value.parse().map_err(io::Error::other)?;
+            } else {
+                response = response.with_header(name.as_str(), value);
+            }
+        }
+        Ok(response)
+    }
+
+    /// Polls the primary's log until the runtime stops.
+    pub async fn follow_log(self: Arc<Self>) {
+        let mut request = PollRequest {
+            replica_id: rand::random(),
+            log_id: None,
+            applied_count: 0,
+        };
+        let mut was_failing = false;
+        loop {
+            let result = timeout(LEASE_DURATION, self.poll_log(&mut request)).await;
+            let result = result.unwrap_or_else(|elapsed| Err(elapsed.into()));
+            if let (Err(error), false) = (&result, was_failing) {
+                tracing::warn!(%error, primary = self.primary_url, "cannot poll the primary");
+            }
+            was_failing = result.is_err();
+            if !matches!(result, Ok(true)) {
+                sleep(POLL_INTERVAL).await;
+            }
+        }
+    }
+
+    /// Applies new entries. Returns whether a write is waiting for their acknowledgement.
+    async fn poll_log(self: &Arc<Self>, request: &mut PollRequest) -> io::Result<bool> {
+        let started_at = Instant::now();
+        let body = self
+            .post_control(
+                &self.primary_url,
+                "replication/log",
+                serde_json::to_vec(request)?,
+            )
+            .await?;
+        let response: PollResponse = serde_json::from_slice(&body)?;
+        request.log_id = Some(response.log_id);
+        request.applied_count += response.entries.len();
+        let mut has_revocations = false;
+        for entry in response.entries {
+            match entry {
+                LogEntry::Shared(object) => {
+                    self.copies
+                        .write()
+                        .insert(object.path.clone(), CopyState::Pending);
+                    tokio::spawn(self.clone().copy_until_stored(Arc::new(object)));
+                }
+                LogEntry::Revoked { path } => {
+                    has_revocations = true;
+                    self.copies.write().remove(&path);
+                    let store = self.store.clone();
+                    // A file that remains is never served.
+                    spawn_blocking(move || store.delete_object(&path, Precondition::None));
+                }
+            }
+        }
+        *self.lease_expires_at.write() = started_at + LEASE_DURATION;
+        Ok(has_revocations)
+    }
+
+    /// Retries until the path is revoked, because the source may not have its own copy yet.
+    async fn copy_until_stored(self: Arc<Self>, object: Arc<SharedObject>) {
+        let _permit = self.copy_permits.acquire().await;
+        while self.copies.read().contains_key(&object.path) {
+            match self.copy_object(&object).await {
+                Ok(()) => break,
+                Err(error) => tracing::debug!(%error, path = object.path, "cannot copy an object"),
+            }
+            sleep(COPY_RETRY_DELAY).await;
+        }
+        if let Some(state) = self.copies.write().get_mut(&object.path) {
+            *state = CopyState::Stored;
+        }
+    }
+
+    /// Downloads `object` unless the data directory already has it.
+    async fn copy_object(&self, object: &Arc<SharedObject>) -> io::Result<()> {
+        if self.install_copy(object, None).await.is_ok() {
+            return Ok(());
+        }
+        let content = self
+            .post_control(
+                &self.source_url,
+                "replication/copy",
+                object.path.clone().into(),
+            )
+            .await?;
+        self.install_copy(object, Some(content)).await
+    }
+
+    /// Stores `content`, if any. Succeeds if the local object then has the primary's metadata.
+    async fn install_copy(
+        &self,
+        object: &Arc<SharedObject>,
+        content: Option<Bytes>,
+    ) -> io::Result<()> {
+        let (store, object) = (self.store.clone(), object.clone());
+        let install = move || {
+            if let Some(content) = content {
+                store.commit_object(
+                    &object.path,
+                    store.stage_file(&content)?,
+                    Precondition::None,
+                )?;
+            }
+            let copy = store.set_modified_time(&object.path, object.modified)?;
+            (copy.etag == object.etag)
+                .then_some(())
+                .ok_or(StoreError::PreconditionFailed)
+        };
+        spawn_blocking(install).await?.map_err(io::Error::other)
+    }
+
+    async fn post_control(
+        &self,
+        base_url: &str,
+        resource: &str,
+        body: Vec<u8>,
+    ) -> io::Result<Bytes> {
+        let url = format!("{base_url}/{}{resource}", control::PATH_PREFIX);
+        let response = self
+            .send_request(http::Request::post(&url), body.into())
+            .await?;
+        if !response.status().is_success() {
+            let message = String::from_utf8_lossy(response.body());
+            return Err(io::Error::other(format!(
+                "{url} answered {}: {message}",
+                response.status()
+            )));
+        }
+        Ok(response.into_body())
+    }
+
+    async fn send_request(
+        &self,
+        builder: http::request::Builder,
+        body: Bytes,
+    ) -> io::Result<http::Response<Bytes>> {
+        let request = builder.body(Full::new(body)).map_err(io::Error::other)?;
+        let (head, body) = self
+            .http_client
+            .request(request)
+            .await
+            .map_err(io::Error::other)?
+            .into_parts();
+        let body = body.collect().await.map_err(io::Error::other)?;
+        Ok(http::Response::from_parts(head, body.to_bytes()))
+    }
+}
