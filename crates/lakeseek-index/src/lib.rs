@@ -30,6 +30,6 @@ pub use merge::{
     Floor, MergeOptions, combine_segments, merge_in_memory, merge_segments, select_merge_start,
 };
 pub use metadata::{FORMAT_VERSION, SegmentInfo, SegmentRef};
-pub use probe::{ProbeQuery, probe_segments};
+pub use probe::{LiveFileSet, ProbeQuery, probe_segments};
 pub use segment::Segment;
 pub use source::SegmentSource;

@@ -20,6 +20,7 @@ use crate::file_table::{Item, ItemKey};
 use crate::key_records::KeyRecords;
 use crate::metadata::SegmentInfo;
 use crate::position::{Position, compute_position, compute_position_range};
+use crate::probe::LiveFileSet;
 use crate::segment::Segment;
 use crate::writer::SegmentWriter;
 
@@ -31,7 +32,7 @@ const READ_AHEAD_BLOCK_COUNT: usize = 16;
 pub struct Floor<'a> {
     pub version: Version,
     /// The ids of the files that are live at `version`.
-    pub live_files: &'a RoaringTreemap,
+    pub live_files: &'a dyn LiveFileSet,
     /// Whether the inputs hold every delta up to `version`, so that applied deletes can be dropped.
     pub is_full_merge: bool,
 }

@@ -1,6 +1,6 @@
 //! Finds a key's live entries at one version in a set of segments.
 
-use lakeseek_types::{Key, Location, OrderRange, ProbeHit, Version};
+use lakeseek_types::{FileId, Key, Location, OrderRange, ProbeHit, Version};
 use roaring::RoaringTreemap;
 
 use crate::entry_codec::{StoredEntry, get_first_row, get_sort_key};
@@ -10,13 +10,24 @@ use crate::key_records::{Deletes, KeyRecords};
 use crate::position::compute_position;
 use crate::segment::Segment;
 
+/// The ids of the files that are live at one version.
+pub trait LiveFileSet: Sync {
+    fn contains(&self, file_id: FileId) -> bool;
+}
+
+impl LiveFileSet for RoaringTreemap {
+    fn contains(&self, file_id: FileId) -> bool {
+        Self::contains(self, file_id)
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct ProbeQuery<'a> {
     pub key: &'a Key,
     pub range: OrderRange,
     pub version: Version,
     /// The ids of the files that are live at `version`.
-    pub live_files: &'a RoaringTreemap,
+    pub live_files: &'a dyn LiveFileSet,
 }
 
 /// Returns the matching entries with deletes applied, sorted by lowest order value, file id and row.

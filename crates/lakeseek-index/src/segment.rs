@@ -12,7 +12,7 @@ use crate::file_table::{Item, ItemKey, decode_directory, read_items};
 use crate::key_records::KeyRecords;
 use crate::metadata::{FORMAT_VERSION, Metadata, SegmentInfo};
 use crate::position::{Position, compute_position, compute_position_range};
-use crate::source::SegmentSource;
+use crate::source::{NonblockingSource, SegmentSource};
 
 /// An open segment. Cheap to clone.
 #[derive(Clone)]
@@ -59,6 +59,11 @@ impl Segment {
             source,
             ..self.clone()
         }
+    }
+
+    /// Returns the same segment, whose reads fail with `IndexError::NotFetched` on a page cache miss.
+    pub fn to_nonblocking(&self) -> Self {
+        self.with_source(Arc::new(NonblockingSource(self.source.clone())))
     }
 
     pub fn info(&self) -> &SegmentInfo {

@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::ErrorKind;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
@@ -13,6 +14,20 @@ use crate::error::{IndexError, Result, ensure_valid};
 pub trait SegmentSource: Send + Sync {
     /// Returns the bytes of `range`, which lies within the segment's size.
     fn read_range(&self, range: Range<u64>) -> Result<Bytes>;
+
+    /// Like `read_range`, but may return `IndexError::NotFetched` instead of waiting for a disk.
+    fn read_range_nonblocking(&self, range: Range<u64>) -> Result<Bytes> {
+        self.read_range(range)
+    }
+}
+
+/// Makes every read of a source a non-blocking one.
+pub(crate) struct NonblockingSource(pub Arc<dyn SegmentSource>);
+
+impl SegmentSource for NonblockingSource {
+    fn read_range(&self, range: Range<u64>) -> Result<Bytes> {
+        self.0.read_range_nonblocking(range)
+    }
 }
 
 impl SegmentSource for Bytes {
@@ -31,6 +46,21 @@ impl SegmentSource for File {
                 Err(IndexError::Corrupt("truncated file"))
             }
             Err(error) => Err(error.into()),
+        }
+    }
+
+    /// On a miss the kernel starts the disk read, so the misses of one probe overlap.
+    #[cfg(target_os = "linux")]
+    fn read_range_nonblocking(&self, range: Range<u64>) -> Result<Bytes> {
+        use rustix::io::{Errno, ReadWriteFlags, preadv2};
+
+        let mut buffer = vec![0; (range.end - range.start) as usize];
+        let slices = &mut [std::io::IoSliceMut::new(&mut buffer)];
+        match preadv2(self, slices, range.start, ReadWriteFlags::NOWAIT) {
+            Ok(length) if length == buffer.len() => Ok(buffer.into()),
+            Ok(_) | Err(Errno::AGAIN) => Err(IndexError::NotFetched),
+            // Some file systems do not support the flag.
+            Err(_) => self.read_range(range),
         }
     }
 }

@@ -14,5 +14,5 @@ pub use entry::{Entry, FileId, FileRecord, KeyDelete, ProbeHit, RowDelete, Versi
 pub use key::{InvalidKey, Key, KeyType};
 pub use location::{ByteRange, ColumnPages, Location, PageRun, PagedRowGroup, SmallRowGroup};
 pub use order::{InvalidOrderBound, OrderBounds, OrderRange, OrderType};
-pub use placement::{NodeId, NodeInfo, REPLICA_COUNT, Roles, Shard, place_shard};
+pub use placement::{NodeId, NodeInfo, REPLICA_COUNT, ReplicaIndexes, Roles, Shard, place_shards};
 pub use row_set::RowSet;

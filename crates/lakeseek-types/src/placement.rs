@@ -1,16 +1,17 @@
 //! Shards, and the nodes that hold them. Placement affects speed only, never an answer.
 
-use std::cmp::Reverse;
 use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Key;
 
 pub const REPLICA_COUNT: usize = 3;
+/// A node holds at most this share of the mean number of shards, rounded up.
+const LOAD_LIMIT_PERCENT: usize = 110;
 
 /// The keys whose bucket hash has `index` in its low `bits` bits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -103,28 +104,81 @@ pub struct NodeInfo {
     pub roles: Roles,
 }
 
-/// Returns the replicas of `shard`, as indexes into `nodes`, in order of preference.
+/// The replicas of one shard, as indexes into a node list, in order of preference.
+pub type ReplicaIndexes = SmallVec<[usize; REPLICA_COUNT]>;
+
+/// Returns the replicas of each of the 2^`shard_bits` shards.
 ///
-/// Rendezvous hashing moves only a joining or leaving node's share. Each replica goes to an unused
-/// zone while there is one. The cost is linear in `nodes`, so callers cache the result.
-pub fn place_shard(shard: Shard, nodes: &[NodeInfo]) -> SmallVec<[usize; REPLICA_COUNT]> {
-    // The seed omits `bits`, so one half of a split shard stays on the parent's nodes.
-    let compute_score =
-        |node: &NodeInfo| xxh3_64_with_seed(&node.id.to_le_bytes(), shard.index.into());
-    let mut replicas = SmallVec::<[usize; REPLICA_COUNT]>::new();
-    for _ in 0..REPLICA_COUNT {
-        let best = (0..nodes.len())
-            .filter(|index| nodes[*index].roles.serve && !replicas.contains(index))
-            .min_by_key(|index| {
-                let node = &nodes[*index];
-                let is_zone_used = replicas
-                    .iter()
-                    .any(|replica| nodes[*replica].zone == node.zone);
-                (is_zone_used, Reverse(compute_score(node)))
-            });
-        replicas.extend(best);
+/// This is rendezvous hashing with bounded loads. A replica goes to an unused zone while there is
+/// one, and there to the node with the highest score that is below the load limit. Every shard gets
+/// its first replica before any gets its second, so the limit displaces mostly last replicas, and a
+/// membership change moves little more than the changed nodes' share.
+///
+/// The cost is shards times nodes, so callers cache the result.
+pub fn place_shards(shard_bits: u8, nodes: &[NodeInfo]) -> Vec<ReplicaIndexes> {
+    let mut candidates = list_candidates(nodes);
+    let replica_count = REPLICA_COUNT.min(candidates.len());
+    let mut placement = vec![ReplicaIndexes::new(); 1 << shard_bits];
+    let load_limit = (placement.len() * replica_count * LOAD_LIMIT_PERCENT)
+        .div_ceil(100 * candidates.len().max(1));
+    for _ in 0..replica_count {
+        for (shard_index, replicas) in placement.iter_mut().enumerate() {
+            let selected = select_candidate(shard_index as u64, &candidates, replicas);
+            let candidate = &mut candidates[selected];
+            candidate.shard_count += 1;
+            candidate.overload = candidate.shard_count / load_limit;
+            replicas.push(selected);
+        }
     }
-    replicas
+    for replica in placement.iter_mut().flatten() {
+        *replica = candidates[*replica].node_index;
+    }
+    placement
+}
+
+/// A serving node during placement.
+struct Candidate {
+    node_index: usize,
+    id_hash: u64,
+    zone_hash: u64,
+    shard_count: usize,
+    /// `shard_count` in multiples of the load limit, which a small zone has to exceed.
+    overload: usize,
+}
+
+fn list_candidates(nodes: &[NodeInfo]) -> Vec<Candidate> {
+    (nodes.iter().enumerate())
+        .filter(|(_, node)| node.roles.serve)
+        .map(|(node_index, node)| Candidate {
+            node_index,
+            id_hash: xxh3_64(&node.id.to_le_bytes()),
+            zone_hash: xxh3_64(node.zone.as_bytes()),
+            shard_count: 0,
+            overload: 0,
+        })
+        .collect()
+}
+
+/// Returns the index of the best of `candidates` outside `replicas`, which must not list them all.
+fn select_candidate(shard_index: u64, candidates: &[Candidate], replicas: &[usize]) -> usize {
+    // The hash omits the shard count, so one half of a split shard stays on the parent's nodes.
+    let shard_hash = xxh3_64_with_seed(&shard_index.to_le_bytes(), 1);
+    let (mut best_index, mut best_rank) = (0, (true, usize::MAX, 0));
+    for (index, candidate) in candidates.iter().enumerate() {
+        let product = u128::from(shard_hash) * u128::from(candidate.id_hash);
+        let inverse_score = (product >> 64) as u64 ^ product as u64;
+        if (false, candidate.overload, inverse_score) >= best_rank || replicas.contains(&index) {
+            continue;
+        }
+        let is_zone_used = replicas
+            .iter()
+            .any(|replica| candidates[*replica].zone_hash == candidate.zone_hash);
+        let rank = (is_zone_used, candidate.overload, inverse_score);
+        if rank < best_rank {
+            (best_index, best_rank) = (index, rank);
+        }
+    }
+    best_index
 }
 
 #[cfg(test)]
@@ -133,35 +187,74 @@ mod tests {
 
     use super::*;
 
+    fn create_nodes(node_count: u64, get_zone: impl Fn(u64) -> u64) -> Vec<NodeInfo> {
+        let create_node = |id| NodeInfo {
+            id,
+            url: String::new(),
+            rpc_address: String::new(),
+            zone: get_zone(id).to_string(),
+            roles: Roles::ALL,
+        };
+        (0..node_count).map(create_node).collect()
+    }
+
+    fn count_shards(placement: &[ReplicaIndexes], node_index: usize) -> usize {
+        let replicas = placement.iter().flatten();
+        replicas.filter(|index| **index == node_index).count()
+    }
+
+    fn list_moved_counts(before: &[ReplicaIndexes], after: &[ReplicaIndexes]) -> Vec<usize> {
+        (before.iter().zip(after))
+            .map(|(old, new)| new.iter().filter(|index| !old.contains(index)).count())
+            .collect()
+    }
+
     #[test]
-    fn replicas_span_zones_and_move_only_to_a_joining_node() {
-        let nodes: Vec<_> = (0..31)
-            .map(|id| NodeInfo {
-                id,
-                url: String::new(),
-                rpc_address: String::new(),
-                zone: (id % 3).to_string(),
-                roles: Roles::ALL,
-            })
-            .collect();
-        let mut moved_count = 0;
-        for shard in Shard::list_all(10) {
-            let (before, after) = (place_shard(shard, &nodes[..30]), place_shard(shard, &nodes));
-            assert_eq!(
-                after
-                    .iter()
-                    .map(|index| index % 3)
-                    .collect::<HashSet<_>>()
-                    .len(),
-                3
-            );
-            assert!(
-                after
-                    .iter()
-                    .all(|index| *index == 30 || before.contains(index))
-            );
-            moved_count += usize::from(after.contains(&30));
+    fn no_node_exceeds_the_load_limit() {
+        for zone_count in [1, 3] {
+            let placement = place_shards(10, &create_nodes(240, |id| id % zone_count));
+            let max_count = (0..240).map(|index| count_shards(&placement, index)).max();
+            assert_eq!(max_count, Some(15), "the mean is 12.8");
         }
-        assert!((60..130).contains(&moved_count), "{moved_count}");
+    }
+
+    #[test]
+    fn replicas_span_zones_even_if_one_zone_is_small() {
+        let nodes = create_nodes(32, |id| id / 15);
+        let placement = place_shards(8, &nodes);
+        for replicas in &placement {
+            let zones: HashSet<_> = replicas.iter().map(|index| &nodes[*index].zone).collect();
+            assert_eq!(zones.len(), 3);
+        }
+        assert!(count_shards(&placement, 30).abs_diff(128) < 16);
+    }
+
+    #[test]
+    fn a_joining_node_moves_little_more_than_its_share() {
+        let nodes = create_nodes(120, |id| id % 3);
+        let (mut moved_count, mut share_count) = (0, 0);
+        for joined in 100..120 {
+            let [before, after] = [joined, joined + 1].map(|end| place_shards(9, &nodes[..end]));
+            let moved_counts = list_moved_counts(&before, &after);
+            assert!(moved_counts.iter().all(|count| *count < REPLICA_COUNT));
+            moved_count += moved_counts.iter().sum::<usize>();
+            share_count += count_shards(&after, joined);
+        }
+        assert!(moved_count < 3 * share_count, "{moved_count} {share_count}");
+    }
+
+    #[test]
+    fn a_split_keeps_one_half_on_a_node_of_its_parent() {
+        let nodes = create_nodes(60, |_| 0);
+        let moved_counts = list_moved_counts(&place_shards(8, &nodes), &place_shards(9, &nodes));
+        assert!(moved_counts.iter().all(|count| *count < REPLICA_COUNT));
+    }
+
+    #[test]
+    fn only_serving_nodes_get_replicas() {
+        let mut nodes = create_nodes(2, |_| 0);
+        nodes[0].roles.serve = false;
+        assert_eq!(place_shards(0, &nodes)[0][..], [1]);
+        assert!(place_shards(0, &nodes[..1])[0].is_empty());
     }
 }

@@ -7,13 +7,14 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
+use lakeseek_types::NodeInfo;
 use lakeseek_types::wire::{ClusterStatus, ColumnInfo, IndexRouting, IndexStatus, Topology};
-use lakeseek_types::{NodeInfo, Shard, place_shard};
 use prometheus::{GaugeVec, TextEncoder, register_gauge_vec};
 
 use super::Api;
 use crate::indexing::IndexingStatus;
 use crate::lookup::{ErrorCode, IndexService, LookupError};
+use crate::replica::Prober;
 use crate::versions::{VersionManifest, VersionState};
 
 const VERSION_TIMEOUT: Duration = Duration::from_secs(2);
@@ -124,13 +125,14 @@ pub(super) async fn describe_index(api: &Api, name: &str, service: &IndexService
 }
 
 pub(super) async fn describe_topology(api: &Api) -> Result<Topology, LookupError> {
-    let nodes = api.context.cluster.members().borrow().to_vec();
+    let nodes = api.context.cluster.members().borrow().clone();
     let states: Vec<_> = api
         .indexes
         .iter()
         .filter_map(|(name, service)| {
             Some((
                 name.clone(),
+                service.prober.clone(),
                 service.versions.subscribe().borrow().active.clone()?,
             ))
         })
@@ -139,9 +141,14 @@ pub(super) async fn describe_topology(api: &Api) -> Result<Topology, LookupError
     let build_topology = move || {
         let indexes: BTreeMap<_, _> = states
             .into_iter()
-            .filter_map(|(name, state)| Some((name, build_routing(&state.manifest, &nodes)?)))
+            .filter_map(|(name, prober, state)| {
+                Some((name, build_routing(&prober, &state.manifest, &nodes)?))
+            })
             .collect();
-        Topology { nodes, indexes }
+        Topology {
+            nodes: nodes.to_vec(),
+            indexes,
+        }
     };
     api.context
         .background
@@ -150,15 +157,19 @@ pub(super) async fn describe_topology(api: &Api) -> Result<Topology, LookupError
         .map_err(|error| ErrorCode::NotReady.with_message(error))
 }
 
-fn build_routing(manifest: &VersionManifest, nodes: &[NodeInfo]) -> Option<IndexRouting> {
+fn build_routing(
+    prober: &Prober,
+    manifest: &VersionManifest,
+    nodes: &Arc<Vec<NodeInfo>>,
+) -> Option<IndexRouting> {
     Some(IndexRouting {
         key_type: manifest
             .schema
             .find_by_id(manifest.definition.key_field_id)?
             .key_type()?,
         shard_bits: manifest.shard_bits,
-        replicas: Shard::list_all(manifest.shard_bits)
-            .map(|shard| place_shard(shard, nodes).to_vec())
+        replicas: (prober.list_replicas(manifest.shard_bits, nodes).iter())
+            .map(|replicas| replicas.to_vec())
             .collect(),
     })
 }

@@ -26,8 +26,10 @@ const MIN_SHARD_COUNT: u64 = 4;
 const MAX_SHARD_COUNT: u64 = 1 << 16;
 const SHARDS_PER_SERVING_NODE: u64 = 4;
 const MAX_SHARD_BYTES: u64 = 512 << 20;
-/// Every node reads every manifest, so larger live-file changes are replaced by a checkpoint.
-const MAX_LIVE_FILE_CHANGE_BYTES: usize = if cfg!(test) { 64 } else { 16 << 10 };
+/// Every node reads every manifest and every checkpoint. A checkpoint replaces live-file changes
+/// that exceed both this size and the previous checkpoint's size divided by the ratio.
+const MIN_LIVE_FILE_CHANGE_BYTES: usize = if cfg!(test) { 64 } else { 16 << 10 };
+const CHECKPOINT_TO_CHANGE_RATIO: usize = 128;
 const MAX_LISTED_ANCESTORS: usize = 32;
 const BASE_PRELOAD_TIMEOUT: Duration = Duration::from_secs(3);
 const PRELOAD_BYTES_PER_SECOND: u64 = 5 << 20;
@@ -212,12 +214,16 @@ impl IndexWriter {
             .map(|parent| parent.live_file_changes.clone())
             .unwrap_or_default();
         live_file_changes.record_change(&build.added_files.0, &build.removed_files.0);
-        if live_file_changes.size_bytes() > MAX_LIVE_FILE_CHANGE_BYTES {
-            let inherited = parent_state
-                .as_ref()
-                .map(|state| state.live_files.clone())
-                .unwrap_or_default();
-            let live_files = FileIdSet((inherited | &build.added_files.0) - &build.removed_files.0);
+        let inherited = parent_state
+            .as_ref()
+            .map(|state| state.live_files.clone())
+            .unwrap_or_default();
+        let max_change_bytes = (inherited.checkpoint_bytes() / CHECKPOINT_TO_CHANGE_RATIO)
+            .max(MIN_LIVE_FILE_CHANGE_BYTES);
+        if live_file_changes.size_bytes() > max_change_bytes {
+            let mut live_files =
+                FileIdSet((inherited.to_treemap() | &build.added_files.0) - &build.removed_files.0);
+            live_files.0.optimize();
             write_object(
                 &self.storage,
                 &plan.context.layout.live_files_url(version),

@@ -29,6 +29,8 @@ const SESSION_RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(4);
 const RETRY_DELAY_STEP: Duration = Duration::from_millis(250);
 const MAX_MAINTENANCE_INTERVAL: Duration = Duration::from_secs(5);
+/// A larger checkpoint is read in only some maintenance rounds, so their mean cost is bounded.
+const MEAN_VERIFIED_BYTES: u64 = 256 << 10;
 /// A replacement can be published only if no other version was published during its last step, so
 /// the active generation pauses for this long at the start of each such step.
 const SWITCHOVER_TIMEOUT: Duration = Duration::from_secs(5);
@@ -424,7 +426,10 @@ async fn verify_generation(writer: &IndexWriter) -> Result<()> {
         .into());
     }
     if let Some(version) = manifest?.live_file_changes.checkpoint {
-        read_object::<FileIdSet>(storage, &layout.live_files_url(version)).await?;
+        let url = layout.live_files_url(version);
+        if rand::random_range(0..=storage.get_size(&url).await?) <= MEAN_VERIFIED_BYTES {
+            read_object::<FileIdSet>(storage, &url).await?;
+        }
     }
     Ok(())
 }

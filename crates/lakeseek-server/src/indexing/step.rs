@@ -84,6 +84,7 @@ struct StepRun {
     /// Lacks the records in `inline_segments` until the next save.
     output: StepOutput,
     inline_segments: Vec<Bytes>,
+    has_unsaved_batches: bool,
     saved_at: Instant,
 }
 
@@ -109,6 +110,7 @@ pub(super) async fn run_step(
         counters,
         output,
         inline_segments: Vec::new(),
+        has_unsaved_batches: false,
         saved_at: Instant::now(),
     };
     let mut result = run.run_batches(0..retried_count).await;
@@ -174,15 +176,18 @@ impl StepRun {
             match tokio::time::timeout(Duration::from_secs(1), running.join_next()).await {
                 Ok(Some(joined)) => {
                     let (batch_index, response) = joined?;
-                    self.record_batch(batch_index, response?).await?;
+                    self.record_batch(batch_index, response?)?;
                 }
                 Ok(None) => return Ok(()),
                 Err(_) => {}
             }
+            if self.is_save_due() {
+                self.save_output().await?;
+            }
         }
     }
 
-    async fn record_batch(&mut self, batch_index: usize, output: BatchOutput) -> Result<()> {
+    fn record_batch(&mut self, batch_index: usize, output: BatchOutput) -> Result<()> {
         if batch_index < self.plan.retried_batch_count
             && let Some(task) = output.deferred_tasks.first()
         {
@@ -196,13 +201,14 @@ impl StepRun {
             sum_added_bytes(self.plan.get_batch(batch_index)),
             Ordering::Relaxed,
         );
-        let inline_bytes: usize = self.inline_segments.iter().map(Bytes::len).sum();
-        if inline_bytes >= MAX_INLINE_BYTES
-            || self.plan.is_durable && self.saved_at.elapsed() >= SAVE_INTERVAL
-        {
-            self.save_output().await?;
-        }
+        self.has_unsaved_batches = true;
         Ok(())
+    }
+
+    fn is_save_due(&self) -> bool {
+        let inline_bytes: usize = self.inline_segments.iter().map(Bytes::len).sum();
+        let has_progress = self.plan.is_durable && self.has_unsaved_batches;
+        inline_bytes >= MAX_INLINE_BYTES || has_progress && self.saved_at.elapsed() >= SAVE_INTERVAL
     }
 
     /// Stores the inline segments as one delta, and then the progress of a durable step.
@@ -217,7 +223,7 @@ impl StepRun {
         if self.plan.is_durable {
             write_object(&self.storage, &self.plan.output_url(), &self.output).await?;
         }
-        self.saved_at = Instant::now();
+        (self.has_unsaved_batches, self.saved_at) = (false, Instant::now());
         Ok(())
     }
 }

@@ -11,11 +11,14 @@ use tokio::task::spawn_blocking;
 
 use super::error::Result;
 use super::local_shard::{Base, LocalShard, ShardState, list_sizes};
-use super::{MAX_TAIL_SEGMENTS, TIER_SIZE_RATIO};
+use super::{MAX_TAIL_BYTES, MAX_TAIL_SEGMENTS, TIER_SIZE_RATIO};
 use crate::versions::{VersionError, VersionState};
 
 /// A larger tail segment goes to an unlinked file.
 const MAX_IN_MEMORY_BYTES: u64 = 256 << 10;
+/// A larger tail is committed at once, so its filter would be short-lived. After a backfill, such
+/// filters would take memory for every key of the table.
+const MAX_FILTERED_BYTES: u64 = MAX_TAIL_BYTES;
 /// Limits on the delta slices that are fetched and merged at once.
 const MAX_BATCH_BYTES: u64 = 32 << 20;
 const MAX_BATCH_DELTA_COUNT: usize = 64;
@@ -75,16 +78,9 @@ async fn load_version(
         Some(extension) => extension,
         None => (Vec::new(), shard.log.list_deltas(&target, floor).await?),
     };
-    let segments = [
-        base.segments.clone(),
-        extend_tail(shard, tail, deltas).await?,
-    ]
-    .concat();
-    shard.state.store(Some(Arc::new(ShardState {
-        base: base.clone(),
-        version: target,
-        segments,
-    })));
+    let tail = extend_tail(shard, tail, deltas).await?;
+    let state = ShardState::new(base.clone(), target, &tail);
+    shard.state.store(Some(Arc::new(state)));
     shard.signals.state_changed.notify_waiters();
     Ok(())
 }
@@ -95,6 +91,14 @@ async fn extend_tail(
     mut deltas: Vec<SegmentRef>,
 ) -> Result<Vec<Segment>> {
     deltas.retain(|delta| delta.info.overlaps(shard.shard));
+    let slice_sizes = deltas
+        .iter()
+        .map(|delta| delta.info.estimate_slice_bytes(shard.shard));
+    // Large loads run a few shards at a time, which bounds their memory and temporary files.
+    let _permit = match slice_sizes.sum() {
+        0..=MAX_IN_MEMORY_BYTES => None,
+        _ => Some(shard.resources.slice_permits.acquire().await),
+    };
     let mut remaining = &deltas[..];
     while !remaining.is_empty() {
         let (mut delta_count, mut batch_bytes) = (0, 0);
@@ -106,10 +110,6 @@ async fn extend_tail(
                 .estimate_slice_bytes(shard.shard);
             delta_count += 1;
         }
-        let _permit = match batch_bytes {
-            0..=MAX_IN_MEMORY_BYTES => None,
-            _ => Some(shard.resources.slice_permits.acquire().await),
-        };
         let fetcher = &shard.resources.background_fetcher;
         let fetches = remaining[..delta_count].iter().map(|delta| {
             fetcher.fetch_slice(
@@ -132,15 +132,15 @@ async fn extend_tail(
 
 /// Returns `None` if `inputs` hold no key of the shard.
 async fn merge_tail_segments(shard: &LocalShard, inputs: Vec<Segment>) -> Result<Option<Segment>> {
-    let options = MergeOptions {
-        shard: Some(shard.shard),
-        floor: None,
-        has_filter: true,
-    };
     let size_bytes: u64 = inputs
         .iter()
         .map(|input| input.info().estimate_slice_bytes(shard.shard))
         .sum();
+    let options = MergeOptions {
+        shard: Some(shard.shard),
+        floor: None,
+        has_filter: size_bytes <= MAX_FILTERED_BYTES,
+    };
     let directory = shard.directory.clone();
     let merge = move || match size_bytes {
         0..=MAX_IN_MEMORY_BYTES => {

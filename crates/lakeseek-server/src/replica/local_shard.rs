@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
-use lakeseek_index::{FileCache, ProbeQuery, Segment, probe_segments};
-use lakeseek_types::{ProbeHit, Shard, Version};
+use lakeseek_index::{FileCache, IndexError, ProbeQuery, Segment, probe_segments};
+use lakeseek_types::{Key, OrderRange, ProbeHit, Shard, Version};
 use tokio::sync::{Notify, watch};
+use tokio::task::spawn_blocking;
 
 use super::disk::ShardDirectory;
 use super::error::ReplicaError;
@@ -14,6 +15,7 @@ use super::follower::follow_versions;
 use super::manifest::{ResolvedManifest, ShardStore};
 use super::merger::Merger;
 use super::metrics::METRICS;
+use super::prober::build_query;
 use super::service::NodeResources;
 use crate::versions::{GenerationLayout, VersionLog, VersionState};
 
@@ -34,9 +36,20 @@ pub(super) struct ShardState {
     pub version: Arc<VersionState>,
     /// The base's segments, then the tail's.
     pub segments: Vec<Segment>,
+    nonblocking_segments: Vec<Segment>,
 }
 
 impl ShardState {
+    pub fn new(base: Arc<Base>, version: Arc<VersionState>, tail: &[Segment]) -> Self {
+        let segments = [&base.segments, tail].concat();
+        Self {
+            nonblocking_segments: segments.iter().map(Segment::to_nonblocking).collect(),
+            base,
+            version,
+            segments,
+        }
+    }
+
     /// If `self.version` is abandoned, the versions in this range that become active are still its
     /// ancestors, because version numbers only increase.
     pub fn covers_version(&self, version: Version) -> bool {
@@ -113,14 +126,38 @@ impl LocalShard {
         }
     }
 
-    /// Returns `None` to decline.
-    pub fn probe(&self, query: ProbeQuery) -> Option<Vec<ProbeHit>> {
-        let state = self.state.load();
-        let state = state
-            .as_ref()
-            .filter(|state| state.covers_version(query.version))?;
+    /// Returns `None` to decline. A probe that misses the page cache is repeated on a thread that
+    /// may block, so that a disk read delays no other lookup.
+    pub async fn probe(
+        &self,
+        version: &VersionState,
+        key: &Key,
+        range: OrderRange,
+    ) -> Option<Vec<ProbeHit>> {
+        let state = self
+            .state
+            .load_full()
+            .filter(|state| state.covers_version(version.manifest.version))?;
+        let _timer = METRICS.local_probe_seconds.start_timer();
         METRICS.record_probed_segments(state.segments.len());
-        probe_segments(&state.segments, &self.file_cache, query)
+        let query = build_query(version, key, range);
+        let mut result = probe_segments(&state.nonblocking_segments, &self.file_cache, query);
+        if matches!(result, Err(IndexError::NotFetched)) {
+            METRICS.disk_probes.inc();
+            let (key, file_cache) = (key.clone(), self.file_cache.clone());
+            let (version, live_files) = (query.version, version.live_files.clone());
+            let probe = move || {
+                let query = ProbeQuery {
+                    key: &key,
+                    range,
+                    version,
+                    live_files: &live_files,
+                };
+                probe_segments(&state.segments, &file_cache, query)
+            };
+            result = spawn_blocking(probe).await.ok()?;
+        }
+        result
             .map_err(|cause| self.discard_cache(&self.directory.convert_error(cause)))
             .ok()
     }

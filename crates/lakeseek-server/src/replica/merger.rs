@@ -19,11 +19,9 @@ use super::garbage::{collect_ancestors, collect_segments};
 use super::local_shard::{Base, LocalShard, ShardState, list_sizes};
 use super::manifest::ResolvedManifest;
 use super::metrics::METRICS;
-use super::{MAX_BASE_SEGMENTS, TIER_SIZE_RATIO};
+use super::{MAX_BASE_SEGMENTS, MAX_TAIL_BYTES, TIER_SIZE_RATIO};
 use crate::versions::VersionError;
 
-/// A tail of this size is committed without waiting for the flush interval.
-const MAX_TAIL_BYTES: u64 = 16 << 20;
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a merge waits for its version to become active.
 const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(10);

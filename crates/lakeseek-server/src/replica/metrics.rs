@@ -4,8 +4,8 @@ use std::sync::LazyLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use prometheus::{
-    IntCounter, IntGauge, IntGaugeVec, register_int_counter, register_int_counter_vec,
-    register_int_gauge, register_int_gauge_vec,
+    Histogram, IntCounter, IntGauge, IntGaugeVec, exponential_buckets, register_histogram,
+    register_int_counter, register_int_counter_vec, register_int_gauge, register_int_gauge_vec,
 };
 
 pub(super) static METRICS: LazyLock<Metrics> =
@@ -15,6 +15,8 @@ pub(super) struct Metrics {
     pub local_probes: IntCounter,
     pub replica_probes: IntCounter,
     pub store_probes: IntCounter,
+    pub disk_probes: IntCounter,
+    pub local_probe_seconds: Histogram,
     pub probe_hedges: IntCounter,
     pub merges: IntCounter,
     pub merged_bytes: IntCounter,
@@ -37,6 +39,15 @@ impl Metrics {
             local_probes: probes.with_label_values(&["local"]),
             replica_probes: probes.with_label_values(&["replica"]),
             store_probes: probes.with_label_values(&["store"]),
+            disk_probes: register_int_counter!(
+                "lakeseek_probe_disk_waits_total",
+                "Local probes that missed the page cache."
+            )?,
+            local_probe_seconds: register_histogram!(
+                "lakeseek_local_probe_duration_seconds",
+                "Duration of local probes, including disk reads.",
+                exponential_buckets(0.001 / 64.0, 2.0, 13)?
+            )?,
             probe_hedges: register_int_counter!(
                 "lakeseek_probe_hedges_total",
                 "Probe requests that a replica did not answer within the hedge delay."

@@ -37,6 +37,8 @@ pub use service::ReplicaService;
 /// With `MAX_TAIL_SEGMENTS`, bounds the segments that a local probe touches at 8.
 const MAX_BASE_SEGMENTS: usize = 5;
 const MAX_TAIL_SEGMENTS: usize = 3;
+/// A tail of this size is committed without waiting for the flush interval.
+const MAX_TAIL_BYTES: u64 = 16 << 20;
 /// A segment joins a merge unless it is more than this many times as large as all newer ones.
 const TIER_SIZE_RATIO: u64 = 3;
 /// Bytes can be corrupted in transit, so an object is damaged only after this many bad reads.

@@ -10,13 +10,13 @@ use arc_swap::ArcSwap;
 use futures::future::{Either, select};
 use lakeseek_index::{FileCache, IndexError, ProbeQuery};
 use lakeseek_types::wire::SegmentStatus;
-use lakeseek_types::{Key, OrderRange, ProbeHit, Shard};
+use lakeseek_types::{Key, NodeInfo, OrderRange, ProbeHit, ReplicaIndexes, Shard, place_shards};
 use quick_cache::sync::Cache;
 use tokio::time::timeout;
 
 use super::disk::count_cached_records;
 use super::error::{ProbeError, ReplicaError};
-use super::local_shard::list_sizes;
+use super::local_shard::{LocalShard, list_sizes};
 use super::metrics::METRICS;
 use super::preload::PreloadChannel;
 use super::remote::{RoundTripEstimate, probe_replicas};
@@ -65,7 +65,7 @@ impl Prober {
         key: &Key,
         range: OrderRange,
     ) -> Result<Vec<ProbeHit>, ProbeError> {
-        match self.probe_local(state, key, range) {
+        match self.probe_local(state, key, range).await {
             Some(hits) => Ok(hits),
             // Boxing keeps the future of the common, local case small.
             None => Box::pin(self.probe_remote(state, key, range)).await,
@@ -73,25 +73,39 @@ impl Prober {
     }
 
     /// Like [`Self::probe`], but returns `None` unless this node holds the key's shard at that version.
-    pub fn probe_local(
+    pub async fn probe_local(
         &self,
         state: &VersionState,
         key: &Key,
         range: OrderRange,
     ) -> Option<Vec<ProbeHit>> {
+        self.find_local_shard(state, key)?
+            .probe(state, key, range)
+            .await
+            .inspect(|_| METRICS.local_probes.inc())
+    }
+
+    fn find_local_shard(&self, state: &VersionState, key: &Key) -> Option<Arc<LocalShard>> {
         let placement = self.placement.load();
+        let shard = Shard::from_key(key, state.manifest.shard_bits);
         // During a split, the shard's ancestor may be loaded before the shard is.
-        successors(
-            Some(Shard::from_key(key, state.manifest.shard_bits)),
-            |shard| shard.parent(),
-        )
-        .find_map(|shard| {
-            placement
-                .local_shards
-                .get(&(state.into(), shard))?
-                .probe(build_query(state, key, range))
-        })
-        .inspect(|_| METRICS.local_probes.inc())
+        successors(Some(shard), |shard| shard.parent())
+            .filter_map(|shard| placement.local_shards.get(&(state.into(), shard)))
+            .find(|local| local.covers_version(state.manifest.version))
+            .cloned()
+    }
+
+    /// Like `place_shards`, but without its cost if the supervisor has seen `members`.
+    pub fn list_replicas(
+        &self,
+        shard_bits: u8,
+        members: &Arc<Vec<NodeInfo>>,
+    ) -> Vec<ReplicaIndexes> {
+        let placement = self.placement.load();
+        match placement.get_replicas(shard_bits) {
+            Some(replicas) if placement.members == *members => replicas.to_vec(),
+            _ => place_shards(shard_bits, members),
+        }
     }
 
     async fn probe_remote(
@@ -185,7 +199,11 @@ impl Prober {
     }
 }
 
-fn build_query<'a>(state: &'a VersionState, key: &'a Key, range: OrderRange) -> ProbeQuery<'a> {
+pub(super) fn build_query<'a>(
+    state: &'a VersionState,
+    key: &'a Key,
+    range: OrderRange,
+) -> ProbeQuery<'a> {
     ProbeQuery {
         key,
         range,

@@ -167,11 +167,15 @@ pub(super) async fn handle_probe(
 ) -> anyhow::Result<Vec<u8>> {
     let request: ProbeRequest = postcard::from_bytes(&request)?;
     let prober = service.get_prober(request.index_name)?;
-    let hits = prober
+    let describe_error = || format!("the shard is not loaded at version {}", request.version);
+    let state = prober
         .log
         .get_cached(request.version)
         .filter(|state| GenerationId::from(&**state) == request.generation)
-        .and_then(|state| prober.probe_local(&state, &Key::from_bytes(request.key), request.range))
-        .with_context(|| format!("the shard is not loaded at version {}", request.version))?;
+        .with_context(describe_error)?;
+    let hits = prober
+        .probe_local(&state, &Key::from_bytes(request.key), request.range)
+        .await
+        .with_context(describe_error)?;
     Ok(postcard::to_stdvec(&ProbeResponse::from_hits(hits))?)
 }

@@ -1,13 +1,13 @@
 //! Starts and stops the local shards of one index as versions and membership change.
 
 use std::collections::HashMap;
+use std::iter::successors;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use lakeseek_types::{NodeInfo, REPLICA_COUNT, Shard, Version, place_shard};
+use lakeseek_types::{NodeInfo, ReplicaIndexes, Shard, Version, place_shards};
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -35,7 +35,25 @@ impl From<&VersionState> for GenerationId {
     }
 }
 
-type ReplicaIndexes = SmallVec<[usize; REPLICA_COUNT]>;
+/// The placement of all shards at one shard count. It is computed once per member list.
+struct ShardMap {
+    replicas: Vec<ReplicaIndexes>,
+    own_shards: Vec<Shard>,
+}
+
+impl ShardMap {
+    fn new(shard_bits: u8, members: &[NodeInfo], node: &NodeInfo) -> Self {
+        let replicas = place_shards(shard_bits, members);
+        let is_own = |shard: &Shard| {
+            let mut indexes = replicas[shard.index as usize].iter();
+            indexes.any(|index| members[*index].id == node.id)
+        };
+        Self {
+            own_shards: Shard::list_all(shard_bits).filter(is_own).collect(),
+            replicas,
+        }
+    }
+}
 
 /// Where the shards of an index are, as of the supervisor's last iteration.
 #[derive(Clone, Default)]
@@ -44,18 +62,23 @@ pub(super) struct Placement {
     active: Option<Arc<VersionState>>,
     /// Whether there has been a moment without lagging shards.
     pub has_caught_up: bool,
-    /// For each value of `shard_bits` in use, the replicas of every shard.
-    replicas: HashMap<u8, Arc<[ReplicaIndexes]>>,
+    /// For each value of `shard_bits` in use.
+    shard_maps: HashMap<u8, Arc<ShardMap>>,
     pub local_shards: HashMap<(GenerationId, Shard), Arc<LocalShard>>,
 }
 
 impl Placement {
-    /// Returns the replicas of `shard`, as indexes into `members`.
+    /// Returns the replicas of `shard`, as indexes into `members`. If the supervisor has not seen
+    /// the shard's split yet, they are those of its nearest ancestor.
     pub fn list_replicas(&self, shard: Shard) -> ReplicaIndexes {
-        match self.replicas.get(&shard.bits) {
-            Some(replicas) => replicas[shard.index as usize].clone(),
-            None => place_shard(shard, &self.members),
-        }
+        successors(Some(shard), |shard| shard.parent())
+            .find_map(|shard| Some(self.get_replicas(shard.bits)?[shard.index as usize].clone()))
+            .unwrap_or_default()
+    }
+
+    /// Returns the replicas of every shard, if `shard_bits` is in use.
+    pub fn get_replicas(&self, shard_bits: u8) -> Option<&[ReplicaIndexes]> {
+        Some(&self.shard_maps.get(&shard_bits)?.replicas)
     }
 
     /// Returns the shards of `state` that are placed on this node.
@@ -158,27 +181,17 @@ pub(super) async fn supervise_shards(prober: Arc<Prober>) {
 impl Supervisor {
     fn start_shards(&mut self, members: Arc<Vec<NodeInfo>>, targets: &[Arc<VersionState>]) {
         if members != self.placement.members {
-            self.placement.replicas.clear();
-            self.placement.members = members.clone();
+            self.placement.shard_maps.clear();
         }
+        self.placement.members = members.clone();
         for state in targets {
             let shard_bits = state.manifest.shard_bits;
-            self.placement
-                .replicas
-                .entry(shard_bits)
-                .or_insert_with(|| {
-                    Shard::list_all(shard_bits)
-                        .map(|shard| place_shard(shard, &members))
-                        .collect()
-                });
-            for shard in Shard::list_all(shard_bits) {
-                if self
-                    .placement
-                    .find_rank(shard, self.prober.resources.context.cluster.node())
-                    .is_some()
-                {
-                    self.start_shard(state, shard);
-                }
+            let node = self.prober.resources.context.cluster.node();
+            let shard_map = (self.placement.shard_maps.entry(shard_bits))
+                .or_insert_with(|| Arc::new(ShardMap::new(shard_bits, &members, node)))
+                .clone();
+            for shard in &shard_map.own_shards {
+                self.start_shard(state, *shard);
             }
         }
     }

@@ -1,7 +1,10 @@
 //! The set of live file ids, stored as cumulative changes over a checkpoint, so that any version
 //! loads with at most two reads.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
+use lakeseek_index::LiveFileSet;
 use lakeseek_types::Version;
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
@@ -60,12 +63,44 @@ impl LiveFileChanges {
         self.added.0 -= removed;
     }
 
-    pub fn apply_to(&self, checkpoint: &RoaringTreemap) -> RoaringTreemap {
-        (checkpoint - &self.removed.0) | &self.added.0
+    pub fn apply_to(&self, checkpoint: Arc<FileIdSet>) -> LiveFiles {
+        LiveFiles {
+            checkpoint,
+            changes: Arc::new(self.clone()),
+        }
     }
 
     pub fn size_bytes(&self) -> usize {
         self.added.0.serialized_size() + self.removed.0.serialized_size()
+    }
+}
+
+/// The live set of one version. Versions share their checkpoint, so loading one costs time and
+/// memory only for its changes. Cheap to clone.
+#[derive(Clone, Debug, Default)]
+pub struct LiveFiles {
+    checkpoint: Arc<FileIdSet>,
+    changes: Arc<LiveFileChanges>,
+}
+
+impl LiveFiles {
+    /// Copies the whole set.
+    pub fn to_treemap(&self) -> RoaringTreemap {
+        (&self.checkpoint.0 - &self.changes.removed.0) | &self.changes.added.0
+    }
+
+    pub fn checkpoint_bytes(&self) -> usize {
+        self.checkpoint.0.serialized_size()
+    }
+}
+
+impl LiveFileSet for LiveFiles {
+    fn contains(&self, file_id: FileId) -> bool {
+        if self.checkpoint.0.contains(file_id) {
+            !self.changes.removed.0.contains(file_id)
+        } else {
+            self.changes.added.0.contains(file_id)
+        }
     }
 }
 
@@ -78,8 +113,10 @@ mod tests {
         let mut changes = LiveFileChanges::from_checkpoint(1);
         changes.record_change(&(10..13).collect(), &[0].into_iter().collect());
         changes.record_change(&(13..14).collect(), &[2, 11].into_iter().collect());
-        let live_files = changes.apply_to(&(0..4).collect());
-        assert_eq!(Vec::from_iter(live_files), [1, 3, 10, 12, 13]);
+        let live_files = changes.apply_to(Arc::new(FileIdSet((0..4).collect())));
+        let contained = Vec::from_iter((0..20).filter(|file_id| live_files.contains(*file_id)));
+        assert_eq!(contained, [1, 3, 10, 12, 13]);
+        assert_eq!(Vec::from_iter(live_files.to_treemap()), contained);
         assert_eq!(Vec::from_iter(changes.removed.0), [0, 2]);
     }
 }

@@ -14,13 +14,14 @@ use lakeseek_index::SegmentRef;
 use lakeseek_storage::Storage;
 use lakeseek_types::Version;
 use quick_cache::sync::Cache;
-use roaring::RoaringTreemap;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{FileIdSet, GenerationLayout, IndexLayout, VersionError, VersionManifest, read_object};
+use super::{
+    FileIdSet, GenerationLayout, IndexLayout, LiveFiles, VersionError, VersionManifest, read_object,
+};
 use crate::context::NodeContext;
 
 const CACHED_STATE_COUNT: usize = 8;
@@ -35,7 +36,7 @@ const FOLLOW_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct VersionState {
     pub incarnation: u64,
     pub manifest: Arc<VersionManifest>,
-    pub live_files: RoaringTreemap,
+    pub live_files: LiveFiles,
     pub layout: GenerationLayout,
     /// Equal for versions with equal schemas and definitions.
     pub schema_fingerprint: u64,
@@ -216,7 +217,7 @@ impl VersionLog {
             .expect("writing to a Vec cannot fail");
         let state = Arc::new(VersionState {
             incarnation,
-            live_files: manifest.live_file_changes.apply_to(&checkpoint.0),
+            live_files: manifest.live_file_changes.apply_to(checkpoint),
             layout,
             schema_fingerprint: xxh3_64(&schema_bytes),
             manifest,

@@ -14,7 +14,7 @@ mod manifest;
 pub use encoding::{StoredFormat, read_intact_object, read_object, write_object};
 pub use error::VersionError;
 pub use layout::{GenerationLayout, IndexLayout, ObjectKind};
-pub use live_files::{FileIdSet, LiveFileChanges};
+pub use live_files::{FileIdSet, LiveFileChanges, LiveFiles};
 pub use log::{ListedVersions, VersionLog, VersionState};
 pub use manifest::{
     ConfiguredDefinition, IndexDefinition, IndexTotals, SnapshotRef, TrackerLog, VersionManifest,

@@ -96,7 +96,7 @@ impl TestNode {
             }
             assert_eq!(actual, expected, "key {key}");
         }
-        assert_eq!(state.live_files.len(), model.rows.len() as u64);
+        assert_eq!(state.live_files.to_treemap().len(), model.rows.len() as u64);
         state
     }
 

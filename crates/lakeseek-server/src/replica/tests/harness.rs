@@ -106,12 +106,10 @@ impl TestNode {
     /// Waits until the node answers the first 100 keys from its own copy, and checks the answers.
     pub async fn check_local_probes(&self, model: &Model) {
         let state = self.load_state(model).await;
-        let is_local = |key_index| {
-            self.prober
-                .probe_local(&state, &create_key(key_index), OrderRange::ALL)
-                .is_some()
-        };
-        wait_until("probes are local", async || (0..100).all(is_local)).await;
+        for key in (0..100).map(create_key) {
+            let probe = || self.prober.probe_local(&state, &key, OrderRange::ALL);
+            wait_until("probes are local", async || probe().await.is_some()).await;
+        }
         self.check_probes(model).await;
     }
 }
