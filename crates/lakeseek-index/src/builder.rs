@@ -10,16 +10,20 @@ use roaring::RoaringTreemap;
 use crate::codec::{Decoder, Encoder};
 use crate::error::{IndexError, Result};
 use crate::file_table::{Item, ItemKey, encode_directory};
+use crate::key_merger::KeyMerger;
 use crate::key_records::{Deletes, KeyRecords};
 use crate::metadata::SegmentInfo;
 use crate::position::{Position, compute_position};
 use crate::writer::SegmentWriter;
 
+/// Sorted records are copied out of the arena this many at a time, so that cache misses overlap.
+const GATHERED_RECORD_COUNT: usize = 64;
+
 /// One added record in the arena: its length-prefixed key, then its body.
 struct RecordSlot {
     position: Position,
+    length: u32,
     start: usize,
-    end: usize,
 }
 
 /// Collects records in encoded form. Callers bound its size with `memory_bytes`.
@@ -30,6 +34,8 @@ pub struct SegmentBuilder {
     file_table: BTreeMap<ItemKey, Item>,
     file_table_bytes: usize,
     referenced_files: RoaringTreemap,
+    /// What the last entry referred to. The next one usually refers to the same.
+    last_item_key: Option<ItemKey>,
 }
 
 impl SegmentBuilder {
@@ -50,19 +56,30 @@ impl SegmentBuilder {
         if entry.rows.is_empty() {
             return;
         }
+        self.add_reference(entry);
+        self.add_record(key, |arena| KeyRecords::write_single_entry(arena, entry));
+    }
+
+    fn add_reference(&mut self, entry: &Entry) {
+        let paged_group = match &entry.location {
+            Location::Pages(group) => Some(group),
+            Location::RowGroup(_) => None,
+        };
+        let item_key = ItemKey {
+            file_id: entry.file_id,
+            first_row: paged_group.map(|group| group.first_row),
+        };
+        if self.last_item_key.replace(item_key) == Some(item_key) {
+            return;
+        }
         self.referenced_files.insert(entry.file_id);
-        if let Location::Pages(group) = &entry.location {
-            let item_key = ItemKey {
-                file_id: entry.file_id,
-                first_row: Some(group.first_row),
-            };
+        if let Some(group) = paged_group {
             self.file_table.entry(item_key).or_insert_with(|| {
                 let directory = encode_directory(group);
                 self.file_table_bytes += directory.len();
                 Item::Directory(directory)
             });
         }
-        self.add_record(key, |arena| KeyRecords::write_single_entry(arena, entry));
     }
 
     pub fn add_row_delete(&mut self, key: &Key, delete: RowDelete) {
@@ -102,7 +119,8 @@ impl SegmentBuilder {
         self.slots.push(RecordSlot {
             position: compute_position(key.as_bytes()),
             start,
-            end: self.arena.len(),
+            length: u32::try_from(self.arena.len() - start)
+                .expect("a record is smaller than 4 GiB"),
         });
     }
 
@@ -126,30 +144,30 @@ impl SegmentBuilder {
         if let Some(file_id) = self.referenced_files.iter().find(lacks_record) {
             return Err(IndexError::MissingFile(file_id));
         }
-        self.slots
-            .sort_unstable_by_key(|slot| (slot.position, slot.start));
-        let mut output = Vec::new();
+        self.slots.sort_unstable_by_key(|slot| slot.position);
+        let mut output = Vec::with_capacity(self.memory_bytes() - size_of_val(&self.slots[..]) / 2);
         let mut writer = SegmentWriter::new(&mut output, false);
-        let mut records = KeyRecords::default();
-        let mut keyed_bodies = Vec::new();
-        for slots in self
-            .slots
-            .chunk_by(|left, right| left.position == right.position)
-        {
-            keyed_bodies.clear();
+        let mut merger = KeyMerger::default();
+        let mut gathered = Vec::new();
+        let mut position = 0;
+        for slots in self.slots.chunks(GATHERED_RECORD_COUNT) {
+            gathered.clear();
             for slot in slots {
-                let mut input = Decoder(&self.arena[slot.start..slot.end]);
-                keyed_bodies.push((input.read_bytes()?, input.0));
+                gathered.extend_from_slice(&self.arena[slot.start..][..slot.length as usize]);
             }
-            keyed_bodies.sort_by_key(|(key, _)| *key);
-            for bodies in keyed_bodies.chunk_by(|left, right| left.0 == right.0) {
-                records.clear();
-                for (_, body) in bodies {
-                    records.read_body(body, 0)?;
+            let mut remaining = &gathered[..];
+            for slot in slots {
+                if slot.position != position {
+                    merger.write_keys(&mut writer, position, |_, _| {})?;
+                    position = slot.position;
                 }
-                writer.write_key(slots[0].position, bodies[0].0, &mut records)?;
+                let (record, rest) = remaining.split_at(slot.length as usize);
+                let mut input = Decoder(record);
+                merger.add_record(0, input.read_bytes()?, input.0);
+                remaining = rest;
             }
         }
+        merger.write_keys(&mut writer, position, |_, _| {})?;
         let items = self
             .file_table
             .into_iter()

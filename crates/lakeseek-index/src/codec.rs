@@ -16,6 +16,13 @@ pub(crate) fn decode_difference(encoded: u64, base: u64) -> u64 {
     base.wrapping_add((encoded >> 1) ^ (encoded & 1).wrapping_neg())
 }
 
+/// Returns the range that `subslice` occupies in `buffer`, which must contain it.
+#[inline]
+pub(crate) fn find_subslice_range(buffer: &[u8], subslice: &[u8]) -> std::ops::Range<usize> {
+    let start = subslice.as_ptr().addr() - buffer.as_ptr().addr();
+    start..start + subslice.len()
+}
+
 pub(crate) trait Encoder {
     fn write_varint(&mut self, value: u64);
     /// Writes the 65-bit number `value << 1 | flag` as a varint.

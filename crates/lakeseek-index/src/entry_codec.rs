@@ -1,9 +1,11 @@
 //! The encoding of one entry, relative to the previous entry of its key.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use lakeseek_types::{ByteRange, Entry, FileId, Location, OrderBounds, RowSet, SmallRowGroup};
 
-use crate::codec::{Decoder, Encoder, decode_difference, encode_difference};
+use crate::codec::{Decoder, Encoder, decode_difference, encode_difference, find_subslice_range};
 use crate::error::{IndexError, Result, ensure_valid};
 
 const IS_PAGED: u8 = 1;
@@ -20,6 +22,25 @@ pub(crate) struct StoredEntry {
     pub entry: Entry,
     /// If true, `entry.location` is a placeholder for a page directory in the file table.
     pub is_paged: bool,
+}
+
+/// An entry of which only the fields that a merge needs are decoded.
+pub(crate) struct EncodedEntry {
+    pub file_id: FileId,
+    pub order_bounds: OrderBounds,
+    first_row: u64,
+    flags: u8,
+    /// Where the row set is in the buffer that the entry was read from.
+    rows: Range<usize>,
+    /// Where the fields after the order bounds are.
+    remainder: Range<usize>,
+}
+
+impl EncodedEntry {
+    /// Equals the `get_sort_key` of the decoded entry.
+    pub fn get_sort_key(&self) -> (i64, FileId, u64) {
+        (self.order_bounds.min, self.file_id, self.first_row)
+    }
 }
 
 pub(crate) fn get_first_row(entry: &Entry) -> u64 {
@@ -61,15 +82,7 @@ impl EntryCodec {
         };
         let column_layout = row_group.map_or(&[][..], |group| &group.column_layout);
         let flags = compute_flags(entry, row_group.is_none(), column_layout);
-        output.write_flagged(
-            encode_difference(entry.file_id, self.file_id),
-            flags != self.flags,
-        );
-        if flags != self.flags {
-            output.push(flags);
-        }
-        (self.file_id, self.flags) = (entry.file_id, flags);
-
+        self.write_header(output, entry.file_id, flags);
         let first_row = get_first_row(entry);
         if self.has_flag(HAS_ONE_RUN) {
             output.write_varint(first_row);
@@ -79,13 +92,7 @@ impl EntryCodec {
         } else {
             write_row_set(output, &entry.rows);
         }
-        if self.has_flag(HAS_ORDER_MIN) {
-            output.write_difference(entry.order_bounds.min as u64, self.order_min);
-            self.order_min = entry.order_bounds.min as u64;
-        }
-        if self.has_flag(HAS_ORDER_SPAN) {
-            output.write_varint(entry.order_bounds.max.abs_diff(entry.order_bounds.min));
-        }
+        self.write_order_bounds(output, &entry.order_bounds);
         if let Some(group) = row_group {
             output.write_varint(first_row.wrapping_sub(group.first_row));
             output.write_varint(group.row_count);
@@ -99,13 +106,113 @@ impl EntryCodec {
         }
     }
 
+    /// Writes `entry`, which was read from `buffer`.
     #[inline]
-    pub fn read_entry(&mut self, input: &mut Decoder) -> Result<StoredEntry> {
+    pub fn write_encoded_entry(
+        &mut self,
+        output: &mut Vec<u8>,
+        entry: &EncodedEntry,
+        buffer: &[u8],
+    ) {
+        self.write_header(output, entry.file_id, entry.flags);
+        output.extend_from_slice(&buffer[entry.rows.clone()]);
+        self.write_order_bounds(output, &entry.order_bounds);
+        output.extend_from_slice(&buffer[entry.remainder.clone()]);
+    }
+
+    #[inline]
+    fn write_header(&mut self, output: &mut Vec<u8>, file_id: FileId, flags: u8) {
+        output.write_flagged(
+            encode_difference(file_id, self.file_id),
+            flags != self.flags,
+        );
+        if flags != self.flags {
+            output.push(flags);
+        }
+        (self.file_id, self.flags) = (file_id, flags);
+    }
+
+    #[inline]
+    fn write_order_bounds(&mut self, output: &mut Vec<u8>, bounds: &OrderBounds) {
+        if self.has_flag(HAS_ORDER_MIN) {
+            output.write_difference(bounds.min as u64, self.order_min);
+            self.order_min = bounds.min as u64;
+        }
+        if self.has_flag(HAS_ORDER_SPAN) {
+            output.write_varint(bounds.max.abs_diff(bounds.min));
+        }
+    }
+
+    #[inline]
+    fn read_header(&mut self, input: &mut Decoder) -> Result<()> {
         let (file_id_difference, has_new_flags) = input.read_flagged()?;
         self.file_id = decode_difference(file_id_difference, self.file_id);
         if has_new_flags {
             self.flags = input.read_u8()?;
         }
+        Ok(())
+    }
+
+    /// Consumes the same bytes as `read_entry`. `input` must be a part of `buffer`.
+    #[inline]
+    pub fn read_encoded_entry(
+        &mut self,
+        input: &mut Decoder,
+        buffer: &[u8],
+    ) -> Result<EncodedEntry> {
+        let get_offset = |input: &Decoder| find_subslice_range(buffer, input.0).start;
+        self.read_header(input)?;
+        let rows_start = get_offset(input);
+        let first_row = self.skip_rows(input)?;
+        let rows = rows_start..get_offset(input);
+        let order_bounds = self.read_order_bounds(input)?;
+        let remainder_start = get_offset(input);
+        if !self.has_flag(IS_PAGED) {
+            for _ in 0..3 {
+                input.read_varint()?;
+            }
+            read_range_content(input, 0)?;
+        }
+        if self.has_flag(HAS_BYTE_FIELDS) {
+            for _ in 0..3 {
+                input.read_bytes()?;
+            }
+        }
+        Ok(EncodedEntry {
+            file_id: self.file_id,
+            order_bounds,
+            first_row,
+            flags: self.flags,
+            rows,
+            remainder: remainder_start..get_offset(input),
+        })
+    }
+
+    /// Returns the first row.
+    #[inline]
+    fn skip_rows(&self, input: &mut Decoder) -> Result<u64> {
+        if self.has_flag(HAS_ONE_RUN) {
+            return Ok(self.read_single_run(input)?.start);
+        }
+        let mut first_row = u64::MAX;
+        for_each_run(input, |run| first_row = first_row.min(run.start))?;
+        Ok(first_row)
+    }
+
+    #[inline]
+    fn read_single_run(&self, input: &mut Decoder) -> Result<Range<u64>> {
+        let start = input.read_varint()?;
+        let row_count = if self.has_flag(HAS_ONE_ROW) {
+            1
+        } else {
+            input.read_varint()?
+        };
+        Ok(start..add_rows(start, row_count)?)
+    }
+
+    #[inline]
+    pub fn read_entry(&mut self, input: &mut Decoder) -> Result<StoredEntry> {
+        self.read_header(input)?;
         let rows = self.read_rows(input)?;
         let order_bounds = self.read_order_bounds(input)?;
         let mut group = SmallRowGroup {
@@ -148,13 +255,7 @@ impl EntryCodec {
     #[inline]
     fn read_rows(&self, input: &mut Decoder) -> Result<RowSet> {
         let rows = if self.has_flag(HAS_ONE_RUN) {
-            let start = input.read_varint()?;
-            let row_count = if self.has_flag(HAS_ONE_ROW) {
-                1
-            } else {
-                input.read_varint()?
-            };
-            RowSet::from(start..add_rows(start, row_count)?)
+            RowSet::from(self.read_single_run(input)?)
         } else {
             read_row_set(input)?
         };
@@ -236,6 +337,12 @@ pub(crate) fn write_row_set(output: &mut Vec<u8>, rows: &RowSet) {
 
 pub(crate) fn read_row_set(input: &mut Decoder) -> Result<RowSet> {
     let mut rows = RowSet::default();
+    for_each_run(input, |run| rows.push_run(run))?;
+    Ok(rows)
+}
+
+#[inline]
+fn for_each_run(input: &mut Decoder, mut visit_run: impl FnMut(Range<u64>)) -> Result<()> {
     let mut end = 0;
     for _ in 0..input.read_length()? {
         let (gap, has_row_count) = input.read_flagged()?;
@@ -248,7 +355,7 @@ pub(crate) fn read_row_set(input: &mut Decoder) -> Result<RowSet> {
                 1
             },
         )?;
-        rows.push_run(start..end);
+        visit_run(start..end);
     }
-    Ok(rows)
+    Ok(())
 }

@@ -126,23 +126,17 @@ impl KeyRecords {
         if !self.deletes.is_empty() {
             self.deletes.write(output);
         }
-        if self.entries.len() <= GROUP_ENTRY_COUNT {
-            write_group(output, &self.entries);
-            return;
-        }
-        let mut group_bytes = Vec::new();
-        for group in self.entries.chunks(GROUP_ENTRY_COUNT) {
-            let bounds = group
-                .iter()
-                .fold(OrderBounds::EMPTY, |bounds, (_, stored)| {
-                    bounds.union(stored.entry.order_bounds)
-                });
-            output.write_difference(bounds.min as u64, 0);
-            output.write_difference(bounds.max as u64, bounds.min as u64);
-            group_bytes.clear();
-            write_group(&mut group_bytes, group);
-            output.write_bytes(&group_bytes);
-        }
+        write_groups(
+            output,
+            &self.entries,
+            |(_, stored)| stored.entry.order_bounds,
+            |codec, output, (_, stored)| codec.write_entry(output, &stored.entry, stored.is_paged),
+        );
+    }
+
+    #[inline]
+    pub fn has_deletes(body: &[u8]) -> bool {
+        body.first().is_some_and(|byte| byte & 1 == 1)
     }
 
     /// Adds every record of `body`.
@@ -163,7 +157,8 @@ impl KeyRecords {
         if has_deletes {
             self.deletes.extend_from_encoded(&mut input)?;
         }
-        let mut read_group = |mut group: Decoder| {
+        let is_selected = |bounds: &OrderBounds| range.overlaps(bounds);
+        for_each_group(input, entry_count, is_selected, |mut group| {
             let mut codec = EntryCodec::default();
             while !group.is_empty() {
                 let stored = codec.read_entry(&mut group)?;
@@ -172,29 +167,62 @@ impl KeyRecords {
                 }
             }
             Ok(())
-        };
-        if entry_count <= GROUP_ENTRY_COUNT as u64 {
-            return read_group(input);
-        }
-        while !input.is_empty() {
-            let min = input.read_difference(0)?;
-            let max = input.read_difference(min)?;
-            let group = input.read_bytes()?;
-            if range.overlaps(&OrderBounds {
-                min: min as i64,
-                max: max as i64,
-                has_nulls: true,
-            }) {
-                read_group(Decoder(group))?;
-            }
-        }
-        Ok(())
+        })
     }
 }
 
-fn write_group(output: &mut Vec<u8>, entries: &[(usize, StoredEntry)]) {
-    let mut codec = EntryCodec::default();
-    for (_, stored) in entries {
-        codec.write_entry(output, &stored.entry, stored.is_paged);
+/// Calls `read_group` for each group of `input` unless `is_selected` rejects its order bounds.
+#[inline]
+pub(crate) fn for_each_group(
+    mut input: Decoder,
+    entry_count: u64,
+    is_selected: impl Fn(&OrderBounds) -> bool,
+    mut read_group: impl FnMut(Decoder) -> Result<()>,
+) -> Result<()> {
+    if entry_count <= GROUP_ENTRY_COUNT as u64 {
+        return read_group(input);
+    }
+    while !input.is_empty() {
+        let min = input.read_difference(0)?;
+        let max = input.read_difference(min)?;
+        let group = input.read_bytes()?;
+        if is_selected(&OrderBounds {
+            min: min as i64,
+            max: max as i64,
+            has_nulls: true,
+        }) {
+            read_group(Decoder(group))?;
+        }
+    }
+    Ok(())
+}
+
+/// Writes sorted `entries`, in groups if they are many.
+pub(crate) fn write_groups<T>(
+    output: &mut Vec<u8>,
+    entries: &[T],
+    get_bounds: impl Fn(&T) -> OrderBounds,
+    write_entry: impl Fn(&mut EntryCodec, &mut Vec<u8>, &T),
+) {
+    let write_group = |output: &mut Vec<u8>, group: &[T]| {
+        let mut codec = EntryCodec::default();
+        for entry in group {
+            write_entry(&mut codec, output, entry);
+        }
+    };
+    if entries.len() <= GROUP_ENTRY_COUNT {
+        return write_group(output, entries);
+    }
+    let mut group_bytes = Vec::new();
+    for group in entries.chunks(GROUP_ENTRY_COUNT) {
+        let bounds = group
+            .iter()
+            .map(&get_bounds)
+            .fold(OrderBounds::EMPTY, OrderBounds::union);
+        output.write_difference(bounds.min as u64, 0);
+        output.write_difference(bounds.max as u64, bounds.min as u64);
+        group_bytes.clear();
+        write_group(&mut group_bytes, group);
+        output.write_bytes(&group_bytes);
     }
 }

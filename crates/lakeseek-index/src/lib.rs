@@ -14,6 +14,7 @@ mod error;
 mod file_cache;
 mod file_table;
 mod filter;
+mod key_merger;
 mod key_records;
 mod merge;
 mod metadata;

@@ -11,13 +11,13 @@ use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use itertools::Itertools;
-use lakeseek_types::{Key, Shard, Version};
+use lakeseek_types::{FileId, Shard, Version};
 use roaring::RoaringTreemap;
 
-use crate::codec::Decoder;
+use crate::codec::{Decoder, find_subslice_range};
 use crate::error::Result;
 use crate::file_table::{Item, ItemKey};
-use crate::key_records::KeyRecords;
+use crate::key_merger::KeyMerger;
 use crate::metadata::SegmentInfo;
 use crate::position::{Position, compute_position, compute_position_range};
 use crate::probe::LiveFileSet;
@@ -25,6 +25,7 @@ use crate::segment::Segment;
 use crate::writer::SegmentWriter;
 
 const READ_AHEAD_BLOCK_COUNT: usize = 16;
+const RECENT_REFERENCE_COUNT: usize = 512;
 
 /// Lets a merge drop what is invisible at `version` and later. The output must not be probed at an
 /// earlier version, and the inputs must hold no delta of a later one.
@@ -59,36 +60,34 @@ pub fn merge_segments(
         .iter()
         .map(|segment| KeyCursor::new(segment, positions.clone()))
         .collect();
+    // One integer per input, with the position in its high half, compares without a branch.
+    let pack_item = |position, input_index| Reverse(u64::from(position) << 32 | input_index as u64);
     let mut heap = BinaryHeap::new();
     for (input_index, cursor) in cursors.iter_mut().enumerate() {
         heap.extend(
             cursor
                 .read_next_key()?
-                .map(|sort_key| Reverse((sort_key, input_index))),
+                .map(|position: Position| pack_item(position, input_index)),
         );
     }
     let mut writer = SegmentWriter::new(output, options.has_filter);
-    let mut referenced_files = vec![RoaringTreemap::new(); inputs.len()];
-    let mut records = KeyRecords::default();
-    while let Some(Reverse((sort_key, _))) = heap.peek().cloned() {
-        records.clear();
-        while let Some(mut top) = heap.peek_mut().filter(|top| top.0.0 == sort_key) {
-            let input_index = top.0.1;
-            records.read_body(cursors[input_index].body(), input_index)?;
-            match cursors[input_index].read_next_key()? {
-                Some(next_key) => top.0.0 = next_key,
+    let mut references = FileReferences::new(inputs.len());
+    let mut merger = KeyMerger::new(inputs, options.floor);
+    while let Some(position) = heap.peek().map(|top| top.0 >> 32) {
+        while let Some(mut top) = heap.peek_mut().filter(|top| top.0 >> 32 == position) {
+            let input_index = top.0 as u32 as usize;
+            let cursor = &mut cursors[input_index];
+            merger.add_record(input_index, cursor.key(), cursor.body());
+            match cursor.read_next_key()? {
+                Some(next_position) => *top = pack_item(next_position, input_index),
                 None => drop(PeekMut::pop(top)),
             }
         }
-        if let Some(floor) = options.floor {
-            apply_floor(&mut records, inputs, floor)?;
-        }
-        for (input_index, stored) in &records.entries {
-            referenced_files[*input_index].insert(stored.entry.file_id);
-        }
-        writer.write_key(sort_key.0, sort_key.1.as_bytes(), &mut records)?;
+        merger.write_keys(&mut writer, position as Position, |input_index, file_id| {
+            references.insert(input_index, file_id)
+        })?;
     }
-    writer.finish(merge_file_tables(inputs, &referenced_files))
+    writer.finish(merge_file_tables(inputs, &references.file_ids))
 }
 
 /// Merges `inputs` into a segment that is held in memory.
@@ -118,32 +117,28 @@ pub fn select_merge_start(sizes: &[u64], max_count: usize, size_ratio: u64) -> u
     start
 }
 
-fn apply_floor(records: &mut KeyRecords, inputs: &[Segment], floor: Floor) -> Result<()> {
-    let KeyRecords { entries, deletes } = records;
-    entries.retain(|(_, stored)| floor.live_files.contains(stored.entry.file_id));
-    if deletes.is_empty() {
-        return Ok(());
-    }
-    for (input_index, stored) in entries.iter_mut() {
-        let entry = &mut stored.entry;
-        deletes.remove_deleted_rows(entry, floor.version);
-        if !deletes.keys.is_empty()
-            && deletes.is_key_deleted(
-                &*inputs[*input_index].read_file(entry.file_id)?,
-                floor.version,
-            )
-        {
-            entry.rows = Default::default();
+/// The ids of the files that the output takes from each input.
+struct FileReferences {
+    file_ids: Vec<RoaringTreemap>,
+    /// A direct-mapped cache of recorded references, which is cheaper to search.
+    recent: [(usize, FileId); RECENT_REFERENCE_COUNT],
+}
+
+impl FileReferences {
+    fn new(input_count: usize) -> Self {
+        Self {
+            file_ids: vec![RoaringTreemap::new(); input_count],
+            recent: [(usize::MAX, 0); RECENT_REFERENCE_COUNT],
         }
     }
-    entries.retain(|(_, stored)| !stored.entry.rows.is_empty());
-    if floor.is_full_merge {
-        *deletes = Default::default();
+
+    #[inline]
+    fn insert(&mut self, input_index: usize, file_id: FileId) {
+        let slot = &mut self.recent[file_id as usize % RECENT_REFERENCE_COUNT];
+        if std::mem::replace(slot, (input_index, file_id)) != (input_index, file_id) {
+            self.file_ids[input_index].insert(file_id);
+        }
     }
-    deletes
-        .rows
-        .retain(|delete| floor.live_files.contains(delete.file_id));
-    Ok(())
 }
 
 /// Returns the items of each input's `referenced_files`, sorted and without duplicates.
@@ -191,6 +186,7 @@ struct KeyCursor<'a> {
     positions: RangeInclusive<Position>,
     unread_blocks: Range<usize>,
     buffer: Bytes,
+    key_range: Range<usize>,
     /// The current record's body within `buffer`. The next record follows it.
     body_range: Range<usize>,
 }
@@ -203,24 +199,31 @@ impl<'a> KeyCursor<'a> {
             positions,
             unread_blocks,
             buffer: Bytes::new(),
+            key_range: 0..0,
             body_range: 0..0,
         }
     }
 
+    #[inline]
+    fn key(&self) -> &[u8] {
+        &self.buffer[self.key_range.clone()]
+    }
+
+    #[inline]
     fn body(&self) -> &[u8] {
         &self.buffer[self.body_range.clone()]
     }
 
-    fn read_next_key(&mut self) -> Result<Option<(Position, Key)>> {
+    fn read_next_key(&mut self) -> Result<Option<Position>> {
         loop {
             let mut input = Decoder(&self.buffer[self.body_range.end..]);
             while !input.is_empty() {
                 let (key, body) = (input.read_bytes()?, input.read_bytes()?);
                 let position = compute_position(key);
                 if self.positions.contains(&position) {
-                    let body_end = self.buffer.len() - input.0.len();
-                    self.body_range = body_end - body.len()..body_end;
-                    return Ok(Some((position, Key::from_bytes(key))));
+                    self.key_range = find_subslice_range(&self.buffer, key);
+                    self.body_range = find_subslice_range(&self.buffer, body);
+                    return Ok(Some(position));
                 }
             }
             let Range { start, end } = self.unread_blocks;

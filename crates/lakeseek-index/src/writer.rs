@@ -7,7 +7,7 @@ use crate::codec::Encoder;
 use crate::error::{Result, ensure_valid};
 use crate::file_table::{Item, ItemKey, ItemWriter};
 use crate::filter::Filter;
-use crate::key_records::KeyRecords;
+use crate::key_merger::Body;
 use crate::metadata::{Metadata, SegmentInfo};
 use crate::position::Position;
 
@@ -48,7 +48,6 @@ impl<K: Copy + Ord> BlockWriter<K> {
 pub(crate) struct SegmentWriter<W> {
     output: W,
     key_blocks: BlockWriter<Position>,
-    body: Vec<u8>,
     /// `None` if the segment gets no filter.
     filter_positions: Option<Vec<Position>>,
     last_position: Position,
@@ -61,7 +60,6 @@ impl<W: Write> SegmentWriter<W> {
         Self {
             output,
             key_blocks: BlockWriter::new(0),
-            body: Vec::new(),
             filter_positions: has_filter.then(Vec::new),
             last_position: 0,
             entry_count: 0,
@@ -69,35 +67,25 @@ impl<W: Write> SegmentWriter<W> {
         }
     }
 
-    /// Appends a key, unless it has no records. Keys must ascend by position, then bytes.
-    pub fn write_key(
-        &mut self,
-        position: Position,
-        key: &[u8],
-        records: &mut KeyRecords,
-    ) -> Result<()> {
-        if records.record_count() == 0 {
-            return Ok(());
-        }
+    /// Appends a key. Keys must ascend by position, then bytes.
+    pub fn write_key(&mut self, position: Position, key: &[u8], body: Body) -> Result<()> {
         ensure_valid(position >= self.last_position, "unsorted keys")?;
-        self.body.clear();
-        records.write_body(&mut self.body);
         // Keys with equal positions share a block, so a probe reads exactly one. Apart from that,
         // a large key gets a block of its own and costs its neighbors nothing.
         if position != self.last_position
-            && self.key_blocks.block.len() + key.len() + self.body.len() > KEY_BLOCK_BYTES
+            && self.key_blocks.block.len() + key.len() + body.bytes.len() > KEY_BLOCK_BYTES
         {
             self.key_blocks.flush_block(&mut self.output)?;
         }
         let block = self.key_blocks.start_record(position);
         block.write_bytes(key);
-        block.write_bytes(&self.body);
+        block.write_bytes(body.bytes);
         if let Some(positions) = &mut self.filter_positions {
             positions.push(position);
         }
         self.last_position = position;
-        self.entry_count += records.entries.len() as u64;
-        self.delete_count += (records.record_count() - records.entries.len()) as u64;
+        self.entry_count += body.entry_count as u64;
+        self.delete_count += body.delete_count as u64;
         Ok(())
     }
 

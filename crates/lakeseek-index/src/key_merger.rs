@@ -1,0 +1,224 @@
+//! Combines the encoded records of the keys at one position, for the builder and for merges.
+//!
+//! Entries are copied without being decoded, unless their key has deletes.
+
+use std::ops::Range;
+
+use lakeseek_types::FileId;
+
+use crate::codec::{Decoder, Encoder};
+use crate::entry_codec::{EncodedEntry, EntryCodec};
+use crate::error::Result;
+use crate::key_records::{KeyRecords, for_each_group, write_groups};
+use crate::merge::Floor;
+use crate::position::Position;
+use crate::segment::Segment;
+use crate::writer::SegmentWriter;
+
+/// The ranges are within `KeyMerger::bytes`.
+struct InputRecord {
+    input_index: usize,
+    key: Range<usize>,
+    body: Range<usize>,
+}
+
+#[derive(Default)]
+pub(crate) struct KeyMerger<'a> {
+    bytes: Vec<u8>,
+    records: Vec<InputRecord>,
+    bodies: BodyMerger<'a>,
+}
+
+impl<'a> KeyMerger<'a> {
+    /// Records are numbered by their index in `inputs`.
+    pub fn new(inputs: &'a [Segment], floor: Option<Floor<'a>>) -> Self {
+        Self {
+            bodies: BodyMerger {
+                inputs,
+                floor,
+                ..BodyMerger::default()
+            },
+            ..Self::default()
+        }
+    }
+
+    #[inline]
+    pub fn add_record(&mut self, input_index: usize, key: &[u8], body: &[u8]) {
+        let (key_start, body_start) = (self.bytes.len(), self.bytes.len() + key.len());
+        self.bytes.extend_from_slice(key);
+        self.bytes.extend_from_slice(body);
+        self.records.push(InputRecord {
+            input_index,
+            key: key_start..body_start,
+            body: body_start..self.bytes.len(),
+        });
+    }
+
+    /// Writes and clears the added records, whose keys are all at `position`. Calls
+    /// `record_reference` with the input index and file id of each entry that it writes.
+    pub fn write_keys(
+        &mut self,
+        writer: &mut SegmentWriter<impl std::io::Write>,
+        position: Position,
+        mut record_reference: impl FnMut(usize, FileId),
+    ) -> Result<()> {
+        let get_key = |record: &InputRecord| &self.bytes[record.key.clone()];
+        self.records.sort_by_key(get_key);
+        for records in self
+            .records
+            .chunk_by(|left, right| get_key(left) == get_key(right))
+        {
+            if let Some(body) =
+                self.bodies
+                    .merge_bodies(&self.bytes, records, &mut record_reference)?
+            {
+                writer.write_key(position, get_key(&records[0]), body)?;
+            }
+        }
+        self.bytes.clear();
+        self.records.clear();
+        Ok(())
+    }
+}
+
+/// The encoded records of one key.
+pub(crate) struct Body<'a> {
+    pub bytes: &'a [u8],
+    pub entry_count: usize,
+    pub delete_count: usize,
+}
+
+/// Merges the bodies of one key at a time, in reused buffers.
+#[derive(Default)]
+struct BodyMerger<'a> {
+    inputs: &'a [Segment],
+    floor: Option<Floor<'a>>,
+    entries: Vec<EncodedEntry>,
+    output: Vec<u8>,
+}
+
+impl BodyMerger<'_> {
+    /// Returns `None` if no record remains.
+    fn merge_bodies<'a>(
+        &'a mut self,
+        bytes: &'a [u8],
+        records: &[InputRecord],
+        record_reference: &mut impl FnMut(usize, FileId),
+    ) -> Result<Option<Body<'a>>> {
+        self.entries.clear();
+        self.output.clear();
+        let has_deletes =
+            |record: &InputRecord| KeyRecords::has_deletes(&bytes[record.body.clone()]);
+        let body = if records.iter().any(has_deletes) {
+            self.merge_decoded(bytes, records, record_reference)?
+        } else {
+            self.merge_encoded(bytes, records, record_reference)?
+        };
+        Ok((body.entry_count + body.delete_count > 0).then_some(body))
+    }
+
+    fn merge_encoded<'a>(
+        &'a mut self,
+        bytes: &'a [u8],
+        records: &[InputRecord],
+        record_reference: &mut impl FnMut(usize, FileId),
+    ) -> Result<Body<'a>> {
+        let mut is_unchanged = records.len() == 1;
+        for record in records {
+            let mut input = Decoder(&bytes[record.body.clone()]);
+            let (entry_count, _) = input.read_flagged()?;
+            for_each_group(
+                input,
+                entry_count,
+                |_| true,
+                |mut group| {
+                    let mut codec = EntryCodec::default();
+                    while !group.is_empty() {
+                        let entry = codec.read_encoded_entry(&mut group, bytes)?;
+                        if self
+                            .floor
+                            .is_none_or(|floor| floor.live_files.contains(entry.file_id))
+                        {
+                            record_reference(record.input_index, entry.file_id);
+                            self.entries.push(entry);
+                        } else {
+                            is_unchanged = false;
+                        }
+                    }
+                    Ok(())
+                },
+            )?;
+        }
+        if !is_unchanged {
+            self.entries.sort_by_key(EncodedEntry::get_sort_key);
+            self.output.write_flagged(self.entries.len() as u64, false);
+            write_groups(
+                &mut self.output,
+                &self.entries,
+                |entry| entry.order_bounds,
+                |codec, output, entry| codec.write_encoded_entry(output, entry, bytes),
+            );
+        }
+        Ok(Body {
+            bytes: if is_unchanged {
+                &bytes[records[0].body.clone()]
+            } else {
+                &self.output
+            },
+            entry_count: self.entries.len(),
+            delete_count: 0,
+        })
+    }
+
+    fn merge_decoded(
+        &mut self,
+        bytes: &[u8],
+        records: &[InputRecord],
+        record_reference: &mut impl FnMut(usize, FileId),
+    ) -> Result<Body<'_>> {
+        let mut decoded = KeyRecords::default();
+        for record in records {
+            decoded.read_body(&bytes[record.body.clone()], record.input_index)?;
+        }
+        if let Some(floor) = self.floor {
+            apply_floor(&mut decoded, self.inputs, floor)?;
+        }
+        for (input_index, stored) in &decoded.entries {
+            record_reference(*input_index, stored.entry.file_id);
+        }
+        decoded.write_body(&mut self.output);
+        Ok(Body {
+            bytes: &self.output,
+            entry_count: decoded.entries.len(),
+            delete_count: decoded.record_count() - decoded.entries.len(),
+        })
+    }
+}
+
+fn apply_floor(records: &mut KeyRecords, inputs: &[Segment], floor: Floor) -> Result<()> {
+    let KeyRecords { entries, deletes } = records;
+    entries.retain(|(_, stored)| floor.live_files.contains(stored.entry.file_id));
+    if deletes.is_empty() {
+        return Ok(());
+    }
+    for (input_index, stored) in entries.iter_mut() {
+        let entry = &mut stored.entry;
+        deletes.remove_deleted_rows(entry, floor.version);
+        if !deletes.keys.is_empty()
+            && deletes.is_key_deleted(
+                &*inputs[*input_index].read_file(entry.file_id)?,
+                floor.version,
+            )
+        {
+            entry.rows = Default::default();
+        }
+    }
+    entries.retain(|(_, stored)| !stored.entry.rows.is_empty());
+    if floor.is_full_merge {
+        *deletes = Default::default();
+    }
+    deletes
+        .rows
+        .retain(|delete| floor.live_files.contains(delete.file_id));
+    Ok(())
+}
