@@ -132,7 +132,7 @@ pub struct Play {
     pub listener_id: i64,
     pub played_at: i64,
     track: u32,
-    ms_played: u32,
+    pub ms_played: u32,
     country_index: u8,
     platform_index: u8,
     context_index: Option<u8>,

@@ -107,11 +107,18 @@ pub fn read_own_usage() -> Result<ResourceUsage> {
     platform::read_usage(std::process::id())
 }
 
-/// Returns `count` distinct loopback addresses whose ports were free during the call.
+/// Returns `count` distinct loopback addresses whose ports were free during the call. They are
+/// below the ephemeral range, where a node that starts earlier could take another node's port.
 pub fn find_free_addresses(count: usize) -> io::Result<Vec<SocketAddr>> {
-    let listeners: Vec<TcpListener> = (0..count)
-        .map(|_| TcpListener::bind((Ipv4Addr::LOCALHOST, 0)))
-        .collect::<io::Result<_>>()?;
+    let listeners: Vec<TcpListener> = (0..100 * count)
+        .flat_map(|_| TcpListener::bind((Ipv4Addr::LOCALHOST, rand::random_range(12_000..32_000))))
+        .take(count)
+        .collect();
+    if listeners.len() < count {
+        return Err(io::Error::other(format!(
+            "cannot find {count} free loopback ports"
+        )));
+    }
     listeners.iter().map(TcpListener::local_addr).collect()
 }
 

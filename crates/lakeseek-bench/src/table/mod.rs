@@ -12,7 +12,7 @@ mod writer;
 
 pub use base::generate_base_files;
 pub use batch::{SCHEMA, build_batch};
-pub use encode::FileLayout;
+pub use encode::{FileLayout, encode_file};
 pub use live::LiveTable;
 pub use writer::ChangeWriter;
 
