@@ -97,12 +97,6 @@ impl KeyRecords {
         self.entries.len() + self.deletes.rows.len() + self.deletes.keys.len()
     }
 
-    pub fn clear(&mut self) {
-        self.entries.clear();
-        self.deletes.rows.clear();
-        self.deletes.keys.clear();
-    }
-
     /// Writes the body of a key that has only `entry`.
     pub fn write_single_entry(output: &mut Vec<u8>, entry: &Entry) {
         output.write_flagged(1, false);

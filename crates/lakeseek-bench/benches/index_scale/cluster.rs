@@ -105,7 +105,7 @@ impl Cluster {
             }
             if status
                 .snapshot
-                .is_some_and(|snapshot| snapshot.snapshot_id == Some(snapshot_id))
+                .is_some_and(|snapshot| snapshot.snapshot_id == Some(snapshot_id.to_string()))
             {
                 return Ok(start.elapsed());
             }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lakeseek_index::LiveFileSet;
-use lakeseek_types::Version;
+use lakeseek_types::{FileId, Version};
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 
