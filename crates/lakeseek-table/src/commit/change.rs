@@ -14,11 +14,12 @@ use lakeseek_parquet::writer::FileSummary;
 
 use super::CommitError;
 
-/// A table to create, in format version 2.
+/// A table to create.
 #[derive(Clone, Debug)]
 pub struct TableDefinition {
     /// The URL of the table's directory.
     pub location: String,
+    pub format_version: FormatVersion,
     /// Field ids are assigned from 1 in column order; ids in this schema are ignored.
     pub schema: SchemaRef,
     /// Source column names with their transforms.
@@ -29,10 +30,11 @@ pub struct TableDefinition {
 }
 
 impl TableDefinition {
-    /// An unpartitioned, unsorted table that keeps only its 100 latest metadata files.
+    /// An unpartitioned, unsorted version 2 table that keeps only its 100 latest metadata files.
     pub fn new(location: impl Into<String>, schema: SchemaRef) -> Self {
         Self {
             location: location.into(),
+            format_version: FormatVersion::V2,
             schema,
             partition_fields: Vec::new(),
             sort_columns: Vec::new(),
@@ -73,7 +75,7 @@ impl TableDefinition {
             spec.build()?,
             sort_order,
             self.location,
-            FormatVersion::V2,
+            self.format_version,
             self.properties,
         )?;
         Ok(builder.build()?.metadata)
@@ -91,9 +93,39 @@ pub enum FileContent {
     EqualityDeletes {
         field_ids: Vec<i32>,
     },
+    /// A Puffin blob with all deleted positions of the live file `data_path`. It replaces the
+    /// file's earlier deletion vector, and must include the positions of that and of any position
+    /// delete files as of [`SnapshotChange::read_sequence_number`].
+    DeletionVector {
+        data_path: String,
+        offset: u64,
+        length: u64,
+    },
 }
 
-/// A Parquet file that is already in storage and is to be added to the table.
+impl FileContent {
+    /// The format is displayed as the file name extension.
+    pub fn get_format(&self) -> DataFileFormat {
+        match self {
+            Self::DeletionVector { .. } => DataFileFormat::Puffin,
+            _ => DataFileFormat::Parquet,
+        }
+    }
+
+    pub(super) fn check_format_version(&self, version: FormatVersion) -> Result<(), CommitError> {
+        let name = match self {
+            Self::PositionDeletes { .. } if version != FormatVersion::V2 => "position delete files",
+            Self::EqualityDeletes { .. } if version == FormatVersion::V1 => "equality delete files",
+            Self::DeletionVector { .. } if version != FormatVersion::V3 => "deletion vectors",
+            _ => return Ok(()),
+        };
+        Err(CommitError::InvalidChange(format!(
+            "format {version} does not allow new {name}"
+        )))
+    }
+}
+
+/// A file that is already in storage and is to be added to the table.
 #[derive(Clone, Debug)]
 pub struct NewFile {
     pub path: String,
@@ -155,6 +187,15 @@ impl NewFile {
             FileContent::EqualityDeletes { field_ids } => builder
                 .content(DataContentType::EqualityDeletes)
                 .equality_ids(Some(field_ids.clone())),
+            FileContent::DeletionVector {
+                data_path,
+                offset,
+                length,
+            } => builder
+                .content(DataContentType::PositionDeletes)
+                .referenced_data_file(Some(data_path.clone()))
+                .content_offset(Some(*offset as i64))
+                .content_size_in_bytes(Some(*length as i64)),
             FileContent::PositionDeletes { data_paths } => {
                 // Readers match delete files by these bounds, so they must not be truncated.
                 if let Some((first, last)) = data_paths.iter().min().zip(data_paths.iter().max()) {
@@ -174,7 +215,7 @@ impl NewFile {
         let columns = self.summary.columns.iter();
         builder
             .file_path(self.path.clone())
-            .file_format(DataFileFormat::Parquet)
+            .file_format(self.content.get_format())
             .partition_spec_id(self.resolve_spec_id(metadata)?)
             .partition(self.partition.iter().cloned().collect())
             .record_count(self.summary.record_count)
@@ -223,7 +264,8 @@ impl NewFile {
 #[derive(Clone, Debug, Default)]
 pub struct SnapshotChange {
     pub added_files: Vec<NewFile>,
-    /// Data and delete files to remove. The commit fails unless all of them are live.
+    /// Data and delete files to remove. The commit fails unless all of them are live. Deletion
+    /// vectors and position delete files that refer to one data file are removed with it.
     pub removed_paths: Vec<String>,
     /// The table's rows do not change, so the snapshot's operation is `replace`.
     pub is_rewrite: bool,

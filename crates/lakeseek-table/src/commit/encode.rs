@@ -17,7 +17,7 @@ use parquet::file::properties::WriterProperties;
 
 use super::{CommitError, FileContent, NewFile};
 
-/// A Parquet file that has not been uploaded yet.
+/// A file that has not been uploaded yet.
 #[derive(Clone, Debug)]
 pub struct EncodedFile {
     pub bytes: Bytes,

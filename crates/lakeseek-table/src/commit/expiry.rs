@@ -7,12 +7,10 @@ use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use iceberg::spec::{ManifestFile, SnapshotRef, SnapshotReference};
+use iceberg::spec::{ManifestFile, SnapshotRef};
 use iceberg::{TableRequirement, TableUpdate};
-use serde::Deserialize;
 
-use super::{CommitError, MAX_COMMIT_ATTEMPTS, TableWriter, wait_before_attempt};
-use crate::catalog::CatalogError;
+use super::{CommitError, MAX_COMMIT_ATTEMPTS, TableWriter, parse_references, wait_before_attempt};
 
 /// What one expiry removed.
 #[derive(Clone, Debug, Default)]
@@ -22,14 +20,33 @@ pub struct ExpiryReport {
     pub deleted_paths: Vec<String>,
 }
 
-/// The part of the table metadata that `TableMetadata` does not expose.
-#[derive(Deserialize)]
-struct References {
-    #[serde(default)]
-    refs: HashMap<String, SnapshotReference>,
-}
-
 impl TableWriter {
+    /// Returns false if other tables may share this table's files.
+    pub fn is_gc_enabled(&self) -> bool {
+        let value = self.metadata.properties().get("gc.enabled");
+        value.is_none_or(|value| value.eq_ignore_ascii_case("true"))
+    }
+
+    /// Removes from `paths` the files, manifests and manifest lists that a snapshot of any branch
+    /// uses. Snapshots before `min_sequence_number` are not searched.
+    pub async fn retain_unreachable_paths(
+        &self,
+        paths: &mut HashSet<String>,
+        min_sequence_number: i64,
+    ) -> Result<(), CommitError> {
+        let snapshots: Vec<SnapshotRef> = (self.metadata.snapshots())
+            .filter(|snapshot| snapshot.sequence_number() >= min_sequence_number)
+            .cloned()
+            .collect();
+        let manifests = self.collect_manifests(&snapshots).await?;
+        for snapshot in &snapshots {
+            paths.remove(snapshot.manifest_list());
+        }
+        paths.retain(|path| !manifests.contains_key(path));
+        self.visit_live_paths(manifests, |path| _ = paths.remove(path))
+            .await
+    }
+
     /// Removes the snapshots that are at least `max_age` old, except those that a branch or tag
     /// points to, and deletes the files that no remaining snapshot uses.
     pub async fn expire_snapshots(
@@ -71,20 +88,12 @@ impl TableWriter {
         &self,
         cutoff_ms: i64,
     ) -> Result<(Vec<SnapshotRef>, Vec<TableRequirement>), CommitError> {
-        if self
-            .metadata
-            .properties()
-            .get("gc.enabled")
-            .is_some_and(|value| !value.eq_ignore_ascii_case("true"))
-        {
+        if !self.is_gc_enabled() {
             return Err(CommitError::InvalidChange(
                 "cannot expire snapshots while gc.enabled is false".to_owned(),
             ));
         }
-        let References { refs } =
-            serde_json::from_slice(&self.loaded.metadata).map_err(|error| {
-                CatalogError::from_metadata_error(&self.loaded.metadata_location, error)
-            })?;
+        let refs = parse_references(&self.loaded)?;
         let referenced_ids: HashSet<i64> = refs
             .values()
             .map(|reference| reference.snapshot_id)

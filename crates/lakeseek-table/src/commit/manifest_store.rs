@@ -15,6 +15,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
 use super::CommitError;
+use super::row_lineage::inherit_first_row_ids;
 
 const CACHED_MANIFEST_ENTRIES: u64 = 500_000;
 const CACHED_MANIFEST_LIST_ENTRIES: u64 = 100_000;
@@ -82,12 +83,15 @@ impl ManifestStore {
         let path = snapshot.manifest_list();
         let load = async {
             let bytes = self.storage.get(path).await?;
-            let list =
-                ManifestList::parse_with_version(&bytes, FormatVersion::V2).map_err(|source| {
-                    CommitError::InvalidManifest {
-                        path: path.to_owned(),
-                        source: Box::new(source),
-                    }
+            // Each version only adds fields, and an upgraded table has lists of older versions.
+            let list = ManifestList::parse_with_version(&bytes, FormatVersion::V3)
+                .or_else(|error| match snapshot.sequence_number() {
+                    0 => ManifestList::parse_with_version(&bytes, FormatVersion::V1),
+                    _ => Err(error),
+                })
+                .map_err(|source| CommitError::InvalidManifest {
+                    path: path.to_owned(),
+                    source: Box::new(source),
                 })?;
             Ok(Arc::new(Vec::from_iter(list.consume_entries())))
         };
@@ -113,9 +117,15 @@ impl ManifestStore {
                     .file_sequence_number
                     .get_or_insert(manifest.sequence_number);
             }
+            inherit_first_row_ids(manifest, &mut entries)?;
             Ok(Arc::new(entries))
         };
-        self.manifests.get_or_insert_async(path, load).await
+        // The manifest list assigns row ids, so one manifest can be seen with and without them.
+        let cache_key = match manifest.first_row_id {
+            Some(first_row_id) => format!("{path}#{first_row_id}"),
+            None => path.clone(),
+        };
+        self.manifests.get_or_insert_async(&cache_key, load).await
     }
 
     /// Reads `manifests` in order, a few at a time.
@@ -130,11 +140,12 @@ impl ManifestStore {
         reads.buffered(CONCURRENT_READS).boxed()
     }
 
-    /// Writes a manifest of `snapshot`. `entries` must have all inherited values filled in.
+    /// Writes a manifest of the next snapshot. `entries` must have all inherited values filled in.
     pub async fn write_manifest(
         &self,
         metadata: &TableMetadata,
-        snapshot: &Snapshot,
+        snapshot_id: i64,
+        path: String,
         kind: ManifestKind,
         entries: &[ManifestEntryRef],
     ) -> Result<ManifestFile, CommitError> {
@@ -144,14 +155,18 @@ impl ManifestStore {
         let buffer = FileIO::new_with_memory();
         let builder = ManifestWriterBuilder::new(
             buffer.new_output(BUFFER_PATH)?,
-            Some(snapshot.snapshot_id()),
+            Some(snapshot_id),
             metadata.current_schema().clone(),
             spec.as_ref().clone(),
         );
-        let mut writer = match kind.content {
-            ManifestContentType::Data => builder.build_v2_data(),
-            ManifestContentType::Deletes => builder.build_v2_deletes(),
+        let mut writer = match (metadata.format_version(), kind.content) {
+            (FormatVersion::V1, _) => builder.build_v1(),
+            (FormatVersion::V2, ManifestContentType::Data) => builder.build_v2_data(),
+            (FormatVersion::V2, ManifestContentType::Deletes) => builder.build_v2_deletes(),
+            (FormatVersion::V3, ManifestContentType::Data) => builder.build_v3_data(),
+            (FormatVersion::V3, ManifestContentType::Deletes) => builder.build_v3_deletes(),
         };
+        let next_sequence_number = metadata.next_sequence_number();
         for entry in entries {
             let ManifestEntry {
                 status,
@@ -162,7 +177,7 @@ impl ManifestStore {
             } = entry.as_ref().clone();
             let sequence_number = sequence_number.unwrap_or_default();
             match status {
-                ManifestStatus::Added if sequence_number == snapshot.sequence_number() => {
+                ManifestStatus::Added if sequence_number == next_sequence_number => {
                     writer.add_file(data_file, UNASSIGNED_SEQUENCE_NUMBER)
                 }
                 ManifestStatus::Added => writer.add_file(data_file, sequence_number),
@@ -178,14 +193,10 @@ impl ManifestStore {
             }?;
         }
         let mut manifest = writer.write_manifest_file().await?;
-        manifest.manifest_path = format!(
-            "{}/{}-m0.avro",
-            metadata.metadata_location()?,
-            uuid::Uuid::new_v4()
-        );
-        manifest.sequence_number = snapshot.sequence_number();
+        manifest.manifest_path = path;
+        manifest.sequence_number = next_sequence_number;
         if manifest.min_sequence_number == UNASSIGNED_SEQUENCE_NUMBER {
-            manifest.min_sequence_number = snapshot.sequence_number();
+            manifest.min_sequence_number = next_sequence_number;
         }
         self.upload_buffer(&buffer, &manifest.manifest_path).await?;
         self.manifests
@@ -195,17 +206,25 @@ impl ManifestStore {
 
     pub async fn write_list(
         &self,
+        format_version: FormatVersion,
         snapshot: &Snapshot,
         manifests: Vec<ManifestFile>,
     ) -> Result<(), CommitError> {
         let buffer = FileIO::new_with_memory();
         let output = buffer.new_output(BUFFER_PATH)?.writer().await?;
-        let mut writer = ManifestListWriter::v2(
-            output,
-            snapshot.snapshot_id(),
-            snapshot.parent_snapshot_id(),
-            snapshot.sequence_number(),
-        );
+        let (id, parent_id) = (snapshot.snapshot_id(), snapshot.parent_snapshot_id());
+        let sequence_number = snapshot.sequence_number();
+        let mut writer = match format_version {
+            FormatVersion::V1 => ManifestListWriter::v1(output, id, parent_id),
+            FormatVersion::V2 => ManifestListWriter::v2(output, id, parent_id, sequence_number),
+            FormatVersion::V3 => ManifestListWriter::v3(
+                output,
+                id,
+                parent_id,
+                sequence_number,
+                snapshot.first_row_id(),
+            ),
+        };
         writer.add_manifests(manifests.iter().cloned())?;
         writer.close().await?;
         self.upload_buffer(&buffer, snapshot.manifest_list())

@@ -1,4 +1,4 @@
-//! Commits snapshots to the main branch of an Iceberg table in format version 2.
+//! Commits snapshots to a branch of an Iceberg table in format version 1, 2 or 3.
 //!
 //! A commit is optimistic: it loads the table, validates the change against the current snapshot,
 //! writes manifests and asks the catalog to swap the metadata, and starts again if another writer
@@ -6,29 +6,36 @@
 //! not applied twice. Cancelling a commit leaves its outcome unknown.
 
 mod change;
+mod deletion_vector;
 mod encode;
 mod expiry;
 mod manifest_store;
+mod row_lineage;
 mod snapshot;
 mod validation;
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::datatypes::SchemaRef;
 use futures::TryStreamExt;
-use iceberg::spec::{FormatVersion, MAIN_BRANCH, ManifestEntryRef, Snapshot, TableMetadata};
-pub use iceberg::spec::{Literal, Transform};
+use futures::future::BoxFuture;
+pub use iceberg::spec::{FormatVersion, Literal, Transform};
+use iceberg::spec::{
+    MAIN_BRANCH, ManifestEntryRef, Snapshot, SnapshotRef, SnapshotReference, TableMetadata,
+};
 pub use iceberg::{TableRequirement, TableUpdate};
 use lakeseek_parquet::writer::WriteError;
 use lakeseek_storage::{Storage, StorageError};
 
 use crate::catalog::{Catalog, CatalogError, LoadedTable, MetadataCommit};
+use crate::{TableError, TableState};
 pub use change::{FileContent, NewFile, SnapshotChange, TableDefinition};
 pub use encode::EncodedFile;
 pub use expiry::ExpiryReport;
 use manifest_store::ManifestStore;
-use snapshot::{StagedSnapshot, stage_snapshot};
+use snapshot::StagedSnapshot;
 
 const MAX_COMMIT_ATTEMPTS: u32 = 20;
 
@@ -36,11 +43,12 @@ const MAX_COMMIT_ATTEMPTS: u32 = 20;
 pub enum CommitError {
     #[error("invalid table change: {0}")]
     InvalidChange(String),
-    #[error("table {table} has format {version}; commits support only v2")]
-    UnsupportedFormatVersion {
-        table: String,
-        version: FormatVersion,
-    },
+    #[error("cannot commit to table {table}: {feature} is not supported")]
+    Unsupported { table: String, feature: String },
+    #[error("table {table} has no branch named {branch:?}; a tag cannot be written")]
+    UnknownBranch { table: String, branch: String },
+    #[error("the commit was not attempted: {0}")]
+    Guard(GuardError),
     /// Plan the change again from the current snapshot.
     #[error("file {0} is not live in the current snapshot")]
     FileNotLive(String),
@@ -89,10 +97,24 @@ impl From<&Snapshot> for CommittedSnapshot {
     }
 }
 
+pub type GuardError = Box<dyn std::error::Error + Send + Sync>;
+
+/// Is told of each attempt to commit, and can prevent it.
+pub trait CommitGuard: Sync {
+    /// Runs before the attempt writes the manifests and the manifest list at `paths`. The attempt
+    /// can succeed only while the branch is at `parent_snapshot_id`.
+    fn authorize_attempt<'a>(
+        &'a self,
+        parent_snapshot_id: Option<i64>,
+        paths: &'a [String],
+    ) -> BoxFuture<'a, Result<(), GuardError>>;
+}
+
 /// A writer of one table. Keep it between commits, because it caches decoded manifests.
 pub struct TableWriter {
     catalog: Catalog,
     name: String,
+    branch: String,
     loaded: LoadedTable,
     metadata: TableMetadata,
     manifests: ManifestStore,
@@ -116,10 +138,53 @@ impl TableWriter {
         Ok(Self {
             catalog: catalog.clone(),
             name: name.to_owned(),
+            branch: MAIN_BRANCH.to_owned(),
             metadata: parse_metadata(name, &loaded)?,
             loaded,
             manifests: ManifestStore::new(catalog.storage().clone()),
         })
+    }
+
+    /// Directs reads and commits to an existing branch instead of `main`.
+    pub fn with_branch(mut self, branch: &str) -> Result<Self, CommitError> {
+        let references = parse_references(&self.loaded)?;
+        if branch != MAIN_BRANCH
+            && !references
+                .get(branch)
+                .is_some_and(SnapshotReference::is_branch)
+        {
+            return Err(CommitError::UnknownBranch {
+                table: self.name,
+                branch: branch.to_owned(),
+            });
+        }
+        self.branch = branch.to_owned();
+        Ok(self)
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub fn branch(&self) -> &str {
+        &self.branch
+    }
+
+    /// Returns the snapshot at the head of `branch` in [`Self::metadata`].
+    pub fn get_branch_head(&self, branch: &str) -> Option<&SnapshotRef> {
+        match branch {
+            MAIN_BRANCH => self.metadata.current_snapshot(),
+            _ => self.metadata.snapshot_for_ref(branch),
+        }
+    }
+
+    /// Returns the writer's branch in [`Self::metadata`], for the read API.
+    pub fn parse_state(&self) -> Result<TableState, TableError> {
+        TableState::parse(
+            self.metadata_location(),
+            &self.loaded.metadata,
+            Some(&self.branch),
+        )
     }
 
     /// The metadata as of the last commit or refresh.
@@ -145,17 +210,26 @@ impl TableWriter {
     /// Uploads `file` under a unique name in the table's `data` directory.
     pub async fn upload_file(&self, file: EncodedFile) -> Result<NewFile, CommitError> {
         let path = format!(
-            "{}/data/{}.parquet",
-            self.metadata.location(),
-            uuid::Uuid::new_v4()
+            "{}/{}.{}",
+            self.get_data_directory(),
+            uuid::Uuid::new_v4(),
+            file.content.get_format()
         );
         file.upload(self.storage(), path).await
     }
 
-    /// Lists the data and delete files of the current snapshot, with their partition spec ids.
+    /// Returns the URL below which new data and delete files belong.
+    pub fn get_data_directory(&self) -> String {
+        match self.metadata.properties().get("write.data.path") {
+            Some(path) => path.trim_end_matches('/').to_owned(),
+            None => format!("{}/data", self.metadata.location().trim_end_matches('/')),
+        }
+    }
+
+    /// Lists the data and delete files of the branch, with their partition spec ids.
     pub async fn list_live_files(&self) -> Result<Vec<(i32, ManifestEntryRef)>, CommitError> {
         let mut files = Vec::new();
-        let Some(snapshot) = self.metadata.current_snapshot() else {
+        let Some(snapshot) = self.get_branch_head(&self.branch) else {
             return Ok(files);
         };
         let mut reads = self
@@ -180,6 +254,15 @@ impl TableWriter {
         &mut self,
         change: &SnapshotChange,
     ) -> Result<CommittedSnapshot, CommitError> {
+        self.commit_with_guard(change, None).await
+    }
+
+    /// As [`Self::commit`], but `guard` must authorize each attempt.
+    pub async fn commit_with_guard(
+        &mut self,
+        change: &SnapshotChange,
+        guard: Option<&dyn CommitGuard>,
+    ) -> Result<CommittedSnapshot, CommitError> {
         let snapshot_id = change
             .snapshot_id
             .unwrap_or_else(|| rand::random_range(1..i64::MAX));
@@ -191,7 +274,7 @@ impl TableWriter {
         let mut last_error = CommitError::TooManyConflicts(self.name.clone());
         for attempt in 0..MAX_COMMIT_ATTEMPTS {
             wait_before_attempt(attempt).await;
-            match self.try_commit(change, snapshot_id).await {
+            match self.try_commit(change, snapshot_id, guard).await {
                 Ok(Some(snapshot)) => return Ok(snapshot),
                 Ok(None) => {}
                 Err(CommitError::Catalog(error)) if error.is_transient() => {
@@ -208,6 +291,7 @@ impl TableWriter {
         &mut self,
         change: &SnapshotChange,
         snapshot_id: i64,
+        guard: Option<&dyn CommitGuard>,
     ) -> Result<Option<CommittedSnapshot>, CommitError> {
         self.refresh().await?;
         if let Some(snapshot) = self.metadata.snapshot_by_id(snapshot_id) {
@@ -216,20 +300,20 @@ impl TableWriter {
         let StagedSnapshot {
             snapshot,
             written_paths,
-        } = stage_snapshot(&self.manifests, &self.metadata, change, snapshot_id).await?;
+        } = self.stage_snapshot(change, snapshot_id, guard).await?;
+        let requirement = TableRequirement::RefSnapshotIdMatch {
+            r#ref: self.branch.clone(),
+            snapshot_id: snapshot.parent_snapshot_id(),
+        };
         let committed = CommittedSnapshot::from(&snapshot);
         // The builder's updates preserve the retention settings of the branch.
         let updates = self
             .metadata
             .clone()
             .into_builder(None)
-            .set_branch_snapshot(snapshot, MAIN_BRANCH)?
+            .set_branch_snapshot(snapshot, &self.branch)?
             .build()?
             .changes;
-        let requirement = TableRequirement::RefSnapshotIdMatch {
-            r#ref: MAIN_BRANCH.to_owned(),
-            snapshot_id: self.metadata.current_snapshot_id(),
-        };
         if self.try_update_metadata(vec![requirement], updates).await? {
             return Ok(Some(committed));
         }
@@ -289,13 +373,40 @@ impl TableWriter {
 fn parse_metadata(table: &str, loaded: &LoadedTable) -> Result<TableMetadata, CommitError> {
     let metadata: TableMetadata = serde_json::from_slice(&loaded.metadata)
         .map_err(|error| CatalogError::from_metadata_error(&loaded.metadata_location, error))?;
-    match metadata.format_version() {
-        FormatVersion::V2 => Ok(metadata),
-        version => Err(CommitError::UnsupportedFormatVersion {
-            table: table.to_owned(),
-            version,
-        }),
+    let build_error = |feature| CommitError::Unsupported {
+        table: table.to_owned(),
+        feature,
+    };
+    if metadata.encryption_keys_iter().len() > 0
+        || metadata.properties().contains_key("encryption.key-id")
+    {
+        return Err(build_error("table encryption".to_owned()));
     }
+    // The `iceberg` crate ignores the references of a version 1 table, so a commit could drop them.
+    if metadata.format_version() == FormatVersion::V1 {
+        let mut names = parse_references(loaded)?.into_keys();
+        if let Some(name) =
+            names.find(|name| name != MAIN_BRANCH && metadata.snapshot_for_ref(name).is_none())
+        {
+            return Err(build_error(format!(
+                "branch or tag {name:?} in format version 1"
+            )));
+        }
+    }
+    Ok(metadata)
+}
+
+/// Parses the branches and tags, which `TableMetadata` does not expose.
+fn parse_references(
+    loaded: &LoadedTable,
+) -> Result<HashMap<String, SnapshotReference>, CatalogError> {
+    #[derive(serde::Deserialize)]
+    struct References {
+        refs: Option<HashMap<String, SnapshotReference>>,
+    }
+    serde_json::from_slice(&loaded.metadata)
+        .map(|References { refs }| refs.unwrap_or_default())
+        .map_err(|error| CatalogError::from_metadata_error(&loaded.metadata_location, error))
 }
 
 /// Exponential backoff with full jitter. The first attempt does not wait.

@@ -3,18 +3,21 @@
 //! Small manifests are merged in size tiers. An entry is therefore rewritten at most four times
 //! by appends, and the manifest list grows by at most one manifest per 2,048 files.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
+use futures::future::try_join_all;
 use iceberg::spec::{
-    DataContentType, ManifestContentType, ManifestEntry, ManifestEntryRef, ManifestFile,
-    ManifestStatus, Snapshot, SnapshotSummaryCollector, Summary, TableMetadata,
+    DataContentType, FormatVersion, ManifestContentType, ManifestEntry, ManifestEntryRef,
+    ManifestFile, ManifestStatus, Snapshot, SnapshotRef, SnapshotSummaryCollector, Summary,
+    TableMetadata,
 };
 
 use super::manifest_store::{ManifestKind, ManifestStore};
-use super::validation::validate_change;
-use super::{CommitError, SnapshotChange};
+use super::row_lineage::assign_first_row_ids;
+use super::validation::{Removals, validate_change};
+use super::{CommitError, CommitGuard, SnapshotChange, TableWriter};
 
 /// How many manifests of one size tier are merged into one.
 const MERGE_FAN_IN: u32 = 8;
@@ -53,48 +56,107 @@ pub(super) struct StagedSnapshot {
     pub written_paths: Vec<String>,
 }
 
-/// Stages `change` as a child of the current snapshot of `metadata`.
-pub(super) async fn stage_snapshot(
-    store: &ManifestStore,
-    metadata: &TableMetadata,
-    change: &SnapshotChange,
-    snapshot_id: i64,
-) -> Result<StagedSnapshot, CommitError> {
-    let parent_manifests = match metadata.current_snapshot() {
-        Some(parent) => store.read_list(parent).await?,
-        None => Arc::default(),
-    };
-    let mut rewritten_paths = validate_change(store, metadata, &parent_manifests, change).await?;
-    rewritten_paths.extend(select_manifests_to_merge(&parent_manifests));
-    let (rewritten, mut manifests): (Vec<_>, Vec<_>) = parent_manifests
-        .iter()
-        .filter(|manifest| count_live_entries(manifest) != Some(0))
-        .cloned()
-        .partition(|manifest| rewritten_paths.contains(&manifest.manifest_path));
+impl TableWriter {
+    /// Stages `change` as a child of the branch's head.
+    pub(super) async fn stage_snapshot(
+        &self,
+        change: &SnapshotChange,
+        snapshot_id: i64,
+        guard: Option<&dyn CommitGuard>,
+    ) -> Result<StagedSnapshot, CommitError> {
+        let (store, metadata) = (&self.manifests, &self.metadata);
+        let parent = self.get_branch_head(&self.branch);
+        let parent_id = parent.map(|parent| parent.snapshot_id());
+        let (mut manifests, entries) = self.plan_manifests(parent, change, snapshot_id).await?;
+        let chunks: Vec<(ManifestKind, &[ManifestEntryRef])> = entries
+            .iter()
+            .flat_map(|(&kind, entries)| {
+                entries
+                    .chunks(MAX_MANIFEST_ENTRIES)
+                    .map(move |chunk| (kind, chunk))
+            })
+            .collect();
 
-    let mut entries = carry_over_entries(store, rewritten, change, snapshot_id).await?;
-    add_new_entries(&mut entries, metadata, change, snapshot_id)?;
-    let snapshot = build_snapshot(
-        metadata,
-        summarize_change(metadata, change, &entries),
-        snapshot_id,
-    )?;
-
-    let mut written_paths = vec![snapshot.manifest_list().to_owned()];
-    for (kind, entries) in entries {
-        for chunk in entries.chunks(MAX_MANIFEST_ENTRIES) {
-            let manifest = store
-                .write_manifest(metadata, &snapshot, kind, chunk)
-                .await?;
-            written_paths.push(manifest.manifest_path.clone());
-            manifests.push(manifest);
+        // Some servers accept only these conventional names.
+        let (directory, attempt_id) = (metadata.metadata_location()?, uuid::Uuid::new_v4());
+        let list_path = format!("{directory}/snap-{snapshot_id}-0-{attempt_id}.avro");
+        let mut written_paths: Vec<String> = (0..chunks.len())
+            .map(|index| format!("{directory}/{attempt_id}-m{index}.avro"))
+            .collect();
+        written_paths.push(list_path.clone());
+        if let Some(guard) = guard {
+            guard
+                .authorize_attempt(parent_id, &written_paths)
+                .await
+                .map_err(CommitError::Guard)?;
         }
+
+        let mut writes = Vec::new();
+        for ((kind, chunk), path) in chunks.into_iter().zip(&written_paths) {
+            writes.push(store.write_manifest(metadata, snapshot_id, path.clone(), kind, chunk));
+        }
+        manifests.extend(try_join_all(writes).await?);
+        // The snapshot log must stay sorted even if the previous writer's clock was ahead.
+        let timestamp_ms = chrono::Utc::now()
+            .timestamp_millis()
+            .max(metadata.last_updated_ms());
+        let builder = Snapshot::builder()
+            .with_snapshot_id(snapshot_id)
+            .with_parent_snapshot_id(parent_id)
+            .with_sequence_number(metadata.next_sequence_number())
+            .with_timestamp_ms(timestamp_ms)
+            .with_manifest_list(list_path)
+            .with_summary(summarize_change(metadata, parent, change, &entries))
+            .with_schema_id(metadata.current_schema_id());
+        let snapshot = if metadata.format_version() >= FormatVersion::V3 {
+            let row_count = assign_first_row_ids(&mut manifests, metadata.next_row_id());
+            builder
+                .with_row_range(metadata.next_row_id(), row_count)
+                .build()
+        } else {
+            builder.build()
+        };
+        store
+            .write_list(metadata.format_version(), &snapshot, manifests)
+            .await?;
+        Ok(StagedSnapshot {
+            snapshot,
+            written_paths,
+        })
     }
-    store.write_list(&snapshot, manifests).await?;
-    Ok(StagedSnapshot {
-        snapshot,
-        written_paths,
-    })
+
+    /// Validates `change`, and returns the manifests to keep and the entries to write.
+    async fn plan_manifests(
+        &self,
+        parent: Option<&SnapshotRef>,
+        change: &SnapshotChange,
+        snapshot_id: i64,
+    ) -> Result<(Vec<ManifestFile>, EntriesByKind), CommitError> {
+        let (store, metadata) = (&self.manifests, &self.metadata);
+        let parent_manifests = match parent {
+            Some(parent) => store.read_list(parent).await?,
+            None => Arc::default(),
+        };
+        let removals = Removals::from_change(change);
+        let mut rewritten_paths = validate_change(
+            store,
+            metadata,
+            parent,
+            &parent_manifests,
+            change,
+            &removals,
+        )
+        .await?;
+        rewritten_paths.extend(select_manifests_to_merge(&parent_manifests));
+        let (rewritten, kept): (Vec<_>, Vec<_>) = parent_manifests
+            .iter()
+            .filter(|manifest| count_live_entries(manifest) != Some(0))
+            .cloned()
+            .partition(|manifest| rewritten_paths.contains(&manifest.manifest_path));
+        let mut entries = carry_over_entries(store, rewritten, &removals, snapshot_id).await?;
+        add_new_entries(&mut entries, metadata, change, snapshot_id)?;
+        Ok((kept, entries))
+    }
 }
 
 /// Returns `None` for a manifest whose counts are unknown.
@@ -122,20 +184,19 @@ fn select_manifests_to_merge(manifests: &[ManifestFile]) -> Vec<String> {
         .collect()
 }
 
-/// Returns the live entries of `manifests`, each marked as existing or as deleted by `change`.
+/// Returns the live entries of `manifests`, each marked as existing or as deleted.
 async fn carry_over_entries(
     store: &ManifestStore,
     manifests: Vec<ManifestFile>,
-    change: &SnapshotChange,
+    removals: &Removals<'_>,
     snapshot_id: i64,
 ) -> Result<EntriesByKind, CommitError> {
-    let removed_paths: HashSet<&str> = change.removed_paths.iter().map(String::as_str).collect();
     let mut entries_by_kind = EntriesByKind::new();
     let mut reads = store.read_manifests(manifests);
     while let Some((manifest, entries)) = reads.try_next().await? {
         let output = entries_by_kind.entry((&manifest).into()).or_default();
         for mut entry in entries.iter().filter(|entry| entry.is_alive()).cloned() {
-            if removed_paths.contains(entry.file_path()) {
+            if removals.contains(&entry.data_file) {
                 let entry = Arc::make_mut(&mut entry);
                 entry.status = ManifestStatus::Deleted;
                 entry.snapshot_id = Some(snapshot_id);
@@ -185,6 +246,7 @@ fn add_new_entries(
 
 fn summarize_change(
     metadata: &TableMetadata,
+    parent: Option<&SnapshotRef>,
     change: &SnapshotChange,
     entries: &EntriesByKind,
 ) -> Summary {
@@ -212,7 +274,7 @@ fn summarize_change(
     let get_count =
         |properties: &HashMap<String, String>, key: &str| properties.get(key)?.parse::<u64>().ok();
     for [total_key, added_key, removed_key] in SUMMARY_TOTALS {
-        let previous_total = match metadata.current_snapshot() {
+        let previous_total = match parent {
             Some(parent) => get_count(&parent.summary().additional_properties, total_key),
             None => Some(0),
         };
@@ -228,30 +290,4 @@ fn summarize_change(
         operation: change.classify_operation(),
         additional_properties: properties,
     }
-}
-
-fn build_snapshot(
-    metadata: &TableMetadata,
-    summary: Summary,
-    snapshot_id: i64,
-) -> Result<Snapshot, CommitError> {
-    // Some servers accept only the conventional name, `snap-ID-ATTEMPT-UUID.avro`.
-    let list_path = format!(
-        "{}/snap-{snapshot_id}-0-{}.avro",
-        metadata.metadata_location()?,
-        uuid::Uuid::new_v4()
-    );
-    // The snapshot log must stay sorted even if the previous writer's clock was ahead.
-    let timestamp_ms = chrono::Utc::now()
-        .timestamp_millis()
-        .max(metadata.last_updated_ms());
-    Ok(Snapshot::builder()
-        .with_snapshot_id(snapshot_id)
-        .with_parent_snapshot_id(metadata.current_snapshot_id())
-        .with_sequence_number(metadata.next_sequence_number())
-        .with_timestamp_ms(timestamp_ms)
-        .with_manifest_list(list_path)
-        .with_summary(summary)
-        .with_schema_id(metadata.current_schema_id())
-        .build())
 }

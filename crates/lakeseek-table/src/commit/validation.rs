@@ -6,7 +6,7 @@ use futures::TryStreamExt;
 use iceberg::metadata_columns::RESERVED_FIELD_ID_DELETE_FILE_PATH;
 use iceberg::spec::{
     DataContentType, DataFile, Datum, ManifestContentType, ManifestEntryRef, ManifestFile,
-    TableMetadata,
+    SnapshotRef, TableMetadata,
 };
 
 use super::manifest_store::ManifestStore;
@@ -15,39 +15,76 @@ use super::{CommitError, FileContent, SnapshotChange};
 /// A manifest entry with the id of its partition spec.
 type SpecEntry = (i32, ManifestEntryRef);
 
+/// Decides which manifest entries a change removes.
+pub(super) struct Removals<'a> {
+    paths: HashSet<&'a str>,
+    /// The data files that get a new deletion vector.
+    vector_targets: HashSet<&'a str>,
+}
+
+impl<'a> Removals<'a> {
+    pub fn from_change(change: &'a SnapshotChange) -> Self {
+        let vector_targets = change
+            .added_files
+            .iter()
+            .filter_map(|file| match &file.content {
+                FileContent::DeletionVector { data_path, .. } => Some(data_path.as_str()),
+                _ => None,
+            });
+        Self {
+            paths: change.removed_paths.iter().map(String::as_str).collect(),
+            vector_targets: vector_targets.collect(),
+        }
+    }
+
+    pub fn contains(&self, file: &DataFile) -> bool {
+        self.paths.contains(file.file_path())
+            || file
+                .referenced_data_file()
+                .is_some_and(|path| self.affects_data_file(&path))
+    }
+
+    fn affects_data_file(&self, path: &str) -> bool {
+        self.paths.contains(path) || self.vector_targets.contains(path)
+    }
+}
+
 /// Validates `change` against the parent snapshot's `manifests`, and returns the paths of the
 /// manifests that list a removed file. An append reads no manifest.
 pub(super) async fn validate_change(
     store: &ManifestStore,
     metadata: &TableMetadata,
+    parent: Option<&SnapshotRef>,
     manifests: &[ManifestFile],
     change: &SnapshotChange,
+    removals: &Removals<'_>,
 ) -> Result<HashSet<String>, CommitError> {
-    check_no_rollback(metadata, change)?;
-    let removed_paths: HashSet<&str> = change.removed_paths.iter().map(String::as_str).collect();
-    let mut missing_paths = removed_paths.clone();
+    check_no_rollback(metadata, parent, change)?;
+    for file in &change.added_files {
+        file.content
+            .check_format_version(metadata.format_version())?;
+    }
+    let mut missing_paths = removals.paths.clone();
     missing_paths.extend(list_referenced_paths(change));
     let mut affected_manifests = HashSet::new();
     if missing_paths.is_empty() {
         return Ok(affected_manifests);
     }
 
-    let mut removed_data = Vec::new();
+    let mut changed_data = Vec::new();
     let mut unread_deletes = Vec::new();
     let mut reads = store.read_manifests(manifests.to_vec());
     while let Some((manifest, entries)) = reads.try_next().await? {
         for entry in entries.iter().filter(|entry| entry.is_alive()) {
             missing_paths.remove(entry.file_path());
             let is_data = manifest.content == ManifestContentType::Data;
-            if removed_paths.contains(entry.file_path()) {
+            if removals.contains(&entry.data_file) {
                 affected_manifests.insert(manifest.manifest_path.clone());
-                removed_data.extend(is_data.then(|| (manifest.partition_spec_id, entry.clone())));
             }
-            if !is_data
-                && change
-                    .read_sequence_number
-                    .is_some_and(|read| entry.sequence_number > Some(read))
-            {
+            if is_data && removals.affects_data_file(entry.file_path()) {
+                changed_data.push((manifest.partition_spec_id, entry.clone()));
+            }
+            if !is_data && entry.sequence_number > change.read_sequence_number {
                 unread_deletes.push((manifest.partition_spec_id, entry.clone()));
             }
         }
@@ -55,17 +92,21 @@ pub(super) async fn validate_change(
     if let Some(path) = missing_paths.into_iter().next() {
         return Err(CommitError::FileNotLive(path.to_owned()));
     }
-    check_unread_deletes(metadata, change, &unread_deletes, &removed_data)?;
+    check_unread_deletes(metadata, change, removals, &unread_deletes, &changed_data)?;
     Ok(affected_manifests)
 }
 
 /// Fails if the snapshot that the writer read is no longer an ancestor of the current one, since
 /// the writer may have applied deletes that were rolled back.
-fn check_no_rollback(metadata: &TableMetadata, change: &SnapshotChange) -> Result<(), CommitError> {
+fn check_no_rollback(
+    metadata: &TableMetadata,
+    parent: Option<&SnapshotRef>,
+    change: &SnapshotChange,
+) -> Result<(), CommitError> {
     let Some(read_sequence_number) = change.read_sequence_number else {
         return Ok(());
     };
-    let ancestors = std::iter::successors(metadata.current_snapshot(), |snapshot| {
+    let ancestors = std::iter::successors(parent, |snapshot| {
         metadata.snapshot_by_id(snapshot.parent_snapshot_id()?)
     });
     let mut sequence_numbers = ancestors
@@ -83,8 +124,12 @@ fn check_no_rollback(metadata: &TableMetadata, change: &SnapshotChange) -> Resul
 fn list_referenced_paths(change: &SnapshotChange) -> HashSet<&str> {
     let mut paths = HashSet::new();
     for file in &change.added_files {
-        if let FileContent::PositionDeletes { data_paths } = &file.content {
-            paths.extend(data_paths.iter().map(String::as_str));
+        match &file.content {
+            FileContent::PositionDeletes { data_paths } => {
+                paths.extend(data_paths.iter().map(String::as_str))
+            }
+            FileContent::DeletionVector { data_path, .. } => _ = paths.insert(data_path.as_str()),
+            FileContent::Data | FileContent::EqualityDeletes { .. } => {}
         }
     }
     for file in &change.added_files {
@@ -93,13 +138,14 @@ fn list_referenced_paths(change: &SnapshotChange) -> HashSet<&str> {
     paths
 }
 
-/// Fails if a delete file that the writer did not read applies to a removed data file and may not
-/// apply to the files that replace it.
+/// Fails if a delete file that the writer did not read would remove other rows after the change
+/// than before it. `changed_data` are the data files that are removed or get a deletion vector.
 fn check_unread_deletes(
     metadata: &TableMetadata,
     change: &SnapshotChange,
+    removals: &Removals<'_>,
     unread_deletes: &[SpecEntry],
-    removed_data: &[SpecEntry],
+    changed_data: &[SpecEntry],
 ) -> Result<(), CommitError> {
     let added_spec_ids = change
         .added_files
@@ -112,17 +158,26 @@ fn check_unread_deletes(
             && metadata
                 .partition_spec_by_id(*delete_spec_id)
                 .is_some_and(|spec| spec.is_unpartitioned());
-        let covers_added_files = is_global
-            || added_spec_ids
-                .iter()
-                .all(|spec_id| spec_id == delete_spec_id);
-        if is_equality && change.is_rewrite && covers_added_files {
-            continue;
-        }
-        let conflict = removed_data.iter().find(|(spec_id, data)| {
-            let shares_partition = spec_id == delete_spec_id
-                && data.data_file.partition() == delete.data_file.partition();
-            is_global || (shares_partition && may_refer_to(&delete.data_file, data.file_path()))
+        let conflict = changed_data.iter().find(|(spec_id, data)| {
+            let is_in_scope = is_global
+                || spec_id == delete_spec_id
+                    && data.data_file.partition() == delete.data_file.partition();
+            let is_removed = removals.paths.contains(data.file_path());
+            if is_removed && change.read_sequence_number.is_none() {
+                return false;
+            }
+            if !is_equality {
+                return is_in_scope && may_refer_to(&delete.data_file, data.file_path());
+            }
+            if !is_removed || !change.is_rewrite {
+                return is_removed && is_in_scope;
+            }
+            // Rewritten rows keep a sequence number below the delete's, so only the scope matters.
+            let may_leave_scope =
+                is_in_scope && added_spec_ids.iter().any(|id| id != delete_spec_id);
+            let may_enter_scope =
+                spec_id != delete_spec_id && added_spec_ids.contains(delete_spec_id);
+            !is_global && (may_leave_scope || may_enter_scope)
         });
         if let Some((_, data)) = conflict {
             return Err(CommitError::ConcurrentDelete {

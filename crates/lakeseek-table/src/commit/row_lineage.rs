@@ -1,0 +1,73 @@
+//! Assigns and inherits the first row ids of format version 3.
+
+use std::sync::Arc;
+
+use iceberg::spec::{
+    DataFile, DataFileBuilder, ManifestContentType, ManifestEntryRef, ManifestFile,
+};
+
+use super::CommitError;
+
+/// Gives row ids from `next_row_id` to the data manifests that have none, and returns their count.
+pub(super) fn assign_first_row_ids(manifests: &mut [ManifestFile], next_row_id: u64) -> u64 {
+    let mut row_count = 0_u64;
+    for manifest in manifests {
+        if manifest.content == ManifestContentType::Data && manifest.first_row_id.is_none() {
+            manifest.first_row_id = Some(next_row_id.saturating_add(row_count));
+            // The manifest list writer rejects missing counts.
+            row_count = [manifest.added_rows_count, manifest.existing_rows_count]
+                .into_iter()
+                .flatten()
+                .fold(row_count, u64::saturating_add);
+        }
+    }
+    row_count
+}
+
+/// Fills in the first row id of each live data file, so that it survives a move to a new manifest.
+pub(super) fn inherit_first_row_ids(
+    manifest: &ManifestFile,
+    entries: &mut [ManifestEntryRef],
+) -> Result<(), CommitError> {
+    let (ManifestContentType::Data, Some(mut next_row_id)) =
+        (manifest.content, manifest.first_row_id)
+    else {
+        return Ok(());
+    };
+    for entry in entries {
+        if entry.is_alive() && entry.data_file.first_row_id().is_none() {
+            let file = copy_to_builder(&entry.data_file)
+                .partition_spec_id(manifest.partition_spec_id)
+                .first_row_id(Some(next_row_id as i64))
+                .build()
+                .map_err(|error| CommitError::InvalidChange(error.to_string()))?;
+            next_row_id = next_row_id.saturating_add(file.record_count());
+            Arc::make_mut(entry).data_file = file;
+        }
+    }
+    Ok(())
+}
+
+/// `DataFile` has no setters. The fields of delete files are not copied.
+fn copy_to_builder(file: &DataFile) -> DataFileBuilder {
+    let mut builder = DataFileBuilder::default();
+    builder
+        .content(file.content_type())
+        .file_path(file.file_path().to_owned())
+        .file_format(file.file_format())
+        .partition(file.partition().clone())
+        .record_count(file.record_count())
+        .file_size_in_bytes(file.file_size_in_bytes())
+        .column_sizes(file.column_sizes().clone())
+        .value_counts(file.value_counts().clone())
+        .null_value_counts(file.null_value_counts().clone())
+        .nan_value_counts(file.nan_value_counts().clone())
+        .lower_bounds(file.lower_bounds().clone())
+        .upper_bounds(file.upper_bounds().clone())
+        .key_metadata(file.key_metadata().map(<[u8]>::to_vec))
+        .split_offsets(file.split_offsets().map(<[i64]>::to_vec));
+    if let Some(sort_order_id) = file.sort_order_id() {
+        builder.sort_order_id(sort_order_id);
+    }
+    builder
+}
