@@ -1,1 +1,10 @@
 //! Table layout for lakeseek: the advisor, the clustered writer and the optimizer.
+
+pub mod append;
+mod clustering;
+mod error;
+mod job;
+pub mod optimize;
+
+pub use clustering::{ClusteringOptions, Progress};
+pub use error::LayoutError;

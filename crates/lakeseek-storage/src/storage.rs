@@ -253,10 +253,15 @@ impl Storage {
 
     /// Uploads the local file `source_path`, in parts if it is large.
     pub async fn upload_file(&self, url: &str, source_path: &Path) -> Result<()> {
-        let (store, path) = self.resolve_store(url, Retries::Enabled)?;
         let file = tokio::fs::File::open(source_path)
             .await
             .map_err(|error| StorageError::unavailable(&source_path.to_string_lossy(), error))?;
+        self.upload_open_file(url, file).await
+    }
+
+    /// Uploads `file` from its current position, in parts if it is large.
+    pub async fn upload_open_file(&self, url: &str, file: tokio::fs::File) -> Result<()> {
+        let (store, path) = self.resolve_store(url, Retries::Enabled)?;
         let mut reader = BufReader::with_capacity(1 << 20, file);
         let mut writer = BufWriter::with_capacity(store, path, TRANSFER_PART_BYTES)
             .with_max_concurrency(TRANSFER_CONCURRENCY);

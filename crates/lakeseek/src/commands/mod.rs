@@ -6,8 +6,11 @@ mod connection;
 mod get;
 mod local_cluster;
 mod mcp;
+mod optimize;
 mod serve;
 mod status;
+mod table_writing;
+mod write;
 
 use anyhow::Context;
 use lakeseek_bench::demo::{DemoOptions, run_demo};
@@ -26,6 +29,10 @@ pub enum Command {
     Mcp(mcp::Arguments),
     /// Measure a scenario on a generated table, and check every answer.
     Bench(Box<bench::Arguments>),
+    /// Rewrite a table into the clustered layout, once or continuously.
+    Optimize(Box<optimize::Arguments>),
+    /// Append Parquet files to a table in the clustered layout.
+    Write(Box<write::Arguments>),
     /// Run an S3 emulator with latency profiles and fault injection.
     Emulator(lakeseek_emulator::Arguments),
     /// Show the nodes and indexes of a cluster.
@@ -43,6 +50,8 @@ impl Command {
             Self::Get(arguments) => block_on(get::run(*arguments)),
             Self::Mcp(arguments) => block_on(mcp::run(arguments)),
             Self::Bench(arguments) => bench::run(&arguments),
+            Self::Optimize(arguments) => block_on(optimize::run(*arguments)),
+            Self::Write(arguments) => block_on(write::run(*arguments)),
             Self::Emulator(arguments) => {
                 block_on(async { Ok(lakeseek_emulator::run(arguments).await?) })
             }

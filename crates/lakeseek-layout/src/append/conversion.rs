@@ -1,0 +1,107 @@
+//! Converts input batches to the table's columns.
+
+use std::collections::HashSet;
+
+use arrow::array::{ArrayRef, RecordBatch, new_null_array};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{DataType, Field, SchemaRef};
+
+use crate::error::{LayoutError, Result};
+
+pub(super) struct InputConverter {
+    pub file_schema: SchemaRef,
+    /// The columns that cannot be filled with nulls.
+    pub mandatory_names: HashSet<String>,
+}
+
+impl InputConverter {
+    pub fn convert_batch(&self, batch: &RecordBatch) -> Result<Vec<ArrayRef>> {
+        let mut names = HashSet::new();
+        for field in batch.schema_ref().fields() {
+            if self.file_schema.column_with_name(field.name()).is_none() {
+                return Err(build_error(field, "is not a column of the table"));
+            }
+            if !names.insert(field.name()) {
+                return Err(build_error(field, "occurs twice"));
+            }
+        }
+        let convert_field = |field: &Field| match batch.column_by_name(field.name()) {
+            Some(column) => convert_column(column, field),
+            None if self.mandatory_names.contains(field.name()) => {
+                Err(build_error(field, "is missing"))
+            }
+            None => Ok(new_null_array(field.data_type(), batch.num_rows())),
+        };
+        self.file_schema
+            .fields()
+            .iter()
+            .map(|field| convert_field(field))
+            .collect()
+    }
+}
+
+fn build_error(field: &Field, reason: impl Into<String>) -> LayoutError {
+    LayoutError::InvalidInput {
+        column: field.name().clone(),
+        reason: reason.into(),
+    }
+}
+
+fn convert_column(column: &ArrayRef, field: &Field) -> Result<ArrayRef> {
+    let (input_type, table_type) = (column.data_type(), field.data_type());
+    if !is_convertible(input_type, table_type) {
+        return Err(build_error(
+            field,
+            format!("has type {input_type}, but the table has {table_type}"),
+        ));
+    }
+    // Arrow's message would quote the value.
+    let converted = cast_with_options(
+        column,
+        table_type,
+        &CastOptions {
+            safe: false,
+            ..CastOptions::default()
+        },
+    )
+    .map_err(|_| {
+        build_error(
+            field,
+            format!("holds a value that is not a valid {table_type}"),
+        )
+    })?;
+    if converted.null_count() > 0 && !field.is_nullable() {
+        return Err(build_error(field, "holds a null, but is required"));
+    }
+    Ok(converted)
+}
+
+/// Returns whether a checked cast either preserves each value or fails.
+fn is_convertible(input_type: &DataType, table_type: &DataType) -> bool {
+    use DataType::*;
+    match (input_type, table_type) {
+        (Null, _)
+        | (Float32, Float64)
+        | (LargeUtf8 | Utf8View, Utf8)
+        | (LargeBinary | BinaryView, Binary) => true,
+        (input, Int32 | Int64) if input.is_integer() => true,
+        (Dictionary(_, values), _) => is_convertible(values, table_type),
+        (Decimal128(_, input_scale), Decimal128(_, scale)) => input_scale <= scale,
+        (Time32(_), Time64(_)) => true,
+        (Timestamp(input_unit, input_zone), Timestamp(unit, zone)) => {
+            input_unit <= unit && input_zone.is_some() == zone.is_some()
+        }
+        (List(input) | LargeList(input), List(element)) => {
+            is_convertible(input.data_type(), element.data_type())
+        }
+        (Map(input, _), Map(entry, _)) => is_convertible(input.data_type(), entry.data_type()),
+        (Struct(inputs), Struct(fields)) => {
+            inputs.len() == fields.len()
+                && inputs.iter().zip(fields).all(|(input, field)| {
+                    input.name() == field.name()
+                        && is_convertible(input.data_type(), field.data_type())
+                })
+        }
+        _ => input_type == table_type,
+    }
+}

@@ -1,0 +1,196 @@
+//! The clustered writer for batch jobs: appends rows in any order to an Iceberg table as
+//! partitioned, sorted files with small row groups.
+//!
+//! ```no_run
+//! # use lakeseek_layout::{ClusteringOptions, LayoutError, append::ClusteredAppend};
+//! # use lakeseek_table::{catalog::Catalog, commit::TableWriter};
+//! # async fn append_plays(catalog: &Catalog, batches: Vec<arrow::array::RecordBatch>) -> Result<(), LayoutError> {
+//! let mut table = TableWriter::open(catalog, "ravel.history").await?;
+//! let options = ClusteringOptions::new("listener_id", Some("played_at"));
+//! let mut append = ClusteredAppend::new(&mut table, &options)?;
+//! append.add_batches(futures::stream::iter(batches.into_iter().map(Ok)));
+//! let report = append.commit(&Default::default()).await?;
+//! # Ok(())
+//! # }
+//! ```
+
+mod conversion;
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use futures::{Stream, StreamExt, TryFutureExt, stream};
+use lakeseek_parquet::{FileScanner, StorageSource};
+use lakeseek_storage::Storage;
+use lakeseek_table::commit::{SnapshotChange, TableDefinition, TableWriter, Transform};
+use serde::Serialize;
+use tokio_util::sync::CancellationToken;
+
+use crate::clustering::{
+    Clusterer, ClusteringOptions, Partitioner, Progress, RowSource, select_stored_fields,
+};
+use crate::error::{LayoutError, Result};
+use crate::job::{Job, RunningJob, build_summary_properties, recover_expired_jobs};
+use conversion::InputConverter;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct AppendReport {
+    /// `None` if there were no rows, and so no commit.
+    pub snapshot_id: Option<i64>,
+    pub row_count: u64,
+    pub added_file_count: u64,
+    pub added_bytes: u64,
+}
+
+/// Defines a bucketed table at `location` with the columns of the Parquet file at `sample_url`.
+pub async fn define_table(
+    storage: &Storage,
+    sample_url: &str,
+    location: &str,
+    options: &ClusteringOptions,
+    bucket_count: u32,
+) -> Result<TableDefinition> {
+    let schema = FileScanner::open(StorageSource::new(storage, sample_url), None)
+        .await?
+        .arrow_schema();
+    let sort_indexes = options.find_sort_indexes(&schema)?;
+    Ok(TableDefinition {
+        partition_fields: vec![(
+            options.writer.key_column.clone(),
+            Transform::Bucket(bucket_count),
+        )],
+        sort_columns: sort_indexes
+            .into_iter()
+            .map(|index| schema.field(index).name().clone())
+            .collect(),
+        ..TableDefinition::new(location, schema.clone())
+    })
+}
+
+/// One append. Nothing is written before [`Self::commit`].
+///
+/// Input columns are matched to the table's by name, and converted only where no value can change.
+/// An optional column without a write default may be absent.
+pub struct ClusteredAppend<'a> {
+    table: &'a mut TableWriter,
+    clusterer: Arc<Clusterer>,
+    converter: Arc<InputConverter>,
+    lease_duration: Duration,
+    sources: Vec<RowSource>,
+    progress: Arc<Progress>,
+}
+
+impl<'a> ClusteredAppend<'a> {
+    /// Checks that `table` can be written with `options`.
+    pub fn new(table: &'a mut TableWriter, options: &ClusteringOptions) -> Result<Self> {
+        let file_schema =
+            select_stored_fields(&table.parse_state()?.schema).build_writer_schema()?;
+        let partitioner = Partitioner::new(table, table.metadata(), &file_schema)?;
+        let columns = table
+            .metadata()
+            .current_schema()
+            .as_struct()
+            .fields()
+            .iter();
+        let mandatory_names: HashSet<String> = columns
+            .filter(|column| column.required || column.write_default.is_some())
+            .map(|column| column.name.clone())
+            .collect();
+        let progress = Arc::<Progress>::default();
+        Ok(Self {
+            clusterer: Clusterer::new(options, file_schema.clone(), partitioner, progress.clone())?,
+            converter: Arc::new(InputConverter {
+                file_schema,
+                mandatory_names,
+            }),
+            table,
+            lease_duration: options.lease_duration,
+            sources: Vec::new(),
+            progress,
+        })
+    }
+
+    pub fn progress(&self) -> Arc<Progress> {
+        self.progress.clone()
+    }
+
+    /// Adds a stream of rows. Different streams are read and sorted in parallel.
+    pub fn add_batches(
+        &mut self,
+        batches: impl Stream<Item = Result<RecordBatch>> + Send + 'static,
+    ) {
+        let (clusterer, converter) = (self.clusterer.clone(), self.converter.clone());
+        let batches = batches
+            .map(move |batch| clusterer.attach_origins(converter.convert_batch(&batch?)?, 0));
+        self.sources.push(batches.boxed());
+    }
+
+    /// Adds the rows of the Parquet file at `url`, after checking its columns.
+    pub async fn add_parquet_file(&mut self, url: &str) -> Result<()> {
+        let storage = self.table.storage().with_verified_reads();
+        let scanner = FileScanner::open(StorageSource::new(&storage, url), None).await?;
+        self.converter
+            .convert_batch(&RecordBatch::new_empty(scanner.arrow_schema()))?;
+        self.progress
+            .planned_row_count
+            .fetch_add(scanner.row_count(), Ordering::Relaxed);
+        // The file is opened again later, so that waiting files hold no memory.
+        let (source, size_bytes) = (StorageSource::new(&storage, url), scanner.size_bytes());
+        let batches = async move {
+            let scanner = FileScanner::open(source, Some(size_bytes)).await?;
+            let columns = Vec::from_iter(0..scanner.arrow_schema().fields().len());
+            Ok(stream::try_unfold(
+                scanner.read(&columns, |_| true)?,
+                async |mut reader| Ok(reader.next_batch().await?.map(|(_, batch)| (batch, reader))),
+            ))
+        };
+        self.add_batches(batches.try_flatten_stream());
+        Ok(())
+    }
+
+    /// Sorts, writes and commits all rows as one snapshot. After an error or `cancellation` during
+    /// the catalog request, the snapshot may still have been committed.
+    pub async fn commit(mut self, cancellation: &CancellationToken) -> Result<AppendReport> {
+        let running = RunningJob::start(self.table, self.lease_duration).await?;
+        let result = cancellation
+            .run_until_cancelled(self.write_snapshot(&running.job))
+            .await;
+        running.finish(self.table).await;
+        recover_expired_jobs(self.table).await;
+        result.unwrap_or(Err(LayoutError::Cancelled))
+    }
+
+    async fn write_snapshot(&mut self, job: &Arc<Job>) -> Result<AppendReport> {
+        let outputs = self
+            .clusterer
+            .write_run(job, std::mem::take(&mut self.sources))
+            .await?;
+        let change = SnapshotChange {
+            summary_properties: build_summary_properties(),
+            ..SnapshotChange::from_added_files(
+                outputs.into_iter().map(|output| output.file).collect(),
+            )
+        };
+        let files = &change.added_files;
+        let written_count = files.iter().map(|file| file.summary.record_count).sum();
+        let expected_count = self.progress.read_row_count.load(Ordering::Relaxed);
+        if written_count != expected_count {
+            return Err(LayoutError::RowCountMismatch {
+                written_count,
+                expected_count,
+            });
+        }
+        if files.is_empty() {
+            return Ok(AppendReport::default());
+        }
+        Ok(AppendReport {
+            snapshot_id: Some(job.commit(self.table, &change).await?.snapshot_id),
+            row_count: written_count,
+            added_file_count: files.len() as u64,
+            added_bytes: files.iter().map(|file| file.summary.size_bytes).sum(),
+        })
+    }
+}

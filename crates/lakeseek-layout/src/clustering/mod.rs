@@ -1,0 +1,217 @@
+//! Turns rows in any order into uploaded, clustered data files, within a memory limit.
+//!
+//! In the first phase, each worker fills a buffer, sorts it by partition, key and order column, and
+//! spills one segment per partition. In the second, each worker merges the segments of one partition
+//! into Parquet files. Temporary files have no name, so a killed process leaves none.
+//!
+//! Each row carries an *origin*: a number of the caller's choice, by which it can be found later.
+
+mod merge;
+mod options;
+mod output;
+mod partitioner;
+mod sort;
+mod spill;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use arrow::array::{ArrayRef, RecordBatch, UInt64Array};
+use arrow::datatypes::{DataType, Field as ArrowField, Schema, SchemaRef};
+use futures::TryStreamExt;
+use futures::future::try_join_all;
+use futures::stream::BoxStream;
+use lakeseek_table::commit::{FileContent, NewFile};
+use lakeseek_table::{FieldType, TableSchema};
+use tokio::sync::Semaphore;
+use tokio::task::spawn_blocking;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::error::Result;
+use crate::job::Job;
+pub use options::{ClusteringOptions, Progress};
+pub(crate) use output::OutputFile;
+pub(crate) use partitioner::Partitioner;
+use partitioner::TargetPartition;
+use spill::{Segment, SpillFile};
+
+/// Batches from [`Clusterer::attach_origins`]. One worker reads one source.
+pub(crate) type RowSource = BoxStream<'static, Result<RecordBatch>>;
+
+/// The workers, the memory and the target layout that concurrent sorts share.
+pub(crate) struct Clusterer {
+    options: ClusteringOptions,
+    file_schema: SchemaRef,
+    /// `file_schema`, followed by the origin column.
+    sort_schema: SchemaRef,
+    /// Of the key column and the order column.
+    sort_indexes: Vec<usize>,
+    partitioner: Partitioner,
+    /// A permit is held while rows are in memory.
+    workers: Semaphore,
+    progress: Arc<Progress>,
+}
+
+impl Clusterer {
+    pub fn new(
+        options: &ClusteringOptions,
+        file_schema: SchemaRef,
+        partitioner: Partitioner,
+        progress: Arc<Progress>,
+    ) -> Result<Arc<Self>> {
+        let mut fields = file_schema.fields().to_vec();
+        fields.push(Arc::new(ArrowField::new(
+            "_origin",
+            DataType::UInt64,
+            false,
+        )));
+        Ok(Arc::new(Self {
+            sort_indexes: options.find_sort_indexes(&file_schema)?,
+            sort_schema: Arc::new(Schema::new(fields)),
+            file_schema,
+            partitioner,
+            workers: Semaphore::new(options.get_worker_count()),
+            options: options.clone(),
+            progress,
+        }))
+    }
+
+    /// Builds a batch whose rows have consecutive origins. `columns` must match the file schema.
+    pub fn attach_origins(
+        &self,
+        mut columns: Vec<ArrayRef>,
+        first_origin: u64,
+    ) -> Result<RecordBatch> {
+        let row_count = columns.first().map_or(0, |column| column.len() as u64);
+        columns.push(Arc::new(UInt64Array::from_iter_values(
+            first_origin..first_origin + row_count,
+        )));
+        Ok(RecordBatch::try_new(self.sort_schema.clone(), columns)?)
+    }
+
+    /// Writes all rows of `sources` as one sorted run per partition.
+    pub async fn write_run(
+        self: &Arc<Self>,
+        job: &Arc<Job>,
+        sources: Vec<RowSource>,
+    ) -> Result<Vec<OutputFile>> {
+        let spill = SpillFile::create(&self.options.temporary_directory)?;
+        let sorts = sources
+            .into_iter()
+            .map(|source| self.clone().sort_source(source, spill.clone()));
+        let mut partitions = BTreeMap::new();
+        for (partition, segment) in spawn_all(sorts.collect()).await? {
+            let entry = partitions.entry(partition.sort_key.clone());
+            entry.or_insert((partition, Vec::new())).1.push(segment);
+        }
+        drop(spill);
+
+        let origins = SpillFile::create(&self.options.temporary_directory)?;
+        let run_id = uuid::Uuid::new_v4();
+        let writes = partitions.into_values().map(|(partition, segments)| {
+            self.clone()
+                .write_partition(job.clone(), run_id, partition, segments, origins.clone())
+        });
+        spawn_all(writes.collect()).await
+    }
+
+    async fn sort_source(
+        self: Arc<Self>,
+        mut source: RowSource,
+        spill: Arc<SpillFile>,
+    ) -> Result<Vec<(TargetPartition, Segment)>> {
+        let _permit = self.workers.acquire().await;
+        let mut segments = Vec::new();
+        let mut is_exhausted = false;
+        while !is_exhausted {
+            let (mut buffer, mut buffered_bytes) = (Vec::new(), 0);
+            while buffered_bytes < self.options.get_buffer_bytes() {
+                let Some(batch) = source.try_next().await? else {
+                    is_exhausted = true;
+                    break;
+                };
+                self.progress
+                    .read_row_count
+                    .fetch_add(batch.num_rows() as u64, Ordering::Relaxed);
+                buffered_bytes += sort::estimate_buffered_bytes(&batch);
+                buffer.push(batch);
+            }
+            let (clusterer, spill) = (self.clone(), spill.clone());
+            segments
+                .extend(spawn_blocking(move || clusterer.sort_and_spill(buffer, &spill)).await??);
+        }
+        Ok(segments)
+    }
+
+    async fn write_partition(
+        self: Arc<Self>,
+        job: Arc<Job>,
+        run_id: uuid::Uuid,
+        partition: TargetPartition,
+        segments: Vec<Segment>,
+        origins: Arc<SpillFile>,
+    ) -> Result<Vec<OutputFile>> {
+        let _permit = self.workers.acquire().await;
+        let clusterer = self.clone();
+        let mut encoder =
+            spawn_blocking(move || output::RunEncoder::new(clusterer, segments, origins)).await??;
+        let mut outputs = Vec::new();
+        while !encoder.is_finished() {
+            let encoded;
+            (encoded, encoder) =
+                spawn_blocking(move || (encoder.encode_next_file(), encoder)).await?;
+            let encoded = encoded?;
+            let path = format!(
+                "{}/{}",
+                partition.directory,
+                format_file_name(run_id, outputs.len())
+            );
+            job.upload_file(&path, encoded.file).await?;
+            outputs.push(OutputFile {
+                file: NewFile {
+                    partition: partition.values.clone(),
+                    partition_spec_id: Some(self.partitioner.spec_id),
+                    ..NewFile::new(path, FileContent::Data, encoded.summary)
+                },
+                origins: encoded.origins,
+            });
+        }
+        Ok(outputs)
+    }
+}
+
+/// Leaves out the columns of type `unknown`, which data files must not store.
+pub(crate) fn select_stored_fields(schema: &TableSchema) -> TableSchema {
+    let mut schema = schema.clone();
+    schema
+        .fields
+        .retain(|field| field.field_type != FieldType::Unknown);
+    schema
+}
+
+const FILE_NAME_PREFIX: &str = "lakeseek-";
+
+fn format_file_name(run_id: uuid::Uuid, file_index: usize) -> String {
+    format!("{FILE_NAME_PREFIX}{}-{file_index}.parquet", run_id.simple())
+}
+
+/// Returns the run id in the name of a file that this module wrote. Within a partition, the files
+/// of a run have disjoint key ranges.
+pub(crate) fn parse_run_id(path: &str) -> Option<&str> {
+    let name = path.rsplit('/').next()?.strip_prefix(FILE_NAME_PREFIX)?;
+    let (run_id, _) = name.split_once('-')?;
+    uuid::Uuid::try_parse(run_id).is_ok().then_some(run_id)
+}
+
+/// Runs `tasks` in parallel and concatenates their results. An error aborts the other tasks.
+async fn spawn_all<T: Send + 'static>(
+    tasks: Vec<impl Future<Output = Result<Vec<T>>> + Send + 'static>,
+) -> Result<Vec<T>> {
+    let mut joins = Vec::new();
+    for task in tasks {
+        let handle = AbortOnDropHandle::new(tokio::spawn(task));
+        joins.push(async { handle.await? });
+    }
+    Ok(try_join_all(joins).await?.into_iter().flatten().collect())
+}

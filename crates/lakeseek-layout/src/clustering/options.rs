@@ -1,0 +1,84 @@
+//! The settings and the progress counters that appends and rewrites share.
+
+use std::path::PathBuf;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use arrow::array::new_empty_array;
+use arrow::datatypes::SchemaRef;
+use lakeseek_parquet::writer::{ClusteredWriter, WriterOptions};
+use lakeseek_table::SchemaError;
+use lakeseek_types::{KeyColumn, read_order_values};
+
+use crate::error::{LayoutError, Result};
+
+/// With less memory, workers would spill segments that are too short to merge efficiently.
+const MIN_WORKER_BYTES: u64 = 128 << 20;
+/// Keeps the string offsets of a concatenated buffer within 32 bits.
+const MAX_BUFFER_BYTES: usize = 1 << 30;
+
+/// How rows are sorted and written.
+#[derive(Clone, Debug)]
+pub struct ClusteringOptions {
+    /// The key and order columns, and the layout within each file.
+    pub writer: WriterOptions,
+    /// A file ends at the first key boundary after this size.
+    pub target_file_bytes: u64,
+    /// The limit on rows that are held for sorting and merging.
+    pub memory_bytes: u64,
+    pub thread_count: usize,
+    pub temporary_directory: PathBuf,
+    /// If this process stops for so long, another one may delete its uncommitted files.
+    pub lease_duration: Duration,
+}
+
+impl ClusteringOptions {
+    pub fn new(key_column: &str, order_column: Option<&str>) -> Self {
+        Self {
+            writer: WriterOptions::new(key_column, order_column),
+            target_file_bytes: 128 << 20,
+            memory_bytes: 2 << 30,
+            thread_count: std::thread::available_parallelism().map_or(1, usize::from),
+            temporary_directory: std::env::temp_dir(),
+            lease_duration: Duration::from_secs(120),
+        }
+    }
+
+    pub fn get_worker_count(&self) -> usize {
+        self.thread_count
+            .min((self.memory_bytes / MIN_WORKER_BYTES) as usize)
+            .max(1)
+    }
+
+    /// A sort holds its buffer, a concatenated copy and the sort keys.
+    pub(crate) fn get_buffer_bytes(&self) -> usize {
+        (self.memory_bytes as usize / self.get_worker_count() / 3).clamp(1, MAX_BUFFER_BYTES)
+    }
+
+    /// Checks that files of `schema` can be written, and finds the key and order columns.
+    pub(crate) fn find_sort_indexes(&self, schema: &SchemaRef) -> Result<Vec<usize>> {
+        let find_column = |name: &str| match schema.column_with_name(name) {
+            Some((index, field)) => Ok((index, new_empty_array(field.data_type()))),
+            None => Err(LayoutError::from_missing_column(name)),
+        };
+        let (key_index, keys) = find_column(&self.writer.key_column)?;
+        KeyColumn::new(&keys).map_err(SchemaError::from)?;
+        let mut indexes = vec![key_index];
+        if let Some(name) = &self.writer.order_column {
+            let (order_index, values) = find_column(name)?;
+            read_order_values(&values).map_err(SchemaError::from)?;
+            indexes.push(order_index);
+        }
+        ClusteredWriter::new(std::io::sink(), schema.clone(), &self.writer)?;
+        Ok(indexes)
+    }
+}
+
+/// Row counters for a progress display. Every row is read once and then written once.
+#[derive(Debug, Default)]
+pub struct Progress {
+    /// Includes deleted rows, and excludes streams of unknown length.
+    pub planned_row_count: AtomicU64,
+    pub read_row_count: AtomicU64,
+    pub written_row_count: AtomicU64,
+}

@@ -1,0 +1,132 @@
+//! Computes the partition of each row under the table's default partition spec.
+
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Schema};
+use iceberg::arrow::arrow_primitive_to_literal;
+use iceberg::spec::{Literal, PartitionField, TableMetadata, Type};
+use iceberg::transform::{BoxedTransformFunction, create_transform_function};
+use lakeseek_table::commit::TableWriter;
+
+use crate::error::{LayoutError, Result};
+
+const MAX_DIRECTORY_COMPONENT_LENGTH: usize = 64;
+
+/// A partition that receives rows.
+pub(super) struct TargetPartition {
+    /// Equal for equal partitions, and only for those.
+    pub sort_key: Vec<u8>,
+    pub values: Vec<Option<Literal>>,
+    /// The URL below which its files are written.
+    pub directory: String,
+}
+
+pub(crate) struct Partitioner {
+    pub(super) spec_id: i32,
+    data_directory: String,
+    fields: Vec<BoundField>,
+}
+
+struct BoundField {
+    field: PartitionField,
+    source_index: usize,
+    result_type: Type,
+    function: BoxedTransformFunction,
+}
+
+impl Partitioner {
+    /// `metadata` is that of `table`, or a proposed change to it.
+    pub fn new(
+        table: &TableWriter,
+        metadata: &TableMetadata,
+        file_schema: &Schema,
+    ) -> Result<Self> {
+        let spec = metadata.default_partition_spec();
+        let columns = metadata.current_schema().as_struct();
+        let mut fields = Vec::new();
+        for (field, result) in spec
+            .fields()
+            .iter()
+            .zip(metadata.default_partition_type().fields())
+        {
+            let build_error = |feature: &str| {
+                LayoutError::from_unsupported_feature(
+                    table.name(),
+                    format!("{feature} of partition field {:?}", field.name),
+                )
+            };
+            let source_index = columns
+                .field_by_id(field.source_id)
+                .and_then(|source| file_schema.index_of(&source.name).ok())
+                .ok_or_else(|| build_error("the nested source column"))?;
+            fields.push(BoundField {
+                field: field.clone(),
+                source_index,
+                result_type: result.field_type.as_ref().clone(),
+                function: create_transform_function(&field.transform)
+                    .map_err(|_| build_error("the unknown transform"))?,
+            });
+        }
+        Ok(Self {
+            spec_id: spec.spec_id(),
+            data_directory: table.get_data_directory(),
+            fields,
+        })
+    }
+
+    /// Returns one array of values per partition field.
+    pub(super) fn compute_columns(&self, rows: &RecordBatch) -> Result<Vec<ArrayRef>> {
+        let compute_column = |field: &BoundField| {
+            let mut source = rows.column(field.source_index).clone();
+            // Arrow resolves zone names, even "UTC", only with a time zone database.
+            if let DataType::Timestamp(unit, Some(_)) = source.data_type() {
+                source = cast(&source, &DataType::Timestamp(*unit, Some("+00:00".into())))?;
+            }
+            Ok(field.function.transform(source)?)
+        };
+        self.fields.iter().map(compute_column).collect()
+    }
+
+    /// `row` is a one-row slice of the result of [`Self::compute_columns`].
+    pub(super) fn describe_partition(&self, row: &[ArrayRef]) -> Result<TargetPartition> {
+        let mut partition = TargetPartition {
+            sort_key: Vec::new(),
+            values: Vec::new(),
+            directory: self.data_directory.clone(),
+        };
+        if !row.is_empty() {
+            partition.sort_key = super::sort::encode_sort_keys(row)?.row(0).as_ref().to_vec();
+        }
+        for (
+            BoundField {
+                field, result_type, ..
+            },
+            column,
+        ) in self.fields.iter().zip(row)
+        {
+            let value = match column.is_null(0) {
+                true => None,
+                false => arrow_primitive_to_literal(column, result_type)?
+                    .pop()
+                    .flatten(),
+            };
+            let text = field.transform.to_human_string(result_type, value.as_ref());
+            partition.directory +=
+                &format!("/{}={}", sanitize_name(&field.name), sanitize_name(&text));
+            partition.values.push(value);
+        }
+        Ok(partition)
+    }
+}
+
+/// Readers take partition values from manifests, so directory names need not be unique.
+fn sanitize_name(text: &str) -> String {
+    let replace_character = |character: char| match character {
+        '0'..='9' | 'a'..='z' | 'A'..='Z' | '-' => character,
+        _ => '_',
+    };
+    text.chars()
+        .take(MAX_DIRECTORY_COMPONENT_LENGTH)
+        .map(replace_character)
+        .collect()
+}

@@ -1,0 +1,87 @@
+//! Sorts one buffer of rows in memory and spills it.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
+use arrow::compute::{concat_batches, partition, take_arrays, take_record_batch};
+use arrow::row::{RowConverter, Rows, SortField};
+
+use super::Clusterer;
+use super::partitioner::TargetPartition;
+use super::spill::{Segment, SpillFile};
+use crate::error::Result;
+
+/// The decoded size of a spilled batch. A merge holds one per segment.
+pub(super) const BLOCK_BYTES: usize = 256 << 10;
+/// A typical sort key with its offset and its index.
+const SORT_BYTES_PER_ROW: usize = 40;
+
+pub(super) fn estimate_buffered_bytes(batch: &RecordBatch) -> usize {
+    batch
+        .get_array_memory_size()
+        .max(batch.num_rows() * SORT_BYTES_PER_ROW)
+}
+
+/// Encodes rows as bytes that compare as the values do: ascending, with nulls first.
+pub(super) fn encode_sort_keys(columns: &[ArrayRef]) -> Result<Rows> {
+    let fields = columns
+        .iter()
+        .map(|column| SortField::new(column.data_type().clone()));
+    Ok(RowConverter::new(fields.collect())?.convert_columns(columns)?)
+}
+
+impl Clusterer {
+    pub(super) fn select_sort_columns(&self, rows: &RecordBatch) -> Vec<ArrayRef> {
+        self.sort_indexes
+            .iter()
+            .map(|&index| rows.column(index).clone())
+            .collect()
+    }
+
+    /// Returns one sorted segment for each partition that `buffer` has rows of.
+    pub(super) fn sort_and_spill(
+        &self,
+        buffer: Vec<RecordBatch>,
+        spill: &Arc<SpillFile>,
+    ) -> Result<Vec<(TargetPartition, Segment)>> {
+        let rows = concat_batches(&self.sort_schema, &buffer)?;
+        drop(buffer);
+        if rows.num_rows() == 0 {
+            return Ok(Vec::new());
+        }
+        let partition_columns = self.partitioner.compute_columns(&rows)?;
+        let indexes = sort_to_indexes(
+            &[partition_columns.clone(), self.select_sort_columns(&rows)].concat(),
+        )?;
+        let partition_columns = take_arrays(&partition_columns, &indexes, None)?;
+        let ranges = match partition_columns.is_empty() {
+            true => std::iter::once(0..rows.num_rows()).collect(),
+            false => partition(&partition_columns)?.ranges(),
+        };
+
+        let block_row_count =
+            (BLOCK_BYTES * rows.num_rows()).div_ceil(rows.get_array_memory_size());
+        let mut segments = Vec::with_capacity(ranges.len());
+        for range in ranges {
+            let mut segment = Segment::new(spill);
+            for start in range.clone().step_by(block_row_count) {
+                let block_indexes = indexes.slice(start, block_row_count.min(range.end - start));
+                segment.push_batch(&take_record_batch(&rows, &block_indexes)?)?;
+            }
+            let first_row: Vec<_> = partition_columns
+                .iter()
+                .map(|column| column.slice(range.start, 1))
+                .collect();
+            segments.push((self.partitioner.describe_partition(&first_row)?, segment));
+        }
+        Ok(segments)
+    }
+}
+
+fn sort_to_indexes(columns: &[ArrayRef]) -> Result<UInt32Array> {
+    let keys = encode_sort_keys(columns)?;
+    let mut indexes: Vec<u32> = (0..keys.num_rows() as u32).collect();
+    // The stable sort merges input that is already sorted, such as clustered files, in linear time.
+    indexes.sort_by_key(|&index| keys.row(index as usize));
+    Ok(indexes.into())
+}

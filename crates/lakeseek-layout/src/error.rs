@@ -1,0 +1,89 @@
+//! Errors of the clustered table writer and the optimizer.
+
+use std::path::PathBuf;
+
+use lakeseek_table::commit::CommitError;
+
+/// Messages name files and columns, never row values.
+#[derive(Debug, thiserror::Error)]
+pub enum LayoutError {
+    #[error("{0}")]
+    InvalidOptions(String),
+    #[error("cannot write table {table}: {feature} is not supported")]
+    Unsupported { table: String, feature: String },
+    #[error("input column {column:?} {reason}")]
+    InvalidInput { column: String, reason: String },
+    #[error("cannot use a temporary file in {}: {source}", directory.display())]
+    TemporaryFile {
+        directory: PathBuf,
+        source: std::io::Error,
+    },
+    #[error("the lease {url} expired and another process revoked it; run the command again")]
+    LeaseRevoked { url: String },
+    #[error("cannot parse {url}: {source}")]
+    InvalidJobRecord {
+        url: String,
+        source: serde_json::Error,
+    },
+    #[error(
+        "the new files hold {written_count} rows, expected {expected_count}; they were not committed"
+    )]
+    RowCountMismatch {
+        written_count: u64,
+        expected_count: u64,
+    },
+    #[error(
+        "other writers replaced files of table {table} during each of {pass_count} passes; the finished rewrites are committed"
+    )]
+    TooManyConflicts { table: String, pass_count: u32 },
+    #[error("interrupted")]
+    Cancelled,
+    #[error(transparent)]
+    Commit(#[from] CommitError),
+    #[error(transparent)]
+    Table(#[from] lakeseek_table::TableError),
+    #[error(transparent)]
+    Schema(#[from] lakeseek_table::SchemaError),
+    #[error(transparent)]
+    Storage(#[from] lakeseek_storage::StorageError),
+    #[error(transparent)]
+    Scan(#[from] lakeseek_parquet::ScanError),
+    #[error(transparent)]
+    Write(#[from] lakeseek_parquet::writer::WriteError),
+    #[error("cannot sort rows: {0}")]
+    Arrow(#[from] arrow::error::ArrowError),
+    #[error("cannot apply the partition spec: {0}")]
+    Partition(#[from] iceberg::Error),
+    #[error("a worker task did not finish: {0}")]
+    Worker(#[from] tokio::task::JoinError),
+}
+
+pub(crate) type Result<T, E = LayoutError> = std::result::Result<T, E>;
+
+impl LayoutError {
+    /// Returns whether a retry with the same options and table must fail too.
+    pub fn is_permanent(&self) -> bool {
+        matches!(
+            self,
+            Self::InvalidOptions(_)
+                | Self::Unsupported { .. }
+                | Self::InvalidInput { .. }
+                | Self::Schema(_)
+                | Self::Table(lakeseek_table::TableError::Unsupported { .. })
+                | Self::Commit(CommitError::Unsupported { .. } | CommitError::InvalidChange(_))
+        )
+    }
+
+    pub(crate) fn from_missing_column(name: &str) -> Self {
+        Self::InvalidOptions(format!(
+            "the table has no column {name:?} to use as key_column or order_column"
+        ))
+    }
+
+    pub(crate) fn from_unsupported_feature(table: &str, feature: String) -> Self {
+        Self::Unsupported {
+            table: table.to_owned(),
+            feature,
+        }
+    }
+}

@@ -1,0 +1,281 @@
+//! Commits finished rewrites as one `replace` snapshot, despite concurrent commits.
+//!
+//! | Committed during the rewrite | Effect |
+//! |---|---|
+//! | An append | None |
+//! | A delete file for an input | Its rows are found in the new files, and deleted there by position |
+//! | The removal of an input, or a rollback of one of its deletes | The rewrite is discarded |
+//!
+//! The table writer validates the result against commits that are later still.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use lakeseek_table::commit::{CommitError, EncodedFile, NewFile, SnapshotChange, TableWriter};
+use lakeseek_table::{DeleteKind, FileScan, TableReader};
+use roaring::RoaringTreemap;
+
+use super::OptimizeReport;
+use super::rewrite::{InputFile, Rewrite};
+use super::view::TableView;
+use crate::clustering::OutputFile;
+use crate::error::{LayoutError, Result};
+use crate::job::Job;
+
+const MAX_ATTEMPTS: u32 = 30;
+const CONCURRENT_FILES: usize = 16;
+const DELETION_VECTOR_FORMAT_VERSION: u8 = 3;
+
+/// Commits those of `rewrites` that are still valid, and counts the others as discarded.
+pub(super) async fn commit_rewrites(
+    table: &mut TableWriter,
+    reader: &TableReader,
+    job: &Job,
+    rewrites: Vec<Rewrite>,
+) -> Result<OptimizeReport> {
+    for _ in 0..MAX_ATTEMPTS {
+        table.refresh().await?;
+        let view = TableView::load(table, reader).await?;
+        let (change, mut report) = ChangeBuilder {
+            view: &view,
+            reader,
+            job,
+        }
+        .build_change(&rewrites)
+        .await?;
+        if change.removed_paths.is_empty() {
+            return Ok(report);
+        }
+        match job.commit(table, &change).await {
+            Ok(snapshot) => {
+                tracing::info!(
+                    snapshot.snapshot_id,
+                    removed_files = report.removed_file_count,
+                    added_files = report.added_file_count,
+                    "committed a rewrite"
+                );
+                report.commit_count = 1;
+                return Ok(report);
+            }
+            Err(LayoutError::Commit(
+                CommitError::FileNotLive(_)
+                | CommitError::ConcurrentDelete { .. }
+                | CommitError::RolledBack { .. },
+            )) => {}
+            Err(error) => return Err(error),
+        }
+    }
+    Ok(OptimizeReport {
+        discarded_group_count: rewrites.len() as u64,
+        ..OptimizeReport::default()
+    })
+}
+
+struct ChangeBuilder<'a> {
+    view: &'a TableView,
+    reader: &'a TableReader,
+    job: &'a Job,
+}
+
+impl ChangeBuilder<'_> {
+    /// Returns a change after which the table has exactly the rows of the view.
+    async fn build_change(&self, rewrites: &[Rewrite]) -> Result<(SnapshotChange, OptimizeReport)> {
+        let mut report = OptimizeReport::default();
+        let mut change = SnapshotChange {
+            is_rewrite: true,
+            read_sequence_number: Some(self.view.get_sequence_number()),
+            summary_properties: crate::job::build_summary_properties(),
+            ..SnapshotChange::default()
+        };
+        for rewrite in rewrites {
+            let Some(deleted_origins) = self.find_deleted_origins(rewrite).await? else {
+                report.discarded_group_count += 1;
+                continue;
+            };
+            report.carried_delete_count += deleted_origins.len();
+            change
+                .added_files
+                .extend(self.write_deletes(rewrite, deleted_origins).await?);
+            for file in rewrite.inputs.iter().map(|input| &input.file.scan.file) {
+                change.removed_paths.push(file.path.to_string());
+                report.removed_file_count += 1;
+                report.removed_bytes += file.size_bytes;
+            }
+            for output in &rewrite.outputs {
+                change.added_files.push(output.file.clone());
+                report.added_file_count += 1;
+                report.added_bytes += output.file.summary.size_bytes;
+            }
+        }
+        let obsolete_paths = list_obsolete_deletes(self.view, &change.removed_paths);
+        change.removed_paths.extend(obsolete_paths);
+        Ok((change, report))
+    }
+
+    /// Returns the rows that were deleted after `rewrite` read them, or `None` if it is invalid.
+    async fn find_deleted_origins(&self, rewrite: &Rewrite) -> Result<Option<RoaringTreemap>> {
+        let searches = Vec::from_iter(
+            rewrite
+                .inputs
+                .iter()
+                .map(|input| self.find_deleted_rows(input)),
+        );
+        let mut searches = stream::iter(searches).buffer_unordered(CONCURRENT_FILES);
+        let mut origins = RoaringTreemap::new();
+        while let Some(file_origins) = searches.try_next().await? {
+            let Some(file_origins) = file_origins else {
+                return Ok(None);
+            };
+            origins |= file_origins;
+        }
+        Ok(Some(origins))
+    }
+
+    async fn find_deleted_rows(&self, input: &InputFile) -> Result<Option<RoaringTreemap>> {
+        let original = &input.file;
+        let current = self
+            .view
+            .files
+            .get(&original.scan.file.path)
+            .filter(|current| {
+                current.scan.file == original.scan.file
+                    && current.entry.data_file.first_row_id()
+                        == original.entry.data_file.first_row_id()
+            });
+        let (Some(current), Some(omitted)) = (current, input.omitted_positions.get()) else {
+            return Ok(None);
+        };
+        let [applied, live] =
+            [original, current].map(|file| HashSet::<_>::from_iter(&file.scan.deletes));
+        let only_adds_deletes = applied.is_subset(&live);
+        let deletes = live
+            .into_iter()
+            .filter(|delete| !only_adds_deletes || !applied.contains(delete));
+        let scan = FileScan {
+            file: current.scan.file.clone(),
+            deletes: deletes.cloned().collect(),
+        };
+        let deleted = Box::pin(
+            self.reader
+                .load_deleted_positions(&self.view.state.schema, &scan),
+        )
+        .await?;
+        if !only_adds_deletes && !omitted.is_subset(&deleted) {
+            return Ok(None);
+        }
+        let positions = (deleted - omitted)
+            .into_iter()
+            .take_while(|position| *position < scan.file.record_count);
+        Ok(Some(
+            positions
+                .map(|position| input.first_origin + position)
+                .collect(),
+        ))
+    }
+
+    /// Uploads one delete file for each output file that holds one of `origins`.
+    async fn write_deletes(
+        &self,
+        rewrite: &Rewrite,
+        origins: RoaringTreemap,
+    ) -> Result<Vec<NewFile>> {
+        if origins.is_empty() {
+            return Ok(Vec::new());
+        }
+        let origins = Arc::new(origins);
+        let writes = Vec::from_iter(
+            rewrite
+                .outputs
+                .iter()
+                .map(|output| self.write_delete_file(output, origins.clone())),
+        );
+        let files: Vec<_> = stream::iter(writes)
+            .buffer_unordered(CONCURRENT_FILES)
+            .try_collect()
+            .await?;
+        let files: Vec<NewFile> = files.into_iter().flatten().collect();
+        let written_count = files.iter().map(|file| file.summary.record_count).sum();
+        if written_count != origins.len() {
+            return Err(LayoutError::RowCountMismatch {
+                written_count,
+                expected_count: origins.len(),
+            });
+        }
+        Ok(files)
+    }
+
+    async fn write_delete_file(
+        &self,
+        output: &Arc<OutputFile>,
+        origins: Arc<RoaringTreemap>,
+    ) -> Result<Option<NewFile>> {
+        let searched = output.clone();
+        let positions =
+            tokio::task::spawn_blocking(move || searched.find_positions(&origins)).await??;
+        if positions.is_empty() {
+            return Ok(None);
+        }
+        let data_file = &output.file;
+        let encoded = if self.view.state.format_version >= DELETION_VECTOR_FORMAT_VERSION {
+            EncodedFile::from_deletion_vector(&data_file.path, &positions)
+        } else {
+            EncodedFile::from_position_deletes(
+                positions
+                    .iter()
+                    .map(|position| (data_file.path.as_str(), position)),
+            )?
+        };
+        let stem = data_file.path.trim_end_matches(".parquet");
+        let path = format!(
+            "{stem}-deletes-{:016x}.{}",
+            rand::random::<u64>(),
+            encoded.content.get_format()
+        );
+        Ok(Some(NewFile {
+            partition: data_file.partition.clone(),
+            partition_spec_id: data_file.partition_spec_id,
+            ..self.job.upload_encoded_file(path, encoded).await?
+        }))
+    }
+}
+
+/// Lists the delete files of `removed_paths` that can apply to no remaining data file. The table
+/// writer removes deletion vectors, several of which may share a path.
+fn list_obsolete_deletes(view: &TableView, removed_paths: &[String]) -> Vec<String> {
+    let removed_paths: HashSet<&str> = removed_paths.iter().map(String::as_str).collect();
+    let scans = view.files.values().map(|file| &file.scan);
+    let (removed, remaining): (Vec<_>, Vec<_>) =
+        scans.partition(|scan| removed_paths.contains(&*scan.file.path));
+    let mut deletes: HashMap<_, _> = removed
+        .iter()
+        .flat_map(|scan| &scan.deletes)
+        .map(|delete| (&delete.path, delete))
+        .collect();
+    // By partition, and for the whole table under `None`.
+    let mut oldest_sequence_numbers = HashMap::new();
+    for FileScan {
+        file,
+        deletes: needed,
+    } in remaining
+    {
+        needed
+            .iter()
+            .for_each(|delete| _ = deletes.remove(&delete.path));
+        for scope in [None, Some(&file.partition_values[..])] {
+            let oldest = oldest_sequence_numbers.entry(scope).or_insert(i64::MAX);
+            *oldest = file.sequence_number.min(*oldest);
+        }
+    }
+    let obsolete = deletes.into_values().filter(|delete| match delete.kind {
+        DeleteKind::Position => true,
+        DeleteKind::Vector { .. } => false,
+        DeleteKind::Equality { .. } => {
+            let scope = (!delete.is_global).then_some(&delete.partition_values[..]);
+            oldest_sequence_numbers
+                .get(&scope)
+                .is_none_or(|oldest| *oldest >= delete.sequence_number)
+        }
+    });
+    obsolete.map(|delete| delete.path.to_string()).collect()
+}

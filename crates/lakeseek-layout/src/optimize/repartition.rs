@@ -1,0 +1,170 @@
+//! Evolves a table's partition spec to buckets of the key.
+//!
+//! Iceberg has no transform for periods of unequal length, so time tiers are not partitions. They
+//! are separate files within a bucket, which engines prune by their column bounds.
+
+use iceberg::TableRequirement;
+use iceberg::spec::{
+    FormatVersion, PartitionSpec, TableMetadata, TableMetadataBuildResult, Transform,
+    UnboundPartitionField, UnboundPartitionSpec,
+};
+use lakeseek_parquet::writer::WriterOptions;
+use lakeseek_table::TableSchema;
+
+use crate::error::{LayoutError, Result};
+
+const TARGET_BUCKET_BYTES: u64 = 256 << 20;
+const MIN_DEFAULT_BUCKET_COUNT: u64 = 4;
+const MAX_DEFAULT_BUCKET_COUNT: u64 = 4_096;
+
+/// The field ids of the key column and the order column.
+#[derive(Clone, Copy)]
+pub(super) struct SortColumns {
+    pub key_field_id: i32,
+    pub order_field_id: Option<i32>,
+}
+
+impl SortColumns {
+    pub fn find(schema: &TableSchema, options: &WriterOptions) -> Result<Self> {
+        let find_id = |name: &String| {
+            let field = schema.find_by_name(name);
+            field
+                .map(|field| field.id)
+                .ok_or_else(|| LayoutError::from_missing_column(name))
+        };
+        Ok(Self {
+            key_field_id: find_id(&options.key_column)?,
+            order_field_id: options.order_column.as_ref().map(find_id).transpose()?,
+        })
+    }
+}
+
+/// Returns a power of two that gives a table of `table_bytes` buckets of at most 256 MiB, within
+/// limits that keep ordinary writers practical.
+pub fn choose_bucket_count(table_bytes: u64) -> u32 {
+    let count = table_bytes.div_ceil(TARGET_BUCKET_BYTES);
+    count
+        .clamp(MIN_DEFAULT_BUCKET_COUNT, MAX_DEFAULT_BUCKET_COUNT)
+        .next_power_of_two() as u32
+}
+
+/// Returns the index and the bucket count of the field that buckets column `key_field_id`.
+pub(super) fn find_bucket_field(spec: &PartitionSpec, key_field_id: i32) -> Option<(usize, u32)> {
+    spec.fields()
+        .iter()
+        .enumerate()
+        .find_map(|(index, field)| match field.transform {
+            Transform::Bucket(count) if field.source_id == key_field_id => Some((index, count)),
+            _ => None,
+        })
+}
+
+/// Formats the default spec, such as `bucket[16](listener_id), day(played_at)`.
+pub(super) fn describe_spec(metadata: &TableMetadata) -> String {
+    let fields = metadata.default_partition_spec().fields().iter();
+    let terms: Vec<_> = fields
+        .filter(|field| field.transform != Transform::Void)
+        .map(|field| {
+            let column = metadata.current_schema().name_by_field_id(field.source_id);
+            format!("{}({})", field.transform, column.unwrap_or(&field.name))
+        })
+        .collect();
+    if terms.is_empty() {
+        "unpartitioned".to_owned()
+    } else {
+        terms.join(", ")
+    }
+}
+
+/// Returns `metadata` with a default spec that has only buckets, or `None` if it has that spec.
+pub(super) fn plan_spec_change(
+    metadata: &TableMetadata,
+    key_field_id: i32,
+    bucket_count: u32,
+) -> Result<Option<TableMetadataBuildResult>> {
+    let transform = Transform::Bucket(bucket_count);
+    let is_target = |field: &UnboundPartitionField| {
+        field.source_id == key_field_id && field.transform == transform
+    };
+    let mut fields = metadata
+        .default_partition_spec()
+        .as_ref()
+        .clone()
+        .into_unbound()
+        .fields()
+        .to_vec();
+    let has_target = fields.iter().any(is_target);
+    if has_target
+        && fields
+            .iter()
+            .all(|field| is_target(field) || field.transform == Transform::Void)
+    {
+        return Ok(None);
+    }
+    // Version 1 identifies partition fields by position, so it cannot drop them.
+    if metadata.format_version() == FormatVersion::V1 {
+        fields
+            .iter_mut()
+            .filter(|field| !is_target(field))
+            .for_each(|field| field.transform = Transform::Void);
+    } else {
+        fields.retain(is_target);
+    }
+    if !has_target {
+        fields.push(build_bucket_field(metadata, key_field_id, bucket_count));
+    }
+    let spec = UnboundPartitionSpec::builder()
+        .add_partition_fields(fields)?
+        .build();
+    Ok(Some(
+        metadata
+            .clone()
+            .into_builder(None)
+            .add_default_partition_spec(spec)?
+            .build()?,
+    ))
+}
+
+/// Some catalogs require the field id, and an earlier field with the same transform must keep its id.
+fn build_bucket_field(
+    metadata: &TableMetadata,
+    key_field_id: i32,
+    bucket_count: u32,
+) -> UnboundPartitionField {
+    let transform = Transform::Bucket(bucket_count);
+    let earlier_field = (metadata
+        .partition_specs_iter()
+        .flat_map(|spec| spec.fields()))
+    .find(|field| field.source_id == key_field_id && field.transform == transform)
+    .filter(|_| metadata.format_version() != FormatVersion::V1);
+    let key_name = metadata
+        .current_schema()
+        .name_by_field_id(key_field_id)
+        .unwrap_or("key");
+    // The name becomes an Avro field name in manifests.
+    let key_name = key_name.replace(|character: char| !character.is_ascii_alphabetic(), "_");
+    earlier_field.map_or_else(
+        || UnboundPartitionField {
+            source_id: key_field_id,
+            field_id: Some(metadata.last_partition_id() + 1),
+            name: format!("{key_name}_bucket_{bucket_count}"),
+            transform,
+        },
+        |field| field.clone().into_unbound(),
+    )
+}
+
+/// What must still be true of `metadata` when the result of [`plan_spec_change`] is committed.
+pub(super) fn list_requirements(metadata: &TableMetadata) -> Vec<TableRequirement> {
+    vec![
+        TableRequirement::CurrentSchemaIdMatch {
+            current_schema_id: metadata.current_schema_id(),
+        },
+        TableRequirement::DefaultSpecIdMatch {
+            default_spec_id: metadata.default_partition_spec_id(),
+        },
+        TableRequirement::LastAssignedPartitionIdMatch {
+            last_assigned_partition_id: metadata.last_partition_id(),
+        },
+    ]
+}

@@ -1,0 +1,126 @@
+//! What the optimizer did, and what it would do.
+
+use std::ops::AddAssign;
+
+use iceberg::spec::TableMetadata;
+use serde::Serialize;
+
+use super::plan::{FileGroup, Planner};
+use super::repartition::{describe_spec, find_bucket_field};
+
+/// The ratios below were measured on the benchmark table; see `journal/optimizer.md`.
+const TEMPORARY_BYTES_PER_INPUT_BYTE: u64 = 3;
+const INPUT_BYTES_PER_CORE_SECOND: f64 = 12e6;
+const BYTES_PER_GET: u64 = 4 << 20;
+const BYTES_PER_PUT: u64 = 8 << 20;
+const DOLLARS_PER_GET: f64 = 0.4e-6;
+const DOLLARS_PER_PUT: f64 = 5e-6;
+const DOLLARS_PER_CORE_SECOND: f64 = 0.04 / 3_600.0;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct OptimizeReport {
+    pub commit_count: u64,
+    pub removed_file_count: u64,
+    pub removed_bytes: u64,
+    pub added_file_count: u64,
+    pub added_bytes: u64,
+    /// Rows that were deleted during their rewrite, and so again in the new files.
+    pub carried_delete_count: u64,
+    /// Rewrites that were not committed because another writer replaced one of their files.
+    pub discarded_group_count: u64,
+}
+
+impl AddAssign for OptimizeReport {
+    fn add_assign(&mut self, other: Self) {
+        self.commit_count += other.commit_count;
+        self.removed_file_count += other.removed_file_count;
+        self.removed_bytes += other.removed_bytes;
+        self.added_file_count += other.added_file_count;
+        self.added_bytes += other.added_bytes;
+        self.carried_delete_count += other.carried_delete_count;
+        self.discarded_group_count += other.discarded_group_count;
+    }
+}
+
+/// The work of the next pass.
+#[derive(Clone, Debug, Serialize)]
+pub struct PlanSummary {
+    pub partition_spec: String,
+    /// Set if the default partition spec changes.
+    pub new_partition_spec: Option<String>,
+    /// Of the spec that the new files use.
+    pub bucket_count: Option<u32>,
+    pub tier_count: usize,
+    pub has_equality_deletes: bool,
+    pub table_file_count: u64,
+    pub table_bytes: u64,
+    pub group_count: u64,
+    pub input_file_count: u64,
+    pub input_bytes: u64,
+    pub input_row_count: u64,
+    pub estimated_temporary_bytes: u64,
+    pub estimated_core_seconds: f64,
+    pub estimated_get_count: u64,
+    pub estimated_put_count: u64,
+    /// For requests and CPU time, at S3 Standard and typical on-demand prices.
+    pub estimated_dollars: f64,
+}
+
+impl PlanSummary {
+    /// `target` is `current` after any change to the partition spec.
+    pub(super) fn new(
+        planner: &Planner<'_>,
+        groups: &[FileGroup],
+        current: &TableMetadata,
+        target: &TableMetadata,
+    ) -> Self {
+        let table_scans = || planner.view.files.values().map(|file| &file.scan);
+        let inputs = || {
+            groups
+                .iter()
+                .flat_map(|group| &group.files)
+                .map(|file| &file.scan.file)
+        };
+        let bucket_count =
+            find_bucket_field(planner.spec, planner.columns.key_field_id).map(|(_, count)| count);
+        let input_bytes: u64 = inputs().map(|file| file.size_bytes).sum();
+        let largest_group_bytes = groups.iter().map(FileGroup::sum_bytes).max().unwrap_or(0);
+        let concurrent_bytes = input_bytes
+            .min(planner.max_group_bytes)
+            .max(largest_group_bytes);
+        let count_runs =
+            |group: &FileGroup| u64::from(bucket_count.filter(|_| group.changes_spec).unwrap_or(1));
+
+        let core_seconds = input_bytes as f64 / INPUT_BYTES_PER_CORE_SECOND;
+        let get_count = inputs()
+            .map(|file| 1 + file.size_bytes / BYTES_PER_GET)
+            .sum();
+        // Each file also has an intent.
+        let put_count =
+            input_bytes / BYTES_PER_PUT + 2 * groups.iter().map(count_runs).sum::<u64>();
+        Self {
+            partition_spec: describe_spec(current),
+            new_partition_spec: (current.default_partition_spec_id()
+                != target.default_partition_spec_id())
+            .then(|| describe_spec(target)),
+            bucket_count,
+            tier_count: planner.get_tier_count(),
+            has_equality_deletes: table_scans()
+                .flat_map(|scan| &scan.deletes)
+                .any(|delete| delete.equality_field_ids().is_some()),
+            table_file_count: table_scans().count() as u64,
+            table_bytes: table_scans().map(|scan| scan.file.size_bytes).sum(),
+            group_count: groups.len() as u64,
+            input_file_count: inputs().count() as u64,
+            input_bytes,
+            input_row_count: groups.iter().map(FileGroup::count_rows).sum(),
+            estimated_temporary_bytes: concurrent_bytes * TEMPORARY_BYTES_PER_INPUT_BYTE,
+            estimated_core_seconds: core_seconds,
+            estimated_get_count: get_count,
+            estimated_put_count: put_count,
+            estimated_dollars: core_seconds * DOLLARS_PER_CORE_SECOND
+                + get_count as f64 * DOLLARS_PER_GET
+                + put_count as f64 * DOLLARS_PER_PUT,
+        }
+    }
+}

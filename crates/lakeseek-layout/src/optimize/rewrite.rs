@@ -1,0 +1,177 @@
+//! Rewrites the live rows of one file group as clustered files.
+
+use std::sync::{Arc, OnceLock};
+
+use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::filter_record_batch;
+use arrow::datatypes::Int64Type;
+use futures::{StreamExt, TryStreamExt, stream};
+use iceberg::metadata_columns::{last_updated_sequence_number_field, row_id_field};
+use lakeseek_table::{Field, FieldIds, FieldType, FileScan, TableReader, TableSchema, TableState};
+use roaring::RoaringTreemap;
+
+use super::plan::{FileGroup, split_by_size};
+use super::view::LiveFile;
+use crate::clustering::{Clusterer, OutputFile, RowSource, select_stored_fields};
+use crate::error::{LayoutError, Result};
+use crate::job::Job;
+
+/// How many files a worker opens ahead of the one that it reads.
+const PREFETCHED_FILES: usize = 16;
+const ROW_LINEAGE_FORMAT_VERSION: u8 = 3;
+
+/// Returns the columns of rewritten files. With row lineage, the last two are `_row_id` and
+/// `_last_updated_sequence_number`.
+pub(super) fn build_output_schema(state: &TableState) -> TableSchema {
+    let mut schema = select_stored_fields(&state.schema);
+    if state.format_version >= ROW_LINEAGE_FORMAT_VERSION {
+        let fields = [row_id_field(), last_updated_sequence_number_field()];
+        schema
+            .fields
+            .extend(fields.map(|field| Field::optional(field.id, &field.name, FieldType::Long)));
+    }
+    schema
+}
+
+/// A file that a rewrite replaces. The row at position P has the origin `first_origin + P`.
+pub(super) struct InputFile {
+    pub file: LiveFile,
+    pub first_origin: u64,
+    /// The deleted positions that the rewrite left out. Set when the file is opened.
+    pub omitted_positions: OnceLock<RoaringTreemap>,
+}
+
+/// Uploaded files that hold the live rows of `inputs`.
+pub(super) struct Rewrite {
+    pub inputs: Vec<Arc<InputFile>>,
+    pub outputs: Vec<Arc<OutputFile>>,
+}
+
+pub(super) struct Rewriter {
+    pub reader: TableReader,
+    /// From [`build_output_schema`].
+    pub schema: TableSchema,
+    pub clusterer: Arc<Clusterer>,
+    /// The stored size of the files that one worker reads in turn.
+    pub source_bytes: u64,
+}
+
+impl Rewriter {
+    pub async fn rewrite_group(
+        self: &Arc<Self>,
+        job: &Arc<Job>,
+        group: FileGroup,
+    ) -> Result<Rewrite> {
+        let (mut inputs, mut row_count) = (Vec::new(), 0);
+        for file in group.files {
+            let first_origin = row_count;
+            row_count += file.scan.file.record_count;
+            inputs.push(Arc::new(InputFile {
+                file,
+                first_origin,
+                omitted_positions: OnceLock::new(),
+            }));
+        }
+        let chunks = split_by_size(inputs.clone(), self.source_bytes, |input| {
+            input.file.scan.file.size_bytes
+        });
+        let sources = chunks
+            .into_iter()
+            .map(|chunk| self.clone().read_files(chunk))
+            .collect();
+        let outputs = self.clusterer.write_run(job, sources).await?;
+
+        let omitted = inputs
+            .iter()
+            .filter_map(|input| input.omitted_positions.get());
+        let expected_count = row_count - omitted.map(RoaringTreemap::len).sum::<u64>();
+        let written_count = outputs
+            .iter()
+            .map(|output| output.file.summary.record_count)
+            .sum();
+        if written_count != expected_count {
+            return Err(LayoutError::RowCountMismatch {
+                written_count,
+                expected_count,
+            });
+        }
+        Ok(Rewrite {
+            inputs,
+            outputs: outputs.into_iter().map(Arc::new).collect(),
+        })
+    }
+
+    fn read_files(self: Arc<Self>, inputs: Vec<Arc<InputFile>>) -> RowSource {
+        let opened = stream::iter(inputs).map(move |input| self.clone().open_file(input));
+        opened
+            .buffer_unordered(PREFETCHED_FILES)
+            .try_flatten()
+            .boxed()
+    }
+
+    /// Applies deletes after the scan, because origins and row ids depend on file positions.
+    async fn open_file(self: Arc<Self>, input: Arc<InputFile>) -> Result<RowSource> {
+        let scan = &input.file.scan;
+        let all_rows = FileScan {
+            file: scan.file.clone(),
+            deletes: Vec::new(),
+        };
+        let field_ids = self.schema.field_ids();
+        let (batches, mut deleted) = futures::try_join!(
+            self.reader
+                .scan_file(&self.schema, &all_rows, &field_ids, FieldIds::Include),
+            self.reader.load_deleted_positions(&self.schema, scan),
+        )?;
+        deleted.remove_range(scan.file.record_count..);
+        input.omitted_positions.get_or_init(|| deleted);
+        let mut next_position = 0;
+        let batches = batches.map(move |batch| {
+            let (batch, first_position) = (batch?, next_position);
+            next_position += batch.num_rows() as u64;
+            self.convert_batch(&input, &batch, first_position)
+        });
+        Ok(batches.boxed())
+    }
+
+    fn convert_batch(
+        &self,
+        input: &InputFile,
+        batch: &RecordBatch,
+        first_position: u64,
+    ) -> Result<RecordBatch> {
+        let mut columns = batch.columns().to_vec();
+        if self.schema.find_by_id(row_id_field().id).is_some()
+            && let Some(first_row_id) = input.file.entry.data_file.first_row_id()
+            && let [.., row_ids, sequence_numbers] = &mut columns[..]
+        {
+            *row_ids = fill_nulls(row_ids, first_row_id + first_position as i64..);
+            *sequence_numbers = fill_nulls(
+                sequence_numbers,
+                std::iter::repeat(input.file.scan.file.sequence_number),
+            );
+        }
+        let batch = self
+            .clusterer
+            .attach_origins(columns, input.first_origin + first_position)?;
+        let Some(deleted) = input
+            .omitted_positions
+            .get()
+            .filter(|deleted| !deleted.is_empty())
+        else {
+            return Ok(batch);
+        };
+        let is_live = BooleanBuffer::collect_bool(batch.num_rows(), |row| {
+            !deleted.contains(first_position + row as u64)
+        });
+        Ok(filter_record_batch(&batch, &BooleanArray::from(is_live))?)
+    }
+}
+
+/// Stores the values that rows inherit from their file, since they are about to leave it.
+fn fill_nulls(stored: &ArrayRef, inherited: impl Iterator<Item = i64>) -> ArrayRef {
+    let values = stored.as_primitive::<Int64Type>().iter().zip(inherited);
+    Arc::new(Int64Array::from_iter_values(
+        values.map(|(stored, inherited)| stored.unwrap_or(inherited)),
+    ))
+}

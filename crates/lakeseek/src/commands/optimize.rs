@@ -1,0 +1,186 @@
+//! `lakeseek optimize`.
+
+use std::io::{self, Write};
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::time::Duration;
+
+use anyhow::ensure;
+use bytesize::ByteSize;
+use lakeseek_layout::LayoutError;
+use lakeseek_layout::optimize::{
+    OptimizeOptions, OptimizeReport, Optimizer, PlanSummary, WorkShard,
+};
+use tokio::time::MissedTickBehavior;
+
+use super::table_writing::{WritingArguments, cancel_on_signal, format_size, show_progress};
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The index whose table, key and order column to use. Optional if there is only one.
+    index: Option<String>,
+    /// Change nothing, and print the cost and the effect on other jobs.
+    #[arg(long)]
+    dry_run: bool,
+    /// Keep running, and start a run this often, such as 10m.
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, conflicts_with = "dry_run")]
+    interval: Option<Duration>,
+    /// First change the table's partition spec to buckets of the key. See --dry-run.
+    #[arg(long)]
+    repartition: bool,
+    /// Buckets for --repartition [default: the current count, or one per 256MiB]
+    #[arg(long, value_name = "COUNT", requires = "repartition", value_parser = clap::value_parser!(u32).range(1..=1 << 20))]
+    buckets: Option<u32>,
+    /// Time tiers per partition; each costs a read [default: 3, or 1 if partitions divide time]
+    #[arg(long, value_name = "COUNT")]
+    tiers: Option<NonZeroUsize>,
+    /// Rewrite a clustered run only with new rows that make up 1/RATIO of the result [default: 20]
+    #[arg(long, value_name = "RATIO", value_parser = clap::value_parser!(u64).range(2..))]
+    max_write_amplification: Option<u64>,
+    /// Input that is sorted at one time; needs about three times as much disk [default: 16GiB]
+    #[arg(long, value_name = "SIZE")]
+    max_group_size: Option<ByteSize>,
+    /// Also rewrite the files that are already clustered, which drops all deleted rows.
+    #[arg(long)]
+    rewrite_all: bool,
+    /// Handle one share of the buckets, such as 0/4, while other machines handle the rest.
+    #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1")]
+    shard: WorkShard,
+    #[command(flatten)]
+    writing: WritingArguments,
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    ensure!(
+        arguments.interval != Some(Duration::ZERO),
+        "--interval must be greater than 0"
+    );
+    let target = arguments
+        .writing
+        .find_table(arguments.index.as_deref())
+        .await?;
+    let defaults = OptimizeOptions::new(target.options.clone());
+    let options = OptimizeOptions {
+        repartitions: arguments.repartition,
+        bucket_count: arguments.buckets.and_then(NonZeroU32::new),
+        tier_count: arguments.tiers,
+        max_write_amplification: arguments
+            .max_write_amplification
+            .unwrap_or(defaults.max_write_amplification),
+        max_group_bytes: arguments
+            .max_group_size
+            .map_or(defaults.max_group_bytes, |size| size.as_u64()),
+        rewrites_all: arguments.rewrite_all,
+        shard: arguments.shard,
+        ..defaults
+    };
+    let mut optimizer = Optimizer::new(target.open().await?, options);
+    let is_json = arguments.writing.json;
+    if arguments.dry_run {
+        let plan = optimizer.plan().await?;
+        let text = if is_json {
+            serde_json::to_string(&plan)?
+        } else {
+            describe_plan(&target.name, &plan)
+        };
+        return Ok(writeln!(io::stdout(), "{text}")?);
+    }
+
+    let (cancellation, progress) = (cancel_on_signal()?, optimizer.progress());
+    let Some(period) = arguments.interval else {
+        let report = show_progress(&progress, optimizer.run(&cancellation)).await?;
+        return print_report(&target.name, &report, is_json);
+    };
+    let mut interval = tokio::time::interval(period);
+    interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    while cancellation
+        .run_until_cancelled(interval.tick())
+        .await
+        .is_some()
+    {
+        match show_progress(&progress, optimizer.run(&cancellation)).await {
+            Ok(report) => print_report(&target.name, &report, is_json)?,
+            Err(LayoutError::Cancelled) => break,
+            Err(error) if error.is_permanent() => return Err(error.into()),
+            Err(error) => {
+                tracing::warn!(%error, "the run failed; the next one starts within {period:?}")
+            }
+        }
+    }
+    Ok(())
+}
+
+fn print_report(table: &str, report: &OptimizeReport, is_json: bool) -> anyhow::Result<()> {
+    let text = match report.commit_count {
+        _ if is_json => serde_json::to_string(report)?,
+        0 => format!("{table}: nothing to rewrite"),
+        _ => format!(
+            "{table}: replaced {} files ({}) with {} files ({})",
+            report.removed_file_count,
+            format_size(report.removed_bytes),
+            report.added_file_count,
+            format_size(report.added_bytes),
+        ),
+    };
+    Ok(writeln!(io::stdout(), "{text}")?)
+}
+
+fn describe_plan(table: &str, plan: &PlanSummary) -> String {
+    let input_size = format_size(plan.input_bytes);
+    let mut lines = vec![
+        format!(
+            "Table:           {table}, {} files, {}",
+            plan.table_file_count,
+            format_size(plan.table_bytes)
+        ),
+        format!(
+            "Partition spec:  {} -> {}",
+            plan.partition_spec,
+            plan.new_partition_spec.as_deref().unwrap_or("unchanged")
+        ),
+        format!("Time tiers:      {} per partition", plan.tier_count),
+        format!(
+            "To rewrite:      {} files, {input_size}, {} rows, in {} groups",
+            plan.input_file_count, plan.input_row_count, plan.group_count
+        ),
+        format!(
+            "Estimated cost:  {:.0} core-seconds, {} GETs, {} PUTs, ${:.2}",
+            plan.estimated_core_seconds,
+            plan.estimated_get_count,
+            plan.estimated_put_count,
+            plan.estimated_dollars
+        ),
+        format!(
+            "Temporary disk:  up to about {}",
+            format_size(plan.estimated_temporary_bytes)
+        ),
+        format!("Extra storage:   {input_size}, until the current snapshots expire"),
+    ];
+    let effects = list_effects(plan);
+    if !effects.is_empty() {
+        lines.push("\nEffect on other jobs:".to_owned());
+        lines.extend(effects.into_iter().map(|effect| format!("- {effect}")));
+    }
+    lines.join("\n")
+}
+
+fn list_effects(plan: &PlanSummary) -> Vec<String> {
+    let mut effects = Vec::new();
+    if plan.input_file_count > 0 {
+        effects.extend([
+            "The schema and the rows stay the same. Appends do not conflict with the rewrite.".to_owned(),
+            "A delete, update or compaction that runs while its files are replaced fails its commit and must be retried.".to_owned(),
+            "Small row groups make full scans slower; `lakeseek advise` estimates by how much.".to_owned(),
+        ]);
+    }
+    if let Some((_, bucket_count)) = plan.new_partition_spec.as_ref().zip(plan.bucket_count) {
+        effects.extend([
+            "WARNING: a dynamic partition overwrite will replace whole buckets, and so all periods. Change such jobs to overwrite by filter first.".to_owned(),
+            format!("Each append will write up to {bucket_count} files. Run `lakeseek optimize --interval 10m` to merge them."),
+            "Filters on the earlier partition columns will prune only by file bounds, and deleting an earlier partition will rewrite files.".to_owned(),
+        ]);
+        if plan.has_equality_deletes {
+            effects.push("WARNING: equality deletes of the new spec miss the files that are not rewritten yet. Pause upserts until the run ends.".to_owned());
+        }
+    }
+    effects
+}

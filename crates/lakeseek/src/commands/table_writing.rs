@@ -1,0 +1,193 @@
+//! What `lakeseek optimize` and `lakeseek write` share: options, the table, progress and signals.
+
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use bytesize::ByteSize;
+use indicatif::{ProgressBar, ProgressStyle};
+use lakeseek_layout::{ClusteringOptions, Progress};
+use lakeseek_server::Config;
+use lakeseek_storage::Storage;
+use lakeseek_table::catalog::Catalog;
+use lakeseek_table::commit::{CommitError, TableWriter};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio_util::sync::CancellationToken;
+
+const PROGRESS_REFRESH_INTERVAL: Duration = Duration::from_millis(200);
+/// Without a terminal, progress is logged once in this many refreshes.
+const REFRESHES_PER_LOG_LINE: u64 = 150;
+
+#[derive(clap::Args)]
+pub struct WritingArguments {
+    /// The configuration file that defines the index.
+    #[arg(long, value_name = "FILE", env = "LAKESEEK_CONFIG")]
+    config: PathBuf,
+    /// Compressed size of a row group [default: that of the recommended layout]
+    #[arg(long, value_name = "SIZE")]
+    row_group_size: Option<ByteSize>,
+    /// A file ends at the first key boundary after this size [default: 128MiB]
+    #[arg(long, value_name = "SIZE")]
+    file_size: Option<ByteSize>,
+    /// Memory for sorting; larger inputs are sorted on disk [default: 2GiB]
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<ByteSize>,
+    /// Sorting threads, at most one per 128MiB of --memory [default: one per core]
+    #[arg(long, value_name = "COUNT")]
+    threads: Option<NonZeroUsize>,
+    /// Directory for temporary files [default: $TMPDIR]
+    #[arg(long = "temp-dir", value_name = "DIRECTORY")]
+    temporary_directory: Option<PathBuf>,
+    /// If this process stops for so long, a later run deletes its uncommitted files [default: 2m]
+    #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+    lease_duration: Option<Duration>,
+    /// Print the result as one line of JSON.
+    #[arg(long)]
+    pub json: bool,
+}
+
+/// The table of an index, and how to write it.
+pub struct TargetTable {
+    pub catalog: Catalog,
+    pub name: String,
+    pub branch: Option<String>,
+    pub options: ClusteringOptions,
+}
+
+impl WritingArguments {
+    /// `index_name` may be omitted if the configuration has one index.
+    pub async fn find_table(&self, index_name: Option<&str>) -> anyhow::Result<TargetTable> {
+        let config = Config::load(&self.config)?;
+        let path = self.config.display();
+        let index = match (index_name, &config.indexes[..]) {
+            (Some(name), indexes) => (indexes.iter().find(|index| index.name == name))
+                .with_context(|| format!("{path} has no index named {name:?}"))?,
+            (None, [index]) => index,
+            (None, _) => {
+                bail!("{path} has several indexes; name the one whose key should order the table")
+            }
+        };
+        let (Some(catalog_name), Some(name)) = (&index.catalog, &index.table) else {
+            bail!(
+                "index {} uses metadata_location; a commit needs a catalog",
+                index.name
+            );
+        };
+        let storage = Storage::new(config.storage.clone())?.with_verified_reads();
+        let options = ClusteringOptions::new(&index.key_column, index.order_column.as_deref());
+        Ok(TargetTable {
+            catalog: Catalog::connect(catalog_name, &config.catalogs[catalog_name], storage)
+                .await?,
+            name: name.clone(),
+            branch: index.reference.clone(),
+            options: self.apply_overrides(options)?,
+        })
+    }
+
+    fn apply_overrides(&self, mut options: ClusteringOptions) -> anyhow::Result<ClusteringOptions> {
+        let sizes = [
+            ("--row-group-size", self.row_group_size),
+            ("--file-size", self.file_size),
+            ("--memory", self.memory),
+        ];
+        for (name, size) in sizes {
+            ensure!(
+                size.is_none_or(|size| size >= ByteSize::kib(1)),
+                "{name} must be at least 1KiB"
+            );
+        }
+        let lease_duration = self.lease_duration.unwrap_or(options.lease_duration);
+        ensure!(
+            (Duration::from_secs(1)..=Duration::from_hours(24)).contains(&lease_duration),
+            "--lease-duration is {lease_duration:?}; expected 1s to 24h"
+        );
+        if let Some(size) = self.row_group_size {
+            options.writer.row_group_bytes = size.as_u64() as usize;
+        }
+        Ok(ClusteringOptions {
+            target_file_bytes: self
+                .file_size
+                .map_or(options.target_file_bytes, |size| size.as_u64()),
+            memory_bytes: self
+                .memory
+                .map_or(options.memory_bytes, |size| size.as_u64()),
+            thread_count: self.threads.map_or(options.thread_count, usize::from),
+            temporary_directory: self
+                .temporary_directory
+                .clone()
+                .unwrap_or(options.temporary_directory),
+            lease_duration,
+            writer: options.writer,
+        })
+    }
+}
+
+impl TargetTable {
+    pub async fn open(&self) -> Result<TableWriter, CommitError> {
+        let table = TableWriter::open(&self.catalog, &self.name).await?;
+        match &self.branch {
+            Some(branch) => table.with_branch(branch),
+            None => Ok(table),
+        }
+    }
+}
+
+/// Returns a token that SIGINT or SIGTERM cancels. A second signal ends the process.
+pub fn cancel_on_signal() -> anyhow::Result<CancellationToken> {
+    let (mut interrupt, mut terminate) = (
+        signal(SignalKind::interrupt())?,
+        signal(SignalKind::terminate())?,
+    );
+    let token = CancellationToken::new();
+    let cancellation = token.clone();
+    tokio::spawn(async move {
+        loop {
+            tokio::select! {
+                _ = interrupt.recv() => {}
+                _ = terminate.recv() => {}
+            }
+            if cancellation.is_cancelled() {
+                std::process::exit(1);
+            }
+            cancellation.cancel();
+        }
+    });
+    Ok(token)
+}
+
+/// Shows `progress` on standard error until `work` completes.
+pub async fn show_progress<T>(progress: &Progress, work: impl Future<Output = T>) -> T {
+    let style = ProgressStyle::with_template("{wide_bar} {percent:>3}% {msg}, {eta} left");
+    let bar = ProgressBar::no_length().with_style(style.expect("the template is valid"));
+    let mut work = std::pin::pin!(work);
+    let mut refresh_count = 0_u64;
+    loop {
+        if let Ok(output) = tokio::time::timeout(PROGRESS_REFRESH_INTERVAL, &mut work).await {
+            bar.finish_and_clear();
+            return output;
+        }
+        let counters = [
+            &progress.planned_row_count,
+            &progress.read_row_count,
+            &progress.written_row_count,
+        ];
+        let [planned, read, written] = counters.map(|counter| counter.load(Ordering::Relaxed));
+        if planned == 0 {
+            continue;
+        }
+        let message = format!("read {read} and wrote {written} of {planned} rows");
+        refresh_count += 1;
+        if bar.is_hidden() && refresh_count.is_multiple_of(REFRESHES_PER_LOG_LINE) {
+            tracing::info!("{message}");
+        }
+        bar.set_length(2 * planned);
+        bar.set_position(read + written);
+        bar.set_message(message);
+    }
+}
+
+pub fn format_size(size_bytes: u64) -> impl std::fmt::Display {
+    ByteSize(size_bytes).display().si()
+}
