@@ -54,12 +54,14 @@ pub(crate) struct Clusterer {
 }
 
 impl Clusterer {
+    /// Checks the options, so that a mistake is reported before anything is written.
     pub fn new(
         options: &ClusteringOptions,
         file_schema: SchemaRef,
         partitioner: Partitioner,
         progress: Arc<Progress>,
     ) -> Result<Arc<Self>> {
+        spill::create_temporary_file(&options.temporary_directory)?;
         let mut fields = file_schema.fields().to_vec();
         fields.push(Arc::new(ArrowField::new(
             "_origin",

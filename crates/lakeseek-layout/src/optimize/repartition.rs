@@ -103,10 +103,19 @@ pub(super) fn plan_spec_change(
     }
     // Version 1 identifies partition fields by position, so it cannot drop them.
     if metadata.format_version() == FormatVersion::V1 {
-        fields
-            .iter_mut()
-            .filter(|field| !is_target(field))
-            .for_each(|field| field.transform = Transform::Void);
+        for field in &mut fields {
+            if !is_target(field) && field.transform != Transform::Void {
+                field.transform = Transform::Void;
+                // Only an identity field may have the name of a column.
+                if metadata
+                    .current_schema()
+                    .field_by_name(&field.name)
+                    .is_some()
+                {
+                    field.name = format!("{}_{}", field.name, field.field_id.unwrap_or_default());
+                }
+            }
+        }
     } else {
         fields.retain(is_target);
     }

@@ -152,7 +152,12 @@ impl TableWriter {
             .iter()
             .filter(|manifest| count_live_entries(manifest) != Some(0))
             .cloned()
-            .partition(|manifest| rewritten_paths.contains(&manifest.manifest_path));
+            // Counts are optional in version 1, but a list of a later version must have them.
+            .partition(|manifest| {
+                rewritten_paths.contains(&manifest.manifest_path)
+                    || count_live_entries(manifest).is_none()
+                    || manifest.added_rows_count.is_none()
+            });
         let mut entries = carry_over_entries(store, rewritten, &removals, snapshot_id).await?;
         add_new_entries(&mut entries, metadata, change, snapshot_id)?;
         Ok((kept, entries))
