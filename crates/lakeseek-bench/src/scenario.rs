@@ -76,6 +76,9 @@ pub struct WorkloadOptions {
     /// Size of the file that `ingest` replaces every minute
     #[arg(long, default_value = "450MB")]
     pub bulk_file_size: bytesize::ByteSize,
+    /// Run `lakeseek optimize` this often beside the live writer. Its GETs count, its CPU does not
+    #[arg(long, value_parser = humantime::parse_duration, conflicts_with = "part")]
+    pub optimize_interval: Option<Duration>,
 }
 
 /// A scenario with every default resolved.
@@ -85,6 +88,7 @@ pub struct Workload {
     pub layout: FileLayout,
     pub traffic: TrafficMix,
     pub has_live_changes: bool,
+    pub optimize_interval: Option<Duration>,
     pub retention: Duration,
 }
 
@@ -102,6 +106,7 @@ impl WorkloadOptions {
             equality_deletes: false,
             retention: Duration::from_secs(120),
             bulk_file_size: bytesize::ByteSize::mb(450),
+            optimize_interval: None,
         }
     }
 
@@ -135,7 +140,12 @@ impl WorkloadOptions {
             traffic: self.build_traffic(population.mean_row_count),
             has_live_changes: is_live || files_per_hour > 0 || rewrite_percent > 0,
             retention: self.retention,
-            schedule: ChangeSchedule { population, spec },
+            optimize_interval: self.optimize_interval,
+            schedule: ChangeSchedule {
+                population,
+                spec,
+                replace_snapshots: self.optimize_interval.map(|_| Default::default()),
+            },
         }
     }
 

@@ -4,6 +4,7 @@ mod cpu_plan;
 mod driver;
 mod faults;
 mod merge;
+mod optimizer;
 mod options;
 mod parts;
 mod rate_search;
@@ -113,8 +114,11 @@ async fn run_all_parts(
         table: &table,
         generator: &generator,
     };
+    let optimizer =
+        optimizer::run_optimizer(&workload, &deployment, &cpu_plan.load, &context.directory);
     let measurement = tokio::select! {
         measurement = driver.run_phases(&mut cluster) => measurement?,
+        Err(error) = optimizer => return Err(error),
         error = table.wait_for_failure() => return Err(error),
         error = deployment.wait_for_failure() => return Err(error),
     };

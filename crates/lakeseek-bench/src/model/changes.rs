@@ -6,9 +6,13 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
-use super::{BASE_PERIOD, Listener, MICROS_PER_DAY, Population, Random, Series, Stream, TimeRange};
+use super::{
+    BASE_PERIOD, Listener, MICROS_PER_DAY, Population, Random, ReplaceSnapshots, Series, Stream,
+    TimeRange,
+};
 
 const LISTENERS_PER_APPENDED_FILE: usize = 25;
 const ROWS_PER_APPENDED_LISTENER: u64 = 20;
@@ -86,6 +90,8 @@ pub enum Change {
 pub struct ChangeSchedule {
     pub population: Population,
     pub spec: ChangeSpec,
+    /// Set if an optimizer also commits to the table.
+    pub replace_snapshots: Option<Arc<ReplaceSnapshots>>,
 }
 
 impl ChangeSchedule {
@@ -106,10 +112,12 @@ impl ChangeSchedule {
         ((bits >> 1) / COMMIT_NUMBER_LIMIT * COMMIT_NUMBER_LIMIT + commit) as i64
     }
 
-    /// The inverse of [`Self::get_snapshot_id`]; `None` for any other id.
+    /// The inverse of [`Self::get_snapshot_id`], extended to the known snapshots of an optimizer.
     pub fn find_commit(&self, snapshot_id: i64) -> Option<CommitNumber> {
         let commit = snapshot_id as u64 % COMMIT_NUMBER_LIMIT;
-        (self.get_snapshot_id(commit) == snapshot_id).then_some(commit)
+        (self.get_snapshot_id(commit) == snapshot_id)
+            .then_some(commit)
+            .or_else(|| self.replace_snapshots.as_ref()?.find_commit(snapshot_id))
     }
 
     /// Returns `None` for the base table and for commit numbers that are not used.

@@ -8,6 +8,7 @@ mod history;
 mod play;
 mod population;
 mod random;
+mod replacements;
 mod series;
 mod time_range;
 
@@ -19,5 +20,6 @@ pub use history::History;
 pub use play::{Column, Play, TextBuffer, Value};
 pub use population::{Listener, Population};
 pub use random::{Random, Stream, mix_bits};
+pub use replacements::ReplaceSnapshots;
 pub use series::Series;
 pub use time_range::{BASE_PERIOD, MICROS_PER_DAY, TimeRange};

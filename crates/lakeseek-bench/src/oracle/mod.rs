@@ -74,6 +74,12 @@ impl Oracle {
     ) -> Result<CommitNumber, Mismatch> {
         let commit = snapshot_id
             .and_then(|snapshot_id| self.schedule.find_commit(snapshot_id))
+            .or_else(|| {
+                self.schedule
+                    .replace_snapshots
+                    .as_ref()?
+                    .wait_for_commit(snapshot_id?)
+            })
             .ok_or(Mismatch::UnknownSnapshot(snapshot_id))?;
         if commit < minimum_commit {
             return Err(Mismatch::SnapshotRegression {

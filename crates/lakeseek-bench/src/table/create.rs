@@ -5,15 +5,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use lakeseek_parquet::writer::{ColumnSummary, FileSummary};
-use lakeseek_storage::{Storage, StorageConfig};
-use lakeseek_table::catalog::{Catalog, CatalogConfig};
 use lakeseek_table::commit::{
     FileContent, Literal, NewFile, SnapshotChange, TableDefinition, TableWriter, Transform,
 };
 
 use super::batch::SCHEMA;
 use super::inventory::Inventory;
-use super::{CATALOG_NAME, TABLE_DIRECTORY, TABLE_NAME, TableEndpoints};
+use super::{TABLE_DIRECTORY, TABLE_NAME, TableEndpoints};
 use crate::model::{Column, Population};
 use crate::scenario::Workload;
 
@@ -23,10 +21,9 @@ pub async fn create_table(
     endpoints: &TableEndpoints,
 ) -> Result<TableWriter> {
     let population = &workload.schedule.population;
-    let storage = Storage::new(StorageConfig::with_placeholder_keys(
-        &endpoints.storage_endpoint,
-    ))?;
-    let objects = storage
+    let catalog = endpoints.connect_catalog().await?;
+    let objects = catalog
+        .storage()
         .list(&format!("s3://{TABLE_DIRECTORY}/data"))
         .await?;
     let sizes_by_url = objects
@@ -41,12 +38,6 @@ pub async fn create_table(
             &sizes_by_url,
         )?)
     };
-    let catalog = Catalog::connect(
-        CATALOG_NAME,
-        &CatalogConfig::from_uri(&endpoints.catalog_uri),
-        storage,
-    )
-    .await?;
     let mut table = TableWriter::create(
         &catalog,
         TABLE_NAME,

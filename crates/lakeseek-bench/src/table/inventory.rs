@@ -30,6 +30,15 @@ pub struct DeletedRows {
 }
 
 impl DeletedRows {
+    /// Returns no rows, of a file that stays in the table.
+    pub fn new(bucket: u32) -> Self {
+        Self {
+            bucket,
+            positions: BTreeSet::new(),
+            removable_row_count: None,
+        }
+    }
+
     /// Whether the file can be removed instead of getting a delete file.
     pub fn covers_file(&self) -> bool {
         self.removable_row_count == Some(self.positions.len() as u64)

@@ -7,8 +7,12 @@ mod create;
 mod encode;
 mod inventory;
 mod live;
+mod search;
 mod upload;
 mod writer;
+
+use lakeseek_storage::{Storage, StorageConfig};
+use lakeseek_table::catalog::{Catalog, CatalogConfig};
 
 pub use base::generate_base_files;
 pub use batch::{SCHEMA, build_batch};
@@ -28,6 +32,18 @@ pub struct TableEndpoints {
     pub storage_endpoint: String,
     /// An `http` URL names a REST catalog; any other, a SQL catalog.
     pub catalog_uri: String,
+}
+
+impl TableEndpoints {
+    pub async fn connect_catalog(&self) -> anyhow::Result<Catalog> {
+        let storage = Storage::new(StorageConfig::with_placeholder_keys(&self.storage_endpoint))?;
+        Ok(Catalog::connect(
+            CATALOG_NAME,
+            &CatalogConfig::from_uri(&self.catalog_uri),
+            storage,
+        )
+        .await?)
+    }
 }
 
 /// Returns `S3_BUCKET/KEY` of a file in the prefix of the table bucket `bucket`.

@@ -1,18 +1,20 @@
 //! Turns each scheduled change into one Iceberg snapshot.
 
-use std::collections::HashMap;
+use std::collections::HashSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use lakeseek_table::commit::{NewFile, SnapshotChange, TableWriter};
+use lakeseek_table::TableReader;
+use lakeseek_table::commit::{CommitError, NewFile, SnapshotChange, TableWriter};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::TableEndpoints;
 use super::contents::FileContents;
 use super::create::create_table;
 use super::inventory::Inventory;
+use super::search::search_rows;
 use super::upload::Uploader;
 use crate::model::{
     Change, ChangeSchedule, CommitNumber, DeleteKind, Deletion, History, PlannedFile,
@@ -24,15 +26,15 @@ const REWRITE_CONCURRENCY: usize = 4;
 
 type UploadedData = (NewFile, FileContents);
 
-/// The only writer of the table. After an error, discard it.
+/// The only writer of the table's rows. After an error, discard it.
 pub struct ChangeWriter {
     schedule: ChangeSchedule,
     history: History,
     inventory: Inventory,
     table: TableWriter,
+    /// Set if an optimizer rewrites the files, so that `inventory` does not describe them.
+    reader: Option<TableReader>,
     uploader: Uploader,
-    /// Position delete files by the URL of their data file, with which they are removed.
-    delete_urls: HashMap<String, Vec<String>>,
     bulk_url: Option<String>,
     /// A bulk file takes many seconds to encode, so it is prepared while other commits continue.
     next_bulk_upload: Option<AbortOnDropHandle<Result<UploadedData>>>,
@@ -45,6 +47,9 @@ impl ChangeWriter {
         let table = create_table(&workload, &inventory, &endpoints).await?;
         let mut writer = Self {
             history: History::new(workload.schedule.clone()),
+            reader: workload
+                .optimize_interval
+                .map(|_| TableReader::new(table.storage().clone())),
             schedule: workload.schedule,
             inventory,
             uploader: Uploader {
@@ -52,7 +57,6 @@ impl ChangeWriter {
                 layout: workload.layout,
             },
             table,
-            delete_urls: HashMap::new(),
             bulk_url: None,
             next_bulk_upload: None,
         };
@@ -68,6 +72,27 @@ impl ChangeWriter {
             return Ok(false);
         };
         self.history.advance_to(commit);
+        loop {
+            let snapshot = self.write_files(change.clone(), commit).await?;
+            match self.table.commit(&snapshot).await {
+                Err(CommitError::FileNotLive(_)) if self.reader.is_some() => {}
+                result => {
+                    return result
+                        .map(|_| true)
+                        .with_context(|| format!("commit {commit} failed"));
+                }
+            }
+        }
+    }
+
+    async fn write_files(
+        &mut self,
+        mut change: Change,
+        commit: CommitNumber,
+    ) -> Result<SnapshotChange> {
+        if self.reader.is_some() && !matches!(change, Change::Rows { .. }) {
+            self.skip_optimized_files(&mut change).await?;
+        }
         let mut snapshot = SnapshotChange {
             snapshot_id: Some(self.schedule.get_snapshot_id(commit)),
             ..SnapshotChange::default()
@@ -85,11 +110,21 @@ impl ChangeWriter {
             Change::Rewrite(files) => self.rewrite_files(files, commit, &mut snapshot).await?,
             Change::Bulk(ordinal) => self.replace_bulk_file(ordinal, &mut snapshot).await?,
         }
-        self.table
-            .commit(&snapshot)
-            .await
-            .with_context(|| format!("commit {commit} failed"))?;
-        Ok(true)
+        Ok(snapshot)
+    }
+
+    /// A base or bulk file that the optimizer has merged into another is not replaced.
+    async fn skip_optimized_files(&mut self, change: &mut Change) -> Result<()> {
+        let files = self.table.list_live_files().await?;
+        let live_urls: HashSet<&str> = files.iter().map(|(_, entry)| entry.file_path()).collect();
+        self.bulk_url
+            .take_if(|url| !live_urls.contains(url.as_str()));
+        if let Change::Rewrite(files) = change {
+            files.retain(|&(bucket, tier_index)| {
+                live_urls.contains(self.inventory.get_base_url(bucket, tier_index))
+            });
+        }
+        Ok(())
     }
 
     /// Expires snapshots older than `retention`, and returns how many files it deleted.
@@ -145,27 +180,26 @@ impl ChangeWriter {
         commit: CommitNumber,
         snapshot: &mut SnapshotChange,
     ) -> Result<()> {
-        let rows_by_url = self
-            .inventory
-            .locate_rows(deletions, &self.history, commit - 1);
+        let rows_by_url = match &self.reader {
+            Some(reader) if !deletions.is_empty() => {
+                search_rows(&self.table, reader, &self.schedule.population, deletions).await?
+            }
+            _ => self
+                .inventory
+                .locate_rows(deletions, &self.history, commit - 1),
+        };
         let (emptied_files, other_files): (Vec<_>, Vec<_>) = rows_by_url
             .into_iter()
             .partition(|(_, rows)| rows.covers_file());
         for (url, rows) in emptied_files {
             self.inventory.remove_file(rows.bucket, &url);
-            self.remove_data_file(url, snapshot);
+            snapshot.removed_paths.push(url);
         }
         let uploads = other_files.iter().map(|(url, rows)| {
             self.uploader
                 .upload_position_deletes(rows.bucket, url, rows.positions.clone())
         });
-        for (file, (data_url, _)) in try_join_all(uploads).await?.into_iter().zip(other_files) {
-            self.delete_urls
-                .entry(data_url)
-                .or_default()
-                .push(file.path.clone());
-            snapshot.added_files.push(file);
-        }
+        snapshot.added_files.extend(try_join_all(uploads).await?);
         Ok(())
     }
 
@@ -187,7 +221,7 @@ impl ChangeWriter {
             let replaced_url =
                 self.inventory
                     .replace_base_file(bucket, tier_index, file.path.clone(), commit);
-            self.remove_data_file(replaced_url, snapshot);
+            snapshot.removed_paths.push(replaced_url);
             snapshot.added_files.push(file);
         }
         Ok(())
@@ -231,12 +265,5 @@ impl ChangeWriter {
         let uploads =
             stream::iter(contents).map(|contents| self.uploader.clone().upload_data(contents));
         uploads.buffered(concurrency).try_collect().await
-    }
-
-    fn remove_data_file(&mut self, url: String, snapshot: &mut SnapshotChange) {
-        snapshot
-            .removed_paths
-            .extend(self.delete_urls.remove(&url).into_iter().flatten());
-        snapshot.removed_paths.push(url);
     }
 }

@@ -1,0 +1,89 @@
+//! Finds the rows to delete by reading files, whose contents an optimizer makes unpredictable.
+
+use std::collections::BTreeMap;
+
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+use lakeseek_table::commit::TableWriter;
+use lakeseek_table::{FieldIds, FileScan, Partition, Scalar, TableReader, TableSchema};
+use lakeseek_types::read_order_values;
+
+use super::inventory::DeletedRows;
+use crate::model::{Column, Deletion, Population, TimeRange};
+
+const CONCURRENT_FILES: usize = 32;
+
+/// Returns, by file URL, the rows that `deletions` match, including those that are already deleted.
+pub async fn search_rows(
+    table: &TableWriter,
+    reader: &TableReader,
+    population: &Population,
+    deletions: &[Deletion],
+) -> Result<BTreeMap<String, DeletedRows>> {
+    let state = table.parse_state()?;
+    let mut searches = Vec::new();
+    for FileScan { file, .. } in reader.plan_scan(&state).await? {
+        let partition = Partition::decode(&file.partition_values).unwrap_or_default();
+        let Some(&Scalar::Long(bucket)) = partition.values.first().map(|field| &field.value) else {
+            anyhow::bail!("{} has no bucket", file.path);
+        };
+        let targets: Vec<_> = (deletions.iter())
+            .filter(|deletion| i64::from(population.get_bucket(deletion.listener)) == bucket)
+            .map(|deletion| {
+                (
+                    population.get_listener_id(deletion.listener),
+                    deletion.range,
+                )
+            })
+            .collect();
+        if !targets.is_empty() {
+            let scan = FileScan {
+                file,
+                deletes: Vec::new(),
+            };
+            searches.push(search_file(
+                reader,
+                &state.schema,
+                scan,
+                bucket as u32,
+                targets,
+            ));
+        }
+    }
+    let mut rows_by_url: BTreeMap<_, _> = stream::iter(searches)
+        .buffer_unordered(CONCURRENT_FILES)
+        .try_collect()
+        .await?;
+    rows_by_url.retain(|_, rows| !rows.positions.is_empty());
+    Ok(rows_by_url)
+}
+
+async fn search_file(
+    reader: &TableReader,
+    schema: &TableSchema,
+    scan: FileScan,
+    bucket: u32,
+    targets: Vec<(i64, TimeRange)>,
+) -> Result<(String, DeletedRows)> {
+    let field_ids = [Column::ListenerId, Column::PlayedAt].map(Column::get_field_id);
+    let mut batches = reader
+        .scan_file(schema, &scan, &field_ids, FieldIds::Omit)
+        .await?;
+    let (mut rows, mut position) = (DeletedRows::new(bucket), 0);
+    while let Some(batch) = batches.try_next().await? {
+        let (listener_ids, times) = (
+            read_order_values(batch.column(0))?,
+            read_order_values(batch.column(1))?,
+        );
+        for (listener_id, time) in listener_ids.values().iter().zip(times.values()) {
+            if targets
+                .iter()
+                .any(|(id, range)| id == listener_id && range.contains(*time))
+            {
+                rows.positions.insert(position);
+            }
+            position += 1;
+        }
+    }
+    Ok((scan.file.path.to_string(), rows))
+}
