@@ -20,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::http::{Api, serve_connections};
 use crate::indexing::{self, IndexHandle};
-use crate::lookup::{Admission, Fetcher, IndexService, ResultCache};
+use crate::lookup::{Admission, DecodeQueue, Fetcher, IndexService, ResultCache};
 use crate::replica::ReplicaService;
 use crate::runtimes::{build_background_runtime, build_serving_runtime};
 use crate::versions::VersionLog;
@@ -122,15 +122,17 @@ fn start_services(context: &Arc<NodeContext>) -> anyhow::Result<Api> {
             ..ReaderConfig::default()
         },
     );
+    let thread_count = Handle::current().metrics().num_workers();
+    let decode_queue = DecodeQueue::start(thread_count);
     let fetcher = Arc::new(Fetcher::new(
         reader,
+        decode_queue.clone(),
         context.background.clone(),
         config.limits.clone(),
     ));
     let results = Arc::new(ResultCache::new(config.cache_size.as_u64()));
     tokio::spawn(results.clone().run_purges(config.purge_deadline));
-    let admission = Arc::new(Admission::new(Handle::current().metrics().num_workers()));
-    tokio::spawn(admission.clone().run_controller(config.latency_target));
+    let admission = Admission::start(decode_queue, thread_count, config.latency_target);
 
     let replicas = ReplicaService::start(context.clone());
     let open_index = |index: &crate::config::IndexConfig| {

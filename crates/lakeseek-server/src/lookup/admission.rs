@@ -1,26 +1,29 @@
 //! Admission control: a concurrency limit that falls while the serving threads have a standing queue.
 //!
-//! The signal is how late a timer task runs. A slow store does not delay that task, so it raises
-//! concurrency without causing refusals; a saturated CPU does.
+//! The signal is the time spent waiting for the CPU. A slow store does not add to it, so it raises
+//! concurrency without causing refusals.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::DecodeQueue;
 use super::error::{ErrorCode, Result};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
 const MIN_LIMIT_PER_THREAD: usize = 64;
 const MAX_LIMIT_PER_THREAD: usize = 2_048;
-/// Consecutive late samples that tell a standing queue from a burst.
-const LATE_SAMPLE_THRESHOLD: u32 = 3;
+/// Above the timer's own lateness.
+const MIN_TOLERATED_DELAY: Duration = Duration::from_millis(4);
+/// The excess of late over timely samples that tells a standing queue from a burst or a pause.
+const LATE_SAMPLE_THRESHOLD: u32 = 15;
 
 pub struct Admission {
     in_flight: AtomicUsize,
     limit: AtomicUsize,
-    thread_count: usize,
 }
 
 /// Counts one lookup as in flight.
@@ -33,12 +36,19 @@ impl Drop for Permit<'_> {
 }
 
 impl Admission {
-    pub fn new(thread_count: usize) -> Self {
-        Self {
+    /// Starts adjusting the limit. Call it on the serving runtime, which has `thread_count` threads.
+    pub fn start(
+        decode_queue: Arc<DecodeQueue>,
+        thread_count: usize,
+        latency_target: Duration,
+    ) -> Arc<Self> {
+        let controller = LimitController::new(thread_count, latency_target);
+        let admission = Arc::new(Self {
             in_flight: AtomicUsize::new(0),
-            limit: AtomicUsize::new(thread_count * MAX_LIMIT_PER_THREAD),
-            thread_count,
-        }
+            limit: AtomicUsize::new(controller.limit),
+        });
+        tokio::spawn(admission.clone().run_controller(controller, decode_queue));
+        admission
     }
 
     pub fn admit_lookup(&self) -> Result<Permit<'_>> {
@@ -51,31 +61,79 @@ impl Admission {
         Ok(permit)
     }
 
-    /// Adjusts the limit. Run it on the serving runtime.
-    pub async fn run_controller(self: Arc<Self>, latency_target: Duration) {
-        let max_delay = (latency_target / 20).max(Duration::from_millis(3));
-        let mut late_count = 0;
+    async fn run_controller(
+        self: Arc<Self>,
+        mut controller: LimitController,
+        decode_queue: Arc<DecodeQueue>,
+    ) {
         loop {
             let due = Instant::now() + SAMPLE_INTERVAL;
             tokio::time::sleep_until(due).await;
-            late_count = if due.elapsed() > max_delay {
-                late_count + 1
-            } else {
-                0
-            };
-            let limit = self.limit.load(Ordering::Relaxed);
-            let limit = match late_count {
-                0 => limit + (limit / 128).max(1),
-                1..LATE_SAMPLE_THRESHOLD => limit,
-                _ => limit.min(self.in_flight.load(Ordering::Relaxed)) * 9 / 10,
-            };
-            self.limit.store(
-                limit.clamp(
-                    self.thread_count * MIN_LIMIT_PER_THREAD,
-                    self.thread_count * MAX_LIMIT_PER_THREAD,
-                ),
-                Ordering::Relaxed,
+            controller.record_sample(
+                due.elapsed() + decode_queue.take_mean_wait(),
+                self.in_flight.load(Ordering::Relaxed),
             );
+            self.limit.store(controller.limit, Ordering::Relaxed);
         }
+    }
+}
+
+struct LimitController {
+    limit: usize,
+    bounds: RangeInclusive<usize>,
+    tolerated_delay: Duration,
+    late_count: u32,
+}
+
+impl LimitController {
+    fn new(thread_count: usize, latency_target: Duration) -> Self {
+        let bounds = thread_count * MIN_LIMIT_PER_THREAD..=thread_count * MAX_LIMIT_PER_THREAD;
+        Self {
+            limit: *bounds.end(),
+            bounds,
+            tolerated_delay: (latency_target / 8).max(MIN_TOLERATED_DELAY),
+            late_count: 0,
+        }
+    }
+
+    fn record_sample(&mut self, delay: Duration, in_flight: usize) {
+        let relative_delay = delay.div_duration_f64(self.tolerated_delay);
+        if relative_delay <= 1.0 {
+            self.late_count = self.late_count.saturating_sub(1);
+            self.limit += self.limit.div_ceil(256);
+        } else if self.late_count < LATE_SAMPLE_THRESHOLD {
+            self.late_count += 1;
+        } else {
+            // A change shows only after a storage round trip, so steps near the threshold are small.
+            let factor = 1.0 - (0.02 * relative_delay).min(0.25);
+            self.limit = (self.limit.min(in_flight) as f64 * factor) as usize;
+        }
+        self.limit = self.limit.clamp(*self.bounds.start(), *self.bounds.end());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_limit_ignores_a_pause_follows_overload_and_recovers() {
+        let mut controller = LimitController::new(1, Duration::from_millis(60));
+        controller.record_sample(Duration::from_secs(5), 100);
+        assert_eq!(controller.limit, MAX_LIMIT_PER_THREAD);
+
+        // 100 lookups wait for storage, and each further one adds 250 µs of queueing.
+        for _ in 0..500 {
+            let queue_length = controller.limit.saturating_sub(100) as u32;
+            controller.record_sample(Duration::from_micros(250) * queue_length, controller.limit);
+        }
+        assert!(
+            (120..140).contains(&controller.limit),
+            "{}",
+            controller.limit
+        );
+
+        (0..1_000).for_each(|_| controller.record_sample(Duration::ZERO, 50));
+        assert_eq!(controller.limit, MAX_LIMIT_PER_THREAD);
     }
 }

@@ -19,10 +19,10 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use super::Query;
 use super::error::{ErrorCode, Result};
 use super::plan::FilePlan;
 use super::prepare::PreparedLookup;
+use super::{DecodeQueue, Query};
 use crate::config::Limits;
 
 /// A lookup within both bounds takes a few milliseconds of CPU at most, and runs inline.
@@ -34,6 +34,7 @@ const PERMIT_BYTES: u64 = 1 << 20;
 /// Shared by all indexes of a node.
 pub struct Fetcher {
     reader: RangeReader,
+    decode_queue: Arc<DecodeQueue>,
     background: Handle,
     limits: Limits,
     read_memory: Semaphore,
@@ -60,10 +61,16 @@ struct EntryRead {
 }
 
 impl Fetcher {
-    pub fn new(reader: RangeReader, background: Handle, limits: Limits) -> Self {
+    pub fn new(
+        reader: RangeReader,
+        decode_queue: Arc<DecodeQueue>,
+        background: Handle,
+        limits: Limits,
+    ) -> Self {
         let thread_count = std::thread::available_parallelism().map_or(1, NonZero::get);
         Self {
             reader,
+            decode_queue,
             background,
             read_memory: Semaphore::new(
                 limits.max_read_memory.as_u64().div_ceil(PERMIT_BYTES) as usize
@@ -100,6 +107,7 @@ impl Fetcher {
             }
         } else if !reads.is_empty() {
             let buffers = self.read_ranges(query, lookup, &reads).await?;
+            self.decode_queue.wait_for_turn(query.arrival).await;
             read_end = Instant::now();
             let mut remaining = buffers.as_slice();
             for read in reads {

@@ -6,6 +6,7 @@
 
 mod admission;
 mod cursor;
+mod decode_queue;
 mod encode;
 mod error;
 mod fetch;
@@ -20,6 +21,7 @@ mod summary;
 mod version_choice;
 
 pub use admission::Admission;
+pub use decode_queue::DecodeQueue;
 pub use encode::{Format, Output};
 pub use error::{ErrorCode, LookupError};
 pub use fetch::Fetcher;

@@ -1,6 +1,9 @@
 //! Reads one HTTP/1.1 response. Memory is bounded by the caller's limit, not by the headers.
 
+use std::future::poll_fn;
 use std::io;
+use std::pin::pin;
+use std::task::{Poll, ready};
 
 use bytes::{Buf, Bytes, BytesMut};
 use httparse::Status;
@@ -50,11 +53,8 @@ pub(super) async fn read_response(
     on_first_byte: impl FnOnce(),
 ) -> io::Result<Response> {
     let capacity = max_body_length.min(MAX_PREALLOCATED_BYTES) + TYPICAL_HEAD_BYTES;
-    let mut reader = BufferedReader {
-        stream,
-        buffer: BytesMut::with_capacity(capacity),
-    };
-    reader.fill_to(1).await?;
+    let buffer = read_first_bytes(stream, capacity).await?;
+    let mut reader = BufferedReader { stream, buffer };
     on_first_byte();
     let (mut response, framing) = reader.parse_prefix(parse_head).await?;
     if response.status >= 300 {
@@ -70,6 +70,24 @@ pub(super) async fn read_response(
     };
     response.is_connection_reusable &= reader.buffer.is_empty();
     Ok(response)
+}
+
+/// Holds no buffer while it waits. A buffer that is allocated when the bytes arrive is memory that
+/// was freed a moment ago, and is still in the CPU cache.
+async fn read_first_bytes(
+    stream: &mut (impl AsyncRead + Unpin),
+    capacity: usize,
+) -> io::Result<BytesMut> {
+    poll_fn(|context| {
+        let mut buffer = BytesMut::with_capacity(capacity);
+        Poll::Ready(
+            match ready!(pin!(stream.read_buf(&mut buffer)).poll(context))? {
+                0 => Err(io::ErrorKind::UnexpectedEof.into()),
+                _ => Ok(buffer),
+            },
+        )
+    })
+    .await
 }
 
 type Parsed<T> = io::Result<Status<(usize, T)>>;
