@@ -8,9 +8,9 @@ from harness.processes import ServerProcess
 class Emulator(ServerProcess):
     """Has the buckets `lake` and `index`."""
 
-    def __init__(self, directory, profile="none"):
+    def __init__(self, directory, profile="none", options=()):
         arguments = ["emulator", "--data-dir", directory / "s3", "--profile", profile]
-        super().__init__(arguments, directory / "emulator.log")
+        super().__init__([*arguments, *options], directory / "emulator.log")
         for bucket in ("lake", "index"):
             requests.put(f"{self.url}/{bucket}", timeout=30).raise_for_status()
 

@@ -47,8 +47,11 @@ pub struct MergeReport {
 }
 
 impl PartRecord {
+    /// Replaces the file atomically, so that it can be read while its part is running.
     pub fn save(&self, path: &Path) -> Result<()> {
-        Ok(fs_err::write(path, serde_json::to_vec(self)?)?)
+        let temporary_path = path.with_extension("partial");
+        fs_err::write(&temporary_path, serde_json::to_vec(self)?)?;
+        Ok(fs_err::rename(temporary_path, path)?)
     }
 
     fn load(path: &Path) -> Result<Self> {

@@ -210,6 +210,7 @@ impl Replica {
         let (store, object) = (self.store.clone(), object.clone());
         let install = move || {
             if let Some(content) = content {
+                store.create_bucket(object.path.split('/').next().unwrap_or_default())?;
                 store.commit_object(
                     &object.path,
                     store.stage_file(&content)?,

@@ -1,0 +1,157 @@
+"""Emulator replicas, and a benchmark whose parts are separate processes."""
+
+import contextlib
+import json
+import os
+import signal
+import subprocess
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import boto3
+import pytest
+import requests
+from harness.cluster import Cluster
+from harness.emulator import Emulator
+from harness.processes import BINARY, run_command, wait_until
+
+StartStore = Callable[[str], list[Emulator]]
+
+
+@pytest.fixture
+def start_store(tmp_path: Path) -> Iterator[StartStore]:
+    """Start a primary, a replica, and a replica that copies from the first one."""
+    with contextlib.ExitStack() as stack:
+
+        def start_emulator(name: str, *options: str) -> Emulator:
+            (tmp_path / name).mkdir(exist_ok=True)
+            emulator = Emulator(tmp_path / name, options=options)
+            stack.callback(emulator.stop)
+            return emulator
+
+        def start_emulators(prefix: str) -> list[Emulator]:
+            primary = start_emulator("primary", "--replicate", prefix)
+            parent = start_emulator("parent", "--primary", primary.url)
+            child = start_emulator("child", "--primary", primary.url, "--copy-from", parent.url)
+            return [primary, parent, child]
+
+        yield start_emulators
+
+
+def read_object(emulator: Emulator, path: str) -> requests.Response:
+    return requests.get(f"{emulator.url}/{path}", timeout=120)
+
+
+def write_object(emulator: Emulator, path: str, content: bytes) -> None:
+    requests.put(f"{emulator.url}/{path}", data=content, timeout=120).raise_for_status()
+
+
+def wait_for_copy(replica: Emulator, path: str) -> None:
+    url = f"{replica.url}/_control/replication/copy"
+    wait_until(lambda: requests.post(url, data=path, timeout=120).ok, f"a copy of {path}")
+
+
+def test_replica_serves_copies_with_the_primarys_metadata(
+    start_store: StartStore, tmp_path: Path
+) -> None:
+    primary, parent, child = start_store("lake/data/")
+    for size in (10, 1 << 20):
+        path, content = f"lake/data/{size}", os.urandom(size)
+        write_object(parent, path, content)
+        expected = read_object(primary, path).headers
+        wait_for_copy(child, path)
+        # A forwarded read would now return these bytes.
+        (tmp_path / "primary/s3" / path).write_bytes(bytes(size))
+        response = read_object(child, path)
+        assert (response.content, response.headers) == (content, expected)
+
+
+def test_forwarded_requests_keep_their_meaning(start_store: StartStore) -> None:
+    primary, _, child = start_store("lake/data/")
+    primary.send_control("PUT", "credentials", {"dummy": "dummy"})
+    client = boto3.client("s3", endpoint_url=child.url)
+    location = {"Bucket": "index", "Key": "a b/ü+%"}
+    etag = client.put_object(**location, Body=b"first", IfNoneMatch="*")["ETag"]
+    with pytest.raises(client.exceptions.ClientError, match="PreconditionFailed"):
+        client.put_object(**location, Body=b"second", IfNoneMatch="*")
+    head = client.head_object(**location)
+    assert (head["ETag"], head["ContentLength"]) == (etag, 5)
+    assert client.get_object(**location, Range="bytes=1-2")["Body"].read() == b"ir"
+    assert client.list_objects_v2(Bucket="index")["Contents"][0]["Key"] == location["Key"]
+    get_counts = [e.send_control("GET", "counters")["total"]["gets"] for e in (primary, child)]
+    assert get_counts == [0, 1]
+
+
+def test_reads_never_go_back_during_an_overwrite(start_store: StartStore) -> None:
+    emulators = start_store("lake/data/")
+    for index, writer in enumerate(emulators):
+        path = f"lake/data/{index}"
+        write_object(writer, path, b"1")
+        wait_for_copy(emulators[-1], path)
+        contents = []
+        with ThreadPoolExecutor() as executor:
+            write = executor.submit(write_object, writer, path, b"2")
+            while not write.done():
+                contents += [read_object(emulator, path).content for emulator in emulators]
+            write.result()
+        assert contents == sorted(contents)
+        assert {read_object(emulator, path).content for emulator in emulators} == {b"2"}
+
+
+def test_paused_replica_never_serves_a_deleted_object(start_store: StartStore) -> None:
+    primary, _, child = start_store("lake/data/")
+    write_object(primary, "lake/data/file", b"content")
+    wait_for_copy(child, "lake/data/file")
+    child.process.send_signal(signal.SIGSTOP)
+    requests.delete(f"{primary.url}/lake/data/file", timeout=120).raise_for_status()
+    # The replica cannot learn of the deletion, so only the end of its lease protects the reader.
+    primary.process.kill()
+    primary.process.wait()
+    child.process.send_signal(signal.SIGCONT)
+    with pytest.raises(requests.ConnectionError):
+        read_object(child, "lake/data/file")
+
+
+def test_benchmark_parts_merge_into_one_report(
+    start_store: StartStore, start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    part = ["bench", "main", "--listeners", "500", "--files-per-hour", "3600", "--part"]
+    run_command(*part, "generate", "--data-dir", tmp_path / "primary")
+    (tmp_path / "primary/store").rename(tmp_path / "primary/s3")
+    endpoint = start_store("ravel-lake/history/data/")[-1].url
+    catalog_uri = f"{endpoint}/_catalog"
+    paths = [tmp_path / name for name in ("commits", "first", "second")]
+    index = {"name": "history", "catalog": "lake", "table": "ravel.history"}
+    config = {
+        "index_store": "s3://index/prod",
+        "storage": {"endpoint": endpoint},
+        "catalogs": {"lake": {"type": "rest", "uri": catalog_uri}},
+        "indexes": [index | {"key_column": "listener_id", "order_column": "played_at"}],
+    }
+    options = ["--endpoint", endpoint, "--catalog-uri", catalog_uri, "--output", str(paths[0])]
+    with subprocess.Popen([BINARY, *part, "write", *options]) as writer:
+        try:
+            wait_until(paths[0].exists, "the first commits")
+            url = start_cluster(config).nodes[0].url
+            options = ["--url", url, "--rate", "50", "--warmup", "1s", "--duration", "3s"]
+            run_command(*part, "load", *options, "--output", paths[1])
+        finally:
+            writer.terminate()
+
+    # The second generator has as many lookups as the first, and each took 100 s.
+    document = json.loads(paths[1].read_text())
+    record = document["load_v1"]
+    counts = [sum(second.values()) for second in record["statistics"]["latencies_by_second"]]
+    record["statistics"]["latencies_by_second"] = [{"100000000": count} for count in counts]
+    paths[2].write_text(json.dumps(document))
+    report = json.loads(run_command(*part, "merge", "--json", "--input", *paths).stdout)
+    assert (report["generators"], report["offered_rate"], report["wrong_answers"]) == (2, 100, 0)
+    assert report["checked_answers"] == 2 * record["answers"]["checked"] > 0
+    assert [second["lookups"] for second in report["seconds"]] == [2 * count for count in counts]
+    assert report["p50_ms"] < report["p99_ms"] == 100_000
+
+    record["start_unix_ms"] += 60_000
+    paths[2].write_text(json.dumps(document))
+    result = run_command(*part, "merge", "--input", *paths, check=False)
+    assert result.returncode != 0 and "--start-at" in result.stderr
