@@ -6,6 +6,7 @@ import pytest
 pytest.register_assert_rewrite("harness")
 
 from harness.cluster import Cluster  # noqa: E402
+from harness.demo import run_demo  # noqa: E402
 from harness.emulator import Emulator  # noqa: E402
 from harness.lake import Lake  # noqa: E402
 
@@ -17,6 +18,12 @@ os.environ.update(
     # Many clusters run at once.
     TOKIO_WORKER_THREADS="2",
 )
+
+
+@pytest.fixture(scope="module")
+def demo():
+    with run_demo() as running_demo:
+        yield running_demo
 
 
 @pytest.fixture

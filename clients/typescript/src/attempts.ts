@@ -79,13 +79,14 @@ export class AttemptGroup {
     });
   }
 
-  #startAttempt(): void {
+  #startAttempt({ needsBudget = false } = {}): void {
     const attemptIndex = this.#triedNodes.length;
     if (attemptIndex >= this.dispatcher.settings.maxAttempts) return;
     const node = this.dispatcher.router.selectNode(this.preferredNodes, this.#triedNodes);
     // A second connection to a load balancer may reach another node, so one duplicate can help.
     const duplicates = [...this.#pending.keys()].filter((attempt) => attempt.node === node);
     if (duplicates.length > (node.expectedId === undefined ? 1 : 0)) return;
+    if (needsBudget && !this.dispatcher.spendBudget()) return;
     const attempt = { node, responseCount: node.responseCount, controller: new AbortController() };
     const outcome = this.dispatcher
       .runAttempt(node, this.request, attemptIndex, attempt.controller.signal)
@@ -101,22 +102,20 @@ export class AttemptGroup {
     const attempts = [...this.#pending.keys()];
     const areAllSilent = attempts.every(isNodeSilent);
     for (const attempt of attempts) attempt.responseCount = attempt.node.responseCount;
-    if (areAllSilent || (attempts.length === 1 && this.dispatcher.spendBudget())) {
-      this.#startAttempt();
-    }
+    if (areAllSilent || attempts.length === 1) this.#startAttempt({ needsBudget: !areAllSilent });
   }
 
   #handleFailure(error: unknown): void {
     if (error instanceof RefusedError && error.status >= 500) {
       this.#lastError = error;
-      if (error.code === "overloaded" && !this.dispatcher.spendBudget()) return;
+      this.#startAttempt({ needsBudget: error.code === "overloaded" });
     } else if (error instanceof UnavailableError) {
       // A refusal says more than a connection failure.
       if (!(this.#lastError instanceof RefusedError)) this.#lastError = error;
+      this.#startAttempt();
     } else {
       throw error;
     }
-    this.#startAttempt();
   }
 
   #markSilentNodes(winner: Attempt): void {

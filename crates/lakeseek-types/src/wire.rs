@@ -183,6 +183,8 @@ pub struct BatchResponse {
     pub row_count: u64,
     /// In the order of the request's `keys`.
     pub results: Vec<BatchResult>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub explain: Option<Explain>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

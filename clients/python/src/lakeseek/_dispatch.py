@@ -169,7 +169,7 @@ class AttemptGroup:
         for task in self._pending:
             task.cancel()
 
-    def _start_attempt(self) -> None:
+    def _start_attempt(self, needs_budget: bool = False) -> None:
         dispatcher = self._dispatcher
         if len(self._tried_nodes) >= dispatcher.settings.max_attempts:
             return
@@ -177,6 +177,8 @@ class AttemptGroup:
         # A second connection to a load balancer may reach another node, so one duplicate can help.
         duplicate_count = sum(attempt.node is node for attempt in self._pending.values())
         if duplicate_count > (1 if node.expected_id is None else 0):
+            return
+        if needs_budget and not dispatcher.spend_budget():
             return
         coroutine = dispatcher.run_attempt(node, self._request, len(self._tried_nodes))
         self._pending[asyncio.create_task(coroutine)] = Attempt(node, node.response_count)
@@ -186,18 +188,18 @@ class AttemptGroup:
         are_all_silent = all(attempt.is_node_silent() for attempt in self._pending.values())
         for attempt in self._pending.values():
             attempt.response_count = attempt.node.response_count
-        if are_all_silent or (len(self._pending) == 1 and self._dispatcher.spend_budget()):
-            self._start_attempt()
+        if are_all_silent or len(self._pending) == 1:
+            self._start_attempt(needs_budget=not are_all_silent)
 
     def _handle_failure(self, error: LakeseekError) -> None:
         if isinstance(error, RefusedError):
             if error.status < 500:
                 raise error
             self._last_error = error
-            if error.code == "overloaded" and not self._dispatcher.spend_budget():
-                return
+            self._start_attempt(needs_budget=error.code == "overloaded")
+            return
         # A refusal says more than a connection failure.
-        elif not isinstance(self._last_error, RefusedError):
+        if not isinstance(self._last_error, RefusedError):
             self._last_error = error
         self._start_attempt()
 

@@ -1,0 +1,36 @@
+/** Runs one client call per JSON line on standard input, for tests/test_clients.py. */
+
+import process from "node:process";
+import { createInterface } from "node:readline";
+
+import { Table } from "apache-arrow";
+
+import { Client } from "../dist/index.js";
+import { hashKey } from "../dist/keys.js";
+
+const client = new Client(...JSON.parse(process.argv[2]));
+
+function reviveValue(name, value) {
+  if (name === "signal") return globalThis.AbortSignal.timeout(value);
+  return value?.bigint ? BigInt(value.bigint) : value;
+}
+
+function replaceValue(_name, value) {
+  if (value instanceof Table) return value.toArray();
+  return typeof value === "bigint" ? value.toString() : value;
+}
+
+async function runCall([method, ...parameters]) {
+  try {
+    if (method === "hashKey") return { result: hashKey(...parameters) ?? null };
+    return { result: (await client[method](...parameters)) ?? null };
+  } catch ({ name, message, status, code }) {
+    return { error: { name, message, status, code } };
+  }
+}
+
+for await (const line of createInterface({ input: process.stdin })) {
+  const reply = await runCall(JSON.parse(line, reviveValue));
+  process.stdout.write(`${JSON.stringify(reply, replaceValue)}\n`);
+}
+await client.close();

@@ -1,0 +1,113 @@
+"""One interface over the Python and TypeScript clients, so that both pass the same tests."""
+
+import json
+import re
+import subprocess
+from dataclasses import dataclass
+
+import lakeseek
+from lakeseek._keys import hash_key
+
+from harness.processes import REPOSITORY
+
+TYPESCRIPT_DIRECTORY = REPOSITORY / "clients/typescript"
+ERROR_TYPES = {
+    "UnavailableError": lakeseek.UnavailableError,
+    "InvalidResponseError": lakeseek.InvalidResponseError,
+    "TypeError": TypeError,
+    "TimeoutError": TimeoutError,
+}
+
+
+@dataclass
+class Answer:
+    snapshot_id: int
+    node_url: str
+    next_cursor: str | None
+    plays: list[tuple[int, int]]
+
+
+def list_plays(rows):
+    return [(int(row["listener_id"]), row["ms_played"]) for row in rows]
+
+
+def convert_to_camel_case(name):
+    return re.sub("_(.?)", lambda match: match[1].upper(), name)
+
+
+class PythonDriver:
+    def __init__(self, urls, **options):
+        self.client = lakeseek.Client(urls, **options)
+        self.close = self.client.close
+        self.hash_key = hash_key
+
+    def call_method(self, method, *arguments, **options):
+        return self.convert_result(getattr(self.client, method)(*arguments, **options))
+
+    def convert_result(self, result):
+        match result:
+            case list():
+                return [self.convert_result(element) for element in result]
+            case lakeseek.Rows(snapshot, _, node_url, cursor):
+                return Answer(snapshot.snapshot_id, node_url, cursor, list_plays(result.to_dicts()))
+            case lakeseek.Summary():
+                return result.row_count, result.min, result.max, result.sums
+        return result
+
+
+class TypeScriptDriver:
+    renamed_methods = {}
+
+    def __init__(self, urls, ca_file=None, **options):
+        options |= {"ca": ca_file.read_text()} if ca_file else {}
+        arguments = json.dumps([urls, self.convert_options(options)])
+        self.process = subprocess.Popen(
+            ["node", TYPESCRIPT_DIRECTORY / "test/driver.js", arguments],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            text=True,
+        )
+
+    def close(self):
+        self.process.communicate(timeout=120)
+        assert self.process.returncode == 0
+
+    def hash_key(self, key_type, text):
+        return self.call_method("hash_key", key_type, text)
+
+    def call_method(self, method, *arguments, **options):
+        name = convert_to_camel_case(self.renamed_methods.get(method, method))
+        call = [name, *self.convert_integers(list(arguments)), self.convert_options(options)]
+        print(json.dumps(call), file=self.process.stdin, flush=True)
+        match json.loads(self.process.stdout.readline()):
+            case {"error": {"name": "RefusedError"} as error}:
+                raise lakeseek.RefusedError(error["status"], error["code"], error["message"])
+            case {"error": error}:
+                raise ERROR_TYPES.get(error["name"], RuntimeError)(error["message"])
+            case reply:
+                return self.convert_result(reply["result"])
+
+    def convert_options(self, options):
+        return {convert_to_camel_case(name): value for name, value in options.items()}
+
+    def convert_integers(self, value):
+        if isinstance(value, list):
+            return [self.convert_integers(element) for element in value]
+        return {"bigint": str(value)} if isinstance(value, int) else value
+
+    def convert_result(self, result):
+        match result:
+            case list():
+                return [self.convert_result(element) for element in result]
+            case {"table": rows} | {"rows": rows}:
+                snapshot_id = int(result["snapshot"]["snapshotId"])
+                return Answer(
+                    snapshot_id, result["nodeUrl"], result["nextCursor"], list_plays(rows)
+                )
+            case {"rowCount": row_count}:
+                return row_count, result["min"], result["max"], result["sums"]
+        return result
+
+
+class TypeScriptJsonDriver(TypeScriptDriver):
+    renamed_methods = {f"get_{noun}": f"get_json_{noun}" for noun in ("rows", "page", "batch")}

@@ -1,0 +1,99 @@
+"""`lakeseek mcp`, through the official MCP client."""
+
+import json
+
+import mcp
+import pytest
+from harness.lake import HISTORY_INDEX, Lake, generate_history
+from harness.processes import BINARY, run_command
+
+TOKEN = "assistant-0123456789abcdef"
+
+pytestmark = pytest.mark.anyio
+
+
+@pytest.fixture
+def anyio_backend():
+    return "asyncio"
+
+
+@pytest.fixture
+def node(tmp_path, start_cluster):
+    lake = Lake(tmp_path)
+    lake.create_table().append(generate_history(1))
+    config = lake.build_config(sum_columns=["ms_played"])
+    config["indexes"].append(HISTORY_INDEX | {"name": "unordered"})
+    del config["indexes"][1]["order_column"]
+    config["auth"] = {"tokens": [{"name": "assistant", "token": TOKEN, "indexes": ["*"]}]}
+    [node] = start_cluster(config).nodes
+    node.token = TOKEN
+    return node
+
+
+def create_client(node, *arguments, token=TOKEN):
+    environment = {"LAKESEEK_URL": node.url, "LAKESEEK_TOKEN": token, "TOKIO_WORKER_THREADS": "2"}
+    return mcp.Client(
+        mcp.StdioServerParameters(command=str(BINARY), args=["mcp", *arguments], env=environment)
+    )
+
+
+async def get_result(client, tool, **arguments):
+    result = await client.call_tool(tool, arguments)
+    assert not result.is_error, result.content
+    assert json.loads(result.content[0].text) == result.structured_content
+    return result.structured_content
+
+
+async def get_error(client, tool, **arguments):
+    result = await client.call_tool(tool, arguments)
+    assert result.is_error
+    return result.content[0].text
+
+
+async def test_tools_return_the_same_answers_as_http(node):
+    async with create_client(node, "--max-rows", "40") as client:
+        tools = {tool.name: tool for tool in (await client.list_tools()).tools}
+        assert set(tools) == {"list_indexes", "get_rows", "get_summary"}
+        assert all(tool.annotations.read_only_hint and tool.description for tool in tools.values())
+        assert {"key", "from", "cursor"} <= set(tools["get_rows"].input_schema["properties"])
+        history, unordered = (await get_result(client, "list_indexes"))["indexes"]
+        assert (history["order_column"], unordered["order_column"]) == ("played_at", None)
+
+        selection = {"index": "history", "key": "7", "from": "2019-02-01"}
+        arguments = selection | {"columns": ["played_at"], "descending": True, "limit": 1000}
+        pages = [await get_result(client, "get_rows", **arguments)]
+        while cursor := pages[-1]["next_cursor"]:
+            pages.append(await get_result(client, "get_rows", cursor=cursor, **arguments))
+        expected = node.get_rows(order="desc", **selection)["rows"]
+        assert len(pages) > 1
+        assert [row for page in pages for row in page["rows"]] == [
+            {"played_at": row["played_at"]} for row in expected
+        ]
+        summary = await get_result(client, "get_summary", **selection)
+        assert summary["sums"] == {"ms_played": str(sum(row["ms_played"] for row in expected))}
+        assert (await get_result(client, "get_rows", index="unordered", key="99"))["rows"] == []
+
+
+async def test_refusals_are_tool_errors(node):
+    async with create_client(node, "--max-rows", "40") as client:
+        for arguments, message in [
+            ({"key": "7"}, "index is required"),
+            ({"index": "history"}, "key is required"),
+            ({"index": "history", "key": "Rashida"}, "integer"),
+            ({"index": "history", "key": "7", "since": "2019-03-01"}, "since"),
+            ({"index": "missing", "key": "7"}, "unknown_index"),
+            ({"index": "unordered", "key": "7"}, "--max-rows is 40"),
+        ]:
+            assert message in await get_error(client, "get_rows", **arguments)
+    async with create_client(node, token="incorrect") as client:
+        assert "unauthenticated" in await get_error(client, "list_indexes")
+
+
+async def test_fixed_key_excludes_other_keys_and_indexes(node):
+    async with create_client(node, "--index", "history", "--key", "7") as client:
+        assert (await get_result(client, "get_rows"))["rows"] == node.get_rows(7)["rows"]
+        assert len((await get_result(client, "list_indexes"))["indexes"]) == 1
+        for tool in "get_rows", "get_summary":
+            assert "limited to one key" in await get_error(client, tool, key="8")
+            assert "expected one of" in await get_error(client, tool, index="unordered")
+    assert "--index" in run_command("mcp", "--url", node.url, "--key", 7, check=False).stderr
