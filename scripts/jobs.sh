@@ -1,0 +1,31 @@
+# shellcheck shell=bash
+# Runs commands concurrently, and prints the output of each in one piece.
+
+job_names=()
+job_ids=()
+job_log_directory=target/logs
+
+# Usage: start_job NAME COMMAND...
+start_job() {
+    mkdir -p "$job_log_directory"
+    echo "Started $1; its log is $job_log_directory/$1.log"
+    (TIMEFORMAT="$1 took %0R s" && time "${@:2}") >"$job_log_directory/$1.log" 2>&1 &
+    job_names+=("$1")
+    job_ids+=($!)
+}
+
+# Waits for all started jobs, and fails if any of them failed.
+wait_for_jobs() {
+    local index failed_names=""
+    for index in "${!job_ids[@]}"; do
+        wait "${job_ids[index]}" || failed_names+=" ${job_names[index]}"
+        echo "==== ${job_names[index]}"
+        cat "$job_log_directory/${job_names[index]}.log"
+    done
+    job_names=()
+    job_ids=()
+    if [[ -n $failed_names ]]; then
+        echo "FAILED:$failed_names" >&2
+        return 1
+    fi
+}
