@@ -4,17 +4,14 @@
 //! The baselines are decompressing every fetched page, and the ordinary reader with its footer and
 //! page index cached, which also checks every answer.
 
-use std::error::Error;
-use std::hint::black_box;
-use std::ops::Range;
+mod support;
+
 use std::sync::Arc;
 use std::time::Instant;
 
 use arrow::array::RecordBatch;
-use arrow::compute::{concat_batches, partition};
 use bytes::Bytes;
-use lakeseek_parquet::{FileScanner, RowDecoder};
-use lakeseek_types::{Location, RowSet};
+use lakeseek_parquet::FileScanner;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
@@ -22,22 +19,12 @@ use parquet::basic::Compression;
 use parquet::column::page::Page;
 use parquet::file::metadata::{ColumnChunkMetaData, PageIndexPolicy};
 use parquet::file::reader::SerializedPageReader;
-use rand::prelude::*;
+use support::{Lookup, Result, sample_lookups, time_lookups};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const PASS_COUNT: usize = 7;
-
-type Result<T> = std::result::Result<T, Box<dyn Error>>;
-
-struct Lookup {
-    group_index: usize,
-    group_rows: Range<usize>,
-    location: Location,
-    rows: RowSet,
-    buffers: Vec<Bytes>,
-}
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
@@ -68,42 +55,6 @@ async fn measure_scan(file: &Bytes) -> Result<()> {
     }
     print_samples("scan of 2 columns, MB/s", samples);
     Ok(())
-}
-
-async fn sample_lookups(
-    file: &Bytes,
-    scanner: &FileScanner,
-    decoder: &RowDecoder,
-) -> Result<Vec<Lookup>> {
-    let mut scan = scanner.scan(&[0])?;
-    let (mut lookups, mut group_index) = (Vec::new(), 0);
-    while let Some(group) = scan.next_row_group().await? {
-        let batches = group.batches.collect::<std::result::Result<Vec<_>, _>>()?;
-        let keys = concat_batches(&batches[0].schema(), &batches)?;
-        for group_rows in partition(keys.columns())?.ranges() {
-            let first_row = group.location.first_row() + group_rows.start as u64;
-            let rows = RowSet::from(first_row..first_row + group_rows.len() as u64);
-            lookups.push(Lookup {
-                group_index,
-                group_rows,
-                location: group.location.clone(),
-                rows,
-                buffers: Vec::new(),
-            });
-        }
-        group_index += 1;
-    }
-    lookups.shuffle(&mut StdRng::seed_from_u64(0));
-    lookups.truncate(group_index.clamp(100, 3000));
-    for lookup in &mut lookups {
-        let ranges = decoder
-            .list_ranges(&lookup.location, &lookup.rows)
-            .into_iter();
-        lookup.buffers = ranges
-            .map(|range| file.slice(range.offset as usize..range.end() as usize))
-            .collect();
-    }
-    Ok(lookups)
 }
 
 /// Returns the compressed part of each page in a lookup's buffers.
@@ -152,27 +103,6 @@ fn read_with_library(
         .ok_or("the ordinary reader returned no batch")??)
 }
 
-/// Returns the mean microseconds of `operation`. As in a server, computing the checksum brings a
-/// lookup's bytes into the CPU cache first.
-fn time_lookups<T>(
-    lookups: &[Lookup],
-    mut operation: impl FnMut(usize) -> Result<T>,
-) -> Result<f64> {
-    let mut total_seconds = 0.0;
-    for (index, lookup) in lookups.iter().enumerate() {
-        black_box(
-            lookup
-                .buffers
-                .iter()
-                .fold(0, |checksum, bytes| checksum ^ crc32fast::hash(bytes)),
-        );
-        let start = Instant::now();
-        black_box(operation(index)?);
-        total_seconds += start.elapsed().as_secs_f64();
-    }
-    Ok(total_seconds * 1e6 / lookups.len() as f64)
-}
-
 async fn measure_lookups(file: &Bytes) -> Result<()> {
     let scanner = FileScanner::open(file.clone(), None).await?;
     let decoder = scanner
@@ -198,11 +128,21 @@ async fn measure_lookups(file: &Bytes) -> Result<()> {
         } = &lookups[index];
         Ok(decoder.decode(location, rows, buffers)?)
     };
-    let codec = metadata.metadata().row_group(0).column(0).compression();
+    let chunks = metadata.metadata().row_group(0).columns().iter();
+    let codec = chunks
+        .map(|chunk| chunk.compression())
+        .find(|&codec| codec != Compression::UNCOMPRESSED)
+        .ok_or("no column is compressed")?;
     let (mut context, mut output) = (zstd::bulk::Decompressor::new()?, vec![0; 128 << 20]);
     let mut decompress_pages = |index: usize| -> Result<()> {
         for body in &bodies[index] {
             match codec {
+                // The clustered writer leaves some columns uncompressed.
+                Compression::ZSTD(_)
+                    if !body.starts_with(&zstd::zstd_safe::MAGICNUMBER.to_le_bytes()) =>
+                {
+                    0
+                }
                 Compression::ZSTD(_) => context.decompress_to_buffer(body, &mut output[..])?,
                 Compression::SNAPPY => snap::raw::Decoder::new().decompress(body, &mut output)?,
                 _ => return Err(format!("expected zstd or Snappy, found {codec}").into()),

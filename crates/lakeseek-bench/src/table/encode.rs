@@ -4,7 +4,7 @@ use std::io::Write;
 
 use anyhow::Result;
 use lakeseek_parquet::writer::{
-    ClusteredWriter, ColumnEncoding, Compression, FileSummary, WriterOptions, ZstdLevel,
+    ClusteredWriter, Compression, FileSummary, WriterOptions, ZstdLevel,
 };
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
@@ -62,7 +62,6 @@ fn build_clustered_options() -> WriterOptions {
         Column::ListenerId.get_name(),
         Some(Column::PlayedAt.get_name()),
     )
-    .with_encoding(Column::MsPlayed.get_name(), ColumnEncoding::Delta)
 }
 
 fn build_stock_options() -> Result<ArrowWriterOptions> {

@@ -5,6 +5,7 @@ mod boundaries;
 mod encoder;
 mod options;
 mod summary;
+mod tuning;
 
 use std::io::Write;
 
@@ -17,7 +18,7 @@ use parquet::file::writer::SerializedFileWriter;
 
 use boundaries::{BoundaryPlanner, RowLimits};
 use encoder::{EncodedRowGroup, RowGroupEncoder};
-pub use options::{ColumnEncoding, ColumnOptions, WriterOptions};
+pub use options::{ColumnEncoding, ColumnOptions, DecompressionCharge, WriterOptions};
 pub use parquet::basic::{Compression, ZstdLevel};
 pub use summary::{ColumnSummary, FileSummary};
 
@@ -29,6 +30,12 @@ const RESERVED_ROW_GROUPS: usize = 2048;
 const SAMPLE_ROWS: usize = 512;
 /// The weight that the size estimate keeps of earlier row groups when it adds one.
 const ESTIMATE_DECAY: f64 = 0.8;
+/// Column formats are chosen again after this many row groups, in case the data has changed.
+const TUNING_INTERVAL_ROW_GROUPS: usize = 256;
+const TUNING_SAMPLE_COUNT: usize = 4;
+/// Row groups have their full size if at most this many average keys fill one.
+const FULL_SIZE_KEY_COUNT: f64 = 4.0;
+const MIN_SIZE_SCALE: f64 = 1.0 / 3.0;
 
 #[derive(Debug, thiserror::Error)]
 pub enum WriteError {
@@ -55,13 +62,15 @@ pub struct ClusteredWriter<W: Write + Send> {
     planner: BoundaryPlanner,
     schema: SchemaRef,
     key_index: usize,
-    row_group_bytes: usize,
-    key_split_factor: usize,
+    options: WriterOptions,
     buffered_batches: Vec<RecordBatch>,
     buffered_rows: usize,
     /// Decaying sums over the encoded row groups.
     recent_rows: f64,
     recent_bytes: f64,
+    /// Totals over all flushes, for the mean row count of a key.
+    observed_rows: usize,
+    observed_keys: usize,
 }
 
 impl<W: Write + Send> ClusteredWriter<W> {
@@ -69,19 +78,20 @@ impl<W: Write + Send> ClusteredWriter<W> {
     pub fn new(output: W, schema: SchemaRef, options: &WriterOptions) -> Result<Self, WriteError> {
         options.check_column_names(&schema)?;
         let key_index = schema.index_of(&options.key_column)?;
-        let (encoder, file) = RowGroupEncoder::start_file(output, schema.clone(), options)?;
+        let (encoder, file) = RowGroupEncoder::start_file(output, &schema, options)?;
         Ok(Self {
             file,
             encoder,
             planner: BoundaryPlanner::default(),
             schema,
             key_index,
-            row_group_bytes: options.row_group_bytes,
-            key_split_factor: options.key_split_factor.max(1),
+            options: options.clone(),
             buffered_batches: Vec::new(),
             buffered_rows: 0,
             recent_rows: 0.0,
             recent_bytes: 0.0,
+            observed_rows: 0,
+            observed_keys: 0,
         })
     }
 
@@ -116,6 +126,8 @@ impl<W: Write + Send> ClusteredWriter<W> {
     fn flush_row_groups(&mut self, is_end_of_input: bool) -> Result<(), WriteError> {
         let rows = concat_batches(&self.schema, &self.buffered_batches)?;
         let key_runs = partition(std::slice::from_ref(rows.column(self.key_index)))?.ranges();
+        self.observed_rows += rows.num_rows();
+        self.observed_keys += key_runs.len();
         let mut start = 0;
         while start < rows.num_rows() {
             let Some(limits) = self.compute_limits() else {
@@ -125,6 +137,13 @@ impl<W: Write + Send> ClusteredWriter<W> {
             if !is_end_of_input && rows.num_rows() - start < limits.lookahead_rows() {
                 break;
             }
+            let row_group_count = self.file.flushed_row_groups().len();
+            if row_group_count.is_multiple_of(TUNING_INTERVAL_ROW_GROUPS) {
+                self.tune_formats(
+                    &rows.slice(start, rows.num_rows() - start),
+                    limits.target_rows,
+                )?;
+            }
             let end = self.planner.find_end(&key_runs, start, limits);
             self.encode_and_measure(&rows.slice(start, end - start))?
                 .append_to(&mut self.file)?;
@@ -133,6 +152,37 @@ impl<W: Write + Send> ClusteredWriter<W> {
         self.buffered_rows = rows.num_rows() - start;
         self.buffered_batches = vec![rows.slice(start, self.buffered_rows)];
         Ok(())
+    }
+
+    /// Chooses column formats from the first row groups of `rows`.
+    fn tune_formats(&mut self, rows: &RecordBatch, target_rows: usize) -> Result<(), WriteError> {
+        let samples: Vec<_> = (0..rows.num_rows())
+            .step_by(target_rows)
+            .take(TUNING_SAMPLE_COUNT)
+            .map(|start| rows.slice(start, target_rows.min(rows.num_rows() - start)))
+            .collect();
+        let has_row_groups = !self.file.flushed_row_groups().is_empty();
+        let previous_formats = has_row_groups.then(|| self.encoder.get_formats().to_vec());
+        let formats = tuning::choose_formats(
+            &mut self.encoder,
+            &self.options,
+            &samples,
+            previous_formats.as_deref(),
+        )?;
+        self.encoder.set_formats(&self.options, formats)
+    }
+
+    /// A row group's fixed storage cost is shared by its keys, and its read cost is proportional to
+    /// its size. Their sum is least at a size proportional to the square root of a key's size.
+    fn compute_size_scale(&self) -> f64 {
+        if !self.options.scales_with_key_size {
+            return 1.0;
+        }
+        let key_rows = self.observed_rows as f64 / self.observed_keys as f64;
+        let key_bytes = key_rows * self.recent_bytes / self.recent_rows;
+        (FULL_SIZE_KEY_COUNT * key_bytes / self.options.row_group_bytes as f64)
+            .sqrt()
+            .clamp(MIN_SIZE_SCALE, 1.0)
     }
 
     fn encode_and_measure(&mut self, rows: &RecordBatch) -> Result<EncodedRowGroup, WriteError> {
@@ -152,11 +202,11 @@ impl<W: Write + Send> ClusteredWriter<W> {
         let growth = (RESERVED_ROW_GROUPS as f64 / remaining_ordinals as f64)
             .max(1.0)
             .powi(2);
-        let target_bytes = self.row_group_bytes as f64 * growth;
+        let target_bytes = self.options.row_group_bytes as f64 * self.compute_size_scale() * growth;
         let target_rows = ((target_bytes * self.recent_rows / self.recent_bytes) as usize).max(1);
         Some(RowLimits {
             target_rows,
-            max_key_rows: target_rows.saturating_mul(self.key_split_factor),
+            max_key_rows: target_rows.saturating_mul(self.options.key_split_factor.max(1)),
         })
     }
 }

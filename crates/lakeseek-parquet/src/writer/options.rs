@@ -8,6 +8,7 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
 
 use super::WriteError;
+use super::encoder::LeafFormat;
 
 const DEFAULT_ZSTD_LEVEL: i32 = 3;
 
@@ -27,13 +28,28 @@ pub enum ColumnEncoding {
 /// Overrides for one top-level column. They apply to all of its leaves.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct ColumnOptions {
-    /// Defaults to `Delta` for the order column and `Dictionary` for the others.
+    /// By default, the writer chooses the cheapest encoding of each leaf from samples.
     pub encoding: Option<ColumnEncoding>,
-    /// Defaults to [`WriterOptions::compression`].
+    /// Defaults to the cheaper of [`WriterOptions::compression`] and no compression.
     pub compression: Option<Compression>,
     /// Whether row groups store bounds and null counts. Defaults to true for the key and order
     /// columns only, because statistics enlarge a footer that has thousands of row groups.
     pub statistics: Option<bool>,
+}
+
+/// The bytes that zstd must save on a page to justify the CPU time of decompressing it.
+#[derive(Clone, Copy, Debug)]
+pub struct DecompressionCharge {
+    /// For building the page's entropy tables.
+    pub bytes_per_page: f64,
+    /// For decoding, as a fraction of the uncompressed size.
+    pub size_fraction: f64,
+}
+
+impl DecompressionCharge {
+    pub(super) fn compute_bytes(self, page_bytes: usize) -> f64 {
+        self.bytes_per_page + self.size_fraction * page_bytes as f64
+    }
 }
 
 /// The layout of a clustered file. Sizes are compressed sizes, estimated from earlier row groups.
@@ -43,25 +59,39 @@ pub struct WriterOptions {
     pub order_column: Option<String>,
     /// A row group ends at the key boundary nearest to this size.
     pub row_group_bytes: usize,
+    /// Whether files with small keys get smaller row groups, down to a third of `row_group_bytes`.
+    /// Such files account for few of a table's bytes but as many of its reads as the others.
+    pub scales_with_key_size: bool,
     /// A key larger than this many row groups is split into row groups of `row_group_bytes`, so
     /// that a lookup of a time range reads only a part of it.
     pub key_split_factor: usize,
     pub compression: Compression,
+    pub decompression_charge: DecompressionCharge,
+    /// Whether the writer may choose the delta and byte-stream-split encodings. Set it to false for
+    /// readers that support only plain and dictionary pages.
+    pub allows_version_2_encodings: bool,
     /// Overrides by top-level column name.
     pub columns: BTreeMap<String, ColumnOptions>,
 }
 
 impl WriterOptions {
-    /// The recommended layout: zstd row groups of 16 KiB, with keys above 64 KiB split.
+    /// The recommended layout: row groups of 8 to 24 KiB, with keys above 96 KiB split, and zstd
+    /// where it saves enough. `journal/table-layout.md` has the measurements.
     pub fn new(key_column: &str, order_column: Option<&str>) -> Self {
         Self {
             key_column: key_column.to_owned(),
             order_column: order_column.map(str::to_owned),
-            row_group_bytes: 16 * 1024,
+            row_group_bytes: 24 * 1024,
+            scales_with_key_size: true,
             key_split_factor: 4,
             compression: Compression::ZSTD(
                 ZstdLevel::try_new(DEFAULT_ZSTD_LEVEL).unwrap_or_default(),
             ),
+            decompression_charge: DecompressionCharge {
+                bytes_per_page: 64.0,
+                size_fraction: 0.04,
+            },
+            allows_version_2_encodings: true,
             columns: BTreeMap::new(),
         }
     }
@@ -79,10 +109,31 @@ impl WriterOptions {
         Ok(())
     }
 
-    pub(super) fn get_compression(&self, leaf: &ColumnDescriptor) -> Compression {
-        self.get_overrides(leaf)
-            .compression
-            .unwrap_or(self.compression)
+    /// Returns the formats to choose from, at least one. Automatic choices are limited to the
+    /// combinations of type and encoding that Parquet has specified since version 2.8.
+    pub(super) fn list_formats(&self, leaf: &ColumnDescriptor) -> Vec<LeafFormat> {
+        use ColumnEncoding::{ByteStreamSplit, Delta, Dictionary, Plain};
+        use PhysicalType::{BYTE_ARRAY, DOUBLE, FLOAT, INT32, INT64};
+        let overrides = self.get_overrides(leaf);
+        let encodings: &[_] = match (overrides.encoding, leaf.physical_type()) {
+            (Some(encoding), _) => &[encoding],
+            (None, _) if !self.allows_version_2_encodings => &[Dictionary, Plain],
+            (None, INT32 | INT64 | BYTE_ARRAY) => &[Dictionary, Plain, Delta],
+            (None, FLOAT | DOUBLE) => &[Dictionary, Plain, ByteStreamSplit],
+            (None, _) => &[Dictionary, Plain],
+        };
+        let compression = overrides.compression.unwrap_or(self.compression);
+        encodings
+            .iter()
+            .map(|&encoding| LeafFormat {
+                encoding,
+                compression,
+            })
+            .collect()
+    }
+
+    pub(super) fn may_skip_compression(&self, leaf: &ColumnDescriptor) -> bool {
+        self.get_overrides(leaf).compression.is_none()
     }
 
     fn get_overrides(&self, leaf: &ColumnDescriptor) -> ColumnOptions {
@@ -97,11 +148,12 @@ impl WriterOptions {
     pub(super) fn build_properties(
         &self,
         schema: &SchemaDescriptor,
+        formats: &[LeafFormat],
     ) -> Result<WriterProperties, WriteError> {
         let mut builder = WriterProperties::builder()
             .set_statistics_enabled(EnabledStatistics::None)
             .set_offset_index_disabled(true);
-        for leaf in schema.columns() {
+        for (leaf, format) in schema.columns().iter().zip(formats) {
             let path = leaf.path();
             let overrides = self.get_overrides(leaf);
             let is_key = get_root_name(leaf) == self.key_column;
@@ -110,16 +162,14 @@ impl WriterOptions {
                 builder =
                     builder.set_column_statistics_enabled(path.clone(), EnabledStatistics::Chunk);
             }
-            let compression = self.get_compression(leaf);
+            let LeafFormat {
+                encoding,
+                compression,
+            } = *format;
             if !matches!(compression, Compression::ZSTD(_)) {
                 builder = builder.set_column_compression(path.clone(), compression);
             }
-            let encoding = overrides
-                .encoding
-                .or(is_order.then_some(ColumnEncoding::Delta));
-            if let Some(encoding) =
-                encoding.filter(|&encoding| encoding != ColumnEncoding::Dictionary)
-            {
+            if encoding != ColumnEncoding::Dictionary {
                 builder = builder
                     .set_column_dictionary_enabled(path.clone(), false)
                     .set_column_encoding(path.clone(), resolve_encoding(encoding, leaf)?);
