@@ -34,9 +34,21 @@ pub(crate) struct EncodedEntry {
     rows: Range<usize>,
     /// Where the fields after the order bounds are.
     remainder: Range<usize>,
+    /// Where the last field starts, if it holds covering rows.
+    covering_start: Option<usize>,
+    /// Whether `remainder` lacks that field, which is then written as empty.
+    is_evicted: bool,
 }
 
 impl EncodedEntry {
+    /// Drops the covering rows, and returns whether there were any.
+    pub fn evict_covering_rows(&mut self) -> bool {
+        if let Some(start) = self.covering_start {
+            (self.remainder.end, self.is_evicted) = (start, true);
+        }
+        self.is_evicted
+    }
+
     /// Equals the `get_sort_key` of the decoded entry.
     pub fn get_sort_key(&self) -> (i64, FileId, u64) {
         (self.order_bounds.min, self.file_id, self.first_row)
@@ -118,6 +130,9 @@ impl EntryCodec {
         output.extend_from_slice(&buffer[entry.rows.clone()]);
         self.write_order_bounds(output, &entry.order_bounds);
         output.extend_from_slice(&buffer[entry.remainder.clone()]);
+        if entry.is_evicted {
+            output.write_bytes(&[]);
+        }
     }
 
     #[inline]
@@ -173,10 +188,13 @@ impl EntryCodec {
             }
             read_range_content(input, 0)?;
         }
+        let mut covering_start = None;
         if self.has_flag(HAS_BYTE_FIELDS) {
-            for _ in 0..3 {
+            for _ in 0..2 {
                 input.read_bytes()?;
             }
+            let offset = get_offset(input);
+            covering_start = (!input.read_bytes()?.is_empty()).then_some(offset);
         }
         Ok(EncodedEntry {
             file_id: self.file_id,
@@ -185,6 +203,8 @@ impl EntryCodec {
             flags: self.flags,
             rows,
             remainder: remainder_start..get_offset(input),
+            covering_start,
+            is_evicted: false,
         })
     }
 

@@ -123,6 +123,7 @@ impl BodyMerger<'_> {
         records: &[InputRecord],
         record_reference: &mut impl FnMut(usize, FileId),
     ) -> Result<Body<'a>> {
+        let first_covered_file_id = self.floor.map_or(0, |floor| floor.first_covered_file_id);
         let mut is_unchanged = records.len() == 1;
         for record in records {
             let mut input = Decoder(&bytes[record.body.clone()]);
@@ -134,7 +135,10 @@ impl BodyMerger<'_> {
                 |mut group| {
                     let mut codec = EntryCodec::default();
                     while !group.is_empty() {
-                        let entry = codec.read_encoded_entry(&mut group, bytes)?;
+                        let mut entry = codec.read_encoded_entry(&mut group, bytes)?;
+                        if entry.file_id < first_covered_file_id && entry.evict_covering_rows() {
+                            is_unchanged = false;
+                        }
                         if self
                             .floor
                             .is_none_or(|floor| floor.live_files.contains(entry.file_id))
@@ -198,6 +202,11 @@ impl BodyMerger<'_> {
 fn apply_floor(records: &mut KeyRecords, inputs: &[Segment], floor: Floor) -> Result<()> {
     let KeyRecords { entries, deletes } = records;
     entries.retain(|(_, stored)| floor.live_files.contains(stored.entry.file_id));
+    for (_, stored) in entries.iter_mut() {
+        stored
+            .entry
+            .evict_covering_rows(floor.first_covered_file_id);
+    }
     if deletes.is_empty() {
         return Ok(());
     }

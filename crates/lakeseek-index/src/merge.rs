@@ -34,6 +34,8 @@ pub struct Floor<'a> {
     pub version: Version,
     /// The ids of the files that are live at `version`.
     pub live_files: &'a dyn LiveFileSet,
+    /// Covering rows of files with a lower id are dropped.
+    pub first_covered_file_id: FileId,
     /// Whether the inputs hold every delta up to `version`, so that applied deletes can be dropped.
     pub is_full_merge: bool,
 }

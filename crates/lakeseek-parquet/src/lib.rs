@@ -10,6 +10,7 @@ mod encoding;
 mod error;
 mod format;
 mod layout;
+mod packed;
 mod scan;
 mod schema;
 pub mod writer;
@@ -17,6 +18,7 @@ pub mod writer;
 pub use decode::RowDecoder;
 pub use error::{DecodeError, ScanError, SourceError};
 pub use format::footer::RowGroupInfo;
+pub use packed::RowPacker;
 pub use scan::{
     BatchReader, Batches, ByteSource, FileScanner, MAX_SMALL_ROW_GROUP_BYTES, RowGroupScan,
     ScannedRowGroup, StorageSource,

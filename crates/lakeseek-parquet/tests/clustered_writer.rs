@@ -13,6 +13,7 @@ use lakeseek_parquet::writer::{
     ClusteredWriter, ColumnEncoding, ColumnSummary, Compression, FileSummary, WriterOptions,
 };
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use parquet::basic::Encoding;
 use parquet::file::metadata::ParquetMetaData;
 use proptest::prelude::*;
 
@@ -112,17 +113,58 @@ proptest! {
 #[test]
 fn row_groups_are_near_the_target_size() {
     let options = WriterOptions::new("key", Some("time"));
-    for key_row_counts in [vec![25; 2000], vec![50_000]] {
+    for (key_row_counts, expected_bytes) in [
+        (vec![25; 2000], 7_000..10_000),
+        (vec![50_000], 20_000..30_000),
+    ] {
         let (_, metadata) = write_and_verify(&generate_rows(&key_row_counts), 777, &options);
         assert!(metadata.num_row_groups() > 10);
         for row_group in metadata.row_groups().iter().rev().skip(1) {
             assert!(
-                (13_000..20_000).contains(&row_group.compressed_size()),
+                expected_bytes.contains(&row_group.compressed_size()),
                 "{}",
                 row_group.compressed_size()
             );
             assert!(key_row_counts.len() == 1 || row_group.num_rows() % 25 == 0);
         }
+    }
+}
+
+#[test]
+fn column_formats_follow_the_data() {
+    // The text is null in the first half, so the formats must be chosen again for the second.
+    let rows = 0..200_000_i64;
+    let format_text = |row| (row >= 100_000).then(|| format!("{row}{}", "-padding".repeat(8)));
+    let rows = RecordBatch::try_from_iter([
+        (
+            "key",
+            Arc::new(Int64Array::from_iter_values(
+                rows.clone().map(|row| row * row),
+            )) as ArrayRef,
+        ),
+        (
+            "text",
+            Arc::new(StringArray::from_iter(rows.map(format_text))),
+        ),
+    ])
+    .unwrap();
+    for allows_version_2_encodings in [true, false] {
+        let options = WriterOptions {
+            row_group_bytes: 1_000,
+            allows_version_2_encodings,
+            ..WriterOptions::new("key", None)
+        };
+        let (_, metadata) = write_and_verify(&rows, 8192, &options);
+        let [first, .., last] = metadata.row_groups() else {
+            panic!("expected several row groups");
+        };
+        assert_eq!(first.column(1).compression(), Compression::UNCOMPRESSED);
+        assert!(matches!(last.column(1).compression(), Compression::ZSTD(_)));
+        let is_delta = first
+            .column(0)
+            .encodings()
+            .any(|encoding| encoding == Encoding::DELTA_BINARY_PACKED);
+        assert_eq!(is_delta, allows_version_2_encodings);
     }
 }
 

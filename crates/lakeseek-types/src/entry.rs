@@ -45,6 +45,13 @@ pub struct Entry {
 }
 
 impl Entry {
+    /// Drops `covering_rows` if the file's id is below `first_covered_file_id`.
+    pub fn evict_covering_rows(&mut self, first_covered_file_id: FileId) {
+        if self.file_id < first_covered_file_id {
+            self.covering_rows = Bytes::new();
+        }
+    }
+
     /// Removes `deleted`, and with it the covering values that counted any of those rows.
     /// The caller drops an entry that has no rows left.
     pub fn remove_rows(&mut self, deleted: &RowSet) {

@@ -294,6 +294,9 @@ pub struct IndexStatus {
     pub schema: Vec<ColumnInfo>,
     pub file_count: u64,
     pub table_bytes: u64,
+    /// An upper bound of the bytes of rows that lookups can take from the index.
+    #[serde(default)]
+    pub covering_bytes: u64,
     pub shard_count: u64,
     pub segments: SegmentStatus,
     /// Progress of a backfill or a large commit.

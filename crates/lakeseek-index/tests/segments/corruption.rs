@@ -103,6 +103,7 @@ fn read_everything(bytes: Vec<u8>, model: &Model) -> Result<()> {
     let floor = Some(Floor {
         version,
         live_files,
+        first_covered_file_id: 0,
         is_full_merge: false,
     });
     merge_segments(

@@ -242,6 +242,7 @@ fn run_history(seed: u64) {
             let floor = rng.random_bool(0.4).then_some(Floor {
                 version: model.version,
                 live_files: &model.snapshot.live_files,
+                first_covered_file_id: 0,
                 is_full_merge: start == 0,
             });
             if floor.is_some() {
@@ -266,6 +267,7 @@ fn run_history(seed: u64) {
     let floor = Floor {
         version: model.version,
         live_files: &model.snapshot.live_files,
+        first_covered_file_id: 0,
         is_full_merge: true,
     };
     let merged = merge_in_memory(

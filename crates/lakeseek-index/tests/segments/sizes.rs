@@ -1,8 +1,11 @@
 //! Size and amplification limits.
 
-use lakeseek_index::{IndexError, Segment, SegmentBuilder, select_merge_start};
+use lakeseek_index::{
+    Floor, IndexError, MergeOptions, Segment, SegmentBuilder, merge_segments, select_merge_start,
+};
 use lakeseek_types::Shard;
 use rand::prelude::*;
+use roaring::RoaringTreemap;
 
 use crate::workloads::*;
 
@@ -27,6 +30,44 @@ fn shard_range_is_proportional_to_the_shard() {
         let range = segment.get_shard_range(shard);
         assert!((info.size_bytes / 20..info.size_bytes / 13).contains(&(range.end - range.start)));
     }
+}
+
+#[test]
+fn merge_drops_only_evicted_covering_rows() {
+    let merge_entries = |covered_file_ids: std::ops::Range<u64>, first_covered_file_id| {
+        let mut builder = SegmentBuilder::default();
+        for file_id in 0..4 {
+            let location = create_small_location(&mut SmallRng::seed_from_u64(0), 0, 1);
+            let mut entry = create_entry(file_id, (0..1).into(), location, 0, 0);
+            entry.sums = vec![1; 3].into();
+            entry.covering_rows =
+                vec![2; 200 * usize::from(covered_file_ids.contains(&file_id))].into();
+            builder.add_file(create_file(file_id).into());
+            builder.add_entry(&create_key(1), &entry);
+        }
+        let floor = Some(Floor {
+            version: 1,
+            live_files: &RoaringTreemap::from_iter(0..4),
+            first_covered_file_id,
+            is_full_merge: true,
+        });
+        let (input, mut output) = (
+            Segment::from_bytes(builder.finish().unwrap().0).unwrap(),
+            Vec::new(),
+        );
+        merge_segments(
+            &[input],
+            MergeOptions {
+                floor,
+                ..MergeOptions::default()
+            },
+            &mut output,
+        )
+        .unwrap();
+        output
+    };
+    assert_eq!(merge_entries(0..4, 2), merge_entries(2..4, 0));
+    assert_ne!(merge_entries(0..4, 2), merge_entries(3..4, 0));
 }
 
 #[test]

@@ -18,11 +18,12 @@ use lakeseek_types::{ByteRange, ColumnPages, Location, PagedRowGroup, RowSet};
 
 use self::assembly::Assembler;
 pub(crate) use self::assembly::catch_library_panic;
-pub(crate) use self::leaf::{LeafReader, Selection};
+pub(crate) use self::leaf::{LeafData, LeafReader, Selection};
 use crate::compression::Codec;
 use crate::error::{Result, decode_error};
 use crate::format::page::parse_pages;
 use crate::layout::LeafPages;
+use crate::packed::PackedRows;
 use crate::schema::FileSchema;
 
 /// A thread frees its buffers after a call that leaves them larger than this.
@@ -49,8 +50,13 @@ struct BatchInput<'a> {
     readers: LeafReaders<'a>,
 }
 
-impl BatchInput<'_> {
-    fn read_leaf(&mut self, leaf_index: usize) -> Result<leaf::LeafData<'_>> {
+/// Provides the selected rows of each leaf column.
+pub(crate) trait LeafSource {
+    fn read_leaf(&mut self, leaf_index: usize) -> Result<LeafData<'_>>;
+}
+
+impl LeafSource for BatchInput<'_> {
+    fn read_leaf(&mut self, leaf_index: usize) -> Result<LeafData<'_>> {
         let reader = match &mut self.readers {
             LeafReaders::PerLeaf(readers) => &mut readers[leaf_index],
             LeafReaders::Shared(reader) => {
@@ -163,6 +169,13 @@ impl RowDecoder {
         self.decode_pages(location.first_row(), &pages, selection)
     }
 
+    /// Decodes the result of [`RowPacker::pack_rows`](crate::RowPacker::pack_rows) for `row_count`
+    /// rows. Corrupt bytes give an error or wrong values, never a panic.
+    pub fn decode_packed(&self, bytes: &[u8], row_count: u64) -> Result<RecordBatch> {
+        let mut rows = PackedRows::parse(bytes, &self.file_schema.leaves, row_count as usize)?;
+        self.assemble_batch(&mut rows, row_count as usize)
+    }
+
     fn parse_page_runs<'a>(
         &self,
         group: &PagedRowGroup,
@@ -247,6 +260,10 @@ impl RowDecoder {
             selection,
             readers,
         };
+        self.assemble_batch(&mut input, selection.row_count)
+    }
+
+    fn assemble_batch(&self, input: &mut impl LeafSource, row_count: usize) -> Result<RecordBatch> {
         let mut arrays: Vec<ArrayRef> = Vec::with_capacity(self.columns.len());
         for (column, field) in self.columns.iter().zip(self.output_schema.fields()) {
             arrays.push(match &column.assembler {
@@ -261,11 +278,11 @@ impl RowDecoder {
                         .clone()
                         .map(encode_leaf)
                         .collect::<Result<_>>()?;
-                    assembler.assemble(pages, selection.row_count)?
+                    assembler.assemble(pages, row_count)?
                 }
             });
         }
-        let options = RecordBatchOptions::new().with_row_count(Some(selection.row_count));
+        let options = RecordBatchOptions::new().with_row_count(Some(row_count));
         Ok(RecordBatch::try_new_with_options(
             self.arrow_schema(),
             arrays,

@@ -72,7 +72,7 @@ impl BinaryValues {
     }
 
     #[inline(always)]
-    fn push(&mut self, value: &[u8]) -> Result<()> {
+    pub fn push(&mut self, value: &[u8]) -> Result<()> {
         let end = convert_offset(self.data.len() + value.len())?;
         self.data.extend_from_slice(value);
         self.offsets.push(end);

@@ -50,7 +50,7 @@ pub fn pack_bits(bits: &[u8]) -> BooleanBuffer {
 
 /// Returns up to 64 bits of a little-endian bit stream. Bits past the end of `bytes` are zero.
 #[inline(always)]
-fn read_bits(bytes: &[u8], bit_offset: usize, bit_width: usize) -> u64 {
+pub fn read_bits(bytes: &[u8], bit_offset: usize, bit_width: usize) -> u64 {
     let (offset, shift) = (bit_offset / 8, bit_offset % 8);
     match bytes.get(offset..offset + 8).and_then(<[u8]>::first_chunk) {
         Some(&word) if bit_width <= 56 => {

@@ -20,7 +20,7 @@ const UUID: u8 = 13;
 /// Bounds the recursion of skipping unknown fields.
 const MAX_DEPTH: u32 = 32;
 
-impl ByteReader<'_> {
+impl<'a> ByteReader<'a> {
     /// Calls `visit` with each field's id and type. It must read or skip the field's value.
     #[inline(always)]
     pub fn read_struct(
@@ -63,7 +63,7 @@ impl ByteReader<'_> {
         Ok((length, header & 0x0f))
     }
 
-    pub fn read_binary(&mut self) -> Result<&[u8]> {
+    pub fn read_binary(&mut self) -> Result<&'a [u8]> {
         let length = self.read_count()?;
         self.read_bytes(length)
     }

@@ -2,6 +2,12 @@
 
 use std::ops::Range;
 
+use super::WriterOptions;
+
+/// Row groups have their full size if at most this many average keys fill one.
+const FULL_SIZE_KEY_COUNT: f64 = 4.0;
+const MIN_SIZE_SCALE: f64 = 1.0 / 3.0;
+
 /// Row group limits, converted from bytes to rows.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct RowLimits {
@@ -12,6 +18,30 @@ pub(super) struct RowLimits {
 }
 
 impl RowLimits {
+    /// A row group's fixed storage cost is shared by its keys, and its read cost is proportional to
+    /// its size. Their sum is least at a size proportional to the square root of a key's size.
+    /// `growth` multiplies the result.
+    pub fn new(
+        options: &WriterOptions,
+        mean_key_rows: f64,
+        bytes_per_row: f64,
+        growth: f64,
+    ) -> Self {
+        let full_rows = options.row_group_bytes as f64 / bytes_per_row;
+        let scale = if options.scales_with_key_size {
+            (FULL_SIZE_KEY_COUNT * mean_key_rows / full_rows)
+                .sqrt()
+                .clamp(MIN_SIZE_SCALE, 1.0)
+        } else {
+            1.0
+        };
+        let target_rows = ((full_rows * scale * growth) as usize).max(1);
+        Self {
+            target_rows,
+            max_key_rows: target_rows.saturating_mul(options.key_split_factor.max(1)),
+        }
+    }
+
     /// How many rows must follow the start of a row group before later input cannot change its end.
     pub fn lookahead_rows(self) -> usize {
         self.max_key_rows.saturating_mul(2).saturating_add(1)
@@ -56,5 +86,48 @@ impl BoundaryPlanner {
             end = run.end;
         }
         end
+    }
+}
+
+/// The row groups that hold one key.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct KeySpan {
+    pub group_count: usize,
+    /// Includes the rows of other keys.
+    pub row_count: usize,
+}
+
+impl WriterOptions {
+    /// Returns the row groups that consecutive keys with `key_row_counts` rows would get.
+    pub fn predict_key_spans(&self, key_row_counts: &[usize], bytes_per_row: f64) -> Vec<KeySpan> {
+        let mut total_rows = 0;
+        let to_run = |&row_count: &usize| {
+            total_rows += row_count;
+            total_rows - row_count..total_rows
+        };
+        let all_runs: Vec<_> = key_row_counts.iter().map(to_run).collect();
+        let runs = Vec::from_iter(all_runs.iter().filter(|run| !run.is_empty()).cloned());
+        let limits = RowLimits::new(
+            self,
+            total_rows as f64 / runs.len().max(1) as f64,
+            bytes_per_row,
+            1.0,
+        );
+        let mut planner = BoundaryPlanner::default();
+        let find_next =
+            |&start: &usize| (start < total_rows).then(|| planner.find_end(&runs, start, limits));
+        let bounds: Vec<_> = std::iter::successors(Some(0), find_next).collect();
+        let find_span = |run: Range<usize>| {
+            if run.is_empty() {
+                return KeySpan::default();
+            }
+            let first = bounds.partition_point(|&bound| bound <= run.start) - 1;
+            let end = bounds.partition_point(|&bound| bound < run.end);
+            KeySpan {
+                group_count: end - first,
+                row_count: bounds[end] - bounds[first],
+            }
+        };
+        all_runs.into_iter().map(find_span).collect()
     }
 }

@@ -16,6 +16,7 @@ use arrow::error::ArrowError;
 use parquet::errors::ParquetError;
 use parquet::file::writer::SerializedFileWriter;
 
+pub use boundaries::KeySpan;
 use boundaries::{BoundaryPlanner, RowLimits};
 use encoder::{EncodedRowGroup, RowGroupEncoder};
 pub use options::{ColumnEncoding, ColumnOptions, DecompressionCharge, WriterOptions};
@@ -33,9 +34,6 @@ const ESTIMATE_DECAY: f64 = 0.8;
 /// Column formats are chosen again after this many row groups, in case the data has changed.
 const TUNING_INTERVAL_ROW_GROUPS: usize = 256;
 const TUNING_SAMPLE_COUNT: usize = 4;
-/// Row groups have their full size if at most this many average keys fill one.
-const FULL_SIZE_KEY_COUNT: f64 = 4.0;
-const MIN_SIZE_SCALE: f64 = 1.0 / 3.0;
 
 #[derive(Debug, thiserror::Error)]
 pub enum WriteError {
@@ -172,19 +170,6 @@ impl<W: Write + Send> ClusteredWriter<W> {
         self.encoder.set_formats(&self.options, formats)
     }
 
-    /// A row group's fixed storage cost is shared by its keys, and its read cost is proportional to
-    /// its size. Their sum is least at a size proportional to the square root of a key's size.
-    fn compute_size_scale(&self) -> f64 {
-        if !self.options.scales_with_key_size {
-            return 1.0;
-        }
-        let key_rows = self.observed_rows as f64 / self.observed_keys as f64;
-        let key_bytes = key_rows * self.recent_bytes / self.recent_rows;
-        (FULL_SIZE_KEY_COUNT * key_bytes / self.options.row_group_bytes as f64)
-            .sqrt()
-            .clamp(MIN_SIZE_SCALE, 1.0)
-    }
-
     fn encode_and_measure(&mut self, rows: &RecordBatch) -> Result<EncodedRowGroup, WriteError> {
         let row_group = self.encoder.encode(rows)?;
         self.recent_rows = self.recent_rows * ESTIMATE_DECAY + rows.num_rows() as f64;
@@ -202,11 +187,12 @@ impl<W: Write + Send> ClusteredWriter<W> {
         let growth = (RESERVED_ROW_GROUPS as f64 / remaining_ordinals as f64)
             .max(1.0)
             .powi(2);
-        let target_bytes = self.options.row_group_bytes as f64 * self.compute_size_scale() * growth;
-        let target_rows = ((target_bytes * self.recent_rows / self.recent_bytes) as usize).max(1);
-        Some(RowLimits {
-            target_rows,
-            max_key_rows: target_rows.saturating_mul(self.options.key_split_factor.max(1)),
-        })
+        let mean_key_rows = self.observed_rows as f64 / self.observed_keys as f64;
+        Some(RowLimits::new(
+            &self.options,
+            mean_key_rows,
+            self.recent_bytes / self.recent_rows,
+            growth,
+        ))
     }
 }

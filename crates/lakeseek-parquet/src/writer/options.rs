@@ -75,7 +75,7 @@ pub struct WriterOptions {
 }
 
 impl WriterOptions {
-    /// The recommended layout: row groups of 8 to 24 KiB, with keys above 96 KiB split, and zstd
+    /// The recommended layout: row groups of 8 to 24 KiB, with keys above four of them split, and zstd
     /// where it saves enough. `journal/table-layout.md` has the measurements.
     pub fn new(key_column: &str, order_column: Option<&str>) -> Self {
         Self {

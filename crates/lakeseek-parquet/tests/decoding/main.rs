@@ -4,6 +4,7 @@ mod crafted;
 mod fixtures;
 mod fuzz;
 mod generator;
+mod packed;
 mod properties;
 mod scanner;
 mod support;

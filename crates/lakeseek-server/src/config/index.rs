@@ -4,10 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
+use bytesize::ByteSize;
 use lakeseek_table::catalog::CatalogConfig;
 use serde::{Deserialize, Serialize};
 
 const MAX_NAME_LENGTH: usize = 128;
+/// An indexer holds such a file in memory.
+const MAX_COVERED_FILE_SIZE: ByteSize = ByteSize::mib(64);
 const MAX_SHARD_COUNT: u32 = 1 << 16;
 
 /// One index over one table.
@@ -30,11 +33,18 @@ pub struct IndexConfig {
     /// The budget for rows held in the index, in percent of the table's bytes.
     #[serde(default)]
     pub covering_rows_percent: f64,
+    /// Only rows of files up to this size are held in the index.
+    #[serde(default = "default_covering_max_file_size")]
+    pub covering_max_file_size: ByteSize,
     /// A lower bound on the shard count, which otherwise follows index size and node count.
     pub min_shard_count: Option<u32>,
     /// How often the leader asks the catalog for a new snapshot.
     #[serde(default = "default_poll_interval", with = "humantime_serde")]
     pub poll_interval: Duration,
+}
+
+fn default_covering_max_file_size() -> ByteSize {
+    ByteSize::mib(2)
 }
 
 fn default_poll_interval() -> Duration {
@@ -69,6 +79,11 @@ impl IndexConfig {
             (0.0..=100.0).contains(&self.covering_rows_percent),
             "covering_rows_percent is {}; expected 0 to 100",
             self.covering_rows_percent
+        );
+        ensure!(
+            self.covering_max_file_size <= MAX_COVERED_FILE_SIZE,
+            "covering_max_file_size is {}; expected at most {MAX_COVERED_FILE_SIZE}",
+            self.covering_max_file_size
         );
         if let Some(count) = self.min_shard_count {
             ensure!(

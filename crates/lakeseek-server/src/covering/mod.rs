@@ -1,5 +1,10 @@
-//! Values stored in entries, so that some requests need no data read.
+//! Values stored in entries, so that some requests need no data read: sums, and the rows
+//! themselves for small entries of fresh small files.
 
+mod ledger;
+mod plan;
 mod sums;
 
+pub use ledger::{CoveredFiles, CoveringLedger};
+pub use plan::{CoveringPlan, compute_budget_bytes};
 pub use sums::{Sum, Sums, UnsupportedSumType};

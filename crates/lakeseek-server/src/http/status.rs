@@ -119,6 +119,7 @@ pub(super) async fn describe_index(api: &Api, name: &str, service: &IndexService
         schema: columns.collect(),
         file_count: totals.file_count,
         table_bytes: totals.table_bytes,
+        covering_bytes: state.manifest.covering.sum_bytes(),
         shard_count: 1 << shard_bits,
         ..status
     }

@@ -10,6 +10,7 @@ use lakeseek_types::{FileId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::error::TaskError;
+use crate::covering::{CoveredFiles, CoveringPlan};
 use crate::versions::{GenerationLayout, IndexDefinition};
 
 pub(super) const RUN_BATCH_METHOD: u8 = 32;
@@ -31,6 +32,7 @@ pub(super) struct TaskContext {
     pub version: Version,
     pub schema: Arc<TableSchema>,
     pub definition: IndexDefinition,
+    pub covering: CoveringPlan,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -49,6 +51,7 @@ pub(super) struct BatchOutput {
     pub inline_segment: Option<Bytes>,
     /// Tasks that produced no record because their data file does not exist.
     pub deferred_tasks: Vec<FileTask>,
+    pub covered_files: CoveredFiles,
 }
 
 /// Returns the id of the data file that `task` reads.

@@ -23,6 +23,8 @@ use super::publication::IndexWriter;
 use super::rollback::{has_forked, has_marked_revival, mark_revival, require_consent};
 use super::session::TablePoll;
 use super::step::{StepCounters, StepOutput, StepPlan, has_all_deltas, run_step};
+use crate::config::IndexConfig;
+use crate::covering::{CoveringLedger, CoveringPlan, compute_budget_bytes};
 use crate::versions::{
     FileIdSet, IndexDefinition, IndexTotals, StoredFormat, TrackerLog, VersionManifest,
     read_intact_object, write_object,
@@ -50,6 +52,7 @@ pub(super) struct BuildState {
     pub removed_files: FileIdSet,
     pub tracker_log: TrackerLog,
     pub totals: IndexTotals,
+    pub covering: CoveringLedger,
     /// The versions that name the objects of the completed steps.
     step_versions: Vec<Version>,
     /// Tasks whose data file was missing, usually because its snapshot expired during a long step.
@@ -81,6 +84,7 @@ impl BuildState {
             removed_files: FileIdSet::default(),
             tracker_log: TrackerLog::default(),
             totals: IndexTotals::default(),
+            covering: CoveringLedger::default(),
             step_versions: Vec::new(),
             deferred_tasks: Vec::new(),
             plan: None,
@@ -92,6 +96,7 @@ impl BuildState {
             parent: Some(parent.version),
             tracker_log: parent.tracker_log.clone(),
             totals: parent.totals,
+            covering: parent.covering.clone(),
             ..Self::new(
                 parent.generation,
                 &parent.table_uuid,
@@ -124,7 +129,13 @@ impl BuildState {
         Ok(write_object(&writer.storage, &self.get_url(writer), self).await?)
     }
 
-    fn record_step(&mut self, plan: &StepPlan, output: StepOutput, tracker: &FileTracker) {
+    fn record_step(
+        &mut self,
+        plan: &StepPlan,
+        output: StepOutput,
+        tracker: &FileTracker,
+        config: &IndexConfig,
+    ) {
         let totals = tracker.get_totals();
         let retained_bytes = totals
             .size_bytes
@@ -143,6 +154,11 @@ impl BuildState {
                 as u64
                 + delta_bytes,
         };
+        self.covering.record_change(
+            &output.covered_files,
+            &plan.removed_file_ids.0,
+            compute_budget_bytes(config, totals.size_bytes),
+        );
         self.deltas.extend(output.deltas);
         self.added_files.0.insert_range(plan.added_file_ids.clone());
         self.removed_files.0 |= &plan.removed_file_ids.0;
@@ -327,7 +343,7 @@ impl Build {
         if file_ids.start != options.next_file_id {
             return Ok(());
         }
-        let plan = Arc::new(self.assemble_plan(writer, poll, change, version));
+        let plan = Arc::new(self.assemble_plan(writer, poll, change, version)?);
         self.state.schema = poll.table.schema.clone();
         self.state.plan = Some(plan.clone());
         self.failure_count = 0;
@@ -369,7 +385,11 @@ impl Build {
         poll: &TablePoll,
         change: TableChange,
         version: Version,
-    ) -> StepPlan {
+    ) -> Result<StepPlan> {
+        let mut tracker = self.tracker.clone();
+        tracker.apply(&change.tracker_change)?;
+        let table_bytes = tracker.get_totals().size_bytes;
+        let covering = CoveringPlan::new(&writer.index.config, table_bytes, &change.tasks);
         let removed_file_ids = FileIdSet(change.removed_file_ids.into_iter().collect());
         let mut other_tasks = change.tasks;
         let mut tasks = self.state.deferred_tasks.clone();
@@ -388,8 +408,9 @@ impl Build {
                 .map(|batch| batch.start + offset..batch.end + offset),
         );
         tasks.append(&mut other_tasks);
-        StepPlan {
+        Ok(StepPlan {
             context: TaskContext {
+                covering,
                 layout: writer.layout.generation(self.state.generation),
                 version,
                 schema: poll.table.schema.clone(),
@@ -407,7 +428,7 @@ impl Build {
             is_complete: change.is_complete,
             polled_at_unix_ms: poll.started_at_unix_ms,
             checked_version: writer.get_active_version(),
-        }
+        })
     }
 
     /// Discards `plan`, unless it has stored progress that a retry can use.
@@ -454,7 +475,8 @@ impl Build {
                 &tracker,
             )
             .await?;
-        self.state.record_step(plan, output, &tracker);
+        self.state
+            .record_step(plan, output, &tracker, &writer.index.config);
         self.tracker = tracker;
         self.blocking_file = None;
         Ok(())

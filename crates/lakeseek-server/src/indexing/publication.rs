@@ -252,6 +252,7 @@ impl IndexWriter {
             live_file_changes,
             tracker_log: build.tracker_log.clone(),
             totals: build.totals,
+            covering: build.covering.clone(),
         })
     }
 }

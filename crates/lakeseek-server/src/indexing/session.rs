@@ -20,6 +20,7 @@ use super::garbage::{self, GarbageCollector};
 use super::publication::IndexWriter;
 use super::status::{StatusReport, get_unix_time_ms};
 use crate::NodeContext;
+use crate::covering::compute_budget_bytes;
 use crate::versions::{
     ConfiguredDefinition, FileIdSet, IndexDefinition, SnapshotRef, VersionError, VersionManifest,
     read_object,
@@ -350,7 +351,10 @@ impl Session {
         if is_synced {
             self.report.synced = Some((served.version, poll.started_at_unix_ms));
         }
+        let covering_budget_bytes =
+            compute_budget_bytes(&self.writer.index.config, served.totals.table_bytes);
         let needs_version = !is_synced
+            || served.covering.sum_bytes() > covering_budget_bytes
             || build.state.has_steps()
             || served.definition != build.state.definition
             || served.shard_bits < self.writer.choose_shard_bits(&build.state);

@@ -23,6 +23,7 @@ use super::batch::{BatchOutput, BatchRequest, TaskContext, sum_added_bytes};
 use super::dispatch::Dispatcher;
 use super::error::{Result, TaskError};
 use super::worker::store_delta;
+use crate::covering::CoveredFiles;
 use crate::versions::{
     FileIdSet, GenerationLayout, SnapshotRef, StoredFormat, read_intact_object, write_object,
 };
@@ -60,6 +61,7 @@ pub(super) struct StepOutput {
     completed_batches: BTreeSet<usize>,
     pub deltas: Vec<SegmentRef>,
     pub deferred_tasks: Vec<FileTask>,
+    pub covered_files: CoveredFiles,
 }
 
 impl StoredFormat for StepOutput {
@@ -196,6 +198,7 @@ impl StepRun {
         self.output.completed_batches.insert(batch_index);
         self.output.deltas.extend(output.deltas);
         self.output.deferred_tasks.extend(output.deferred_tasks);
+        self.output.covered_files.extend(output.covered_files);
         self.inline_segments.extend(output.inline_segment);
         self.counters.indexed_bytes.fetch_add(
             sum_added_bytes(self.plan.get_batch(batch_index)),

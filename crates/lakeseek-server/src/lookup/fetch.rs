@@ -5,7 +5,7 @@
 //! delay small ones.
 
 use std::num::NonZero;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use anyhow::ensure;
 use arrow::array::{Array, BooleanArray, RecordBatch};
@@ -15,6 +15,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use lakeseek_storage::{RangeReader, ReadRequest};
 use lakeseek_types::{ByteRange, KeyColumn, ProbeHit};
+use prometheus::{IntCounter, register_int_counter};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -30,6 +31,14 @@ const MAX_INLINE_BYTES: u64 = 1 << 20;
 const MAX_INLINE_ROWS: u64 = 8_192;
 /// The bytes that one permit of the memory semaphore stands for.
 const PERMIT_BYTES: u64 = 1 << 20;
+
+static COVERED_ENTRIES: LazyLock<IntCounter> = LazyLock::new(|| {
+    register_int_counter!(
+        "lakeseek_covered_entries_total",
+        "Entries that lookups decoded from covering rows, without a data read"
+    )
+    .expect("the metric is registered once")
+});
 
 /// Shared by all indexes of a node.
 pub struct Fetcher {
@@ -252,9 +261,14 @@ impl EntryRead {
     fn plan(lookup: &PreparedLookup, index: HitIndex) -> Result<Self> {
         let hit = index.get_hit(lookup);
         let file_plan = lookup.plan.plan_file(&hit.file)?;
-        let ranges = file_plan
-            .decoder
-            .list_ranges(&hit.entry.location, &hit.entry.rows);
+        let ranges = if hit.entry.covering_rows.is_empty() {
+            file_plan
+                .decoder
+                .list_ranges(&hit.entry.location, &hit.entry.rows)
+        } else {
+            COVERED_ENTRIES.inc();
+            Vec::new()
+        };
         Ok(Self {
             index,
             file_plan,
@@ -295,10 +309,12 @@ impl EntryRead {
         buffers: &[Bytes],
     ) -> anyhow::Result<RecordBatch> {
         let ProbeHit { file, entry } = self.index.get_hit(lookup);
-        let stored = self
-            .file_plan
-            .decoder
-            .decode(&entry.location, &entry.rows, buffers)?;
+        let decoder = &self.file_plan.decoder;
+        let stored = if entry.covering_rows.is_empty() {
+            decoder.decode(&entry.location, &entry.rows, buffers)?
+        } else {
+            decoder.decode_packed(&entry.covering_rows, entry.rows.row_count())?
+        };
         let batch = self
             .file_plan
             .projection

@@ -40,14 +40,16 @@ impl KeyHistory {
         key: Key,
         range: OrderRange,
     ) -> Result<Self> {
-        let hits = prober
+        let mut hits = prober
             .probe(state, &key, range)
             .await
             .map_err(|error| ErrorCode::IndexUnavailable.with_message(error))?;
         // Within a generation, a file id and a row position identify a row.
         let mut hasher = Xxh3Default::new();
         (&state.manifest.generation, &key).hash(&mut hasher);
-        for hit in &hits {
+        for hit in &mut hits {
+            hit.entry
+                .evict_covering_rows(state.manifest.covering.first_file_id);
             (hit.entry.file_id, &hit.entry.rows).hash(&mut hasher);
         }
         Ok(Self {

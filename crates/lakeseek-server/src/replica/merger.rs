@@ -258,6 +258,7 @@ impl<'a> Merger<'a> {
                 let floor = Floor {
                     version: state.version.manifest.version,
                     live_files: &state.version.live_files,
+                    first_covered_file_id: state.version.manifest.covering.first_file_id,
                     is_full_merge: start == 0,
                 };
                 // The oldest segment holds nearly every probed key, so a filter would only cost memory.

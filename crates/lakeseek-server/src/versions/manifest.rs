@@ -8,6 +8,7 @@ use lakeseek_types::Version;
 use serde::{Deserialize, Serialize};
 
 use super::{LiveFileChanges, StoredFormat};
+use crate::covering::CoveringLedger;
 
 /// One immutable version of an index.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,6 +32,7 @@ pub struct VersionManifest {
     pub live_file_changes: LiveFileChanges,
     pub tracker_log: TrackerLog,
     pub totals: IndexTotals,
+    pub covering: CoveringLedger,
 }
 
 impl StoredFormat for VersionManifest {

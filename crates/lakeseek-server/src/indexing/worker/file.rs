@@ -21,7 +21,10 @@ pub(super) async fn write_entries(
     sink: &RecordSink<'_>,
 ) -> Result<(), TaskError> {
     let TaskContext {
-        schema, definition, ..
+        schema,
+        definition,
+        covering,
+        ..
     } = sink.context;
     let path = &file.path;
     if scanner.row_count() != file.record_count {
@@ -43,6 +46,7 @@ pub(super) async fn write_entries(
     let order_leaf = find_order_leaf(scanner, sink.context).map_err(convert_error)?;
     let record = Arc::new(file.to_file_record(file_id, scanner.physical_schema()));
     let mut grouper = RowGrouper::new(definition.order_field_id.is_some(), deleted);
+    let mut covering_writer = covering.open_writer(file_id, file, scanner).await?;
     let mut scan = scanner.scan(projection.source_columns())?;
     while let Some(mut group) = scan.next_row_group().await? {
         let location = &group.location;
@@ -65,7 +69,9 @@ pub(super) async fn write_entries(
                     Some(&record),
                     grouper.drain_groups(),
                     |builder, (key, rows)| {
-                        builder.add_entry(&key, &rows.into_entry(file_id, location));
+                        let mut entry = rows.into_entry(file_id, location);
+                        entry.covering_rows = covering_writer.pack_rows(&entry.rows);
+                        builder.add_entry(&key, &entry);
                     },
                 )
                 .await?;
@@ -76,6 +82,7 @@ pub(super) async fn write_entries(
             }
         }
     }
+    sink.record_covering_bytes(file_id, covering_writer.written_bytes);
     Ok(())
 }
 

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lakeseek_index::{SegmentBuilder, SegmentInfo, SegmentRef};
 use lakeseek_storage::{Storage, StorageError};
-use lakeseek_types::FileRecord;
+use lakeseek_types::{FileId, FileRecord};
 use parking_lot::Mutex;
 
+use crate::covering::CoveredFiles;
 use crate::indexing::batch::{BatchOutput, TaskContext};
 use crate::indexing::error::TaskError;
 use crate::versions::GenerationLayout;
@@ -35,6 +36,7 @@ pub(super) struct RecordSink<'a> {
     storage: &'a Storage,
     builder: Mutex<SegmentBuilder>,
     deltas: Mutex<Vec<SegmentRef>>,
+    covered_files: Mutex<CoveredFiles>,
 }
 
 impl<'a> RecordSink<'a> {
@@ -44,6 +46,7 @@ impl<'a> RecordSink<'a> {
             storage,
             builder: Mutex::default(),
             deltas: Mutex::default(),
+            covered_files: Mutex::default(),
         }
     }
 
@@ -75,6 +78,12 @@ impl<'a> RecordSink<'a> {
         Ok(())
     }
 
+    pub fn record_covering_bytes(&self, file_id: FileId, byte_count: u64) {
+        if byte_count > 0 {
+            self.covered_files.lock().insert(file_id, byte_count);
+        }
+    }
+
     pub async fn finish(self) -> Result<BatchOutput, TaskError> {
         let mut output = BatchOutput::default();
         let builder = std::mem::take(&mut *self.builder.lock());
@@ -87,6 +96,7 @@ impl<'a> RecordSink<'a> {
             }
         }
         output.deltas = self.deltas.into_inner();
+        output.covered_files = self.covered_files.into_inner();
         Ok(output)
     }
 

@@ -233,6 +233,7 @@ impl TestLeader {
             sum_columns: Vec::new(),
         };
         let manifest = VersionManifest {
+            covering: Default::default(),
             version,
             parent: self.model.version.replace(version),
             earlier_ancestors: Vec::new(),
