@@ -129,7 +129,9 @@ impl<W: Write + Send> ClusteredWriter<W> {
         let mut start = 0;
         while start < rows.num_rows() {
             let Some(limits) = self.compute_limits() else {
-                self.encode_and_measure(&rows.slice(0, rows.num_rows().min(SAMPLE_ROWS)))?;
+                let sample = rows.slice(0, rows.num_rows().min(SAMPLE_ROWS));
+                self.tune_formats(&sample, SAMPLE_ROWS)?;
+                self.encode_and_measure(&sample)?;
                 continue;
             };
             if !is_end_of_input && rows.num_rows() - start < limits.lookahead_rows() {
