@@ -1,5 +1,4 @@
 import contextlib
-import os
 
 import pytest
 
@@ -9,15 +8,9 @@ from harness.cluster import Cluster  # noqa: E402
 from harness.demo import run_demo  # noqa: E402
 from harness.emulator import Emulator  # noqa: E402
 from harness.lake import Lake  # noqa: E402
+from harness.processes import set_test_environment  # noqa: E402
 
-os.environ.update(
-    AWS_ACCESS_KEY_ID="dummy",
-    AWS_SECRET_ACCESS_KEY="dummy",
-    AWS_REGION="us-east-1",
-    AWS_EC2_METADATA_DISABLED="true",
-    # Many clusters run at once.
-    TOKIO_WORKER_THREADS="2",
-)
+set_test_environment()
 
 
 @pytest.fixture(scope="module")

@@ -11,6 +11,17 @@ BINARY = Path(os.environ.get("LAKESEEK_BINARY", REPOSITORY / "target/debug/lakes
 FIXTURES = Path(os.environ.get("LAKESEEK_FIXTURES", REPOSITORY.parent / "shared/fixtures"))
 
 
+def set_test_environment() -> None:
+    os.environ.update(
+        AWS_ACCESS_KEY_ID="dummy",
+        AWS_SECRET_ACCESS_KEY="dummy",
+        AWS_REGION="us-east-1",
+        AWS_EC2_METADATA_DISABLED="true",
+        # Many clusters run at once.
+        TOKIO_WORKER_THREADS="2",
+    )
+
+
 def wait_until(get_result, description, timeout_seconds=120):
     """Return the first truthy result of `get_result`."""
     deadline = time.monotonic() + timeout_seconds
@@ -31,16 +42,17 @@ def run_command(*arguments, check=True, timeout_seconds=600):
 class ServerProcess:
     """A `lakeseek` subcommand whose first output line ends with its URL."""
 
-    def __init__(self, arguments, log_path, environment=None):
+    def __init__(self, arguments, log_path, environment=None, program=(BINARY,), port=0):
+        self.program = program
         self.arguments = [str(argument) for argument in arguments]
         self.log_path = log_path
         self.environment = environment or {}
-        self.url = "http://127.0.0.1:0"
+        self.url = f"http://127.0.0.1:{port}"
         self.start()
 
     def start(self):
         """Start the process, on its previous port if it had one."""
-        command = [BINARY, *self.arguments, "--listen", self.url.split("//")[1]]
+        command = [*self.program, *self.arguments, "--listen", self.url.split("//")[1]]
         with self.log_path.open("a") as log:
             self.process = subprocess.Popen(
                 command,
@@ -55,7 +67,8 @@ class ServerProcess:
 
     def stop(self, signal_number=signal.SIGKILL):
         self.process.send_signal(signal_number)
-        self.process.communicate(timeout=60)
+        self.process.wait(timeout=60)
+        self.process.stdout.close()
 
     def read_log(self):
         return self.log_path.read_text()

@@ -1,0 +1,40 @@
+"""Injects faults in random order under load, then checks the recorded history."""
+
+import argparse
+import tempfile
+import time
+from pathlib import Path
+
+from harness.processes import set_test_environment
+
+from history.checker import check_history, exit_with_report
+from history.deployment import Deployment
+from history.faults import FAULT_GROUPS, run_fault
+
+
+def main() -> None:
+    faults_by_name = FAULT_GROUPS | {
+        fault.__name__: [fault] for group in FAULT_GROUPS.values() for fault in group
+    }
+    parser = argparse.ArgumentParser(prog="python -m history", description=__doc__)
+    parser.add_argument("--minutes", type=float, default=10)
+    parser.add_argument("--rate", type=float, default=300, help="operations per second")
+    parser.add_argument("--seed", type=int, default=int(time.time()))
+    parser.add_argument("--faults", nargs="+", choices=faults_by_name, default=list(FAULT_GROUPS))
+    options = parser.parse_args()
+    faults = [fault for name in options.faults for fault in faults_by_name[name]]
+
+    set_test_environment()
+    directory = Path(tempfile.mkdtemp(prefix="lakeseek-history-"))
+    print(f"seed {options.seed}; the history and logs are in {directory}")
+    with Deployment(directory, options.seed, options.rate) as deployment:
+        deployment.start_processes()
+        end_time = time.monotonic() + 60 * options.minutes
+        remaining = []
+        while time.monotonic() < end_time:
+            remaining = remaining or deployment.rng.sample(faults, len(faults))
+            run_fault(deployment, remaining.pop())
+    exit_with_report(check_history(directory))
+
+
+main()

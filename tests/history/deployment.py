@@ -1,0 +1,162 @@
+"""An emulator, nodes behind proxies, and the recording workload, all on this machine."""
+
+import contextlib
+import os
+import random
+import signal
+import socket
+import subprocess
+import sys
+import time
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
+
+import requests
+import tomli_w
+from harness.cluster import Node
+from harness.emulator import Emulator
+from harness.lake import HISTORY_INDEX
+from harness.processes import BINARY, REPOSITORY, wait_until
+
+from history.checker import STALE_AFTER_SECONDS
+from history.client import INDEX_PATH
+from history.proxy import Proxy
+from history.records import KEY_COUNT, read_commits
+
+# P3's bound.
+RECOVERY_TIMEOUT_SECONDS = 180
+# Other nodes reach a node through a proxy on this loopback address.
+ADVERTISED_HOST = "127.0.0.2"
+# With 4 serving nodes and 3 replicas, some probes are remote. The last node only indexes.
+NODE_ROLES = ["serve,index", "serve,index", "serve", "serve", "index"]
+
+
+def build_config(endpoint: str) -> dict[str, Any]:
+    return {
+        "index_store": "s3://index/store",
+        "stale_after": f"{STALE_AFTER_SECONDS}s",
+        # Merges and garbage collection then run every few seconds.
+        "purge_deadline": "60s",
+        "storage": {"endpoint": endpoint, "region": "us-east-1"},
+        "catalogs": {"lake": {"type": "rest", "uri": f"{endpoint}/_catalog"}},
+        "indexes": [HISTORY_INDEX | {"sum_columns": ["row_id"]}],
+    }
+
+
+class ProxiedNode(Node):
+    """A node with one proxy towards the emulator and one in front of its RPC port."""
+
+    def __init__(self, deployment: "Deployment", roles: str) -> None:
+        self.roles = roles
+        self.data_directory = deployment.directory / f"node-{deployment.started_node_count}"
+        http_port, rpc_port = deployment.reserve_port(), deployment.reserve_port()
+        self.storage_proxy = Proxy(int(deployment.emulator.url.rsplit(":")[-1]))
+        self.rpc_proxy = Proxy(rpc_port, ADVERTISED_HOST, rpc_port)
+        for proxy in (self.storage_proxy, self.rpc_proxy):
+            deployment.callback(proxy.close)
+        config_path = self.data_directory.with_suffix(".toml")
+        config_path.write_text(tomli_w.dumps(build_config(self.storage_proxy.url)))
+        arguments = [
+            "serve",
+            *("--config", config_path, "--data-dir", self.data_directory, "--roles", roles),
+            *("--rpc-port", rpc_port, "--advertise-host", ADVERTISED_HOST),
+        ]
+        log_path = self.data_directory.with_suffix(".log")
+        super().__init__(arguments, log_path, program=deployment.node_program, port=http_port)
+        deployment.callback(self.stop)
+
+    def start(self) -> None:
+        super().start()
+        self.url = self.url.replace(ADVERTISED_HOST, "127.0.0.1")
+
+    def fetch_all_keys(self) -> dict[str, Any] | None:
+        """Return an answer that needs every shard and data file, or None if it is refused."""
+        body = {"keys": list(range(KEY_COUNT)), "columns": "row_id"}
+        response = requests.post(f"{self.url}{INDEX_PATH}/rows:batch", json=body, timeout=120)
+        return response.json() if response.ok else None
+
+
+class Deployment(contextlib.ExitStack):
+    def __init__(
+        self, directory: Path, seed: int, rate: float, node_program: list[Any] | None = None
+    ) -> None:
+        super().__init__()
+        self.directory = directory
+        self.seed = seed
+        self.rate = rate
+        self.rng = random.Random(seed)
+        self.node_program = node_program or [BINARY]
+        self.index_store = directory / "s3/index/store"
+        self.started_node_count = 0
+
+    def start_processes(self) -> None:
+        self.emulator = Emulator(self.directory, profile="brief")
+        self.callback(self.emulator.stop)
+        self.nodes = [self.start_node(roles) for roles in NODE_ROLES]
+        self.servers = [node for node in self.nodes if "serve" in node.roles]
+        self.indexers = [node for node in self.nodes if "index" in node.roles]
+        options = {
+            "directory": self.directory,
+            "endpoint": self.emulator.url,
+            "rate": self.rate,
+            "seed": self.seed,
+        }
+        command = [sys.executable, "-m", "history.workload", *(node.url for node in self.servers)]
+        command += [f"--{name}={value}" for name, value in options.items()]
+        environment = os.environ | {"PYTHONPATH": str(REPOSITORY / "tests")}
+        self.workload = subprocess.Popen(command, stdout=subprocess.PIPE, env=environment)
+        self.callback(self.stop_workload)
+        assert self.workload.stdout and self.workload.stdout.readline(), "the workload failed"
+        self.wait_for_new_commit()
+
+    def stop_workload(self) -> None:
+        self.workload.send_signal(signal.SIGTERM)
+        self.workload.communicate(timeout=120)
+        assert self.workload.returncode == 0, "the workload failed"
+        for log_path in self.directory.glob("*.log"):
+            assert "panicked" not in log_path.read_text(), f"{log_path} reports a panic"
+
+    def reserve_port(self) -> int:
+        """Return a port that no other process is assigned, even while its node is down."""
+        reservation = self.enter_context(socket.socket())
+        reservation.bind(("127.0.0.1", 0))
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        return reservation.getsockname()[1]
+
+    def start_node(self, roles: str) -> ProxiedNode:
+        node = ProxiedNode(self, roles)
+        self.started_node_count += 1
+        return node
+
+    def find_leader(self) -> ProxiedNode:
+        def is_leader(node: ProxiedNode) -> bool:
+            status = node.get_json("/v1/status")
+            return status["leader_id"] == status["node_id"]
+
+        return wait_until(lambda: next(filter(is_leader, self.indexers), None), "a leader")
+
+    def wait_for_new_commit(self, excluded_nodes: Iterable[ProxiedNode] = ()) -> None:
+        """Wait until all other serving nodes answer at a snapshot committed after this call."""
+        start_time = time.monotonic()
+        remaining = [node for node in self.servers if node not in excluded_nodes]
+
+        def is_behind(node: ProxiedNode) -> bool:
+            answer = node.fetch_all_keys()
+            return not answer or not any(
+                commit.snapshot_id == answer["snapshot_id"] and commit.start_time > start_time
+                for commit in read_commits(self.directory)
+            )
+
+        def poll_nodes() -> bool:
+            assert self.workload.poll() is None, "the workload failed"
+            time.sleep(0.2)
+            while remaining and not is_behind(remaining[-1]):
+                remaining.pop()
+            return not remaining
+
+        wait_until(poll_nodes, f"a new commit; see {self.directory}", RECOVERY_TIMEOUT_SECONDS)
+
+    def wait_until_stale(self, nodes: Iterable[ProxiedNode]) -> None:
+        """Wait until `nodes` report that they are stale."""
+        wait_until(lambda: all(node.get_index_status().get("stale") for node in nodes), "staleness")

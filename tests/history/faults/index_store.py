@@ -1,0 +1,104 @@
+"""Lost, corrupt and restored objects in the index store."""
+
+import contextlib
+import os
+import shutil
+from collections.abc import Mapping
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import requests
+
+from history.deployment import Deployment
+from history.faults.disks import corrupt_content, restart_with_empty_disks
+from history.faults.processes import stop_nodes
+
+
+def read_objects(deployment: Deployment) -> dict[str, bytes]:
+    objects = {}
+    for directory, _, names in os.walk(deployment.index_store):
+        for path in (Path(directory, name) for name in sorted(names)):
+            with contextlib.suppress(FileNotFoundError):
+                objects[str(path.relative_to(deployment.index_store))] = path.read_bytes()
+    return objects
+
+
+def write_objects(deployment: Deployment, objects: Mapping[str, bytes | None]) -> None:
+    """Store each object, or delete it if its content is None."""
+
+    def write_object(key: str, content: bytes | None) -> None:
+        url = f"{deployment.emulator.url}/index/store/{key}"
+        method = "DELETE" if content is None else "PUT"
+        requests.request(method, url, data=content, timeout=120).raise_for_status()
+
+    with ThreadPoolExecutor(32) as executor:
+        list(executor.map(write_object, objects, objects.values()))
+
+
+def restore_backup(deployment: Deployment, backup: dict[str, bytes]) -> None:
+    write_objects(deployment, dict.fromkeys(read_objects(deployment)) | backup)
+
+
+def damage_objects(deployment: Deployment, suffix: str, probability: float) -> None:
+    rng = deployment.rng
+    damaged = {
+        key: rng.choice([None, corrupt_content(content, rng)])
+        for key, content in read_objects(deployment).items()
+        if key.endswith(suffix) and rng.random() < probability
+    }
+    write_objects(deployment, damaged)
+
+
+def damage_some_objects(deployment: Deployment) -> None:
+    damage_objects(deployment, "", 0.3)
+
+
+def damage_segments_and_lose_disks(deployment: Deployment) -> None:
+    damage_objects(deployment, ".seg", 0.5)
+    restart_with_empty_disks(deployment)
+
+
+def damage_metadata_of_stopped_cluster(deployment: Deployment) -> None:
+    with stop_nodes(deployment.nodes):
+        suffix = deployment.rng.choice(["manifest", ".live", ""])
+        damage_objects(deployment, suffix, 0.7)
+
+
+def corrupt_all_objects(deployment: Deployment) -> None:
+    objects = read_objects(deployment).items()
+    write_objects(
+        deployment, {key: corrupt_content(content, deployment.rng) for key, content in objects}
+    )
+
+
+def delete_all_objects(deployment: Deployment) -> None:
+    restore_backup(deployment, {})
+
+
+def restore_backup_under_running_cluster(deployment: Deployment) -> None:
+    """One node restarts with an empty disk, so only its peers know of the newer versions."""
+    backup = read_objects(deployment)
+    deployment.wait_for_new_commit()
+    node = deployment.servers[-1]
+    with stop_nodes([node]):
+        shutil.rmtree(node.data_directory)
+        restore_backup(deployment, backup)
+
+
+def restore_backup_under_stopped_cluster(deployment: Deployment) -> None:
+    with stop_nodes(deployment.nodes):
+        backup = read_objects(deployment)
+    deployment.wait_for_new_commit()
+    with stop_nodes(deployment.nodes):
+        restore_backup(deployment, backup)
+
+
+FAULTS = [
+    damage_some_objects,
+    damage_segments_and_lose_disks,
+    damage_metadata_of_stopped_cluster,
+    corrupt_all_objects,
+    delete_all_objects,
+    restore_backup_under_running_cluster,
+    restore_backup_under_stopped_cluster,
+]

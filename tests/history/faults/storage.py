@@ -1,0 +1,92 @@
+"""Outages and damaged responses of the object store and the catalog."""
+
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from typing import Any
+
+from history.deployment import Deployment
+
+FAULT_SECONDS = 6
+SERVER_ERROR = {"type": "error", "status": 500}
+
+
+@contextmanager
+def inject_faults(
+    deployment: Deployment, faults: list[dict[str, Any]], **conditions: Any
+) -> Iterator[None]:
+    for fault in faults:
+        deployment.emulator.add_fault(fault, **conditions)
+    yield
+    deployment.emulator.clear_faults()
+
+
+def fail_catalog(deployment: Deployment) -> None:
+    with inject_faults(deployment, [SERVER_ERROR], prefix="_catalog/", method="GET"):
+        deployment.wait_until_stale(deployment.servers)
+
+
+def fail_table_reads(deployment: Deployment) -> None:
+    with inject_faults(deployment, [SERVER_ERROR], prefix="lake/", method="GET"):
+        time.sleep(FAULT_SECONDS)
+
+
+def hide_some_data_files(deployment: Deployment) -> None:
+    not_found = {"type": "error", "status": 404}
+    with inject_faults(deployment, [not_found], suffix=".parquet", method="GET", probability=0.3):
+        time.sleep(FAULT_SECONDS)
+
+
+def fail_index_store(deployment: Deployment) -> None:
+    with inject_faults(deployment, [SERVER_ERROR], prefix="index/"):
+        time.sleep(FAULT_SECONDS)
+
+
+def throttle_reads(deployment: Deployment) -> None:
+    with inject_faults(
+        deployment, [{"type": "error", "status": 503}], method="GET", probability=0.5
+    ):
+        time.sleep(FAULT_SECONDS)
+
+
+def truncate_bodies(deployment: Deployment) -> None:
+    faults = [{"type": name} for name in ("truncate", "short_body", "disconnect")]
+    with inject_faults(deployment, faults, method="GET", probability=0.05):
+        time.sleep(2 * FAULT_SECONDS)
+
+
+def flip_bits(deployment: Deployment) -> None:
+    """Indexers are hit too, and neither the data files nor the manifests have checksums."""
+    with inject_faults(deployment, [{"type": "flip_bit"}], method="GET", probability=0.15):
+        time.sleep(2 * FAULT_SECONDS)
+
+
+def lose_and_delay_writes(deployment: Deployment) -> None:
+    faults: list[dict[str, Any]] = [
+        {"type": "lose_reply"},
+        {"type": "replace_reply", "status": 500},
+        {"type": "delay_request", "delay_ms": 7_000},
+        {"type": "delay_reply", "delay_ms": 3_000},
+    ]
+    with inject_faults(deployment, faults, prefix="index/", method="PUT", probability=0.08):
+        time.sleep(2 * FAULT_SECONDS)
+
+
+def delay_head_replies(deployment: Deployment) -> None:
+    """A reply that is older than a lease must not grant one."""
+    fault = {"type": "delay_reply", "delay_ms": 3_000}
+    with inject_faults(deployment, [fault], suffix="/head", method="GET", probability=0.7):
+        time.sleep(FAULT_SECONDS)
+
+
+FAULTS = [
+    fail_catalog,
+    fail_table_reads,
+    hide_some_data_files,
+    fail_index_store,
+    throttle_reads,
+    truncate_bodies,
+    flip_bits,
+    lose_and_delay_writes,
+    delay_head_replies,
+]

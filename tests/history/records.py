@@ -1,0 +1,101 @@
+"""The recorded history: the table's commit log and the clients' operations, as JSON lines.
+
+All times are seconds on the monotonic clock of the one process that commits and sends requests.
+"""
+
+import json
+import threading
+import zlib
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+KEY_COUNT = 48
+ORDER_LIMIT = 1_000
+COMMITS_FILE = "commits.jsonl"
+OPERATIONS_FILE = "operations.jsonl"
+
+# listener_id, played_at, row_id, track_id
+Row = tuple[int, int, int, str]
+
+
+def generate_row(row_id: int) -> Row:
+    """Every value follows from `row_id`, so the logs hold only ids and digests."""
+    checksum = zlib.crc32(str(row_id).encode())
+    return row_id % KEY_COUNT, checksum % ORDER_LIMIT, row_id, f"track-{checksum:08x}"
+
+
+def compute_digest(rows: list[Row]) -> int:
+    return zlib.crc32(repr(sorted(rows)).encode())
+
+
+@dataclass
+class Commit:
+    """A snapshot that became current between `start_time` and `end_time`."""
+
+    snapshot_id: str
+    kind: str
+    start_time: float
+    end_time: float
+    # An id that occurs twice stands for two identical rows.
+    added_row_ids: list[int]
+    removed_row_ids: list[int]
+
+
+@dataclass
+class KeyResult:
+    """One key's part of an answer. A summary has no `row_ids`, and its digest is their sum."""
+
+    key: int
+    row_count: int
+    digest: int
+    row_ids: list[int] | None
+
+
+@dataclass
+class Operation:
+    """One request, or all pages of one paged lookup."""
+
+    node: str
+    kind: str
+    keys: list[int]
+    order_range: list[int] | None
+    # For a paged lookup, these are the times of its last request.
+    start_time: float = 0.0
+    end_time: float = 0.0
+    # None if no complete HTTP response arrived.
+    status: int | None = None
+    error_code: str | None = None
+    malformed: str | None = None
+    snapshot_id: str | None = None
+    version: int | None = None
+    stale: bool = False
+    lag_ms: int = 0
+    results: list[KeyResult] = field(default_factory=list)
+
+
+class RecordLog:
+    def __init__(self, path: Path) -> None:
+        self.file = path.open("w", buffering=1)
+        self.lock = threading.Lock()
+
+    def append_record(self, record: Commit | Operation) -> None:
+        line = json.dumps(record, default=vars, separators=(",", ":"))
+        with self.lock:
+            self.file.write(line + "\n")
+
+
+def read_records(path: Path) -> list[dict[str, Any]]:
+    """Return the complete lines of a log that may still be growing."""
+    return [json.loads(line) for line in path.read_text().split("\n")[:-1]]
+
+
+def read_commits(directory: Path) -> list[Commit]:
+    return [Commit(**record) for record in read_records(directory / COMMITS_FILE)]
+
+
+def read_operations(directory: Path) -> list[Operation]:
+    return [
+        Operation(**record | {"results": [KeyResult(**result) for result in record["results"]]})
+        for record in read_records(directory / OPERATIONS_FILE)
+    ]

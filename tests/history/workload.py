@@ -1,0 +1,66 @@
+"""Runs the table writer and the clients against a running emulator and nodes, until SIGTERM."""
+
+import argparse
+import random
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from history.client import choose_operation, execute_operation
+from history.records import COMMITS_FILE, OPERATIONS_FILE, Operation, RecordLog
+from history.writer import TableWriter
+
+# Requests to an unresponsive node must not use up the threads that the other nodes need.
+MAX_REQUESTS_PER_NODE = 32
+
+
+def run_writer(writer: TableWriter, stop: threading.Event) -> None:
+    """Commit in bursts, so that nodes serve both with and without a pending version."""
+    try:
+        while not stop.wait(writer.rng.choice([0.1, 0.1, 0.3, 0.3, 0.6, 1, 3])):
+            writer.commit_random_change()
+    finally:
+        stop.set()
+
+
+def run_clients(options: argparse.Namespace, stop: threading.Event) -> None:
+    log = RecordLog(options.directory / OPERATIONS_FILE)
+    rng = random.Random(options.seed)
+    slots = {url: threading.Semaphore(MAX_REQUESTS_PER_NODE) for url in options.urls}
+
+    def record_operation(operation: Operation) -> None:
+        log.append_record(execute_operation(operation))
+        slots[operation.node].release()
+
+    with ThreadPoolExecutor(MAX_REQUESTS_PER_NODE * len(slots)) as executor:
+        while not stop.wait(rng.expovariate(options.rate)):
+            operation = choose_operation(rng, options.urls)
+            if slots[operation.node].acquire(blocking=False):
+                executor.submit(record_operation, operation)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--directory", type=Path, required=True, help="receives the history")
+    parser.add_argument("--endpoint", required=True, help="an emulator with the bucket `lake`")
+    parser.add_argument("--rate", type=float, default=200, help="operations per second")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("urls", nargs="+", help="the nodes")
+    options = parser.parse_args()
+
+    stop = threading.Event()
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        signal.signal(signal_number, lambda *_: stop.set())
+    commit_log = RecordLog(options.directory / COMMITS_FILE)
+    writer = TableWriter(options.endpoint, commit_log, random.Random(options.seed))
+    print("table created", flush=True)
+    with ThreadPoolExecutor() as executor:
+        clients = executor.submit(run_clients, options, stop)
+        clients.add_done_callback(lambda _: stop.set())
+        executor.submit(run_writer, writer, stop).result()
+        clients.result()
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,104 @@
+"""Commits random changes to the table, and logs the rows that each one adds and removes."""
+
+import random
+import time
+from collections import Counter
+from collections.abc import Callable
+
+from pyiceberg.manifest import DataFile, DataFileContent
+
+from history.iceberg import POSITION_DELETE_SCHEMA, TABLE_SCHEMA, IcebergTable
+from history.records import Commit, RecordLog, Row, generate_row
+
+INITIAL_ROW_COUNT = 1_000
+MAX_FILE_COUNT = 24
+
+# The added files and the URLs of the removed ones.
+FileChange = tuple[list[DataFile], list[str]]
+
+
+class TableWriter:
+    def __init__(self, endpoint: str, log: RecordLog, rng: random.Random) -> None:
+        self.table = IcebergTable(endpoint)
+        self.log = log
+        self.rng = rng
+        self.next_row_id = 0
+        # For each data file, its rows that no delete applies to, by position.
+        self.live_rows: dict[str, dict[int, Row]] = {}
+        self.commit_change(self.append_rows)
+
+    def list_rows(self) -> list[Row]:
+        return [row for rows in self.live_rows.values() for row in rows.values()]
+
+    def commit_change(self, make_change: Callable[[], FileChange]) -> None:
+        before = Counter(row[2] for row in self.list_rows())
+        change = make_change()
+        after = Counter(row[2] for row in self.list_rows())
+        start_time = time.monotonic()
+        snapshot_id = self.table.commit_files(*change)
+        self.log.append_record(
+            Commit(
+                str(snapshot_id),
+                make_change.__name__,
+                start_time,
+                time.monotonic(),
+                list((after - before).elements()),
+                list((before - after).elements()),
+            )
+        )
+        self.table.expire_snapshots()
+
+    def commit_random_change(self) -> None:
+        changes = [self.append_rows, self.delete_positions, self.delete_values, self.rewrite_files]
+        if len(self.table.entries) >= MAX_FILE_COUNT:
+            changes = [self.compact_table]
+        self.commit_change(self.rng.choice(changes))
+
+    def write_data_files(self, rows: list[Row]) -> list[DataFile]:
+        if not rows:
+            return []
+        if len(rows) > 200 or self.rng.random() < 0.5:
+            rows.sort()
+        file = self.table.write_file(DataFileContent.DATA, TABLE_SCHEMA, rows)
+        self.live_rows[file.file_path] = dict(enumerate(rows))
+        return [file]
+
+    def append_rows(self) -> FileChange:
+        first_row_id = self.next_row_id
+        self.next_row_id += self.rng.randrange(20, 150) if first_row_id else INITIAL_ROW_COUNT
+        rows = [generate_row(row_id) for row_id in range(first_row_id, self.next_row_id)]
+        return self.write_data_files(rows + self.rng.sample(rows, 3)), []
+
+    def delete_positions(self) -> FileChange:
+        positions = [(url, position) for url, rows in self.live_rows.items() for position in rows]
+        deleted = sorted(self.rng.sample(positions, 1 + len(positions) // 30))
+        for url, position in deleted:
+            del self.live_rows[url][position]
+        content = DataFileContent.POSITION_DELETES
+        return [self.table.write_file(content, POSITION_DELETE_SCHEMA, deleted)], []
+
+    def delete_values(self) -> FileChange:
+        """Write an equality delete on the key column or on `row_id`."""
+        column_index, value_count = self.rng.choice([(0, 1), (2, 20)])
+        values = {row[column_index] for row in self.rng.choices(self.list_rows(), k=value_count)}
+        self.live_rows = {
+            url: {
+                position: row for position, row in rows.items() if row[column_index] not in values
+            }
+            for url, rows in self.live_rows.items()
+        }
+        schema = TABLE_SCHEMA.select(TABLE_SCHEMA.fields[column_index].name)
+        content = DataFileContent.EQUALITY_DELETES
+        return [self.table.write_file(content, schema, [(value,) for value in values])], []
+
+    def rewrite_files(self) -> FileChange:
+        """Replace up to two data files, without some of their rows."""
+        urls = self.rng.sample(list(self.live_rows), min(2, len(self.live_rows)))
+        rows = [row for url in urls for row in self.live_rows.pop(url).values()]
+        return self.write_data_files([row for row in rows if self.rng.random() > 0.03]), urls
+
+    def compact_table(self) -> FileChange:
+        rows = self.list_rows()
+        self.live_rows.clear()
+        files = self.write_data_files(rows[::2]) + self.write_data_files(rows[1::2])
+        return files, list(self.table.entries)
