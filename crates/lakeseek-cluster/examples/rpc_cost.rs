@@ -27,7 +27,7 @@ async fn start_node(id: u64, storage: Storage) -> Result<Cluster, Box<dyn Error>
         zone: String::new(),
         roles: Roles::ALL,
     };
-    Ok(Cluster::start(node, listener, storage, "s3://bucket/index").await?)
+    Ok(Cluster::start(node, listener, storage, "s3://bucket/index", None).await?)
 }
 
 #[tokio::main(flavor = "current_thread")]

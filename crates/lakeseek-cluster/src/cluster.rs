@@ -1,6 +1,7 @@
 //! The entry point: one node's handle on the cluster.
 
 use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -9,6 +10,7 @@ use lakeseek_types::{NodeId, NodeInfo};
 use parking_lot::RwLock;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::context::Context;
 use crate::head::HeadRequest;
@@ -22,6 +24,8 @@ use crate::{ClusterError, HeadWatcher, IndexProgress, Leader, Publisher, Runtime
 pub struct Environment {
     pub runtime: Arc<dyn Runtime>,
     pub store: Arc<dyn Store>,
+    /// Holds this node's copies of the heads across restarts.
+    pub disk: Option<Arc<dyn Store>>,
     pub transport: Arc<dyn Transport>,
     /// Receives this node's handlers. The transport delivers incoming calls to it.
     pub router: Arc<Router>,
@@ -37,15 +41,25 @@ pub struct Cluster {
 
 impl Cluster {
     /// Joins the cluster of `index_store_url`. All tasks run on the calling runtime. Other nodes
-    /// must be able to reach `rpc_listener` at `node.rpc_address`.
+    /// must be able to reach `rpc_listener` at `node.rpc_address`. Copies of the heads are kept in
+    /// `data_directory`.
     pub async fn start(
         node: NodeInfo,
         rpc_listener: TcpListener,
         storage: Storage,
         index_store_url: &str,
+        data_directory: Option<&Path>,
     ) -> Result<Self, ClusterError> {
         let runtime = Arc::new(SystemRuntime(tokio::runtime::Handle::current()));
         let tasks = TaskGroup::new(runtime.clone());
+        let disk = data_directory.map(|directory| {
+            // A copy from another cluster must not make this cluster's head count as restored.
+            let store_hash = xxh3_64(index_store_url.trim_end_matches('/').as_bytes());
+            Arc::new(IndexStore {
+                storage: storage.clone(),
+                root_url: format!("{}/heads/{store_hash:016x}", directory.display()),
+            }) as Arc<dyn Store>
+        });
         let store = Arc::new(IndexStore {
             storage,
             root_url: index_store_url.to_owned(),
@@ -64,6 +78,7 @@ impl Cluster {
             Environment {
                 runtime,
                 store,
+                disk,
                 transport,
                 router,
             },
@@ -81,6 +96,7 @@ impl Cluster {
     async fn start_tasks(node: NodeInfo, environment: Environment, tasks: TaskGroup) -> Self {
         let Environment {
             store,
+            disk,
             transport,
             router,
             ..
@@ -94,6 +110,7 @@ impl Cluster {
             node,
             tasks,
             store,
+            disk,
             members: watch::Sender::default(),
             coordinator: watch::Sender::default(),
             minimum_epoch: 0.into(),

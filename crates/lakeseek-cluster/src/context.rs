@@ -14,6 +14,7 @@ pub(crate) struct Context {
     pub node: NodeInfo,
     pub tasks: TaskGroup,
     pub store: Arc<dyn Store>,
+    pub disk: Option<Arc<dyn Store>>,
     pub rpc: Rpc,
     /// Sorted by id, and always including `node`.
     pub members: watch::Sender<Arc<Vec<NodeInfo>>>,

@@ -15,8 +15,6 @@ pub enum ClusterError {
     Store { path: String, cause: String },
     #[error("version {version} of index {index} was not allocated, or is not above the active one")]
     InvalidVersion { index: String, version: Version },
-    #[error("cannot read or create the node id file {path}: {cause}")]
-    NodeId { path: String, cause: String },
     #[error("cannot set up TLS between nodes: {cause}")]
     Tls { cause: String },
 }

@@ -35,7 +35,7 @@ async fn start_node_on(
         roles: Roles::ALL,
     };
     let listener = TcpListener::from_std(listener).unwrap();
-    let cluster = Cluster::start(node, listener, storage.clone(), store_url)
+    let cluster = Cluster::start(node, listener, storage.clone(), store_url, None)
         .await
         .unwrap();
     cluster

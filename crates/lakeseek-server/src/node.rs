@@ -68,14 +68,21 @@ async fn serve_until_signal(
         bind_listener(rpc_address).with_context(|| format!("cannot listen on {rpc_address}"))?;
     let host = choose_advertised_host(options);
     let node = NodeInfo {
-        id: load_node_id(data_directory)?,
+        id: load_node_id(data_directory),
         url: format!("http://{host}:{}", listener.local_addr()?.port()),
         rpc_address: format!("{host}:{}", rpc_listener.local_addr()?.port()),
         zone: options.zone.clone(),
         roles: options.roles,
     };
     let storage = Storage::new(config.storage.clone())?;
-    let cluster = Cluster::start(node, rpc_listener, storage.clone(), &config.index_store).await?;
+    let cluster = Cluster::start(
+        node,
+        rpc_listener,
+        storage.clone(),
+        &config.index_store,
+        Some(data_directory),
+    )
+    .await?;
     let context = Arc::new(NodeContext {
         storage,
         background_storage: Storage::new(config.storage.clone())?,

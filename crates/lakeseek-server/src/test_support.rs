@@ -41,7 +41,7 @@ pub async fn start_context(
         roles: roles.parse().unwrap(),
     };
     Arc::new(NodeContext {
-        cluster: Cluster::start(node, listener, storage.clone(), &config.index_store)
+        cluster: Cluster::start(node, listener, storage.clone(), &config.index_store, None)
             .await
             .unwrap(),
         config,

@@ -15,6 +15,7 @@ mod local;
 mod object_url;
 mod reader;
 mod s3;
+mod stall;
 mod storage;
 
 pub use config::{PathMapping, Secret, StorageConfig};

@@ -1,7 +1,8 @@
 //! General object operations, on `object_store`.
 //!
 //! Writes are atomic and durable. Every operation except [`Storage::put_if`] retries transient
-//! S3 failures a few times. Callers that need a bound on the time apply their own timeout.
+//! S3 failures a few times, and single requests are repeated if they stall. Callers that need a
+//! bound on the time apply their own timeout.
 
 use std::fmt;
 use std::ops::Range;
@@ -20,6 +21,7 @@ use tokio::io::{AsyncWriteExt, BufReader};
 
 use crate::object_url::ObjectUrl;
 use crate::s3::{Retries, S3Clients};
+use crate::stall::retry_if_stalled;
 use crate::{Result, StorageConfig, StorageError, join_url, local};
 
 const TRANSFER_PART_BYTES: usize = 16 << 20;
@@ -170,8 +172,7 @@ impl Storage {
 
     async fn get_once(&self, url: &str) -> Result<Bytes> {
         let (store, path) = self.resolve_store(url, Retries::Enabled)?;
-        store
-            .get(&path)
+        retry_if_stalled(0, || store.get(&path))
             .await
             .with_url(url)?
             .bytes()
@@ -184,7 +185,11 @@ impl Storage {
             return Ok(Bytes::new());
         }
         let (store, path) = self.resolve_store(url, Retries::Enabled)?;
-        let bytes = store.get_range(&path, range.clone()).await.with_url(url)?;
+        let bytes = retry_if_stalled(range.end - range.start, || {
+            store.get_range(&path, range.clone())
+        })
+        .await
+        .with_url(url)?;
         if bytes.len() as u64 != range.end - range.start {
             let reason = format!("range {range:?} has only {} bytes", bytes.len());
             return Err(StorageError::Rejected {
@@ -197,13 +202,14 @@ impl Storage {
 
     pub async fn get_size(&self, url: &str) -> Result<u64> {
         let (store, path) = self.resolve_store(url, Retries::Enabled)?;
-        Ok(store.head(&path).await.with_url(url)?.size)
+        let metadata = retry_if_stalled(0, || store.head(&path)).await;
+        Ok(metadata.with_url(url)?.size)
     }
 
     /// Returns the object with the tag that [`Storage::put_if`] takes, or `None` if it is absent.
     pub async fn get_tagged(&self, url: &str) -> Result<Option<(Bytes, ETag)>> {
         let (store, path) = self.resolve_store(url, Retries::Enabled)?;
-        let response = match store.get(&path).await {
+        let response = match retry_if_stalled(0, || store.get(&path)).await {
             Err(object_store::Error::NotFound { .. }) => return Ok(None),
             result => result.with_url(url)?,
         };
@@ -218,7 +224,12 @@ impl Storage {
 
     pub async fn put(&self, url: &str, bytes: Bytes) -> Result<()> {
         let (store, path) = self.resolve_store(url, Retries::Enabled)?;
-        store.put(&path, bytes.into()).await.with_url(url).map(drop)
+        retry_if_stalled(bytes.len() as u64, || {
+            store.put(&path, bytes.clone().into())
+        })
+        .await
+        .with_url(url)
+        .map(drop)
     }
 
     /// Writes the object if `condition` holds. Sends one request and never retries.
@@ -321,7 +332,7 @@ impl Storage {
     /// Deletes the object. Deleting an absent object succeeds.
     pub async fn delete(&self, url: &str) -> Result<()> {
         let (store, path) = self.resolve_store(url, Retries::Enabled)?;
-        match store.delete(&path).await {
+        match retry_if_stalled(0, || store.delete(&path)).await {
             Err(object_store::Error::NotFound { .. }) => Ok(()),
             result => result.with_url(url),
         }

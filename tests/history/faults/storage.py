@@ -1,5 +1,6 @@
 """Outages and damaged responses of the object store and the catalog."""
 
+import json
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -72,6 +73,19 @@ def lose_and_delay_writes(deployment: Deployment) -> None:
         time.sleep(2 * FAULT_SECONDS)
 
 
+def hang_indexing_requests(deployment: Deployment) -> None:
+    """One read and one write of the leader never get a reply, as on a dead connection."""
+    head = (deployment.index_store / "indexes/history/head").read_text().splitlines()[0]
+    versions = f"index/store/indexes/history/{json.loads(head)['record']['incarnation']:016x}/versions"
+    hang = [{"type": "hold_reply"}]
+    with (
+        inject_faults(deployment, hang, suffix=".avro", method="GET", max_count=1),
+        inject_faults(deployment, hang, prefix=versions, method="PUT", max_count=1),
+    ):
+        deployment.wait_for_new_commit()
+    deployment.emulator.send_control("DELETE", "held")
+
+
 def delay_head_replies(deployment: Deployment) -> None:
     """A reply that is older than a lease must not grant one."""
     fault = {"type": "delay_reply", "delay_ms": 3_000}
@@ -88,5 +102,6 @@ FAULTS = [
     truncate_bodies,
     flip_bits,
     lose_and_delay_writes,
+    hang_indexing_requests,
     delay_head_replies,
 ]

@@ -64,7 +64,7 @@ impl HeadTracker {
     }
 
     async fn read_store(&self) {
-        let known = self.get_head();
+        let known = self.get_highest_head();
         let started_at = self.context.now();
         let outcome = match self.context.store.read_record(&self.path).await {
             Ok(Stored::Valid(head, _)) if !is_regression(&head, known) => {
@@ -97,9 +97,10 @@ impl HeadTracker {
 
     /// Returns the stored head and its ETag, after replacing it if it is unusable.
     pub async fn load_for_write(&self) -> Result<(Head, ETag), ClusterError> {
+        self.lower_bound_loaded.cancelled().await;
         // A conflict means that another node replaced the head, so the second read succeeds.
         for _ in 0..3 {
-            let known = self.get_head();
+            let known = self.get_highest_head();
             let started_at = self.context.now();
             let (stored, etag) = self.context.store.read_verified_record(&self.path).await?;
             if let (Some(head), Some(etag)) = (stored, &etag)
@@ -170,6 +171,6 @@ impl HeadTracker {
 }
 
 /// `known` must have been received before the read of `stored` started.
-fn is_regression(stored: &Head, known: Option<Head>) -> bool {
+pub(super) fn is_regression(stored: &Head, known: Option<Head>) -> bool {
     known.is_some_and(|known| !stored.descends_from(&known))
 }

@@ -61,6 +61,8 @@ impl HeadTracker {
 
     pub async fn run_confirmations(self: Arc<Self>) {
         let mut arrivals = self.latest_arrival.subscribe();
+        // Requests may have arrived before this task started.
+        arrivals.mark_changed();
         let mut attempt = 0;
         let mut next_fallback_at = BootTime::default();
         while arrivals.changed().await.is_ok() {

@@ -2,6 +2,7 @@
 
 mod access;
 mod confirmation;
+mod lower_bound;
 mod polling;
 mod progress;
 pub mod protocol;

@@ -6,8 +6,9 @@ use arc_swap::{ArcSwap, ArcSwapOption};
 use lakeseek_types::Version;
 use prometheus::{Counter, CounterVec, register_counter_vec};
 use tokio::sync::{Notify, watch};
+use tokio_util::sync::CancellationToken;
 
-use super::access::build_head_path;
+use super::access::{build_head_path, is_regression};
 use super::progress::{Freshness, IndexProgress, ProgressHistory};
 use super::protocol::{Head, HeadView, Observation};
 use crate::context::Context;
@@ -51,6 +52,9 @@ pub(super) struct HeadTracker {
     pub index: String,
     pub path: String,
     view: ArcSwapOption<HeadView>,
+    /// The highest head from before this process started. The first view must descend from it.
+    pub lower_bound: ArcSwap<Option<Head>>,
+    pub lower_bound_loaded: CancellationToken,
     progress: ArcSwap<ProgressHistory>,
     pub state: watch::Sender<Option<HeadState>>,
     /// Signals every accepted observation. Its receivers are the waiting confirmations.
@@ -70,6 +74,8 @@ impl HeadWatcher {
             index: index.to_owned(),
             path: build_head_path(index),
             view: ArcSwapOption::empty(),
+            lower_bound: ArcSwap::default(),
+            lower_bound_loaded: CancellationToken::new(),
             progress: ArcSwap::default(),
             state: watch::Sender::default(),
             observations: watch::Sender::default(),
@@ -79,12 +85,7 @@ impl HeadWatcher {
             unleased_seconds: UNLEASED_SECONDS.with_label_values(&[index]),
             unleased_time_counted_until: ArcSwap::default(),
         });
-        let tasks = &tracker.context.tasks;
-        tasks.spawn(tracker.clone().run_polls());
-        tasks.spawn(tracker.clone().run_confirmations());
-        tasks.spawn(tracker.clone().run_repairs());
-        tasks.spawn(tracker.clone().run_overdue_activations());
-        tasks.spawn(tracker.clone().follow_coordinator());
+        tracker.context.tasks.spawn(tracker.clone().start_tasks());
         Self(tracker)
     }
 
@@ -123,7 +124,7 @@ impl HeadWatcher {
         self.0
             .progress
             .load()
-            .get_freshness(version, now.as_millis() as u64)
+            .get_freshness(version, now.as_millis() as u64, self.0.context.now())
     }
 
     /// Returns the leader's last report that reached this node.
@@ -132,12 +133,26 @@ impl HeadWatcher {
     }
 
     pub(crate) fn record_progress(&self, report: &IndexProgress) {
+        let now = self.0.context.now();
         self.0
-            .update_progress(|history| history.record_report(report));
+            .update_progress(|history| history.record_report(report, now));
     }
 }
 
 impl HeadTracker {
+    async fn start_tasks(self: Arc<Self>) {
+        self.load_lower_bound().await;
+        let tasks = &self.context.tasks;
+        tasks.spawn(self.clone().run_polls());
+        tasks.spawn(self.clone().run_confirmations());
+        tasks.spawn(self.clone().run_repairs());
+        tasks.spawn(self.clone().run_overdue_activations());
+        tasks.spawn(self.clone().follow_coordinator());
+        if let Some(disk) = &self.context.disk {
+            tasks.spawn(self.clone().run_local_copies(disk.clone()));
+        }
+    }
+
     pub fn get_view(&self) -> Option<HeadView> {
         self.view.load().as_deref().copied()
     }
@@ -149,11 +164,14 @@ impl HeadTracker {
     /// Merges `observation` into the view. Returns false if its head does not descend from the
     /// known one.
     pub fn record_observation(&self, observation: Observation) -> bool {
+        if is_regression(&observation.head, self.get_highest_head()) {
+            return false;
+        }
         let now = self.context.now();
         self.count_unleased_time(now);
         if let Some(active) = observation.head.active {
             self.update_progress(|history| {
-                history.record_version(active.version, active.synced_at_unix_ms)
+                history.record_version(active.version, active.synced_at_unix_ms, now)
             });
         }
         let mut is_accepted = false;

@@ -10,7 +10,7 @@ use lakeseek_types::{NodeId, NodeInfo, Roles, Version};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::executor::{Executor, ProcessId, ProcessState};
-use crate::world::{NodeIndex, Process, World};
+use crate::world::{Disk, NodeIndex, Process, World};
 
 pub const INDEX: &str = "history";
 pub const SERVE_ONLY: Roles = Roles {
@@ -47,6 +47,7 @@ pub struct Simulation {
     pub world: Arc<World>,
     pub workload: Workload,
     pub nodes: BTreeMap<NodeIndex, Node>,
+    disks: BTreeMap<NodeId, Arc<Disk>>,
 }
 
 impl Simulation {
@@ -59,6 +60,7 @@ impl Simulation {
                 world,
                 workload: Workload::default(),
                 nodes: BTreeMap::new(),
+                disks: BTreeMap::new(),
             };
             let result = scenario(&mut simulation).await;
             assert_eq!(simulation.world.auditor.lock().violations.first(), None);
@@ -98,6 +100,7 @@ impl Simulation {
         let environment = Environment {
             runtime: process.clone(),
             store: process.clone(),
+            disk: Some(self.disks.entry(id).or_default().clone()),
             transport: process.clone(),
             router,
         };

@@ -251,6 +251,23 @@ fn restored_lost_or_corrupt_store_starts_a_new_incarnation() {
 }
 
 #[test]
+fn restore_under_a_stopped_cluster_is_detected_from_one_surviving_disk() {
+    run_scenario(async |simulation, _| {
+        let backup = simulation.world.objects.lock().clone();
+        sleep(Duration::from_secs(12)).await;
+        let incarnation = get_incarnation(simulation);
+        (0..=SERVING_NODE).for_each(|node| simulation.kill_node(node));
+        *simulation.world.objects.lock() = backup;
+        for node in 0..SERVING_NODE {
+            simulation.start_node(node, simulation.generate_node_id(), Roles::ALL);
+        }
+        simulation.restart_node(SERVING_NODE);
+        simulation.wait_until_stable().await;
+        assert_ne!(get_incarnation(simulation), incarnation);
+    });
+}
+
+#[test]
 fn corruption_in_transit_keeps_the_incarnation() {
     run_scenario(async |simulation, _| {
         let incarnation = get_incarnation(simulation);

@@ -134,6 +134,31 @@ fn compute_etag(bytes: &Bytes) -> ETag {
     ETag(xxhash_rust::xxh3::xxh3_64(bytes).to_string())
 }
 
+/// A node's local disk, which has one writer.
+#[derive(Default)]
+pub struct Disk(Mutex<BTreeMap<String, Bytes>>);
+
+#[async_trait]
+impl Store for Disk {
+    async fn read(&self, path: &str) -> Result<Option<(Bytes, ETag)>, String> {
+        let files = self.0.lock();
+        Ok(files
+            .get(path)
+            .map(|bytes| (bytes.clone(), compute_etag(bytes))))
+    }
+
+    async fn write_if(
+        &self,
+        path: &str,
+        bytes: Bytes,
+        _: Option<ETag>,
+    ) -> Result<Option<ETag>, String> {
+        let etag = compute_etag(&bytes);
+        self.0.lock().insert(path.into(), bytes);
+        Ok(Some(etag))
+    }
+}
+
 /// One run of one node.
 #[derive(Clone)]
 pub struct Process {

@@ -67,7 +67,7 @@ impl TestNode {
             config: Config::parse(&config).unwrap(),
             storage: storage.clone(),
             background_storage: storage.clone(),
-            cluster: Cluster::start(node, listener, storage.clone(), INDEX_STORE)
+            cluster: Cluster::start(node, listener, storage.clone(), INDEX_STORE, None)
                 .await
                 .unwrap(),
             data_directory: root.join(id.to_string()),
