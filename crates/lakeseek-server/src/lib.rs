@@ -3,6 +3,8 @@
 pub mod config;
 mod context;
 pub mod covering;
+#[cfg(feature = "defects")]
+mod defects;
 mod http;
 pub mod indexing;
 mod lookup;

@@ -76,7 +76,9 @@ def lose_and_delay_writes(deployment: Deployment) -> None:
 def hang_indexing_requests(deployment: Deployment) -> None:
     """One read and one write of the leader never get a reply, as on a dead connection."""
     head = (deployment.index_store / "indexes/history/head").read_text().splitlines()[0]
-    versions = f"index/store/indexes/history/{json.loads(head)['record']['incarnation']:016x}/versions"
+    versions = (
+        f"index/store/indexes/history/{json.loads(head)['record']['incarnation']:016x}/versions"
+    )
     hang = [{"type": "hold_reply"}]
     with (
         inject_faults(deployment, hang, suffix=".avro", method="GET", max_count=1),

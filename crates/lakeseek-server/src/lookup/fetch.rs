@@ -98,6 +98,8 @@ impl Fetcher {
         hits: Vec<HitIndex>,
         mut consume: impl FnMut(usize, RecordBatch) -> Result<()>,
     ) -> Result<FetchReport> {
+        #[cfg(feature = "defects")]
+        let hits = crate::defects::drop_read(hits);
         let reads: Vec<_> = hits
             .into_iter()
             .map(|index| EntryRead::plan(lookup, index))

@@ -31,6 +31,8 @@ pub(super) async fn execute_at_active_version(
     query: &Query,
     lease: Option<Version>,
 ) -> Result<VersionedExecution> {
+    #[cfg(feature = "defects")]
+    let lease = crate::defects::skip_lease_check(lease, &service.head);
     let (mut version, mut result) = match lease {
         Some(version) => (version, execute_at(service, query, version).await),
         None => Box::pin(execute_while_confirming(service, query)).await?,

@@ -96,6 +96,10 @@ impl LiveFiles {
 
 impl LiveFileSet for LiveFiles {
     fn contains(&self, file_id: FileId) -> bool {
+        #[cfg(feature = "defects")]
+        if crate::defects::skips_live_file_filter() {
+            return true;
+        }
         if self.checkpoint.0.contains(file_id) {
             !self.changes.removed.0.contains(file_id)
         } else {

@@ -1,0 +1,110 @@
+"""The short form of `python -m history`: every fault once, and tests of the checker itself."""
+
+from dataclasses import replace
+from pathlib import Path
+from typing import Any
+
+import pytest
+from harness.processes import BINARY, wait_until
+from history.checker import check_history, find_violations
+from history.client import KIND_WEIGHTS
+from history.deployment import Deployment
+from history.faults import FAULT_GROUPS, run_fault
+from history.faults.network import partition_server
+from history.records import KEY_COUNT, Commit, KeyResult, Operation, compute_digest, generate_row
+
+DEFECTIVE_NODE = BINARY.parent / "examples/defective_node"
+OPERATIONS_PER_SECOND = 30
+
+
+@pytest.mark.parametrize("group", FAULT_GROUPS)
+def test_promises_hold_under_faults(group: str, tmp_path: Path) -> None:
+    with Deployment(tmp_path, seed=1, rate=OPERATIONS_PER_SECOND) as deployment:
+        deployment.start_processes()
+        for fault in FAULT_GROUPS[group]:
+            run_fault(deployment, fault)
+    report = check_history(tmp_path)
+    assert not report["first_violations"], report
+    assert set(report["answers"]) == set(KIND_WEIGHTS)
+    assert report["served_snapshot_count"] >= len(FAULT_GROUPS[group])
+
+
+@pytest.mark.skipif(not DEFECTIVE_NODE.exists(), reason=f"{DEFECTIVE_NODE} is not built")
+@pytest.mark.parametrize(
+    ("defect", "expected_promises"),
+    [
+        ("no_lease_check", {"P2"}),
+        ("no_live_file_filter", {"P1", "P4"}),
+        ("dropped_read", {"P1", "P5"}),
+    ],
+)
+def test_checker_detects_defective_nodes(
+    defect: str, expected_promises: set[str], tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("LAKESEEK_DEFECT", defect)
+    with Deployment(tmp_path, 1, OPERATIONS_PER_SECOND, [DEFECTIVE_NODE]) as deployment:
+        deployment.start_processes()
+        if defect == "no_lease_check":
+            run_fault(deployment, partition_server)
+
+        def has_expected_violations() -> bool:
+            deployment.wait_for_new_commit()
+            return expected_promises <= set(check_history(tmp_path)["violations"])
+
+        wait_until(has_expected_violations, f"violations of {expected_promises}")
+
+
+def build_results(*row_ids: int) -> list[KeyResult]:
+    rows = sorted(map(generate_row, row_ids))
+    return [KeyResult(0, len(rows), compute_digest(rows), [row[2] for row in rows])]
+
+
+KEPT, REMOVED = 0, KEY_COUNT
+COMMITS = [
+    Commit("first", "append", 0, 1, [KEPT, KEPT, REMOVED, 1], []),
+    Commit("second", "delete", 10, 11, [], [REMOVED]),
+    Commit("third", "compact", 20, 21, [], []),
+]
+EARLIER_ANSWER = Operation("a", "status", [], None, 12, 13, 200, snapshot_id="second", version=2)
+CORRECT_ANSWER = replace(
+    EARLIER_ANSWER,
+    kind="rows",
+    keys=[0],
+    start_time=14,
+    end_time=15,
+    results=build_results(KEPT, KEPT),
+)
+FIRST_SNAPSHOT = {
+    "snapshot_id": "first",
+    "version": 1,
+    "lag_ms": 5_000,
+    "results": build_results(KEPT, KEPT, REMOVED),
+}
+LATE = {"start_time": 60, "end_time": 61}
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected_promises"),
+    [
+        ({}, set()),
+        (FIRST_SNAPSHOT | {"start_time": 12.5}, set()),
+        (FIRST_SNAPSHOT, {"P2", "P4"}),
+        ({"version": 1}, {"P2"}),
+        ({"snapshot_id": "unknown"}, {"P1"}),
+        ({"snapshot_id": "third", "version": 3}, {"P1"}),
+        ({"results": build_results(KEPT, KEPT, KEPT)}, {"P1"}),
+        ({"results": build_results(KEPT, KEPT, 1)}, {"P1"}),
+        ({"results": [replace(CORRECT_ANSWER.results[0], digest=0)]}, {"P1"}),
+        ({"results": build_results(KEPT, KEPT, REMOVED)}, {"P1", "P4"}),
+        ({"results": build_results(KEPT)}, {"P1", "P5"}),
+        ({"status": 404, "version": None}, {"P5"}),
+        (LATE | {"lag_ms": 39_000, "stale": True}, set()),
+        (LATE | {"lag_ms": 39_000}, {"P3"}),
+        (LATE | {"lag_ms": 38_000, "stale": True}, {"P3"}),
+    ],
+)
+def test_checker_names_the_broken_promises(
+    changes: dict[str, Any], expected_promises: set[str]
+) -> None:
+    violations = find_violations(COMMITS, [EARLIER_ANSWER, replace(CORRECT_ANSWER, **changes)])
+    assert {violation.promise for violation in violations} == expected_promises
