@@ -9,7 +9,8 @@ from harness.processes import set_test_environment
 
 from history.checker import check_history, exit_with_report
 from history.deployment import Deployment
-from history.faults import FAULT_GROUPS, run_fault
+from history.faults import FAULT_GROUPS, Fault, run_fault
+from history.faults.storage import add_background_faults
 
 
 def main() -> None:
@@ -21,6 +22,7 @@ def main() -> None:
     parser.add_argument("--rate", type=float, default=300, help="operations per second")
     parser.add_argument("--seed", type=int, default=int(time.time()))
     parser.add_argument("--faults", nargs="+", choices=faults_by_name, default=list(FAULT_GROUPS))
+    parser.add_argument("--overlap", action="store_true", help="add storage faults to every fault")
     options = parser.parse_args()
     faults = [fault for name in options.faults for fault in faults_by_name[name]]
 
@@ -30,9 +32,11 @@ def main() -> None:
     with Deployment(directory, options.seed, options.rate) as deployment:
         deployment.start_processes()
         end_time = time.monotonic() + 60 * options.minutes
-        remaining = []
+        remaining: list[Fault] = []
         while time.monotonic() < end_time:
             remaining = remaining or deployment.rng.sample(faults, len(faults))
+            if options.overlap:
+                add_background_faults(deployment)
             run_fault(deployment, remaining.pop())
     exit_with_report(check_history(directory))
 

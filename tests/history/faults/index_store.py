@@ -7,7 +7,7 @@ from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import requests
+import urllib3
 
 from history.deployment import Deployment
 from history.faults.disks import corrupt_content, restart_with_empty_disks
@@ -29,7 +29,9 @@ def write_objects(deployment: Deployment, objects: Mapping[str, bytes | None]) -
     def write_object(key: str, content: bytes | None) -> None:
         url = f"{deployment.emulator.url}/index/store/{key}"
         method = "DELETE" if content is None else "PUT"
-        requests.request(method, url, data=content, timeout=120).raise_for_status()
+        retries = urllib3.Retry(10, status_forcelist=[500])
+        response = urllib3.request(method, url, body=content, retries=retries, timeout=120)
+        assert response.status < 300, response.data
 
     with ThreadPoolExecutor(32) as executor:
         list(executor.map(write_object, objects, objects.values()))

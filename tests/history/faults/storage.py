@@ -9,7 +9,13 @@ from typing import Any
 from history.deployment import Deployment
 
 FAULT_SECONDS = 6
-SERVER_ERROR = {"type": "error", "status": 500}
+SERVER_ERROR: dict[str, Any] = {"type": "error", "status": 500}
+WRITE_FAULTS: list[dict[str, Any]] = [
+    {"type": "lose_reply"},
+    {"type": "replace_reply", "status": 500},
+    {"type": "delay_request", "delay_ms": 7_000},
+    {"type": "delay_reply", "delay_ms": 3_000},
+]
 
 
 @contextmanager
@@ -20,6 +26,18 @@ def inject_faults(
         deployment.emulator.add_fault(fault, **conditions)
     yield
     deployment.emulator.clear_faults()
+
+
+def add_background_faults(deployment: Deployment) -> None:
+    """Damage about 5% of the nodes' requests, until the next storage fault has ended."""
+    deployment.emulator.clear_faults()
+    for fault in [
+        SERVER_ERROR,
+        *({"type": name} for name in ("truncate", "short_body", "flip_bit")),
+    ]:
+        deployment.emulator.add_fault(fault, method="GET", probability=0.012)
+    for fault in WRITE_FAULTS:
+        deployment.emulator.add_fault(fault, prefix="index/", probability=0.012, method="PUT")
 
 
 def fail_catalog(deployment: Deployment) -> None:
@@ -63,13 +81,7 @@ def flip_bits(deployment: Deployment) -> None:
 
 
 def lose_and_delay_writes(deployment: Deployment) -> None:
-    faults: list[dict[str, Any]] = [
-        {"type": "lose_reply"},
-        {"type": "replace_reply", "status": 500},
-        {"type": "delay_request", "delay_ms": 7_000},
-        {"type": "delay_reply", "delay_ms": 3_000},
-    ]
-    with inject_faults(deployment, faults, prefix="index/", method="PUT", probability=0.08):
+    with inject_faults(deployment, WRITE_FAULTS, prefix="index/", method="PUT", probability=0.08):
         time.sleep(2 * FAULT_SECONDS)
 
 
