@@ -90,7 +90,8 @@ impl HeadWatcher {
             }
             Condition::DiffersFrom(known) => {
                 let mut states = self.subscribe();
-                let _ = timeout(LONG_POLL_DURATION, states.wait_for(|state| *state != known)).await;
+                let change = states.wait_for(|state| state.is_some() && *state != known);
+                let _ = timeout(LONG_POLL_DURATION, change).await;
             }
         }
         if let Some(view) = self.0.get_view() {
