@@ -73,6 +73,7 @@ pub(crate) struct EntryCodec {
 
 impl Default for EntryCodec {
     /// Starts with the flags of a typical entry of a clustered table.
+    #[inline]
     fn default() -> Self {
         Self {
             file_id: 0,
@@ -83,6 +84,7 @@ impl Default for EntryCodec {
 }
 
 impl EntryCodec {
+    #[inline]
     fn has_flag(&self, flag: u8) -> bool {
         self.flags & flag != 0
     }

@@ -16,11 +16,13 @@ pub struct Key(SmallVec<[u8; 16]>);
 
 impl Key {
     /// Builds a string (UTF-8), binary, fixed or UUID (big-endian) key, or any key from `as_bytes`.
+    #[inline]
     pub fn from_bytes(bytes: &[u8]) -> Self {
         Self(SmallVec::from_slice(bytes))
     }
 
     /// Builds an int, long or date (days since 1970) key.
+    #[inline]
     pub fn from_i64(value: i64) -> Self {
         Self::from_bytes(&value.to_le_bytes())
     }
@@ -31,6 +33,7 @@ impl Key {
         Self::from_bytes(&unscaled.to_be_bytes()[(sign_bit_count as usize - 1) / 8..])
     }
 
+    #[inline]
     pub fn as_bytes(&self) -> &[u8] {
         &self.0
     }
@@ -41,6 +44,7 @@ impl Key {
     }
 
     /// Returns `bucket_hash` of the key whose canonical form is `bytes`.
+    #[inline]
     pub fn hash_bytes(mut bytes: &[u8]) -> u32 {
         murmur3::murmur3_32(&mut bytes, 0).expect("reading a slice cannot fail") & 0x7fff_ffff
     }

@@ -30,6 +30,7 @@ impl OrderBounds {
         ..Self::EMPTY
     };
 
+    #[inline]
     pub fn has_values(&self) -> bool {
         self.min <= self.max
     }
@@ -46,6 +47,7 @@ impl OrderBounds {
         }
     }
 
+    #[inline]
     pub fn union(self, other: Self) -> Self {
         Self {
             min: self.min.min(other.min),

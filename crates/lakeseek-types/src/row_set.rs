@@ -29,14 +29,17 @@ impl RowSet {
         }
     }
 
+    #[inline]
     pub fn runs(&self) -> &[Range<u64>] {
         &self.0
     }
 
+    #[inline]
     pub fn row_count(&self) -> u64 {
         self.0.iter().map(|run| run.end - run.start).sum()
     }
 
+    #[inline]
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }

@@ -2,8 +2,11 @@
 //!
 //! A key usually gets one entry per row group. Where its rows are many and sorted by the order
 //! column, they are cut at that column's page boundaries, so that a time range prunes pages.
+//!
+//! Runs of equal keys are collected and then sorted by key hash. In an unsorted file every row is a
+//! run, and a hash table of the keys would miss the CPU caches twice per row.
 
-use std::collections::HashMap;
+use std::hash::BuildHasher;
 use std::iter::Peekable;
 use std::ops::Range;
 
@@ -19,9 +22,19 @@ use crate::covering::Sums;
 
 /// An entry with fewer rows is not cut, which bounds the index bytes per row.
 const MIN_SPLIT_ROW_COUNT: u64 = 256;
-/// Bounds memory to about 50 MB. Past it, a key gets several entries in one row group.
-const MAX_MEMORY_BYTES: usize = 48 << 20;
-const GROUP_MEMORY_BYTES: usize = 2 * size_of::<Key>() + size_of::<KeyRows>();
+/// Bounds memory to about 40 MB. Past it, a key gets several entries in one row group.
+const MAX_RUN_COUNT: usize = 500_000;
+const RUN_INDEX_BITS: u32 = 24;
+
+/// Consecutive live rows of one key in one page.
+struct Run {
+    /// A hash of the key, followed by the run's index in file order. Keys with equal hashes
+    /// interleave, which only gives them more entries.
+    sort_key: u64,
+    key: Key,
+    rows: Range<u64>,
+    order_bounds: OrderBounds,
+}
 
 /// The rows of one future entry.
 pub(super) struct KeyRows {
@@ -41,18 +54,29 @@ impl KeyRows {
         }
     }
 
-    /// Returns whether rows with `bounds`, in the page that starts at `page_start`, need a new entry.
-    fn should_split(&self, page_start: u64, bounds: &OrderBounds) -> bool {
+    /// Returns whether `run` needs a new entry.
+    #[inline]
+    fn should_split(&self, run: &Run, page_starts: &[u64]) -> bool {
+        let bounds = &run.order_bounds;
+        let find_page = |row: u64| page_starts.partition_point(|start| *start <= row);
         self.row_count >= MIN_SPLIT_ROW_COUNT
-            && self
-                .rows
-                .runs()
-                .last()
-                .is_some_and(|run| run.end <= page_start)
             && bounds.has_values()
             && (bounds.min >= self.order_bounds.max || bounds.max <= self.order_bounds.min)
+            && (self.rows.runs().last())
+                .is_some_and(|last| find_page(last.end - 1) < find_page(run.rows.start))
     }
 
+    #[inline]
+    fn add_run(&mut self, run: &Run, run_sums: &[Sums]) {
+        self.rows.push_run(run.rows.clone());
+        self.row_count += run.rows.end - run.rows.start;
+        self.order_bounds = self.order_bounds.union(run.order_bounds);
+        if let Some(sums) = run_sums.get(run.sort_key as usize % (1 << RUN_INDEX_BITS)) {
+            self.sums.add_sums(sums);
+        }
+    }
+
+    #[inline]
     pub fn into_entry(self, file_id: FileId, location: &Location) -> Entry {
         Entry {
             file_id,
@@ -72,12 +96,12 @@ pub(super) struct RowGrouper<'a> {
     deleted: Peekable<roaring::treemap::Iter<'a>>,
     /// The file position of the next batch's first row.
     next_row: u64,
-    page_start: u64,
-    later_page_starts: Peekable<std::vec::IntoIter<u64>>,
-    groups: Vec<(Key, KeyRows)>,
-    /// The index in `groups` of each key's last group.
-    open_groups: HashMap<Key, usize, foldhash::fast::RandomState>,
-    run_count: usize,
+    page_starts: Vec<u64>,
+    /// The index in `page_starts` of the first page after the last added row.
+    next_page: usize,
+    runs: Vec<Run>,
+    /// The sums of each run in file order; empty without sum columns.
+    run_sums: Vec<Sums>,
 }
 
 impl<'a> RowGrouper<'a> {
@@ -86,18 +110,16 @@ impl<'a> RowGrouper<'a> {
             has_order_column,
             deleted: deleted.iter().peekable(),
             next_row: 0,
-            page_start: 0,
-            later_page_starts: Vec::new().into_iter().peekable(),
-            groups: Vec::new(),
-            open_groups: HashMap::default(),
-            run_count: 0,
+            page_starts: Vec::new(),
+            next_page: 0,
+            runs: Vec::new(),
+            run_sums: Vec::new(),
         }
     }
 
     /// `page_starts` are the ascending file positions at which entries may be cut.
     pub fn start_row_group(&mut self, first_row: u64, page_starts: Vec<u64>) {
-        (self.next_row, self.page_start) = (first_row, first_row);
-        self.later_page_starts = page_starts.into_iter().peekable();
+        (self.next_row, self.page_starts, self.next_page) = (first_row, page_starts, 0);
     }
 
     /// Adds `batch`, which holds the key column, the order column if any, and the sum columns.
@@ -118,7 +140,7 @@ impl<'a> RowGrouper<'a> {
                     .map_or(OrderBounds::ALL_NULL, |values| {
                         compute_bounds(values, rows.clone())
                     });
-                self.add_rows(&key, rows, bounds, sum_columns)?;
+                self.add_run(&key, rows, bounds, sum_columns)?;
             }
         }
         self.next_row += batch.num_rows() as u64;
@@ -126,14 +148,30 @@ impl<'a> RowGrouper<'a> {
     }
 
     pub fn is_full(&self) -> bool {
-        self.groups.len() * GROUP_MEMORY_BYTES + self.run_count * size_of::<Range<u64>>()
-            >= MAX_MEMORY_BYTES
+        self.runs.len() + self.run_sums.len() >= MAX_RUN_COUNT
     }
 
-    pub fn drain_groups(&mut self) -> std::vec::Drain<'_, (Key, KeyRows)> {
-        self.open_groups.clear();
-        self.run_count = 0;
-        self.groups.drain(..)
+    pub fn drain_groups(&mut self) -> impl Iterator<Item = (Key, KeyRows)> {
+        assert!(
+            self.runs.len() <= 1 << RUN_INDEX_BITS,
+            "a full grouper must be drained"
+        );
+        self.runs.sort_unstable_by_key(|run| run.sort_key);
+        let (page_starts, run_sums) = (&self.page_starts, std::mem::take(&mut self.run_sums));
+        let mut runs = self.runs.drain(..);
+        std::iter::from_fn(move || {
+            let (first, mut group) = (runs.next()?, KeyRows::new());
+            group.add_run(&first, &run_sums);
+            while let Some(run) = runs.as_slice().first()
+                && (run.sort_key ^ first.sort_key) >> RUN_INDEX_BITS == 0
+                && run.key == first.key
+                && !group.should_split(run, page_starts)
+            {
+                group.add_run(run, &run_sums);
+                runs.next();
+            }
+            Some((first.key, group))
+        })
     }
 
     /// Removes from `run`, a range of the current batch, its leading deleted rows and then the rows
@@ -151,13 +189,14 @@ impl<'a> RowGrouper<'a> {
         if start == end {
             return None;
         }
-        while let Some(page_start) = self
-            .later_page_starts
-            .next_if(|page_start| *page_start <= start)
+        while self
+            .page_starts
+            .get(self.next_page)
+            .is_some_and(|page_start| *page_start <= start)
         {
-            self.page_start = page_start;
+            self.next_page += 1;
         }
-        for limit in [self.deleted.peek(), self.later_page_starts.peek()]
+        for limit in [self.deleted.peek(), self.page_starts.get(self.next_page)]
             .into_iter()
             .flatten()
         {
@@ -167,31 +206,26 @@ impl<'a> RowGrouper<'a> {
         Some((start - self.next_row) as usize..run.start)
     }
 
-    fn add_rows(
+    fn add_run(
         &mut self,
         key: &Key,
         rows: Range<usize>,
         bounds: OrderBounds,
         sum_columns: &[ArrayRef],
     ) -> anyhow::Result<()> {
-        let new_index = self.groups.len();
-        let group_index = self.open_groups.entry(key.clone()).or_insert(new_index);
-        if self
-            .groups
-            .get(*group_index)
-            .is_none_or(|(_, group)| group.should_split(self.page_start, &bounds))
-        {
-            *group_index = new_index;
-            self.groups.push((key.clone(), KeyRows::new()));
+        let key_hash = foldhash::quality::FixedState::default().hash_one(key.as_bytes());
+        self.runs.push(Run {
+            sort_key: key_hash << RUN_INDEX_BITS | self.runs.len() as u64,
+            key: Key::from_bytes(key.as_bytes()),
+            rows: self.next_row + rows.start as u64..self.next_row + rows.end as u64,
+            order_bounds: bounds,
+        });
+        if !sum_columns.is_empty() {
+            let mut sums = Sums::default();
+            sums.add_rows(sum_columns, rows)?;
+            self.run_sums.push(sums);
         }
-        let (_, group) = &mut self.groups[*group_index];
-        group
-            .rows
-            .push_run(self.next_row + rows.start as u64..self.next_row + rows.end as u64);
-        group.row_count += rows.len() as u64;
-        group.order_bounds = group.order_bounds.union(bounds);
-        self.run_count += 1;
-        Ok(group.sums.add_rows(sum_columns, rows)?)
+        Ok(())
     }
 }
 

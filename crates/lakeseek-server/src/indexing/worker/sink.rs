@@ -54,11 +54,11 @@ impl<'a> RecordSink<'a> {
     pub async fn write_records<T>(
         &self,
         file: Option<&Arc<FileRecord>>,
-        records: impl IntoIterator<Item = T, IntoIter: ExactSizeIterator>,
+        records: impl IntoIterator<Item = T>,
         mut add_record: impl FnMut(&mut SegmentBuilder, T),
     ) -> Result<(), TaskError> {
-        let mut records = records.into_iter();
-        while records.len() > 0 {
+        let mut records = records.into_iter().peekable();
+        while records.peek().is_some() {
             let full_builder = {
                 let mut builder = self.builder.lock();
                 if let Some(file) = file {
