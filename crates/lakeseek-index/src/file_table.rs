@@ -94,10 +94,11 @@ impl ItemWriter {
     }
 }
 
-/// Returns the items of `block` whose keys satisfy `is_selected`.
+/// Returns the items of `block` up to `last_file_id` whose keys satisfy `is_selected`.
 pub(crate) fn read_items(
     block: &Bytes,
     physical_schemas: &[Bytes],
+    last_file_id: FileId,
     is_selected: impl Fn(ItemKey) -> bool,
 ) -> Result<Vec<(ItemKey, Item)>> {
     let mut input = Decoder(block);
@@ -105,6 +106,9 @@ pub(crate) fn read_items(
     while !input.is_empty() {
         let key = ItemKey::read(&mut input, file_id)?;
         file_id = key.file_id;
+        if file_id > last_file_id {
+            break;
+        }
         if key.first_row.is_some() {
             let directory = input.read_bytes()?;
             if is_selected(key) {

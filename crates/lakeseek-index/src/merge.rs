@@ -177,7 +177,9 @@ fn read_file_table<'a>(
         })
         .dedup()
         .map(|block_index| {
-            segment.read_file_block(block_index, |key| file_ids.contains(key.file_id))
+            segment.read_file_block(block_index, FileId::MAX, |key| {
+                file_ids.contains(key.file_id)
+            })
         })
         .flatten_ok()
 }

@@ -86,6 +86,12 @@ impl Segment {
             .verify_blocks(&*self.source, &range)
     }
 
+    /// Reads the block of `key`, which brings it into the page cache.
+    pub fn load_key_block(&self, key: &Key) -> Result<()> {
+        self.find_key(key.as_bytes(), compute_position(key.as_bytes()))
+            .map(drop)
+    }
+
     /// Returns the number of entries and deletes stored under `key`, whether live or not.
     pub fn count_records(&self, key: &Key) -> Result<usize> {
         let mut records = KeyRecords::default();
@@ -150,7 +156,7 @@ impl Segment {
             return Ok(None);
         };
         Ok(self
-            .read_file_block(block_index, |key| {
+            .read_file_block(block_index, target.file_id, |key| {
                 key.file_id == target.file_id && key <= target
             })?
             .pop())
@@ -159,12 +165,18 @@ impl Segment {
     pub(crate) fn read_file_block(
         &self,
         block_index: usize,
+        last_file_id: FileId,
         is_selected: impl Fn(ItemKey) -> bool,
     ) -> Result<Vec<(ItemKey, Item)>> {
         let block = self
             .metadata
             .file_blocks
             .read_block(&*self.source, block_index)?;
-        read_items(&block, &self.metadata.physical_schemas, is_selected)
+        read_items(
+            &block,
+            &self.metadata.physical_schemas,
+            last_file_id,
+            is_selected,
+        )
     }
 }

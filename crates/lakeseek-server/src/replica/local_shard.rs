@@ -56,6 +56,22 @@ impl ShardState {
         (self.base.resolved.manifest.floor..=self.version.manifest.version).contains(&version)
     }
 
+    /// Blocks for two rounds of disk reads, however many entries match: with the key blocks
+    /// cached, a non-blocking probe starts the reads of all missing file records at once.
+    fn probe_from_disk(
+        &self,
+        cache: &FileCache,
+        query: ProbeQuery,
+    ) -> lakeseek_index::Result<Vec<ProbeHit>> {
+        for segment in &self.segments {
+            segment.load_key_block(query.key)?;
+        }
+        match probe_segments(&self.nonblocking_segments, cache, query) {
+            Err(IndexError::NotFetched) => probe_segments(&self.segments, cache, query),
+            result => result,
+        }
+    }
+
     pub fn tail(&self) -> &[Segment] {
         &self.segments[self.base.segments.len()..]
     }
@@ -153,7 +169,7 @@ impl LocalShard {
                     version,
                     live_files: &live_files,
                 };
-                probe_segments(&state.segments, &file_cache, query)
+                state.probe_from_disk(&file_cache, query)
             };
             result = spawn_blocking(probe).await.ok()?;
         }

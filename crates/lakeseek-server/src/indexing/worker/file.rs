@@ -50,6 +50,10 @@ pub(super) async fn write_entries(
     let mut scan = scanner.scan(projection.source_columns())?;
     while let Some(mut group) = scan.next_row_group().await? {
         let location = &group.location;
+        let lock = match location {
+            Location::Pages(_) => Some(sink.grouping_lock.lock().await),
+            Location::RowGroup(_) => None,
+        };
         grouper.start_row_group(location.first_row(), list_page_starts(location, order_leaf));
         let mut is_finished = false;
         while !is_finished {
@@ -76,7 +80,7 @@ pub(super) async fn write_entries(
                 )
                 .await?;
             }
-            if matches!(location, Location::Pages(_)) {
+            if lock.is_some() {
                 // A large row group decodes without waiting for I/O, which would stall small commits.
                 tokio::task::yield_now().await;
             }

@@ -130,7 +130,9 @@ impl<'a> RowGrouper<'a> {
             .then(|| read_order_values(batch.column(1)))
             .transpose()?;
         let sum_columns = &batch.columns()[1 + usize::from(self.has_order_column)..];
-        for mut run in partition(&batch.columns()[..1])?.ranges() {
+        let runs = partition(&batch.columns()[..1])?.ranges();
+        self.runs.reserve(runs.len());
+        for mut run in runs {
             let Some(key) = keys.get(run.start) else {
                 continue;
             };
@@ -158,7 +160,7 @@ impl<'a> RowGrouper<'a> {
         );
         self.runs.sort_unstable_by_key(|run| run.sort_key);
         let (page_starts, run_sums) = (&self.page_starts, std::mem::take(&mut self.run_sums));
-        let mut runs = self.runs.drain(..);
+        let mut runs = std::mem::take(&mut self.runs).into_iter();
         std::iter::from_fn(move || {
             let (first, mut group) = (runs.next()?, KeyRows::new());
             group.add_run(&first, &run_sums);

@@ -1,6 +1,6 @@
 //! Runs batches of indexing tasks for the leader, on the background runtime.
 //!
-//! A batch is one tokio task, so it uses one core. Its small files are read concurrently.
+//! A batch is one tokio task, so it uses one core. Its files are read concurrently.
 
 mod file;
 mod grouping;
@@ -28,7 +28,10 @@ use super::error::TaskError;
 use crate::NodeContext;
 
 /// Bounds the tasks in progress in one batch: each counts its cost in MiB, and at least 1.
-const MAX_CONCURRENT_COST_MIB: u32 = 32;
+const MAX_CONCURRENT_COST_MIB: u32 = 96;
+/// A larger file is streamed through this much memory. Several are read at once, because one alone
+/// would leave the core idle during its footer reads and slow responses.
+const MAX_TASK_COST_MIB: u64 = 32;
 
 static INDEXED_BYTES: LazyLock<IntCounter> = LazyLock::new(|| {
     register_int_counter!(
@@ -102,7 +105,7 @@ impl Worker {
             async move {
                 let cost_mib = estimate_cost_bytes(std::slice::from_ref(&task)) >> 20;
                 let _permits = budget
-                    .acquire_many(cost_mib.clamp(1, MAX_CONCURRENT_COST_MIB.into()) as u32)
+                    .acquire_many(cost_mib.clamp(1, MAX_TASK_COST_MIB) as u32)
                     .await;
                 let outcome = self.run_task(&task, sink).await?;
                 Ok::<_, TaskError>((outcome == TaskOutcome::DataFileMissing).then_some(task))

@@ -33,6 +33,8 @@ pub async fn store_delta(
 /// Shared by the concurrent tasks of one batch. After an error, the batch must be discarded.
 pub(super) struct RecordSink<'a> {
     pub context: &'a TaskContext,
+    /// Held while a large row group is grouped, so that a batch has one large buffer at a time.
+    pub grouping_lock: tokio::sync::Mutex<()>,
     storage: &'a Storage,
     builder: Mutex<SegmentBuilder>,
     deltas: Mutex<Vec<SegmentRef>>,
@@ -44,6 +46,7 @@ impl<'a> RecordSink<'a> {
         Self {
             context,
             storage,
+            grouping_lock: Default::default(),
             builder: Mutex::default(),
             deltas: Mutex::default(),
             covered_files: Mutex::default(),
