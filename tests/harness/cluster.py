@@ -9,8 +9,18 @@ ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream"
 
 
 class Node(ServerProcess):
-    def send_get(self, path, headers=None, **parameters):
-        return requests.get(self.url + path, params=parameters, headers=headers, timeout=120)
+    # The bearer token and the certificate authority file for requests to this node.
+    token = None
+    ca_file = None
+
+    def send_request(self, method, path, token=None, headers=None, **options):
+        if token := token or self.token:
+            headers = {"Authorization": f"Bearer {token}"} | (headers or {})
+        options |= {"headers": headers, "verify": self.ca_file or True}
+        return requests.request(method, self.url + path, timeout=120, **options)
+
+    def send_get(self, path, headers=None, token=None, **parameters):
+        return self.send_request("GET", path, token, headers, params=parameters)
 
     def get_json(self, path, **parameters):
         response = self.send_get(path, **parameters)

@@ -1,5 +1,6 @@
 //! The lakeseek node: lookup path, indexer, merger and HTTP API.
 
+mod auth;
 pub mod config;
 mod context;
 pub mod covering;
@@ -10,6 +11,8 @@ pub mod indexing;
 mod lookup;
 mod node;
 mod node_options;
+mod redaction;
+mod reload;
 pub mod replica;
 mod runtimes;
 #[cfg(test)]
@@ -20,3 +23,4 @@ pub use config::Config;
 pub use context::NodeContext;
 pub use node::run_node;
 pub use node_options::NodeOptions;
+pub use redaction::redact_urls;

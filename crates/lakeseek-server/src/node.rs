@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use lakeseek_cluster::{Cluster, load_node_id};
 use lakeseek_storage::{RangeReader, ReaderConfig, Storage};
 use lakeseek_types::NodeInfo;
@@ -18,7 +18,8 @@ use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
-use crate::http::{Api, serve_connections};
+use crate::auth::{Authenticator, HostFilter};
+use crate::http::{Api, serve_connections, start_tls};
 use crate::indexing::{self, IndexHandle};
 use crate::lookup::{Admission, DecodeQueue, Fetcher, IndexService, ResultCache};
 use crate::replica::ReplicaService;
@@ -28,11 +29,10 @@ use crate::{Config, NodeContext, NodeOptions};
 
 const LISTEN_BACKLOG: u32 = 8_192;
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
-/// The time for peers to learn that this node left.
-const DRAIN_DELAY: Duration = Duration::from_millis(500);
 
 /// Runs a node until the process receives SIGTERM or SIGINT.
 pub fn run_node(config: Config, options: NodeOptions) -> anyhow::Result<()> {
+    check_exposure(&config, &options)?;
     let temporary_directory;
     let data_directory = match &options.data_directory {
         Some(directory) => directory,
@@ -61,15 +61,19 @@ async fn serve_until_signal(
     data_directory: &Path,
     background: Handle,
 ) -> anyhow::Result<()> {
+    let tls = config.tls.as_ref().map(start_tls).transpose()?;
+    let authenticator = Authenticator::start(&config).await?;
     let listener = bind_listener(options.listen)
         .with_context(|| format!("cannot listen on {}", options.listen))?;
     let rpc_address = SocketAddr::new(options.listen.ip(), options.rpc_port);
     let rpc_listener =
         bind_listener(rpc_address).with_context(|| format!("cannot listen on {rpc_address}"))?;
     let host = choose_advertised_host(options);
+    let host_filter = build_host_filter(&config, options, &host);
+    let scheme = if tls.is_some() { "https" } else { "http" };
     let node = NodeInfo {
         id: load_node_id(data_directory),
-        url: format!("http://{host}:{}", listener.local_addr()?.port()),
+        url: format!("{scheme}://{host}:{}", listener.local_addr()?.port()),
         rpc_address: format!("{host}:{}", rpc_listener.local_addr()?.port()),
         zone: options.zone.clone(),
         roles: options.roles,
@@ -92,7 +96,7 @@ async fn serve_until_signal(
         background,
         shutdown: CancellationToken::new(),
     });
-    let api = Arc::new(start_services(&context)?);
+    let api = Arc::new(start_services(&context, authenticator, host_filter)?);
 
     let (mut terminate, mut interrupt) = (
         signal(SignalKind::terminate())?,
@@ -112,15 +116,44 @@ async fn serve_until_signal(
         {
             tracing::warn!("cannot announce the departure; peers will detect it");
         }
-        tokio::time::sleep(DRAIN_DELAY).await;
+        tokio::time::sleep(context.config.drain_delay).await;
     };
-    serve_connections(listener, api.clone(), leave_on_signal).await;
+    serve_connections(listener, tls, api.clone(), leave_on_signal).await;
     context.shutdown.cancel();
     cluster.stop();
     Ok(())
 }
 
-fn start_services(context: &Arc<NodeContext>) -> anyhow::Result<Api> {
+fn check_exposure(config: &Config, options: &NodeOptions) -> anyhow::Result<()> {
+    let address = options.listen;
+    if address.ip().to_canonical().is_loopback() {
+        return Ok(());
+    }
+    if !config.auth.is_enabled() {
+        ensure!(
+            options.allow_unauthenticated,
+            "refusing to listen on {address} without authentication: add an [[auth.tokens]] or \
+             [[auth.jwt]] section to the configuration, or pass --allow-unauthenticated"
+        );
+        tracing::warn!(%address, "no authentication: anyone who can connect can read every row");
+    } else if config.tls.is_none() {
+        tracing::warn!(%address, "no [tls] section: this node does not encrypt tokens and rows");
+    }
+    Ok(())
+}
+
+fn build_host_filter(config: &Config, options: &NodeOptions, own_host: &str) -> Option<HostFilter> {
+    let allowed_hosts = &config.auth.allowed_hosts;
+    let allows_any_host =
+        config.auth.is_enabled() || (options.allow_unauthenticated && allowed_hosts.is_empty());
+    (!allows_any_host).then(|| HostFilter::new([&allowed_hosts[..], &[own_host.into()]].concat()))
+}
+
+fn start_services(
+    context: &Arc<NodeContext>,
+    authenticator: Authenticator,
+    host_filter: Option<HostFilter>,
+) -> anyhow::Result<Api> {
     let config = &context.config;
     let reader = RangeReader::new(
         context.storage.clone(),
@@ -161,6 +194,8 @@ fn start_services(context: &Arc<NodeContext>) -> anyhow::Result<Api> {
         context: context.clone(),
         indexes,
         admission,
+        authenticator,
+        host_filter,
         draining: CancellationToken::new(),
     };
     let build_handle = |index: &crate::config::IndexConfig| IndexHandle {

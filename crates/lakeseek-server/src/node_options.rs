@@ -36,6 +36,10 @@ pub struct NodeOptions {
         hide_default_value = true
     )]
     pub zone: String,
+    /// Listen beyond loopback although the configuration has no token or JWT issuer. Anyone who
+    /// can reach the address can then read every row.
+    #[arg(long, env = "LAKESEEK_ALLOW_UNAUTHENTICATED", value_parser = clap::builder::BoolishValueParser::new())]
+    pub allow_unauthenticated: bool,
 }
 
 fn resolve_address(text: &str) -> std::io::Result<SocketAddr> {

@@ -1,13 +1,15 @@
 //! The `lakeseek` command: process setup and dispatch to a subcommand.
 
 mod commands;
+mod logging;
 mod text_table;
 
-use std::io::{self, IsTerminal};
+use std::io;
 use std::process::ExitCode;
 
-use clap::{Parser, ValueEnum};
-use tracing_subscriber::EnvFilter;
+use clap::Parser;
+
+use crate::logging::{LogFormat, initialize_logging};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -27,12 +29,6 @@ struct Cli {
         display_order = 1000
     )]
     log_format: LogFormat,
-}
-
-#[derive(Clone, Copy, ValueEnum)]
-enum LogFormat {
-    Text,
-    Json,
 }
 
 fn main() -> ExitCode {
@@ -58,18 +54,6 @@ fn main() -> ExitCode {
     }
 }
 
-fn initialize_logging(format: LogFormat) {
-    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "warn,lakeseek=info".into());
-    let subscriber = tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal());
-    match format {
-        LogFormat::Text => subscriber.with_target(false).init(),
-        LogFormat::Json => subscriber.json().flatten_event(true).init(),
-    }
-}
-
 /// Joins an error with its causes, omitting those that an outer message already includes.
 fn format_error(error: &anyhow::Error) -> String {
     let mut message = error.to_string();
@@ -78,5 +62,5 @@ fn format_error(error: &anyhow::Error) -> String {
             message = format!("{message}: {cause}");
         }
     }
-    message
+    lakeseek_server::redact_urls(&message)
 }

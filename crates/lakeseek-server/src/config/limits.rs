@@ -1,5 +1,7 @@
 //! The `[limits]` section.
 
+use std::num::NonZeroU32;
+
 use bytesize::ByteSize;
 use serde::Deserialize;
 
@@ -13,6 +15,10 @@ pub struct Limits {
     pub max_response_size: ByteSize,
     /// The bytes that all lookups in progress on a node may read from storage.
     pub max_read_memory: ByteSize,
+    /// For each caller on each node. Every key of a batch counts.
+    pub max_lookups_per_second: Option<NonZeroU32>,
+    /// Further client connections wait in the listen queue.
+    pub max_connections: NonZeroU32,
 }
 
 impl Default for Limits {
@@ -23,6 +29,8 @@ impl Default for Limits {
             max_request_size: ByteSize::mib(1),
             max_response_size: ByteSize::mib(64),
             max_read_memory: ByteSize::mib(512),
+            max_lookups_per_second: None,
+            max_connections: const { NonZeroU32::new(65_536).unwrap() },
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The configuration file.
 
+mod auth;
 mod index;
 mod limits;
 
@@ -7,14 +8,17 @@ use std::collections::{BTreeMap, HashSet};
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use bytesize::ByteSize;
 use lakeseek_storage::StorageConfig;
 use lakeseek_table::catalog::CatalogConfig;
 use serde::Deserialize;
 
+pub use auth::{ALL_INDEXES, AuthConfig, JwtConfig, TlsConfig, TokenConfig};
 pub use index::IndexConfig;
 pub use limits::Limits;
+
+use crate::redaction::redact_serde_message;
 
 /// The longest lag that an answer may have without saying that it is stale (P3).
 const MAX_STALE_AFTER: Duration = Duration::from_secs(180);
@@ -37,6 +41,15 @@ pub struct Config {
     /// The time within which deleted keys and rows leave caches, disks and index objects.
     #[serde(default = "default_purge_deadline", with = "humantime_serde")]
     pub purge_deadline: Duration,
+    /// How long a node keeps accepting requests after SIGTERM, while clients move away.
+    #[serde(default = "default_drain_delay", with = "humantime_serde")]
+    pub drain_delay: Duration,
+    /// How long it then waits for the requests in progress.
+    #[serde(default = "default_drain_timeout", with = "humantime_serde")]
+    pub drain_timeout: Duration,
+    pub tls: Option<TlsConfig>,
+    #[serde(default)]
+    pub auth: AuthConfig,
     #[serde(default)]
     pub storage: StorageConfig,
     #[serde(default)]
@@ -62,6 +75,30 @@ fn default_purge_deadline() -> Duration {
     Duration::from_hours(24)
 }
 
+fn default_drain_delay() -> Duration {
+    Duration::from_millis(500)
+}
+
+fn default_drain_timeout() -> Duration {
+    Duration::from_secs(10)
+}
+
+/// Gives the error's position, but not the text there, which may be a secret.
+fn describe_toml_error(text: &str, error: &toml::de::Error) -> String {
+    let offset = error.span().map_or(0, |span| span.start);
+    let preceding_text = text.get(..offset).unwrap_or(text);
+    let lines = preceding_text.split('\n');
+    let column = lines
+        .clone()
+        .next_back()
+        .unwrap_or_default()
+        .chars()
+        .count()
+        + 1;
+    let message = redact_serde_message(error.message().trim_end());
+    format!("{message} (line {}, column {column})", lines.count())
+}
+
 impl Config {
     /// Reads and validates the file at `path`.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
@@ -72,7 +109,15 @@ impl Config {
 
     /// Parses and validates TOML text.
     pub fn parse(text: &str) -> anyhow::Result<Self> {
-        let config: Self = toml::from_str(text)?;
+        let deserializer = toml::Deserializer::parse(text)
+            .map_err(|error| anyhow!(describe_toml_error(text, &error)))?;
+        let config: Self = serde_path_to_error::deserialize(deserializer).map_err(|error| {
+            let description = describe_toml_error(text, error.inner());
+            match error.path().iter().next() {
+                Some(_) => anyhow!("{}: {description}", error.path()),
+                None => anyhow!(description),
+            }
+        })?;
         config.validate()?;
         Ok(config)
     }
@@ -104,7 +149,7 @@ impl Config {
                 .validate(&self.catalogs)
                 .with_context(|| format!("index {:?}", index.name))?;
         }
-        Ok(())
+        self.auth.validate(&names)
     }
 }
 

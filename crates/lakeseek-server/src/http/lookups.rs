@@ -1,6 +1,8 @@
 //! The `rows`, `rows:batch` and `summary` endpoints.
 
+use std::collections::HashMap;
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
 use http::header::ACCEPT;
@@ -13,8 +15,10 @@ use prometheus::{HistogramVec, IntCounterVec, register_histogram_vec, register_i
 
 use super::Api;
 use super::response::{HttpResponse, build_answer};
+use crate::auth::Caller;
 use crate::config::Limits;
-use crate::lookup::{ErrorCode, Format, LookupError, Operation, Query};
+use crate::lookup::{Answer, ErrorCode, Format, LookupError, Operation, Query};
+use crate::redaction::redact_serde_message;
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -41,6 +45,7 @@ static DURATION: LazyLock<HistogramVec> = LazyLock::new(|| {
 
 pub(super) async fn handle_lookup(
     api: &Api,
+    caller: &Caller,
     index: &str,
     operation: Operation,
     head: &Parts,
@@ -50,7 +55,9 @@ pub(super) async fn handle_lookup(
     let limits = &api.context.config.limits;
     let result = async {
         let request = read_request(head, body, limits).await?;
-        let query = Query::new(operation, choose_format(&head.headers), request, limits)?;
+        let mut query = Query::new(operation, choose_format(&head.headers), request, limits)?;
+        query.permitted_key = caller.permitted_key.clone();
+        caller.charge_lookups(query.keys.len())?;
         let _permit = api.admission.admit_lookup()?;
         let answer = service.answer_query(&query).await?;
         DURATION
@@ -65,7 +72,47 @@ pub(super) async fn handle_lookup(
         Err(error) => error.code.into(),
     };
     LOOKUPS.with_label_values(&[index, outcome]).inc();
-    result.map(|(answer, format)| build_answer(answer, format))
+    match result {
+        Ok((mut answer, format)) => {
+            if caller.is_end_user() {
+                hide_file_paths(&mut answer);
+            }
+            Ok(build_answer(answer, format))
+        }
+        Err(error) if error.code.status().is_server_error() => {
+            log_refusal(index, &error);
+            match caller.is_end_user() {
+                true => Err(error
+                    .code
+                    .with_message("the lookup cannot be answered now; retry")),
+                false => Err(error),
+            }
+        }
+        Err(error) => Err(error),
+    }
+}
+
+/// Logs at most one refusal a second; the metrics count all of them.
+fn log_refusal(index: &str, error: &LookupError) {
+    static LAST_LOGGED_UNIX_SECONDS: AtomicI64 = AtomicI64::new(0);
+    let now = chrono::Utc::now().timestamp();
+    if LAST_LOGGED_UNIX_SECONDS.swap(now, Ordering::Relaxed) != now {
+        tracing::warn!(index, code = <&str>::from(error.code), %error, "refused a lookup");
+    }
+}
+
+/// Numbers the files in `explain`, whose paths can hold partition values and bucket names.
+fn hide_file_paths(answer: &mut Answer) {
+    let mut numbers = HashMap::new();
+    for read in answer
+        .explain
+        .iter_mut()
+        .flat_map(|explain| &mut explain.reads)
+    {
+        let next_number = numbers.len() + 1;
+        let number = numbers.entry(read.path.clone()).or_insert(next_number);
+        read.path = format!("file-{number}");
+    }
 }
 
 async fn read_request(
@@ -112,7 +159,8 @@ async fn read_request(
         }
     };
     serde_json::from_slice(&bytes).map_err(|error| {
-        ErrorCode::BadRequest.with_message(format_args!("invalid JSON body: {error}"))
+        ErrorCode::BadRequest
+            .with_message(redact_serde_message(&format!("invalid JSON body: {error}")))
     })
 }
 

@@ -5,25 +5,41 @@ mod lookups;
 mod openapi;
 mod response;
 mod status;
+mod tls;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
-use http::{Method, Request};
+use http::header::CONNECTION;
+use http::{HeaderValue, Method, Request};
 use hyper::body::Incoming;
+use prometheus::{IntCounterVec, register_int_counter_vec};
 use tokio_util::sync::CancellationToken;
 
 pub use listener::serve_connections;
 use response::HttpResponse;
+pub use tls::start_tls;
 
 use crate::NodeContext;
+use crate::auth::{Authenticator, HostFilter};
 use crate::lookup::{Admission, ErrorCode, IndexService, LookupError, Operation};
+
+static REFUSALS: LazyLock<IntCounterVec> = LazyLock::new(|| {
+    register_int_counter_vec!(
+        "lakeseek_http_refusals_total",
+        "Refused requests to any endpoint, by error code",
+        &["code"]
+    )
+    .expect("the metric name is unique")
+});
 
 /// What request handlers share.
 pub struct Api {
     pub context: Arc<NodeContext>,
     pub indexes: BTreeMap<String, IndexService>,
     pub admission: Arc<Admission>,
+    pub authenticator: Authenticator,
+    pub host_filter: Option<HostFilter>,
     /// Cancelled when the node begins to shut down. It still answers, but is no longer ready.
     pub draining: CancellationToken,
 }
@@ -85,9 +101,17 @@ impl<'a> Route<'a> {
 
 impl Api {
     async fn handle_request(&self, request: Request<Incoming>) -> HttpResponse {
-        self.route_request(request)
-            .await
-            .unwrap_or_else(|error| response::build_refusal(&error))
+        let mut response = self.route_request(request).await.unwrap_or_else(|error| {
+            REFUSALS
+                .with_label_values(&[<&str>::from(error.code)])
+                .inc();
+            response::build_refusal(&error)
+        });
+        if self.draining.is_cancelled() {
+            // A connection that is closed while idle can race with the client's next request.
+            (response.headers_mut()).insert(CONNECTION, HeaderValue::from_static("close"));
+        }
+        response
     }
 
     async fn route_request(&self, request: Request<Incoming>) -> Result<HttpResponse, LookupError> {
@@ -99,23 +123,50 @@ impl Api {
             return Err(ErrorCode::MethodNotAllowed
                 .with_message(format_args!("this path does not take {}", head.method)));
         }
+        if let Some(filter) = &self.host_filter {
+            filter.check_request(&head)?;
+        }
+        let caller = self.authenticator.identify_caller(&head.headers).await;
         match route {
             Route::Lookup { index, operation } => {
-                lookups::handle_lookup(self, index, operation, &head, body).await
+                let caller = caller?;
+                require_permission(caller.can_read_index(index), "read this index")?;
+                lookups::handle_lookup(self, &caller, index, operation, &head, body).await
             }
-            Route::IndexStatus { index } => Ok(response::build_json(
-                &status::describe_index(self, index, self.find_index(index)?).await,
-            )),
-            Route::ClusterStatus => Ok(response::build_json(&status::describe_cluster(self).await)),
-            Route::Topology => Ok(response::build_json(
-                &status::describe_topology(self).await?,
-            )),
+            Route::IndexStatus { index } => {
+                let caller = caller?;
+                require_permission(caller.can_inspect_index(index), "read this index")?;
+                let status = status::describe_index(&caller, index, self.find_index(index)?);
+                Ok(response::build_json(&status.await))
+            }
+            Route::ClusterStatus => {
+                let caller = caller?;
+                require_permission(!caller.is_end_user(), "read the cluster's status")?;
+                Ok(response::build_json(
+                    &status::describe_cluster(self, &caller).await,
+                ))
+            }
+            Route::Topology => {
+                let caller = caller?;
+                let mut topology = status::describe_topology(self, &caller).await?;
+                if caller.is_end_user() {
+                    (topology.nodes.iter_mut()).for_each(|node| node.rpc_address.clear());
+                }
+                Ok(response::build_json(&topology))
+            }
             Route::OpenApi => Ok(response::build_json(&*openapi::DOCUMENT)),
             Route::Health => Ok(response::build_health(self.context.cluster.node().id)),
-            Route::Ready => status::check_readiness(self)
-                .await
-                .map(|()| response::build_text("ready\n")),
-            Route::Metrics => Ok(response::build_text(status::render_metrics(self))),
+            Route::Ready => match status::check_readiness(self).await {
+                Ok(()) => Ok(response::build_text("ready\n")),
+                Err(error) if caller.is_ok_and(|caller| caller.can_monitor) => Err(error),
+                Err(_) => Err(ErrorCode::NotReady.with_message("the node is not ready")),
+            },
+            Route::Metrics => {
+                if !self.context.config.auth.public_metrics {
+                    require_permission(caller?.can_monitor, "read metrics")?;
+                }
+                Ok(response::build_text(status::render_metrics(self)))
+            }
         }
     }
 
@@ -124,4 +175,11 @@ impl Api {
             ErrorCode::UnknownIndex.with_message(format_args!("there is no index named {name:?}"))
         })
     }
+}
+
+fn require_permission(is_permitted: bool, action: &str) -> Result<(), LookupError> {
+    if is_permitted {
+        return Ok(());
+    }
+    Err(ErrorCode::Forbidden.with_message(format_args!("the token may not {action}")))
 }

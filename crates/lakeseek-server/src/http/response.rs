@@ -2,7 +2,7 @@
 
 use bytes::buf::Chain;
 use bytes::{Buf, Bytes};
-use http::header::{CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER};
+use http::header::{CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
 use http_body_util::Full;
 use lakeseek_types::wire::{
@@ -10,7 +10,7 @@ use lakeseek_types::wire::{
 };
 use serde::Serialize;
 
-use crate::lookup::{Answer, Format, LookupError};
+use crate::lookup::{Answer, ErrorCode, Format, LookupError};
 
 const JSON_CONTENT_TYPE: &str = "application/json";
 
@@ -71,7 +71,12 @@ pub(super) fn build_refusal(error: &LookupError) -> HttpResponse {
         },
     });
     *response.status_mut() = error.code.status();
-    if response.status() == StatusCode::SERVICE_UNAVAILABLE {
+    if error.code == ErrorCode::Unauthenticated {
+        let challenge = HeaderValue::from_static("Bearer realm=\"lakeseek\"");
+        response.headers_mut().insert(WWW_AUTHENTICATE, challenge);
+    }
+    if response.status() == StatusCode::SERVICE_UNAVAILABLE || error.code == ErrorCode::RateLimited
+    {
         response
             .headers_mut()
             .insert(RETRY_AFTER, HeaderValue::from_static("1"));

@@ -12,6 +12,7 @@ use lakeseek_types::wire::{ClusterStatus, ColumnInfo, IndexRouting, IndexStatus,
 use prometheus::{GaugeVec, TextEncoder, register_gauge_vec};
 
 use super::Api;
+use crate::auth::Caller;
 use crate::indexing::IndexingStatus;
 use crate::lookup::{ErrorCode, IndexService, LookupError};
 use crate::replica::Prober;
@@ -66,12 +67,13 @@ pub(super) async fn check_readiness(api: &Api) -> Result<(), LookupError> {
     }
 }
 
-pub(super) async fn describe_cluster(api: &Api) -> ClusterStatus {
+pub(super) async fn describe_cluster(api: &Api, caller: &Caller) -> ClusterStatus {
     let cluster = &api.context.cluster;
     let indexes = join_all(
         api.indexes
             .iter()
-            .map(|(name, service)| describe_index(api, name, service)),
+            .filter(|(name, _)| caller.can_inspect_index(name))
+            .map(|(name, service)| describe_index(caller, name, service)),
     )
     .await;
     ClusterStatus {
@@ -82,8 +84,27 @@ pub(super) async fn describe_cluster(api: &Api) -> ClusterStatus {
     }
 }
 
-pub(super) async fn describe_index(api: &Api, name: &str, service: &IndexService) -> IndexStatus {
-    let _ = api;
+pub(super) async fn describe_index(
+    caller: &Caller,
+    name: &str,
+    service: &IndexService,
+) -> IndexStatus {
+    let status = build_index_status(name, service).await;
+    if !caller.is_end_user() {
+        return status;
+    }
+    IndexStatus {
+        name: status.name,
+        ready: status.ready,
+        snapshot: status.snapshot,
+        key_column: status.key_column,
+        order_column: status.order_column,
+        schema: status.schema,
+        ..IndexStatus::default()
+    }
+}
+
+async fn build_index_status(name: &str, service: &IndexService) -> IndexStatus {
     let IndexingStatus {
         progress, blocked, ..
     } = IndexingStatus::from_head(&service.head);
@@ -125,11 +146,12 @@ pub(super) async fn describe_index(api: &Api, name: &str, service: &IndexService
     }
 }
 
-pub(super) async fn describe_topology(api: &Api) -> Result<Topology, LookupError> {
+pub(super) async fn describe_topology(api: &Api, caller: &Caller) -> Result<Topology, LookupError> {
     let nodes = api.context.cluster.members().borrow().clone();
     let states: Vec<_> = api
         .indexes
         .iter()
+        .filter(|(name, _)| caller.can_inspect_index(name))
         .filter_map(|(name, service)| {
             Some((
                 name.clone(),

@@ -13,6 +13,8 @@ use lakeseek_types::UnsupportedColumnType;
 #[strum(serialize_all = "snake_case")]
 pub enum ErrorCode {
     BadRequest,
+    Unauthenticated,
+    Forbidden,
     NotFound,
     UnknownIndex,
     MethodNotAllowed,
@@ -21,9 +23,11 @@ pub enum ErrorCode {
     KeyTooLong,
     BatchTooLarge,
     ResponseTooLarge,
+    RateLimited,
     SumOverflow,
     UnsupportedColumn,
     NotReady,
+    AuthUnavailable,
     VersionUnavailable,
     LagExceeded,
     IndexUnavailable,
@@ -37,6 +41,8 @@ impl ErrorCode {
     pub fn status(self) -> StatusCode {
         match self {
             Self::BadRequest => StatusCode::BAD_REQUEST,
+            Self::Unauthenticated => StatusCode::UNAUTHORIZED,
+            Self::Forbidden => StatusCode::FORBIDDEN,
             Self::NotFound | Self::UnknownIndex => StatusCode::NOT_FOUND,
             Self::MethodNotAllowed => StatusCode::METHOD_NOT_ALLOWED,
             Self::HistoryChanged => StatusCode::CONFLICT,
@@ -44,9 +50,11 @@ impl ErrorCode {
             | Self::KeyTooLong
             | Self::BatchTooLarge
             | Self::ResponseTooLarge
+            | Self::RateLimited
             | Self::SumOverflow
             | Self::UnsupportedColumn => StatusCode::UNPROCESSABLE_ENTITY,
             Self::NotReady
+            | Self::AuthUnavailable
             | Self::VersionUnavailable
             | Self::LagExceeded
             | Self::IndexUnavailable

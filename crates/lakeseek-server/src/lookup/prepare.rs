@@ -82,6 +82,7 @@ impl PreparedLookup {
         prober: &Prober,
         state: &VersionState,
     ) -> Result<Self> {
+        query.check_key_permission(plan.key_type)?;
         let cursor = query
             .request
             .cursor

@@ -1,9 +1,11 @@
 //! A request, validated as far as is possible without a version's schema.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use lakeseek_cluster::BootTime;
 use lakeseek_storage::{ReadOptions, ReadTrace};
+use lakeseek_types::KeyType;
 use lakeseek_types::wire::{KeyText, LookupRequest};
 use tokio::time::Instant;
 
@@ -26,6 +28,8 @@ pub struct Query {
     pub format: Format,
     /// One key, unless the operation is a batch.
     pub keys: Vec<KeyText>,
+    /// The text form of the only key that the caller may read.
+    pub permitted_key: Option<Arc<str>>,
     /// The other parameters.
     pub request: LookupRequest,
     pub arrival: Instant,
@@ -75,6 +79,7 @@ impl Query {
             operation,
             format,
             keys,
+            permitted_key: None,
             arrival,
             arrival_boot_time: BootTime::now(),
             deadline: arrival + Duration::from_millis(timeout_ms),
@@ -82,6 +87,19 @@ impl Query {
                 .then(ReadTrace::default),
             request,
         })
+    }
+
+    /// Refuses unless every key equals `permitted_key` in canonical form.
+    pub(super) fn check_key_permission(&self, key_type: KeyType) -> Result<()> {
+        let Some(permitted_text) = &self.permitted_key else {
+            return Ok(());
+        };
+        let parse_key = |text: &str| key_type.parse_key(text).ok();
+        let permitted = parse_key(permitted_text);
+        if permitted.is_none() || self.keys.iter().any(|text| parse_key(&text.0) != permitted) {
+            return Err(ErrorCode::Forbidden.with_message("the token is limited to another key"));
+        }
+        Ok(())
     }
 
     pub(super) fn build_read_options(&self) -> ReadOptions {

@@ -35,7 +35,8 @@ pub struct Arguments {
 
 /// Must run on the main thread, because the nodes are killed when their spawning thread ends.
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    Config::load(&arguments.config)?;
+    let has_tls = Config::load(&arguments.config)?.tls.is_some();
+    let scheme = if has_tls { "https" } else { "http" };
     let temporary_directory = tempfile::TempDir::with_prefix("lakeseek-")?;
     let directory = arguments
         .data_directory
@@ -47,7 +48,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut interrupts = signal(SignalKind::interrupt())?;
     let mut nodes = Vec::new();
     let result = tokio::select! {
-        result = supervise_nodes(&arguments, directory, &mut nodes) => result,
+        result = supervise_nodes(&arguments, scheme, directory, &mut nodes) => result,
         _ = terminations.recv() => Ok(()),
         _ = interrupts.recv() => Ok(()),
     };
@@ -60,6 +61,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 
 async fn supervise_nodes(
     arguments: &Arguments,
+    scheme: &str,
     directory: &Path,
     nodes: &mut Vec<ChildProcess>,
 ) -> anyhow::Result<()> {
@@ -80,7 +82,7 @@ async fn supervise_nodes(
             sleep(Duration::from_millis(5)).await;
         }
         println!(
-            "node {index}: http://{address}, pid {}, log {}",
+            "node {index}: {scheme}://{address}, pid {}, log {}",
             node.get_process_id(),
             log_path.display()
         );

@@ -1,0 +1,182 @@
+//! The public keys of a JWT issuer.
+//!
+//! The set is refreshed periodically, and when a token names an unknown key. While the issuer is
+//! unreachable, the last set stays in use.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use arc_swap::ArcSwapOption;
+use jsonwebtoken::jwk::{Jwk, PublicKeyUse};
+use jsonwebtoken::{Algorithm, AlgorithmFamily, DecodingKey, Header};
+use serde::Deserialize;
+use tokio::time::Instant;
+
+use crate::config::JwtConfig;
+use crate::reload::record_reload;
+
+const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
+/// Bounds the requests that forged key ids can cause.
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+const MAX_DOCUMENT_BYTES: usize = 1 << 20;
+
+pub(super) struct KeySet {
+    document: Vec<u8>,
+    keys: Vec<VerificationKey>,
+}
+
+struct VerificationKey {
+    id: Option<String>,
+    algorithms: Vec<Algorithm>,
+    key: DecodingKey,
+}
+
+impl KeySet {
+    /// Skips keys that cannot verify signatures, which issuers publish beside the others.
+    fn parse(document: Vec<u8>) -> anyhow::Result<Self> {
+        #[derive(Deserialize)]
+        struct Document {
+            keys: Vec<serde_json::Value>,
+        }
+        let parsed: Document = (serde_json::from_slice(&document).ok())
+            .context("the key set is not a JSON object with a list named keys")?;
+        let keys = parsed.keys.into_iter().filter_map(VerificationKey::parse);
+        Ok(Self {
+            keys: keys.collect(),
+            document,
+        })
+    }
+
+    /// Returns the keys that may have signed a token with `header`.
+    pub fn find_keys<'a>(&'a self, header: &'a Header) -> impl Iterator<Item = &'a DecodingKey> {
+        (self.keys.iter())
+            .filter(|key| header.kid.is_none() || key.id.is_none() || key.id == header.kid)
+            .filter(|key| key.algorithms.contains(&header.alg))
+            .map(|key| &key.key)
+    }
+}
+
+impl VerificationKey {
+    fn parse(value: serde_json::Value) -> Option<Self> {
+        let jwk: Jwk = serde_json::from_value(value).ok()?;
+        let key = DecodingKey::from_jwk(&jwk).ok()?;
+        let algorithms = match jwk.common.key_algorithm {
+            Some(algorithm) => vec![algorithm.try_into().ok()?],
+            None => key.family().algorithms().to_vec(),
+        };
+        // A key set is public, so anyone could sign with a symmetric key in it.
+        let is_usable = key.family() != AlgorithmFamily::Hmac
+            && algorithms
+                .iter()
+                .all(|algorithm| algorithm.family() == key.family())
+            && matches!(
+                jwk.common.public_key_use,
+                None | Some(PublicKeyUse::Signature)
+            );
+        is_usable.then_some(Self {
+            id: jwk.common.key_id,
+            algorithms,
+            key,
+        })
+    }
+}
+
+pub(super) struct KeySource {
+    config: JwtConfig,
+    client: Option<reqwest::Client>,
+    /// Replaced only when the document changes, so pointer equality means equal keys.
+    pub current: ArcSwapOption<KeySet>,
+    /// When the last refresh ended. It is locked during a refresh.
+    last_refresh: tokio::sync::Mutex<Option<Instant>>,
+}
+
+impl KeySource {
+    /// A bad file is an error. An unreachable URL is not: fixed tokens and other issuers still work.
+    pub async fn start(config: &JwtConfig) -> anyhow::Result<Arc<Self>> {
+        let build_client = |url: &String| {
+            reqwest::Client::builder()
+                .timeout(FETCH_TIMEOUT)
+                .https_only(!url.starts_with("http:"))
+                .build()
+        };
+        let source = Arc::new(Self {
+            config: config.clone(),
+            client: config.jwks_url.as_ref().map(build_client).transpose()?,
+            current: ArcSwapOption::empty(),
+            last_refresh: tokio::sync::Mutex::default(),
+        });
+        if config.jwks_file.is_some() {
+            source.load_keys().await?;
+        }
+        tokio::spawn(source.clone().run_refreshes());
+        Ok(source)
+    }
+
+    /// Returns the current keys, after a refresh if none of them matches `header`.
+    pub async fn get_keys(self: &Arc<Self>, header: &Header) -> Option<Arc<KeySet>> {
+        let keys = self.current.load_full();
+        if (keys.as_ref()).is_some_and(|keys| keys.find_keys(header).next().is_some()) {
+            return keys;
+        }
+        // In its own task, the refresh is recorded even if the caller disconnects.
+        let source = self.clone();
+        let refresh = async move { source.refresh_keys(MIN_REFRESH_INTERVAL).await };
+        tokio::spawn(refresh).await.ok()?;
+        self.current.load_full()
+    }
+
+    async fn run_refreshes(self: Arc<Self>) {
+        let interval = self.config.jwks_refresh_interval;
+        loop {
+            let delay = match self.refresh_keys(Duration::ZERO).await {
+                true => interval,
+                false => interval.min(MIN_REFRESH_INTERVAL),
+            };
+            tokio::time::sleep(delay.mul_f64(rand::random_range(0.8..1.0))).await;
+        }
+    }
+
+    /// Returns false if a refresh was due and failed.
+    async fn refresh_keys(&self, min_interval: Duration) -> bool {
+        let mut last_refresh = self.last_refresh.lock().await;
+        if last_refresh.is_some_and(|time| time.elapsed() < min_interval) {
+            return true;
+        }
+        let result = self.load_keys().await;
+        *last_refresh = Some(Instant::now());
+        record_reload(&format!("jwks:{}", self.config.issuer), &result);
+        result.is_ok()
+    }
+
+    async fn load_keys(&self) -> anyhow::Result<()> {
+        let keys = KeySet::parse(self.fetch_document().await?)?;
+        let is_empty = keys.keys.is_empty();
+        if (self.current.load().as_ref()).is_none_or(|current| current.document != keys.document) {
+            self.current.store(Some(Arc::new(keys)));
+        }
+        ensure!(
+            !is_empty,
+            "the key set has no RSA, ECDSA or EdDSA signature key"
+        );
+        Ok(())
+    }
+
+    async fn fetch_document(&self) -> anyhow::Result<Vec<u8>> {
+        let Some((client, url)) = self.client.as_ref().zip(self.config.jwks_url.as_ref()) else {
+            let path = self.config.jwks_file.as_ref().context("no jwks_file")?;
+            return (tokio::fs::read(path).await)
+                .with_context(|| format!("cannot read jwks_file {}", path.display()));
+        };
+        let mut response = client.get(url).send().await?.error_for_status()?;
+        let mut document = Vec::new();
+        while let Some(chunk) = response.chunk().await? {
+            document.extend_from_slice(&chunk);
+            ensure!(
+                document.len() <= MAX_DOCUMENT_BYTES,
+                "the key set exceeds {MAX_DOCUMENT_BYTES} bytes"
+            );
+        }
+        Ok(document)
+    }
+}

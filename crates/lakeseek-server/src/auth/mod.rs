@@ -1,0 +1,89 @@
+//! Authentication and authorization of HTTP requests.
+//!
+//! A bearer token is hashed once with SHA-256, and the digest selects a [`Caller`] from the table
+//! of fixed tokens or the cache of verified JWTs. Comparing digests reveals nothing about a token
+//! through timing.
+
+mod caller;
+mod host_filter;
+mod jwks;
+mod jwt;
+mod rate_limiter;
+mod tokens;
+
+use std::sync::Arc;
+
+use aws_lc_rs::digest;
+use http::HeaderMap;
+use http::header::AUTHORIZATION;
+
+pub use caller::Caller;
+pub use host_filter::HostFilter;
+use jwt::JwtVerifier;
+use tokens::TokenTable;
+
+use crate::Config;
+use crate::lookup::{ErrorCode, LookupError};
+
+const MAX_TOKEN_BYTES: usize = 16 << 10;
+
+type TokenDigest = [u8; 32];
+
+pub enum Authenticator {
+    /// Every request has all permissions.
+    Disabled(Arc<Caller>),
+    Enabled {
+        tokens: Arc<TokenTable>,
+        jwts: Box<JwtVerifier>,
+    },
+}
+
+impl Authenticator {
+    /// Loads the tokens, and starts the tasks that reload token files and key sets.
+    pub async fn start(config: &Config) -> anyhow::Result<Self> {
+        let default_rate = config.limits.max_lookups_per_second;
+        if !config.auth.is_enabled() {
+            return Ok(Self::Disabled(Arc::new(Caller::new_anonymous(
+                default_rate,
+            ))));
+        }
+        Ok(Self::Enabled {
+            tokens: TokenTable::start(&config.auth.tokens, default_rate)?,
+            jwts: Box::new(JwtVerifier::start(&config.auth.jwt, default_rate).await?),
+        })
+    }
+
+    pub async fn identify_caller(&self, headers: &HeaderMap) -> Result<Arc<Caller>, LookupError> {
+        let (tokens, jwts) = match self {
+            Self::Disabled(caller) => return Ok(caller.clone()),
+            Self::Enabled { tokens, jwts } => (tokens, jwts),
+        };
+        let token = extract_bearer_token(headers).ok_or_else(|| {
+            ErrorCode::Unauthenticated
+                .with_message("expected one header of the form `Authorization: Bearer TOKEN`")
+        })?;
+        let digest = compute_digest(token);
+        match tokens
+            .find_caller(&digest)
+            .or_else(|| jwts.find_cached(&digest))
+        {
+            Some(caller) => Ok(caller),
+            None => Box::pin(jwts.verify_token(token, digest)).await,
+        }
+    }
+}
+
+/// With two headers, a proxy and this node could act on different ones, so neither is used.
+fn extract_bearer_token(headers: &HeaderMap) -> Option<&str> {
+    let mut values = headers.get_all(AUTHORIZATION).iter();
+    let (scheme, token) = values.next()?.to_str().ok()?.split_once(' ')?;
+    let is_valid = scheme.eq_ignore_ascii_case("bearer")
+        && token.len() <= MAX_TOKEN_BYTES
+        && values.next().is_none();
+    is_valid.then(|| token.trim())
+}
+
+fn compute_digest(text: &str) -> TokenDigest {
+    let digest = digest::digest(&digest::SHA256, text.as_bytes());
+    digest.as_ref().try_into().expect("SHA-256 has 32 bytes")
+}

@@ -1,0 +1,94 @@
+//! TLS for the HTTP API.
+//!
+//! New connections use the latest certificate that was loaded together with its matching key, so
+//! the two files need not be replaced at the same instant.
+
+use std::sync::{Arc, LazyLock};
+
+use anyhow::{Context, anyhow, ensure};
+use arc_swap::ArcSwap;
+use prometheus::{IntGauge, register_int_gauge};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::ServerConfig;
+use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::server::{ClientHello, ResolvesServerCert};
+use tokio_rustls::rustls::sign::CertifiedKey;
+
+use crate::config::TlsConfig;
+use crate::reload::spawn_reloads;
+
+static EXPIRY: LazyLock<IntGauge> = LazyLock::new(|| {
+    register_int_gauge!(
+        "lakeseek_tls_certificate_expiry_timestamp_seconds",
+        "When the certificate of the HTTP API expires"
+    )
+    .expect("the metric name is unique")
+});
+
+#[derive(Debug)]
+struct CertificateResolver(ArcSwap<CertifiedKey>);
+
+impl ResolvesServerCert for CertificateResolver {
+    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        Some(self.0.load_full())
+    }
+}
+
+/// Loads the certificate, and starts the task that reloads it.
+pub fn start_tls(config: &TlsConfig) -> anyhow::Result<TlsAcceptor> {
+    let certified_key = load_certified_key(config, read_chain(config)?)?;
+    let resolver = Arc::new(CertificateResolver(ArcSwap::from_pointee(certified_key)));
+    let mut server_config = ServerConfig::builder_with_provider(default_provider().into())
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_cert_resolver(resolver.clone());
+    server_config.alpn_protocols = vec![b"http/1.1".to_vec()];
+    let config = config.clone();
+    spawn_reloads("tls".into(), move || {
+        let chain = read_chain(&config)?;
+        if chain != resolver.0.load().cert {
+            resolver
+                .0
+                .store(Arc::new(load_certified_key(&config, chain)?));
+            tracing::info!("reloaded the TLS certificate");
+        }
+        Ok(())
+    });
+    Ok(Arc::new(server_config).into())
+}
+
+/// Errors of the PEM parser are discarded, because they can quote a line of a private key.
+fn read_chain(config: &TlsConfig) -> anyhow::Result<Vec<CertificateDer<'static>>> {
+    let path = config.certificate_file.display();
+    let pem = std::fs::read(&config.certificate_file)
+        .with_context(|| format!("cannot read tls.certificate_file {path}"))?;
+    let chain: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(&pem).collect();
+    let chain = chain.unwrap_or_default();
+    ensure!(
+        !chain.is_empty(),
+        "tls.certificate_file {path} is not a PEM certificate chain"
+    );
+    Ok(chain)
+}
+
+fn load_certified_key(
+    config: &TlsConfig,
+    chain: Vec<CertificateDer<'static>>,
+) -> anyhow::Result<CertifiedKey> {
+    let path = config.private_key_file.display();
+    let pem = std::fs::read(&config.private_key_file)
+        .with_context(|| format!("cannot read tls.private_key_file {path}"))?;
+    let key = PrivateKeyDer::from_pem_slice(&pem)
+        .map_err(|_| anyhow!("tls.private_key_file {path} has no unencrypted PEM private key"))?;
+    let certified_key = CertifiedKey::from_der(chain, key, &default_provider())
+        .with_context(|| format!("tls.private_key_file {path} does not match the certificate"))?;
+    let (_, certificate) = x509_parser::parse_x509_certificate(certified_key.end_entity_cert()?)
+        .context("cannot parse tls.certificate_file")?;
+    EXPIRY.set(certificate.validity().not_after.timestamp());
+    if !certificate.validity().is_valid() {
+        tracing::warn!("the TLS certificate has expired or is not valid yet");
+    }
+    Ok(certified_key)
+}
