@@ -2,7 +2,8 @@
 
 Pass the URL of a running `lakeseek demo`. The answer comes from the result cache, so storage
 latency does not hide the client's cost. The baseline reads the Arrow answer from a plain socket
-and decodes nothing. Interfaces take turns, and the median of each round is printed.
+and decodes nothing. Interfaces take turns, and the median of each round is printed. The first half
+of a round is a warm-up, which the JavaScript compiler needs.
 """
 
 import argparse
@@ -39,23 +40,22 @@ class Job:
 
 
 def time_calls(job: Job, count_rows: Callable[[], int], divisor: int = 1) -> list[float]:
-    async def call_function() -> int:
-        return count_rows()
-
-    return asyncio.run(time_async_calls(job, call_function, divisor))
+    calls = range(job.lookup_count // divisor)
+    return [finish_call(job, time.perf_counter(), count_rows()) for _ in calls]
 
 
 async def time_async_calls(
     job: Job, count_rows: Callable[[], Awaitable[int]], divisor: int = 1
 ) -> list[float]:
-    durations_ms = []
-    for _ in range(job.lookup_count // divisor):
-        start_time = time.perf_counter()
-        row_count = await count_rows()
-        durations_ms.append((time.perf_counter() - start_time) * 1000)
-        if row_count != job.row_count:
-            raise RuntimeError(f"expected {job.row_count} rows, found {row_count}")
-    return durations_ms
+    calls = range(job.lookup_count // divisor)
+    return [finish_call(job, time.perf_counter(), await count_rows()) for _ in calls]
+
+
+def finish_call(job: Job, start_time: float, row_count: int) -> float:
+    """Check `row_count`, and return the milliseconds since `start_time`."""
+    if row_count != job.row_count:
+        raise RuntimeError(f"expected {job.row_count} rows, found {row_count}")
+    return (time.perf_counter() - start_time) * 1000
 
 
 def time_socket(job: Job, content_type: str) -> list[float]:
@@ -144,7 +144,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("url")
     parser.add_argument("--build-directory", type=Path, default=REPOSITORY / "target/release")
-    parser.add_argument("--lookups", type=int, default=3_000)
+    parser.add_argument("--lookups", type=int, default=6_000)
     parser.add_argument("--rounds", type=int, default=3)
     arguments = parser.parse_args()
     with lakeseek.Client(arguments.url) as client:
@@ -154,7 +154,8 @@ def main() -> None:
     medians: dict[str, list[float]] = {name: [] for name in interfaces}
     for _ in range(arguments.rounds):
         for name, time_lookups in interfaces.items():
-            medians[name].append(median(time_lookups()))
+            durations_ms = time_lookups()
+            medians[name].append(median(durations_ms[len(durations_ms) // 2 :]))
 
     print(f"| Interface ({row_count} rows) | Median of each round, ms | Added in the worst, ms |")
     print("|---|---|---|")

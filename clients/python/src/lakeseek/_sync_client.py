@@ -1,47 +1,18 @@
-"""The blocking client: an `AsyncClient` on a background thread.
+"""The blocking client, whose methods are derived from those of `AsyncClient`."""
 
-Hedging and health checks need concurrency, which the event loop provides for all calling threads.
-"""
-
-import asyncio
 import functools
 import os
-import selectors
 import threading
 import weakref
 from collections.abc import Callable, Coroutine, Sequence
-from typing import Any, Concatenate, ParamSpec, Self, TypeVar, Unpack
+from typing import Any, Concatenate, ParamSpec, Self, Unpack
 
 from ._async_client import AsyncClient
+from ._event_loop import Result, SharedEventLoop
 from ._options import ClientOptions, build_settings
 
 Parameters = ParamSpec("Parameters")
-Result = TypeVar("Result")
-
-
-class EventLoopThread:
-    def __init__(self, client: AsyncClient) -> None:
-        self.client = client
-        self._process_id = os.getpid()
-        self._stop_event = asyncio.Event()
-        # A forked child shares an epoll instance, and would unregister its parent's sockets.
-        selector_type = getattr(selectors, "PollSelector", selectors.SelectSelector)
-        self.loop = asyncio.SelectorEventLoop(selector_type())
-        self._thread = threading.Thread(target=self._run_loop, name="lakeseek", daemon=True)
-        self._thread.start()
-
-    def close(self) -> None:
-        if os.getpid() != self._process_id:
-            return
-        self.loop.call_soon_threadsafe(self._stop_event.set)
-        # The garbage collector can call this method on the loop's own thread.
-        if threading.current_thread() is not self._thread:
-            self._thread.join()
-
-    def _run_loop(self) -> None:
-        with asyncio.Runner(loop_factory=lambda: self.loop) as runner:
-            runner.run(self._stop_event.wait())
-            runner.run(self.client.close())
+Session = tuple[AsyncClient, SharedEventLoop]
 
 
 def _make_blocking(
@@ -50,14 +21,8 @@ def _make_blocking(
     def call_method(
         self: "Client", /, *arguments: Parameters.args, **options: Parameters.kwargs
     ) -> Result:
-        thread = self._get_thread()
-        coroutine = method(thread.client, *arguments, **options)
-        future = asyncio.run_coroutine_threadsafe(coroutine, thread.loop)
-        try:
-            return future.result()
-        finally:
-            # Ends the request after a KeyboardInterrupt.
-            future.cancel()
+        client, loop = self._get_session()
+        return loop.run_coroutine(method(client, *arguments, **options))
 
     functools.update_wrapper(call_method, method)
     return call_method
@@ -73,9 +38,9 @@ class Client:
         self._urls = build_settings(urls, **options).urls
         self._options = options
         # By process id, because threads and held locks do not survive a fork.
-        self._threads: dict[int, EventLoopThread] = {}
+        self._sessions: dict[int, Session] = {}
         self._locks: dict[int, threading.Lock] = {}
-        self._finalizer = weakref.finalize(self, _close_threads, self._threads)
+        self._finalizer = weakref.finalize(self, _close_sessions, self._sessions)
 
     get_rows = _make_blocking(AsyncClient.get_rows)
     get_page = _make_blocking(AsyncClient.get_page)
@@ -91,21 +56,20 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        """Close all connections and stop the background thread."""
+        """Wait for the requests in progress, then close all connections."""
         self._finalizer()
 
-    def _get_thread(self) -> EventLoopThread:
+    def _get_session(self) -> Session:
         process_id = os.getpid()
         with self._locks.setdefault(process_id, threading.Lock()):
             if not self._finalizer.alive:
                 raise RuntimeError("the client is closed")
-            if process_id not in self._threads:
-                self._threads[process_id] = EventLoopThread(
-                    AsyncClient(self._urls, **self._options)
-                )
-            return self._threads[process_id]
+            if process_id not in self._sessions:
+                client = AsyncClient(self._urls, **self._options)
+                self._sessions[process_id] = client, SharedEventLoop(client.close)
+            return self._sessions[process_id]
 
 
-def _close_threads(threads: dict[int, EventLoopThread]) -> None:
-    for thread in threads.values():
-        thread.close()
+def _close_sessions(sessions: dict[int, Session]) -> None:
+    for _, loop in sessions.values():
+        loop.close()
