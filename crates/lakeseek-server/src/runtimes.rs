@@ -28,7 +28,11 @@ fn lower_thread_priority() {
     /// Leaves a background thread about a tenth of a saturated core, so indexing never starves.
     const NICE_INCREMENT: i32 = 10;
     if cfg!(target_os = "linux") {
-        // SAFETY: `nice` has no memory arguments.
-        unsafe { libc::nice(NICE_INCREMENT) };
+        // A thread inherits its creator's value, so the increment applies to the main thread's.
+        // SAFETY: neither call has memory arguments.
+        unsafe {
+            let main_nice = libc::getpriority(libc::PRIO_PROCESS, std::process::id());
+            libc::setpriority(libc::PRIO_PROCESS, 0, main_nice + NICE_INCREMENT);
+        }
     }
 }
