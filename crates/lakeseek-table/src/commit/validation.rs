@@ -60,7 +60,14 @@ pub(super) async fn validate_change(
     removals: &Removals<'_>,
 ) -> Result<HashSet<String>, CommitError> {
     check_no_rollback(metadata, parent, change)?;
+    let mut added_paths = HashSet::new();
     for file in &change.added_files {
+        if file.content == FileContent::Data && !added_paths.insert(&file.path) {
+            return Err(CommitError::InvalidChange(format!(
+                "{} is added twice",
+                file.path
+            )));
+        }
         file.content
             .check_format_version(metadata.format_version())?;
     }
@@ -167,7 +174,8 @@ fn check_unread_deletes(
                 return false;
             }
             if !is_equality {
-                return is_in_scope && may_refer_to(&delete.data_file, data.file_path());
+                // Some writers record a wrong partition for deletes by position.
+                return may_refer_to(&delete.data_file, data.file_path());
             }
             if !is_removed || !change.is_rewrite {
                 return is_removed && is_in_scope;

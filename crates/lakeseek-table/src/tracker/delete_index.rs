@@ -2,11 +2,14 @@
 //!
 //! | Kind | Data file's sequence number | Scope |
 //! |---|---|---|
-//! | Deletion vector | At most the delete's | The referenced file, in the same partition |
-//! | Position deletes | At most the delete's | The named files in the same partition, unless a deletion vector applies |
+//! | Deletion vector | At most the delete's | The referenced file |
+//! | Position deletes | At most the delete's | The named files, unless a deletion vector applies |
 //! | Equality deletes | Less than the delete's | The same partition, or all if the delete's spec is unpartitioned |
+//!
+//! The partition of a delete by position is not compared, because the path already implies it, and
+//! DuckDB records the table's default spec even for a data file of an earlier spec.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use super::state::{DataManifest, TrackedDelete, hash_partition};
@@ -21,7 +24,6 @@ pub(super) struct DeleteIndex<'a> {
     positional: HashMap<u64, Vec<(u128, &'a TrackedDelete)>>,
     /// By partition hash, or `None` for global deletes. Sorted by descending sequence number.
     equality: HashMap<Option<u32>, Vec<&'a TrackedDelete>>,
-    positional_partition_hashes: HashSet<u32>,
 }
 
 impl<'a> DeleteIndex<'a> {
@@ -37,7 +39,6 @@ impl<'a> DeleteIndex<'a> {
                     .push(delete);
                 continue;
             }
-            index.positional_partition_hashes.insert(partition_hash);
             for target_hash in &delete.target_hashes {
                 index
                     .positional
@@ -67,7 +68,6 @@ impl<'a> DeleteIndex<'a> {
                 *target_hash == path_hash && file.sequence_number <= delete.file.sequence_number
             })
             .map(|(_, delete)| *delete)
-            .filter(is_in_scope)
             .collect();
         if deletes
             .iter()
@@ -97,11 +97,7 @@ impl<'a> DeleteIndex<'a> {
         {
             return true;
         }
-        if self.positional.is_empty()
-            || !partition_hashes
-                .iter()
-                .any(|hash| self.positional_partition_hashes.contains(hash))
-        {
+        if self.positional.is_empty() {
             return false;
         }
         let files = &manifest.files;
