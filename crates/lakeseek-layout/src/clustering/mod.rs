@@ -110,10 +110,9 @@ impl Clusterer {
         drop(spill);
 
         let origins = SpillFile::create(&self.options.temporary_directory)?;
-        let run_id = uuid::Uuid::new_v4();
         let writes = partitions.into_values().map(|(partition, segments)| {
             self.clone()
-                .write_partition(job.clone(), run_id, partition, segments, origins.clone())
+                .write_partition(job.clone(), partition, segments, origins.clone())
         });
         spawn_all(writes.collect()).await
     }
@@ -149,7 +148,6 @@ impl Clusterer {
     async fn write_partition(
         self: Arc<Self>,
         job: Arc<Job>,
-        run_id: uuid::Uuid,
         partition: TargetPartition,
         segments: Vec<Segment>,
         origins: Arc<SpillFile>,
@@ -158,7 +156,8 @@ impl Clusterer {
         let clusterer = self.clone();
         let mut encoder =
             spawn_blocking(move || output::RunEncoder::new(clusterer, segments, origins)).await??;
-        let mut outputs = Vec::new();
+        // Partitions can share a directory, so each has its own run id.
+        let (run_id, mut outputs) = (uuid::Uuid::new_v4(), Vec::new());
         while !encoder.is_finished() {
             let encoded;
             (encoded, encoder) =
@@ -198,8 +197,8 @@ fn format_file_name(run_id: uuid::Uuid, file_index: usize) -> String {
     format!("{FILE_NAME_PREFIX}{}-{file_index}.parquet", run_id.simple())
 }
 
-/// Returns the run id in the name of a file that this module wrote. Within a partition, the files
-/// of a run have disjoint key ranges.
+/// Returns the run id in the name of a file that this module wrote. The files of a run have
+/// disjoint key ranges.
 pub(crate) fn parse_run_id(path: &str) -> Option<&str> {
     let name = path.rsplit('/').next()?.strip_prefix(FILE_NAME_PREFIX)?;
     let (run_id, _) = name.split_once('-')?;

@@ -4,7 +4,7 @@ use arrow::array::{ArrayRef, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Schema};
 use iceberg::arrow::arrow_primitive_to_literal;
-use iceberg::spec::{Literal, PartitionField, TableMetadata, Type};
+use iceberg::spec::{Literal, PartitionField, PrimitiveLiteral, TableMetadata, Type};
 use iceberg::transform::{BoxedTransformFunction, create_transform_function};
 use lakeseek_table::commit::TableWriter;
 
@@ -110,12 +110,24 @@ impl Partitioner {
                     .pop()
                     .flatten(),
             };
-            let text = field.transform.to_human_string(result_type, value.as_ref());
+            let text = format_value(value.as_ref());
             partition.directory +=
                 &format!("/{}={}", sanitize_name(&field.name), sanitize_name(&text));
             partition.values.push(value);
         }
         Ok(partition)
+    }
+}
+
+/// Dates and times appear as numbers: the `iceberg` crate's formatting panics on some of them.
+fn format_value(value: Option<&Literal>) -> String {
+    match value.and_then(Literal::as_primitive_literal) {
+        None => "null".to_owned(),
+        Some(PrimitiveLiteral::Boolean(value)) => value.to_string(),
+        Some(PrimitiveLiteral::Int(value)) => value.to_string(),
+        Some(PrimitiveLiteral::Long(value)) => value.to_string(),
+        Some(PrimitiveLiteral::String(value)) => value,
+        Some(other) => format!("{other:?}"),
     }
 }
 

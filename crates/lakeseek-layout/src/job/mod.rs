@@ -12,7 +12,7 @@
 mod records;
 mod recovery;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::sync::Arc;
 use std::time::Duration;
@@ -41,6 +41,8 @@ pub(crate) struct Job {
     lease_lock: tokio::sync::Mutex<()>,
     /// The intents of the attempts of the current commit.
     attempt_intent_urls: parking_lot::Mutex<Vec<String>>,
+    /// Uploads that are not committed. Recovery may delete an intent before its upload arrives.
+    uploaded_paths: parking_lot::Mutex<HashSet<String>>,
 }
 
 /// A job, and the task that renews its lease.
@@ -57,6 +59,7 @@ impl RunningJob {
             lease_duration,
             lease_lock: Default::default(),
             attempt_intent_urls: Default::default(),
+            uploaded_paths: Default::default(),
         });
         let lease = Lease {
             table_uuid: table.metadata().uuid(),
@@ -78,7 +81,8 @@ impl RunningJob {
         let Self { job, renewal } = self;
         let _lock = job.lease_lock.lock().await;
         drop(renewal);
-        if let Err(error) = recovery::close_own_job(table, &job.directory).await {
+        let paths = std::mem::take(&mut *job.uploaded_paths.lock());
+        if let Err(error) = recovery::close_own_job(table, &job.directory, paths).await {
             tracing::warn!(%error, "cannot delete uncommitted files; a later run will delete them");
         }
     }
@@ -86,12 +90,12 @@ impl RunningJob {
 
 impl Job {
     pub async fn upload_file(&self, path: &str, file: File) -> Result<()> {
-        self.write_intent(vec![path.to_owned()]).await?;
+        self.record_upload(path).await?;
         Ok(self.storage.upload_open_file(path, file.into()).await?)
     }
 
     pub async fn upload_encoded_file(&self, path: String, file: EncodedFile) -> Result<NewFile> {
-        self.write_intent(vec![path.clone()]).await?;
+        self.record_upload(&path).await?;
         Ok(file.upload(&self.storage, path).await?)
     }
 
@@ -103,12 +107,10 @@ impl Job {
     ) -> Result<CommittedSnapshot> {
         let snapshot = table.commit_with_guard(change, Some(self)).await?;
         let mut intent_urls = std::mem::take(&mut *self.attempt_intent_urls.lock());
-        intent_urls.extend(
-            change
-                .added_files
-                .iter()
-                .map(|file| self.get_intent_url(&file.path)),
-        );
+        for file in &change.added_files {
+            self.uploaded_paths.lock().remove(&file.path);
+            intent_urls.push(self.get_intent_url(&file.path));
+        }
         if let Err(error) = delete_objects(&self.storage, intent_urls).await {
             tracing::warn!(%error, "cannot delete the intents of committed files");
         }
@@ -125,6 +127,11 @@ impl Job {
             self.directory,
             xxhash_rust::xxh3::xxh3_128(first_path.as_bytes())
         )
+    }
+
+    async fn record_upload(&self, path: &str) -> Result<()> {
+        self.uploaded_paths.lock().insert(path.to_owned());
+        self.write_intent(vec![path.to_owned()]).await.map(drop)
     }
 
     async fn write_intent(&self, paths: Vec<String>) -> Result<String> {

@@ -44,7 +44,7 @@ async fn recover_job(
     else {
         return Ok(());
     };
-    if delete_orphans(table, &lease, intent_urls).await?
+    if delete_orphans(table, &lease, intent_urls, HashSet::new()).await?
         && now - lease.expires_at > REVOKED_LEASE_RETENTION
     {
         table.storage().delete(&lease_url).await?;
@@ -52,18 +52,23 @@ async fn recover_job(
     Ok(())
 }
 
-/// Ends a job of this process, which will make no further commit attempt.
-pub(super) async fn close_own_job(table: &mut TableWriter, directory: &str) -> Result<()> {
+/// Ends a job of this process, which will make no further commit attempt. `paths` are its
+/// uncommitted uploads.
+pub(super) async fn close_own_job(
+    table: &mut TableWriter,
+    directory: &str,
+    paths: HashSet<String>,
+) -> Result<()> {
     let lease_url = format!("{directory}/{LEASE_NAME}");
     let intent_urls: Vec<_> = list_intents(table.storage(), directory)
         .await?
         .into_values()
         .flatten()
         .collect();
-    if !intent_urls.is_empty()
+    if !(intent_urls.is_empty() && paths.is_empty())
         && let Some(lease) =
             update_lease(table.storage(), &lease_url, |lease| lease.is_revoked = true).await?
-        && !delete_orphans(table, &lease, intent_urls).await?
+        && !delete_orphans(table, &lease, intent_urls, paths).await?
     {
         return Ok(());
     }
@@ -92,8 +97,9 @@ async fn delete_orphans(
     table: &mut TableWriter,
     lease: &Lease,
     intent_urls: Vec<String>,
+    mut paths: HashSet<String>,
 ) -> Result<bool> {
-    if intent_urls.is_empty() {
+    if intent_urls.is_empty() && paths.is_empty() {
         return Ok(true);
     }
     table.refresh().await?;
@@ -113,11 +119,12 @@ async fn delete_orphans(
         .buffer_unordered(CONCURRENT_REQUESTS)
         .try_collect()
         .await?;
-    let mut paths: HashSet<String> = intents
-        .into_iter()
-        .flatten()
-        .flat_map(|(intent, _)| intent.paths)
-        .collect();
+    paths.extend(
+        intents
+            .into_iter()
+            .flatten()
+            .flat_map(|(intent, _)| intent.paths),
+    );
     table
         .retain_unreachable_paths(&mut paths, lease.start_sequence_number)
         .await?;

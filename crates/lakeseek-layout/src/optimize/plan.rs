@@ -63,19 +63,37 @@ impl<'a> Planner<'a> {
             .filter(|file| {
                 self.compute_shard_key(file) % u64::from(shard.count) == u64::from(shard.index)
             })
-            .partition(|file| file.spec_id == self.spec.spec_id())
+            .partition(|file| self.has_target_partition(file))
     }
 
     /// Depends only on the file, so processes that plan at different times do not overlap.
     fn compute_shard_key(&self, file: &LiveFile) -> u64 {
-        if file.spec_id != self.spec.spec_id() {
+        if !self.has_target_partition(file) {
             return xxh3_64(file.scan.file.path.as_bytes());
         }
-        let bucket = find_bucket_field(self.spec, self.columns.key_field_id)
-            .and_then(|(index, _)| file.entry.data_file.partition().iter().nth(index)?);
-        match bucket {
-            Some(Literal::Primitive(PrimitiveLiteral::Int(bucket))) => bucket.unsigned_abs().into(),
-            _ => xxh3_64(&file.scan.file.partition_values),
+        self.get_bucket(file).map_or_else(
+            || xxh3_64(&file.scan.file.partition_values),
+            |(bucket, _)| bucket.into(),
+        )
+    }
+
+    /// When PyIceberg retries a commit across a change of spec, it records the old spec's values
+    /// under the new one. A file with an impossible bucket is rewritten, which repairs that.
+    fn has_target_partition(&self, file: &LiveFile) -> bool {
+        file.spec_id == self.spec.spec_id()
+            && self
+                .get_bucket(file)
+                .is_none_or(|(bucket, count)| bucket < count)
+    }
+
+    /// Returns the bucket of a file of the target spec, and the bucket count.
+    fn get_bucket(&self, file: &LiveFile) -> Option<(u32, u32)> {
+        let (index, count) = find_bucket_field(self.spec, self.columns.key_field_id)?;
+        match file.entry.data_file.partition().iter().nth(index)?? {
+            Literal::Primitive(PrimitiveLiteral::Int(bucket)) => {
+                Some((bucket.cast_unsigned(), count))
+            }
+            _ => None,
         }
     }
 

@@ -13,6 +13,7 @@ use lakeseek_table::TableSchema;
 
 use crate::error::{LayoutError, Result};
 
+const FIRST_PARTITION_FIELD_ID: i32 = 1_000;
 const TARGET_BUCKET_BYTES: u64 = 256 << 20;
 const MIN_DEFAULT_BUCKET_COUNT: u64 = 4;
 const MAX_DEFAULT_BUCKET_COUNT: u64 = 4_096;
@@ -152,10 +153,20 @@ fn build_bucket_field(
         .unwrap_or("key");
     // The name becomes an Avro field name in manifests.
     let key_name = key_name.replace(|character: char| !character.is_ascii_alphabetic(), "_");
+    // Old tables do not record the last id.
+    let last_field_id = (metadata
+        .partition_specs_iter()
+        .filter_map(|spec| spec.highest_field_id()))
+    .fold(
+        metadata
+            .last_partition_id()
+            .max(FIRST_PARTITION_FIELD_ID - 1),
+        i32::max,
+    );
     earlier_field.map_or_else(
         || UnboundPartitionField {
             source_id: key_field_id,
-            field_id: Some(metadata.last_partition_id() + 1),
+            field_id: Some(last_field_id + 1),
             name: format!("{key_name}_bucket_{bucket_count}"),
             transform,
         },

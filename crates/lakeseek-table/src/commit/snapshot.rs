@@ -10,8 +10,8 @@ use futures::TryStreamExt;
 use futures::future::try_join_all;
 use iceberg::spec::{
     DataContentType, FormatVersion, ManifestContentType, ManifestEntry, ManifestEntryRef,
-    ManifestFile, ManifestStatus, Snapshot, SnapshotRef, SnapshotSummaryCollector, Summary,
-    TableMetadata,
+    ManifestFile, ManifestStatus, PartitionSpec, Snapshot, SnapshotRef, SnapshotSummaryCollector,
+    Summary, TableMetadata,
 };
 
 use super::manifest_store::{ManifestKind, ManifestStore};
@@ -256,26 +256,25 @@ fn summarize_change(
     entries: &EntriesByKind,
 ) -> Summary {
     let mut collector = SnapshotSummaryCollector::default();
-    for (kind, entries) in entries {
-        // Writing the manifest reports a missing spec.
-        let Some(spec) = metadata.partition_spec_by_id(kind.spec_id) else {
-            continue;
-        };
-        let schema = metadata.current_schema();
-        for entry in entries {
-            match entry.status {
-                ManifestStatus::Added => {
-                    collector.add_file(&entry.data_file, schema.clone(), spec.clone())
-                }
-                ManifestStatus::Deleted => {
-                    collector.remove_file(&entry.data_file, schema.clone(), spec.clone())
-                }
-                ManifestStatus::Existing => {}
+    // With the real spec, the collector formats partition values, and panics on some timestamps.
+    let (schema, spec) = (
+        metadata.current_schema(),
+        Arc::new(PartitionSpec::unpartition_spec()),
+    );
+    for entry in entries.values().flatten() {
+        match entry.status {
+            ManifestStatus::Added => {
+                collector.add_file(&entry.data_file, schema.clone(), spec.clone())
             }
+            ManifestStatus::Deleted => {
+                collector.remove_file(&entry.data_file, schema.clone(), spec.clone())
+            }
+            ManifestStatus::Existing => {}
         }
     }
     let mut properties = change.summary_properties.clone();
     properties.extend(collector.build());
+    properties.remove("changed-partition-count");
     let get_count =
         |properties: &HashMap<String, String>, key: &str| properties.get(key)?.parse::<u64>().ok();
     for [total_key, added_key, removed_key] in SUMMARY_TOTALS {

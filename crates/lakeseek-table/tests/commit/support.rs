@@ -143,7 +143,7 @@ fn build_rows(table: &TableWriter, ids: Range<i64>) -> RecordBatch {
     .unwrap()
 }
 
-async fn upload_file(table: &TableWriter, file: EncodedFile) -> NewFile {
+pub async fn upload_file(table: &TableWriter, file: EncodedFile) -> NewFile {
     table
         .upload_file(file)
         .await
