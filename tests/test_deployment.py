@@ -45,7 +45,7 @@ def test_pod_configuration_passes_its_probes_and_serves(tmp_path, lake, start_cl
         directory.mkdir(parents=True)
     authority = trustme.CA()
     authority.cert_pem.write_to_path(tmp_path / "ca.pem")
-    certificate = authority.issue_cert("127.0.0.1")
+    certificate = authority.issue_cert("localhost")
     certificate.cert_chain_pems[0].write_to_path(volumes["tls"] / "tls.crt")
     certificate.private_key_pem.write_to_path(volumes["tls"] / "tls.key")
     for name in "application", "monitoring":
