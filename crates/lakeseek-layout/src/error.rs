@@ -36,6 +36,11 @@ pub enum LayoutError {
         "other writers replaced files of table {table} during each of {pass_count} passes; the finished rewrites are committed"
     )]
     TooManyConflicts { table: String, pass_count: u32 },
+    #[error("cannot sample {path}: {source}")]
+    Sampling {
+        path: String,
+        source: lakeseek_parquet::SourceError,
+    },
     #[error("interrupted")]
     Cancelled,
     #[error(transparent)]

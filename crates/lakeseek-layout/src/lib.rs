@@ -1,5 +1,6 @@
 //! Table layout for lakeseek: the advisor, the clustered writer and the optimizer.
 
+pub mod advise;
 pub mod append;
 mod clustering;
 mod error;

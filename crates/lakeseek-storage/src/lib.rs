@@ -20,8 +20,10 @@ mod storage;
 
 pub use config::{PathMapping, Secret, StorageConfig};
 pub use error::{Result, StorageError};
+pub use hedging::{LatencyPrediction, LookupShape, predict_latency};
 pub use object_url::join_url;
 pub use reader::{
     AttemptOutcome, AttemptTrace, RangeReader, ReadOptions, ReadRequest, ReadTrace, ReaderConfig,
+    list_merged_lengths,
 };
 pub use storage::{ETag, ObjectInfo, PutCondition, PutOutcome, Storage};

@@ -30,11 +30,14 @@ use crate::error::{LayoutError, Result};
 use crate::job::{Job, RunningJob, recover_expired_jobs};
 use inspection::Inspector;
 pub use options::{OptimizeOptions, WorkShard};
+pub(crate) use plan::DEFAULT_TIER_COUNT;
 use plan::{FileGroup, Planner};
-use repartition::SortColumns;
+pub(crate) use repartition::SortColumns;
 pub use repartition::choose_bucket_count;
+pub(crate) use report::{DOLLARS_PER_CORE_SECOND, DOLLARS_PER_GET};
 pub use report::{OptimizeReport, PlanSummary};
 use rewrite::{Rewrite, Rewriter};
+pub(crate) use tiers::TIER_RATIO;
 use view::TableView;
 
 /// How long a finished rewrite waits for others to share its commit.

@@ -13,7 +13,7 @@ use super::tiers::{Run, plan_merges, split_into_tiers};
 use super::view::{LiveFile, TableView};
 use crate::clustering::parse_run_id;
 
-const DEFAULT_TIER_COUNT: usize = 3;
+pub(crate) const DEFAULT_TIER_COUNT: usize = 3;
 /// A clustered file is rewritten once deletes by position remove this share of its rows.
 const MAX_DELETED_PERCENT: u64 = 20;
 /// The same, by the number of delete files that readers of the file must load.

@@ -20,7 +20,7 @@ const MAX_DEFAULT_BUCKET_COUNT: u64 = 4_096;
 
 /// The field ids of the key column and the order column.
 #[derive(Clone, Copy)]
-pub(super) struct SortColumns {
+pub(crate) struct SortColumns {
     pub key_field_id: i32,
     pub order_field_id: Option<i32>,
 }

@@ -13,9 +13,9 @@ const TEMPORARY_BYTES_PER_INPUT_BYTE: u64 = 3;
 const INPUT_BYTES_PER_CORE_SECOND: f64 = 12e6;
 const BYTES_PER_GET: u64 = 4 << 20;
 const BYTES_PER_PUT: u64 = 8 << 20;
-const DOLLARS_PER_GET: f64 = 0.4e-6;
+pub(crate) const DOLLARS_PER_GET: f64 = 0.4e-6;
 const DOLLARS_PER_PUT: f64 = 5e-6;
-const DOLLARS_PER_CORE_SECOND: f64 = 0.04 / 3_600.0;
+pub(crate) const DOLLARS_PER_CORE_SECOND: f64 = 0.04 / 3_600.0;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct OptimizeReport {

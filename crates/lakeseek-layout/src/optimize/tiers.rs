@@ -6,7 +6,7 @@
 //! rows have outgrown it.
 
 /// Each tier starts this many times smaller than itself and all newer tiers together.
-const TIER_RATIO: u64 = 4;
+pub(crate) const TIER_RATIO: u64 = 4;
 /// A tier joins a merge that has this many times its rows.
 const PROMOTION_RATIO: u64 = 2;
 

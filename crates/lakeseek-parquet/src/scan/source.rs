@@ -23,6 +23,7 @@ pub trait ByteSource: Send + Sync + 'static {
 ///
 /// Reads are verified: most files have no page checksums, and a bit flipped in a key would leave
 /// that key out of the index.
+#[derive(Clone)]
 pub struct StorageSource {
     storage: Storage,
     url: String,

@@ -7,11 +7,13 @@
 
 mod histogram;
 mod planner;
+mod prediction;
 mod schedule;
 #[cfg(test)]
 mod simulation;
 
 pub(crate) use planner::{ExtraRequest, HedgePlan, HedgePlanner};
+pub use prediction::{LatencyPrediction, LookupShape, predict_latency};
 
 /// The most duplicates of one read: the planned ones, and at least one for stragglers.
 pub(crate) const MAX_DUPLICATES: usize = schedule::MAX_PLANNED_DUPLICATES + 1;

@@ -26,6 +26,7 @@ const MAX_OBSERVED_MISS_SHARE: f64 = 0.009;
 const STRAGGLER_SHARE: f64 = 0.04;
 const MAX_THROTTLED_SHARE: f64 = 0.02;
 const THROTTLE_BACKOFF: Duration = Duration::from_secs(5);
+pub(super) const INITIAL_TRANSFER_SECONDS_PER_BYTE: f64 = 1e-8;
 /// Smaller bodies say nothing about the transfer rate.
 const MIN_TRANSFER_SAMPLE_BYTES: u64 = 128 << 10;
 
@@ -136,7 +137,7 @@ impl HedgePlanner {
             read_count: MovingAverage::new(1.0, 64.0),
             finish_seconds: MovingAverage::new(0.0, 64.0),
             timer_lateness_seconds: MovingAverage::new(TIMER_RESOLUTION_SECONDS, 256.0),
-            transfer_seconds_per_byte: MovingAverage::new(1e-8, 32.0),
+            transfer_seconds_per_byte: MovingAverage::new(INITIAL_TRANSFER_SECONDS_PER_BYTE, 32.0),
             straggler_share: MovingAverage::new(0.0, 64.0),
             throttled_share: MovingAverage::new(0.0, 256.0),
             throttled_until: None,

@@ -81,6 +81,22 @@ pub(super) fn merge_requests(requests: &[ReadRequest]) -> (Vec<MergedRead>, Vec<
     (reads, slices)
 }
 
+/// Returns the length of each read that a lookup of `ranges` in one file issues.
+pub fn list_merged_lengths(ranges: impl Iterator<Item = ByteRange>) -> Vec<u64> {
+    let url = Arc::<str>::default();
+    let requests: Vec<_> = ranges
+        .map(|range| ReadRequest {
+            url: url.clone(),
+            range,
+        })
+        .collect();
+    merge_requests(&requests)
+        .0
+        .iter()
+        .map(MergedRead::length)
+        .collect()
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;

@@ -21,6 +21,7 @@ use tokio::time::{Instant, timeout_at};
 
 use self::hedged_read::HedgedRead;
 use self::in_flight::{InFlightReads, ResultReceiver};
+pub use self::merge::list_merged_lengths;
 use self::merge::{MergedRead, merge_requests};
 use self::metrics::METRICS;
 use self::source::{Payload, Source};

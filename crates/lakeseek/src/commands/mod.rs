@@ -1,6 +1,7 @@
 //! The subcommands. Each module has an `Arguments` struct and a `run` function.
 
 mod accept_rollback;
+mod advise;
 mod bench;
 mod connection;
 mod get;
@@ -37,6 +38,8 @@ pub enum Command {
     Emulator(lakeseek_emulator::Arguments),
     /// Show the nodes and indexes of a cluster.
     Status(status::Arguments),
+    /// Predict the latency and cost of lookups in a table, and recommend a layout.
+    Advise(advise::Arguments),
     /// Let an index follow a rollback of its table, which can bring deleted rows back.
     AcceptRollback(accept_rollback::Arguments),
 }
@@ -56,6 +59,7 @@ impl Command {
                 block_on(async { Ok(lakeseek_emulator::run(arguments).await?) })
             }
             Self::AcceptRollback(arguments) => block_on(accept_rollback::run(arguments)),
+            Self::Advise(arguments) => block_on(advise::run(arguments)),
             Self::Status(arguments) => block_on(status::run(arguments)),
         }
     }

@@ -1,7 +1,7 @@
 //! What `lakeseek optimize` and `lakeseek write` share: options, the table, progress and signals.
 
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -10,6 +10,7 @@ use bytesize::ByteSize;
 use indicatif::{ProgressBar, ProgressStyle};
 use lakeseek_layout::{ClusteringOptions, Progress};
 use lakeseek_server::Config;
+use lakeseek_server::config::IndexConfig;
 use lakeseek_storage::Storage;
 use lakeseek_table::catalog::Catalog;
 use lakeseek_table::commit::{CommitError, TableWriter};
@@ -60,15 +61,7 @@ impl WritingArguments {
     /// `index_name` may be omitted if the configuration has one index.
     pub async fn find_table(&self, index_name: Option<&str>) -> anyhow::Result<TargetTable> {
         let config = Config::load(&self.config)?;
-        let path = self.config.display();
-        let index = match (index_name, &config.indexes[..]) {
-            (Some(name), indexes) => (indexes.iter().find(|index| index.name == name))
-                .with_context(|| format!("{path} has no index named {name:?}"))?,
-            (None, [index]) => index,
-            (None, _) => {
-                bail!("{path} has several indexes; name the one whose key should order the table")
-            }
-        };
+        let index = find_index(&config, &self.config, index_name)?;
         let (Some(catalog_name), Some(name)) = (&index.catalog, &index.table) else {
             bail!(
                 "index {} uses metadata_location; a commit needs a catalog",
@@ -122,6 +115,24 @@ impl WritingArguments {
             writer: options.writer,
         })
     }
+}
+
+/// `config` was loaded from `path`. `index_name` may be omitted if it has one index.
+pub fn find_index<'a>(
+    config: &'a Config,
+    path: &Path,
+    index_name: Option<&str>,
+) -> anyhow::Result<&'a IndexConfig> {
+    let path = path.display();
+    let index = match (index_name, &config.indexes[..]) {
+        (Some(name), indexes) => (indexes.iter().find(|index| index.name == name))
+            .with_context(|| format!("{path} has no index named {name:?}"))?,
+        (None, [index]) => index,
+        (None, _) => {
+            bail!("{path} has several indexes; name the one whose key should order the table")
+        }
+    };
+    Ok(index)
 }
 
 impl TargetTable {

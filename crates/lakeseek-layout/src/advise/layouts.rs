@@ -1,0 +1,341 @@
+//! Models the reads of the sampled keys in the current layout and in the recommended ones.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use arrow::compute::{SortColumn, concat_batches, lexsort_to_indices, take_record_batch};
+use bytes::Bytes;
+use lakeseek_parquet::writer::{ClusteredWriter, WriteError, WriterOptions};
+use lakeseek_storage::list_merged_lengths;
+use lakeseek_table::{DataFile, Partition, TableSchema};
+use lakeseek_types::ByteRange;
+use parquet::arrow::ArrowWriter;
+use parquet::arrow::arrow_writer::ArrowWriterOptions;
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use rand::prelude::*;
+
+use super::files::FileSample;
+use super::sample::{FileSampler, KeyReads, Sample};
+use crate::error::Result;
+use crate::optimize::{DEFAULT_TIER_COUNT, SortColumns, TIER_RATIO};
+
+/// Smaller than the clustered writer's, because keys straddle an ordinary writer's row groups.
+pub(super) const ORDINARY_ROW_GROUP_BYTES: usize = 16 << 10;
+
+/// The reads of one key's lookup.
+#[derive(Clone, Copy, Default)]
+pub(super) struct KeyCost {
+    pub read_count: f64,
+    pub read_bytes: f64,
+    pub max_read_bytes: u64,
+}
+
+impl KeyCost {
+    /// Adds the reads of `group_count` adjacent row groups of one file.
+    fn add_row_groups(&mut self, group_count: usize, group_bytes: f64) {
+        let length = group_bytes as u32;
+        let to_range = |index| ByteRange {
+            offset: index * u64::from(length),
+            length,
+            checksum: 0,
+        };
+        for length in list_merged_lengths((0..group_count as u64).map(to_range)) {
+            self.read_count += 1.0;
+            self.read_bytes += length as f64;
+            self.max_read_bytes = self.max_read_bytes.max(length);
+        }
+    }
+}
+
+pub(super) struct Layout {
+    pub keys: Vec<KeyCost>,
+    pub decode_seconds_per_byte: f64,
+    /// Relative to the current layout.
+    pub storage_ratio: f64,
+    pub aggregate_time_ratio: f64,
+}
+
+/// The sampled rows, written in one layout.
+struct Trial {
+    /// Without the footer.
+    data_bytes_per_row: f64,
+    /// Has no keys yet.
+    layout: Layout,
+}
+
+pub(super) struct LayoutModel<'a> {
+    sample: &'a Sample,
+    schema: &'a Arc<TableSchema>,
+    options: &'a WriterOptions,
+    /// Sorted by key and order column.
+    rows: RecordBatch,
+    current_bytes_per_row: f64,
+    /// Converts a key's totals over the scanned files to totals over the table.
+    history_scale: f64,
+}
+
+impl<'a> LayoutModel<'a> {
+    pub fn new(
+        files: &FileSample,
+        sample: &'a Sample,
+        schema: &'a Arc<TableSchema>,
+        options: &'a WriterOptions,
+    ) -> Result<Self> {
+        let file_counts = sample.keys.values().map(|key| key.file_count);
+        let observed_share =
+            estimate_observed_share(file_counts, files.scanned_files.len(), files.history_share);
+        Ok(Self {
+            sample,
+            schema,
+            options,
+            rows: sort_rows(&sample.rows, schema, options)?,
+            current_bytes_per_row: files.totals.size_bytes as f64
+                / files.totals.record_count as f64,
+            history_scale: observed_share / files.history_share,
+        })
+    }
+
+    fn estimate_mean(&self, get_value: fn(&KeyReads) -> u64) -> f64 {
+        let total: u64 = self.sample.keys.values().map(get_value).sum();
+        total as f64 * self.history_scale / self.sample.keys.len() as f64
+    }
+
+    pub fn estimate_rows_per_key(&self) -> f64 {
+        self.estimate_mean(|key| key.row_count)
+    }
+
+    pub fn estimate_files_per_key(&self) -> f64 {
+        self.estimate_mean(|key| key.file_count)
+    }
+
+    /// Returns the row group limit to recommend for ordinary writers.
+    pub fn choose_row_group_rows(&self) -> Result<usize> {
+        const TRIAL_GROUP_ROWS: usize = 512;
+        let (_, data_bytes) = self.write_ordinary_file(TRIAL_GROUP_ROWS)?;
+        Ok((ORDINARY_ROW_GROUP_BYTES * self.rows.num_rows() / data_bytes).max(1))
+    }
+
+    pub fn describe_current_layout(&self) -> Layout {
+        let scale_reads = |key: &KeyReads| KeyCost {
+            read_count: key.read_count as f64 * self.history_scale,
+            read_bytes: key.read_bytes as f64 * self.history_scale,
+            max_read_bytes: key.max_read_bytes,
+        };
+        Layout {
+            keys: self.sample.keys.values().map(scale_reads).collect(),
+            decode_seconds_per_byte: self.sample.decode_timing.compute_seconds_per_byte(),
+            storage_ratio: 1.0,
+            aggregate_time_ratio: 1.0,
+        }
+    }
+
+    /// One sorted run per bucket, in row groups of `group_rows` rows that ignore key boundaries.
+    pub async fn predict_ordinary_layout(&self, group_rows: usize) -> Result<Layout> {
+        let mut trial = self
+            .measure_trial(self.write_ordinary_file(group_rows)?)
+            .await?;
+        let mut start = 0;
+        for row_count in self.list_row_counts(1.0) {
+            let group_count = (start % group_rows + row_count).div_ceil(group_rows);
+            let mut cost = KeyCost::default();
+            cost.add_row_groups(
+                group_count,
+                group_rows.min(self.rows.num_rows()) as f64 * trial.data_bytes_per_row,
+            );
+            trial.layout.keys.push(cost);
+            start += row_count;
+        }
+        Ok(trial.layout)
+    }
+
+    /// The result of `optimize --repartition`: clustered files in time tiers of shrinking size.
+    pub async fn predict_clustered_layout(&self) -> Result<Layout> {
+        let mut trial = self.measure_trial(self.write_clustered_file()?).await?;
+        trial.layout.keys = vec![KeyCost::default(); self.sample.keys.len()];
+        // Tiers are formed from whole input files, so a key gets no more tiers than it has files.
+        let tier_count = match self.options.order_column {
+            Some(_) => {
+                (self.estimate_files_per_key().round() as usize).clamp(1, DEFAULT_TIER_COUNT)
+            }
+            None => 1,
+        };
+        let mut remaining_share = 1.0;
+        for newer_tier_count in (0..tier_count).rev() {
+            let newer_share = if newer_tier_count > 0 {
+                remaining_share / TIER_RATIO as f64
+            } else {
+                0.0
+            };
+            let row_counts = self.list_row_counts(remaining_share - newer_share);
+            let spans = self
+                .options
+                .predict_key_spans(&row_counts, trial.data_bytes_per_row);
+            for (cost, span) in trial.layout.keys.iter_mut().zip(spans) {
+                let span_bytes = span.row_count as f64 * trial.data_bytes_per_row;
+                cost.add_row_groups(
+                    span.group_count,
+                    span_bytes / span.group_count.max(1) as f64,
+                );
+            }
+            remaining_share = newer_share;
+        }
+        Ok(trial.layout)
+    }
+
+    /// Returns each key's row count in `share` of the table, rounded at random without bias.
+    fn list_row_counts(&self, share: f64) -> Vec<usize> {
+        let mut random = StdRng::seed_from_u64(0);
+        let scale = self.history_scale * share;
+        let keys = self.sample.keys.values();
+        keys.map(|key| (key.row_count as f64 * scale + random.random::<f64>()) as usize)
+            .collect()
+    }
+
+    /// Imitates PyArrow and Iceberg's Java writer. Returns the file and the size of its row groups.
+    fn write_ordinary_file(&self, group_rows: usize) -> Result<(Bytes, usize), WriteError> {
+        let properties = WriterProperties::builder()
+            .set_compression(self.options.compression)
+            .set_max_row_group_row_count(Some(group_rows))
+            .set_statistics_enabled(EnabledStatistics::Chunk)
+            .set_offset_index_disabled(true);
+        let options = ArrowWriterOptions::new()
+            .with_properties(properties.build())
+            .with_skip_arrow_metadata(true);
+        let mut writer =
+            ArrowWriter::try_new_with_options(Vec::new(), self.rows.schema(), options)?;
+        for start in (0..self.rows.num_rows()).step_by(group_rows) {
+            writer.write(
+                &self
+                    .rows
+                    .slice(start, group_rows.min(self.rows.num_rows() - start)),
+            )?;
+        }
+        Ok(measure_row_groups(writer.into_inner()?))
+    }
+
+    fn write_clustered_file(&self) -> Result<(Bytes, usize), WriteError> {
+        let mut file = Vec::new();
+        let mut writer = ClusteredWriter::new(&mut file, self.rows.schema(), self.options)?;
+        writer.write(&self.rows)?;
+        writer.finish()?;
+        Ok(measure_row_groups(file))
+    }
+
+    async fn measure_trial(&self, (bytes, data_bytes): (Bytes, usize)) -> Result<Trial> {
+        let row_count = self.rows.num_rows();
+        let file = DataFile {
+            path: "<trial file>".into(),
+            size_bytes: bytes.len() as u64,
+            record_count: row_count as u64,
+            sequence_number: 0,
+            partition_values: Partition::default().encode(),
+        };
+        let key_field_id = SortColumns::find(self.schema, self.options)?.key_field_id;
+        let trial = FileSampler::new(self.schema, key_field_id)
+            .scan_file(bytes, &file)
+            .await?;
+        Ok(Trial {
+            data_bytes_per_row: data_bytes as f64 / row_count as f64,
+            layout: Layout {
+                keys: Vec::new(),
+                decode_seconds_per_byte: trial.decode_timing.compute_seconds_per_byte(),
+                storage_ratio: file.size_bytes as f64
+                    / row_count as f64
+                    / self.current_bytes_per_row,
+                aggregate_time_ratio: estimate_aggregate_cost(&trial)
+                    / estimate_aggregate_cost(self.sample),
+            },
+        })
+    }
+}
+
+/// Returns `file` and its size without the footer, whose length precedes the final magic number.
+fn measure_row_groups(file: Vec<u8>) -> (Bytes, usize) {
+    let length = file[..file.len() - 4]
+        .last_chunk()
+        .copied()
+        .map_or(0, u32::from_le_bytes);
+    let data_bytes = file.len() - length as usize;
+    (file.into(), data_bytes)
+}
+
+/// Returns the relative time per row of a two-column aggregate.
+fn estimate_aggregate_cost(sample: &Sample) -> f64 {
+    /// Fitted to DuckDB on 12 columns; see `journal/table-layout.md`.
+    const ROW_GROUP_COST_IN_ROWS: f64 = 4_000.0;
+    1.0 + ROW_GROUP_COST_IN_ROWS * sample.scanned_row_group_count as f64
+        / sample.scanned_row_count as f64
+}
+
+/// Concatenates and sorts `batches`, and gives them the field ids of `schema`.
+fn sort_rows(
+    batches: &[RecordBatch],
+    schema: &TableSchema,
+    options: &WriterOptions,
+) -> Result<RecordBatch> {
+    let rows = concat_batches(&schema.build_arrow_schema(&schema.field_ids())?, batches)?;
+    let names = std::iter::once(&options.key_column).chain(&options.order_column);
+    let sort_columns: Vec<_> = names
+        .filter_map(|name| rows.column_by_name(name))
+        .map(|values| SortColumn {
+            values: values.clone(),
+            options: None,
+        })
+        .collect();
+    let rows = take_record_batch(&rows, &lexsort_to_indices(&sort_columns, None)?)?;
+    let writer_schema = schema.build_writer_schema()?;
+    let columns = std::iter::zip(rows.columns(), writer_schema.fields())
+        .map(|(column, field)| arrow::compute::cast(column, field.data_type()))
+        .collect::<Result<_, _>>()?;
+    Ok(RecordBatch::try_new(writer_schema, columns)?)
+}
+
+/// Estimates the share of all keys that occur in the scanned files, which are `scanned_share` of
+/// the candidates, from the number of those files that hold each observed key. This is the Chao2
+/// estimator for sampling without replacement.
+fn estimate_observed_share(
+    file_counts: impl ExactSizeIterator<Item = u64> + Clone,
+    scanned_count: usize,
+    scanned_share: f64,
+) -> f64 {
+    let [once, twice] = [1, 2].map(|expected| {
+        file_counts
+            .clone()
+            .filter(|&count| count == expected)
+            .count() as f64
+    });
+    if scanned_share >= 1.0 || once == 0.0 {
+        return 1.0;
+    }
+    let correction = scanned_count as f64 / (scanned_count as f64 - 1.0).max(1.0);
+    let unobserved_count =
+        once * once / (2.0 * twice * correction + once * scanned_share / (1.0 - scanned_share));
+    file_counts.len() as f64 / (file_counts.len() as f64 + unobserved_count)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn observed_share_is_estimated_for_any_number_of_files_per_key() {
+        let (key_count, file_count, scanned_count) = (20_000, 400, 20);
+        let mut random = StdRng::seed_from_u64(0);
+        for files_per_key in [1, 10, 50, 400] {
+            let count_scanned_files = |_| {
+                let files = rand::seq::index::sample(&mut random, file_count, files_per_key);
+                files.iter().filter(|&file| file < scanned_count).count() as u64
+            };
+            let counts: Vec<_> = (0..key_count)
+                .map(count_scanned_files)
+                .filter(|&count| count > 0)
+                .collect();
+            let expected = counts.len() as f64 / f64::from(key_count);
+            let actual = estimate_observed_share(counts.into_iter(), scanned_count, 0.05);
+            assert!(
+                (actual / expected - 1.0).abs() < 0.1,
+                "{files_per_key}: {actual}, expected {expected}"
+            );
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! The layout advisor. It only reads the table.
+//!
+//! [`files`] chooses a sample of data files, [`store_latency`] times reads of them, and [`sample`]
+//! scans them for the byte ranges that lookups of sampled keys would read. [`layouts`] derives the
+//! reads of the same keys in other layouts from trial encodings of sampled rows. [`report`] turns
+//! reads into latency and cost with the server's hedge planner.
+//!
+//! Every prediction is for a uniformly chosen key, with all of its rows and columns.
+
+mod files;
+mod layouts;
+mod recipes;
+mod report;
+mod sample;
+mod store_latency;
+
+use lakeseek_parquet::writer::WriterOptions;
+use lakeseek_storage::{ReaderConfig, Storage};
+use lakeseek_table::TableState;
+
+use self::layouts::LayoutModel;
+pub use self::recipes::Recipes;
+use self::report::Predictor;
+pub use self::report::{Advice, LayoutReport, StoreReport, TableReport};
+use crate::error::{LayoutError, Result};
+use crate::optimize::{SortColumns, choose_bucket_count};
+
+#[derive(Clone, Debug)]
+pub struct AdviseOptions {
+    /// The catalog and table names that the recipes use.
+    pub catalog_name: String,
+    pub table_name: String,
+    /// The key and order columns, and the layout that `optimize` would write.
+    pub writer: WriterOptions,
+    pub reader: ReaderConfig,
+    /// About this many bytes of data files are scanned.
+    pub sample_bytes: u64,
+    /// How many cold reads are timed. At least 1.
+    pub timed_read_count: usize,
+}
+
+/// Samples `table`, and predicts the cost of lookups in its layout and in the recommended ones.
+pub async fn advise_table(
+    storage: &Storage,
+    table: &TableState,
+    options: &AdviseOptions,
+) -> Result<Advice> {
+    let columns = SortColumns::find(&table.schema, &options.writer)?;
+    let create_empty_error = || {
+        let name = &options.table_name;
+        LayoutError::InvalidOptions(format!("table {name} has no row with a key to sample"))
+    };
+    let files =
+        files::choose_files(storage, table, columns.key_field_id, options.sample_bytes).await?;
+    // Timed first, because the scan may bring the files into the store's caches.
+    let latencies =
+        store_latency::time_cold_reads(storage, &files.timed_files, options.timed_read_count)
+            .await?;
+    let sample = sample::scan_files(storage, &table.schema, columns.key_field_id, &files).await?;
+    if sample.keys.is_empty() {
+        return Err(create_empty_error());
+    }
+    let model = LayoutModel::new(&files, &sample, &table.schema, &options.writer)?;
+    let row_group_rows = model.choose_row_group_rows()?;
+    let predictor = Predictor {
+        config: &options.reader,
+        latencies: &latencies,
+        table_bytes: files.totals.size_bytes,
+    };
+    let predict_layout = |layout| {
+        predictor
+            .predict_layout(&layout)
+            .ok_or_else(create_empty_error)
+    };
+    let bucket_count = files
+        .bucket_count
+        .unwrap_or_else(|| choose_bucket_count(files.totals.size_bytes));
+    Ok(Advice {
+        store: predictor.describe_store().ok_or_else(create_empty_error)?,
+        table: TableReport {
+            file_count: files.totals.data_file_count,
+            size_bytes: files.totals.size_bytes,
+            row_count: files.totals.record_count,
+            sampled_file_count: files.scanned_files.len(),
+            sampled_key_count: sample.keys.len(),
+            sampled_history_share: files.history_share,
+            rows_per_key: model.estimate_rows_per_key(),
+            files_per_key: model.estimate_files_per_key(),
+        },
+        current: predict_layout(model.describe_current_layout())?,
+        ordinary_writer: predict_layout(model.predict_ordinary_layout(row_group_rows).await?)?,
+        optimized: predict_layout(model.predict_clustered_layout().await?)?,
+        recipes: Recipes::new(table, options, bucket_count, row_group_rows),
+    })
+}

@@ -1,0 +1,169 @@
+//! The advisor's report, and the conversion of reads to latency, CPU time and dollars.
+
+use std::time::Duration;
+
+use lakeseek_storage::{LookupShape, ReaderConfig, predict_latency};
+use serde::Serialize;
+
+use super::Recipes;
+use super::layouts::{KeyCost, Layout, ORDINARY_ROW_GROUP_BYTES};
+use crate::optimize::{DOLLARS_PER_CORE_SECOND, DOLLARS_PER_GET};
+
+/// The CPU time of a serving node apart from decoding, without TLS. The cost of a request is from
+/// `journal/range-read-client.md`.
+const CPU_SECONDS_PER_LOOKUP: f64 = 80e-6;
+const CPU_SECONDS_PER_GET: f64 = 35e-6;
+const CPU_SECONDS_PER_BYTE: f64 = 0.3e-9;
+const DOLLARS_PER_BYTE_MONTH: f64 = 0.023 / (1_u64 << 30) as f64;
+const PROBED_READ_COUNTS: [usize; 8] = [1, 2, 3, 4, 8, 16, 32, 64];
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Advice {
+    pub store: StoreReport,
+    pub table: TableReport,
+    pub current: LayoutReport,
+    /// After one of `recipes`, and before later appends.
+    pub ordinary_writer: LayoutReport,
+    /// After `lakeseek optimize --repartition`.
+    pub optimized: LayoutReport,
+    pub recipes: Recipes,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct StoreReport {
+    pub latency_target_ms: f64,
+    /// Whether a lookup of one small read meets the target.
+    pub is_target_reachable: bool,
+    /// The most small reads per lookup that meet the target, of the counts tried up to 64.
+    pub max_reads_within_target: usize,
+    /// The predicted p99 of a lookup of one small read, with hedging.
+    pub best_p99_ms: f64,
+    pub timed_read_count: usize,
+    pub read_p50_ms: f64,
+    pub read_p99_ms: f64,
+}
+
+/// Row counts include deleted rows, which lookups also read.
+#[derive(Clone, Debug, Serialize)]
+pub struct TableReport {
+    pub file_count: u64,
+    pub size_bytes: u64,
+    pub row_count: u64,
+    pub sampled_file_count: usize,
+    pub sampled_key_count: usize,
+    /// The scanned share of the files that can hold a sampled key. Below 1, figures are extrapolated.
+    pub sampled_history_share: f64,
+    pub rows_per_key: f64,
+    pub files_per_key: f64,
+}
+
+/// Means per lookup, unless the name says otherwise.
+#[derive(Clone, Debug, Serialize)]
+pub struct LayoutReport {
+    /// Reads and bytes exclude hedges; GETs, CPU time and dollars include them.
+    pub reads_per_lookup: f64,
+    pub bytes_per_lookup: f64,
+    pub gets_per_lookup: f64,
+    pub cpu_ms_per_lookup: f64,
+    pub p99_ms: f64,
+    pub dollars_per_million: f64,
+    pub table_bytes: u64,
+    pub storage_dollars_per_month: f64,
+    /// The time of a two-column aggregate, relative to the current layout.
+    pub aggregate_time_ratio: f64,
+}
+
+pub(super) struct Predictor<'a> {
+    pub config: &'a ReaderConfig,
+    /// Ascending. Predictions are `None` if it is empty.
+    pub latencies: &'a [Duration],
+    pub table_bytes: u64,
+}
+
+fn to_milliseconds(duration: Duration) -> f64 {
+    duration.as_secs_f64() * 1e3
+}
+
+fn estimate_request_seconds(read_count: f64, read_bytes: f64) -> f64 {
+    read_count * CPU_SECONDS_PER_GET + read_bytes * CPU_SECONDS_PER_BYTE
+}
+
+impl Predictor<'_> {
+    pub fn describe_store(&self) -> Option<StoreReport> {
+        let predict_p99 = |read_count: usize| {
+            let read_bytes = (read_count * ORDINARY_ROW_GROUP_BYTES) as f64;
+            let cpu_seconds =
+                CPU_SECONDS_PER_LOOKUP + estimate_request_seconds(read_count as f64, read_bytes);
+            let shape = LookupShape {
+                read_count,
+                max_read_bytes: ORDINARY_ROW_GROUP_BYTES as u64,
+                cpu_time: Duration::from_secs_f64(cpu_seconds),
+            };
+            predict_latency(self.config, self.latencies, &[shape]).map(|prediction| prediction.p99)
+        };
+        let meets_target = |&count: &usize| {
+            predict_p99(count).is_some_and(|p99| p99 <= self.config.latency_target)
+        };
+        let max_reads = PROBED_READ_COUNTS
+            .into_iter()
+            .take_while(meets_target)
+            .last();
+        let get_percentile = |percent: usize| {
+            self.latencies
+                .get(self.latencies.len() * percent / 100)
+                .copied()
+                .map(to_milliseconds)
+        };
+        Some(StoreReport {
+            latency_target_ms: to_milliseconds(self.config.latency_target),
+            is_target_reachable: max_reads.is_some(),
+            max_reads_within_target: max_reads.unwrap_or(0),
+            best_p99_ms: to_milliseconds(predict_p99(1)?),
+            timed_read_count: self.latencies.len(),
+            read_p50_ms: get_percentile(50)?,
+            read_p99_ms: get_percentile(99)?,
+        })
+    }
+
+    pub fn predict_layout(&self, layout: &Layout) -> Option<LayoutReport> {
+        let estimate_cpu_seconds = |read_count: f64, read_bytes: f64, requests_per_read: f64| {
+            CPU_SECONDS_PER_LOOKUP
+                + estimate_request_seconds(read_count, read_bytes) * requests_per_read
+                + read_bytes * layout.decode_seconds_per_byte
+        };
+        let to_shape = |key: &KeyCost| LookupShape {
+            read_count: key.read_count.round() as usize,
+            max_read_bytes: key.max_read_bytes,
+            cpu_time: Duration::from_secs_f64(estimate_cpu_seconds(
+                key.read_count,
+                key.read_bytes,
+                1.0,
+            )),
+        };
+        let shapes: Vec<_> = layout.keys.iter().map(to_shape).collect();
+        let prediction = predict_latency(self.config, self.latencies, &shapes)?;
+        let compute_mean = |get_value: fn(&KeyCost) -> f64| {
+            layout.keys.iter().map(get_value).sum::<f64>() / layout.keys.len() as f64
+        };
+        let (read_count, read_bytes) = (
+            compute_mean(|key| key.read_count),
+            compute_mean(|key| key.read_bytes),
+        );
+        let get_count = read_count * prediction.requests_per_read;
+        let cpu_seconds =
+            estimate_cpu_seconds(read_count, read_bytes, prediction.requests_per_read);
+        let table_bytes = self.table_bytes as f64 * layout.storage_ratio;
+        Some(LayoutReport {
+            reads_per_lookup: read_count,
+            bytes_per_lookup: read_bytes,
+            gets_per_lookup: get_count,
+            cpu_ms_per_lookup: cpu_seconds * 1e3,
+            p99_ms: to_milliseconds(prediction.p99),
+            dollars_per_million: 1e6
+                * (get_count * DOLLARS_PER_GET + cpu_seconds * DOLLARS_PER_CORE_SECOND),
+            table_bytes: table_bytes as u64,
+            storage_dollars_per_month: table_bytes * DOLLARS_PER_BYTE_MONTH,
+            aggregate_time_ratio: layout.aggregate_time_ratio,
+        })
+    }
+}
