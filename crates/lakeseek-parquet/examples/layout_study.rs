@@ -6,7 +6,7 @@
 //!
 //! A layout is `stock` (Iceberg's defaults), `page-per-key=ROWS` (row groups of `ROWS` rows), or
 //! comma-separated changes to the clustered writer's defaults: `default`, `kib=N`, `fixed`,
-//! `group-per-key`, `zstd=LEVEL`, `lz4`, `uncompressed`, `compress-all`, `charge=FACTOR`, `v1`,
+//! `group-per-key`, `zstd=LEVEL`, `lz4`, `uncompressed`, `compress-all`, `charge=FACTOR`, `no-delta`,
 //! `statistics`, `dictionary`, `plain=COLUMN` and `delta=COLUMN`.
 
 mod support;
@@ -112,7 +112,9 @@ fn parse_options(layout: &str, schema: &Schema) -> Result<WriterOptions> {
             ("default", _) => {}
             ("kib", size) => options.row_group_bytes = size.parse::<usize>()? << 10,
             ("fixed", _) => options.scales_with_key_size = false,
-            ("group-per-key", _) => (options.row_group_bytes, options.key_split_factor) = (1, 3000),
+            ("group-per-key", _) => {
+                (options.row_group_bytes, options.key_split_factor) = (1, 1 << 20)
+            }
             ("zstd", level) => {
                 options.compression = Compression::ZSTD(ZstdLevel::try_new(level.parse()?)?)
             }
@@ -125,7 +127,7 @@ fn parse_options(layout: &str, schema: &Schema) -> Result<WriterOptions> {
                 options.decompression_charge.bytes_per_page *= factor.parse::<f64>()?;
                 options.decompression_charge.size_fraction *= factor.parse::<f64>()?;
             }
-            ("v1", _) => options.allows_version_2_encodings = false,
+            ("no-delta", _) => options.allows_delta_encoding = false,
             ("statistics", _) => {
                 override_columns(&mut options, |column| column.statistics = Some(true))
             }

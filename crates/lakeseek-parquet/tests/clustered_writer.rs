@@ -148,10 +148,10 @@ fn column_formats_follow_the_data() {
         ),
     ])
     .unwrap();
-    for allows_version_2_encodings in [true, false] {
+    for allows_delta_encoding in [true, false] {
         let options = WriterOptions {
             row_group_bytes: 1_000,
-            allows_version_2_encodings,
+            allows_delta_encoding,
             ..WriterOptions::new("key", None)
         };
         let (_, metadata) = write_and_verify(&rows, 8192, &options);
@@ -164,7 +164,7 @@ fn column_formats_follow_the_data() {
             .column(0)
             .encodings()
             .any(|encoding| encoding == Encoding::DELTA_BINARY_PACKED);
-        assert_eq!(is_delta, allows_version_2_encodings);
+        assert_eq!(is_delta, allows_delta_encoding);
     }
 }
 

@@ -67,9 +67,9 @@ pub struct WriterOptions {
     pub key_split_factor: usize,
     pub compression: Compression,
     pub decompression_charge: DecompressionCharge,
-    /// Whether the writer may choose the delta and byte-stream-split encodings. Set it to false for
-    /// readers that support only plain and dictionary pages.
-    pub allows_version_2_encodings: bool,
+    /// Whether the writer may choose `DELTA_BINARY_PACKED` for integers. Set it to false for readers
+    /// that support only plain and dictionary pages.
+    pub allows_delta_encoding: bool,
     /// Overrides by top-level column name.
     pub columns: BTreeMap<String, ColumnOptions>,
 }
@@ -91,7 +91,7 @@ impl WriterOptions {
                 bytes_per_page: 64.0,
                 size_fraction: 0.04,
             },
-            allows_version_2_encodings: true,
+            allows_delta_encoding: true,
             columns: BTreeMap::new(),
         }
     }
@@ -109,17 +109,15 @@ impl WriterOptions {
         Ok(())
     }
 
-    /// Returns the formats to choose from, at least one. Automatic choices are limited to the
-    /// combinations of type and encoding that Parquet has specified since version 2.8.
+    /// Returns the formats to choose from, at least one. Delta-encoded strings and byte stream split
+    /// are used only on request, because Iceberg's vectorized Spark reader rejected them until 2026.
     pub(super) fn list_formats(&self, leaf: &ColumnDescriptor) -> Vec<LeafFormat> {
-        use ColumnEncoding::{ByteStreamSplit, Delta, Dictionary, Plain};
-        use PhysicalType::{BYTE_ARRAY, DOUBLE, FLOAT, INT32, INT64};
+        use ColumnEncoding::{Delta, Dictionary, Plain};
+        use PhysicalType::{INT32, INT64};
         let overrides = self.get_overrides(leaf);
         let encodings: &[_] = match (overrides.encoding, leaf.physical_type()) {
             (Some(encoding), _) => &[encoding],
-            (None, _) if !self.allows_version_2_encodings => &[Dictionary, Plain],
-            (None, INT32 | INT64 | BYTE_ARRAY) => &[Dictionary, Plain, Delta],
-            (None, FLOAT | DOUBLE) => &[Dictionary, Plain, ByteStreamSplit],
+            (None, INT32 | INT64) if self.allows_delta_encoding => &[Dictionary, Plain, Delta],
             (None, _) => &[Dictionary, Plain],
         };
         let compression = overrides.compression.unwrap_or(self.compression);

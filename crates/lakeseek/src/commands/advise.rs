@@ -126,7 +126,7 @@ fn write_layouts(output: &mut impl Write, advice: &Advice) -> io::Result<()> {
             format!("{:.1}", layout.reads_per_lookup)
         }),
         format_row("Bytes per lookup", |layout| {
-            format_size(layout.bytes_per_lookup as u64)
+            format_size(layout.bytes_per_lookup as u64).to_string()
         }),
         format_row("GETs with hedges", |layout| {
             format!("{:.1}", layout.gets_per_lookup)
@@ -138,7 +138,9 @@ fn write_layouts(output: &mut impl Write, advice: &Advice) -> io::Result<()> {
         format_row("Per million lookups", |layout| {
             format!("${:.2}", layout.dollars_per_million)
         }),
-        format_row("Table size", |layout| format_size(layout.table_bytes)),
+        format_row("Table size", |layout| {
+            format_size(layout.table_bytes).to_string()
+        }),
         format_row("Storage per month", |layout| {
             format!("${:.2}", layout.storage_dollars_per_month)
         }),

@@ -26,9 +26,12 @@ pub struct WritingArguments {
     /// The configuration file that defines the index.
     #[arg(long, value_name = "FILE", env = "LAKESEEK_CONFIG")]
     config: PathBuf,
-    /// Compressed size of a row group [default: that of the recommended layout]
+    /// Compressed size of a row group; files of small keys use down to a third [default: 24KiB]
     #[arg(long, value_name = "SIZE")]
     row_group_size: Option<ByteSize>,
+    /// Write only plain and dictionary pages, for readers without DELTA_BINARY_PACKED.
+    #[arg(long)]
+    no_delta_encoding: bool,
     /// A file ends at the first key boundary after this size [default: 128MiB]
     #[arg(long, value_name = "SIZE")]
     file_size: Option<ByteSize>,
@@ -96,6 +99,7 @@ impl WritingArguments {
             (Duration::from_secs(1)..=Duration::from_hours(24)).contains(&lease_duration),
             "--lease-duration is {lease_duration:?}; expected 1s to 24h"
         );
+        options.writer.allows_delta_encoding = !self.no_delta_encoding;
         if let Some(size) = self.row_group_size {
             options.writer.row_group_bytes = size.as_u64() as usize;
         }
