@@ -7,7 +7,7 @@ pytest.register_assert_rewrite("harness")
 from harness.cluster import Cluster  # noqa: E402
 from harness.demo import run_demo  # noqa: E402
 from harness.emulator import Emulator  # noqa: E402
-from harness.lake import Lake  # noqa: E402
+from harness.lake import Lake, generate_history  # noqa: E402
 from harness.processes import set_test_environment  # noqa: E402
 
 set_test_environment()
@@ -29,6 +29,18 @@ def emulator(tmp_path):
 @pytest.fixture
 def lake(tmp_path, emulator):
     return Lake(tmp_path, emulator.url)
+
+
+@pytest.fixture
+def local_lake(tmp_path):
+    return Lake(tmp_path)
+
+
+@pytest.fixture
+def history_table(lake):
+    table = lake.create_table()
+    table.append(generate_history(1))
+    return table
 
 
 @pytest.fixture

@@ -6,17 +6,16 @@ import random
 import signal
 from collections.abc import Iterator
 from contextlib import contextmanager
-from importlib.resources import files
 from pathlib import Path
 from typing import Any
 
 import boto3
-import duckdb
 import pyarrow as pa
 import pytest
 import requests
 from botocore.config import Config
 from botocore.exceptions import ClientError
+from harness.duckdb_client import connect_duckdb
 from harness.emulator import Emulator
 from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.exceptions import NoSuchTableError
@@ -188,15 +187,8 @@ def test_pyiceberg_and_duckdb_share_the_rest_catalog(
     catalog.rename_table("music.staged", "music.plays")
     catalog.load_table("music.plays").delete("id = 1")
 
-    connection = duckdb.connect(config={"autoinstall_known_extensions": False})
-    for name in ("avro", "httpfs", "iceberg"):
-        package = Path(str(files(f"duckdb_extension_{name}")))
-        connection.load_extension(str(next(package.rglob("*.duckdb_extension"))))
-    connection.execute(f"""
-        CREATE SECRET (TYPE s3, KEY_ID 'test', SECRET 'test', REGION 'us-east-1',
-            ENDPOINT '{endpoint.removeprefix("http://")}', URL_STYLE 'path', USE_SSL false);
-        ATTACH '' AS lake (TYPE iceberg, ENDPOINT '{endpoint}/_catalog',
-            AUTHORIZATION_TYPE 'none', ACCESS_DELEGATION_MODE 'none');
+    connection = connect_duckdb(endpoint, f"{endpoint}/_catalog")
+    connection.execute("""
         INSERT INTO lake.music.plays VALUES (4);
         DELETE FROM lake.music.plays WHERE id = 2;
         CREATE TABLE lake.music.copied AS FROM lake.music.plays;

@@ -1,5 +1,7 @@
 """Node processes and a plain HTTP client for them."""
 
+from collections.abc import Callable
+
 import requests
 import tomli_w
 
@@ -77,3 +79,7 @@ class Cluster:
             node.stop()
             print(f"--- {node.log_path.name}\n{node.read_log()[-6000:]}")
         assert not any("panicked" in node.read_log() for node in self.nodes)
+
+
+# The type of the `start_cluster` fixture.
+StartCluster = Callable[..., Cluster]

@@ -21,6 +21,11 @@ class Emulator(ServerProcess):
         response.raise_for_status()
         return response.json() if response.content else None
 
+    def list_requested_urls(self, suffix: str) -> set[str]:
+        """Return the objects in the request log whose names end with `suffix`."""
+        paths = (request["path"] for request in self.send_control("GET", "requests"))
+        return {f"s3://{path}" for path in paths if path.endswith(suffix)}
+
     def add_fault(self, fault, **conditions):
         self.send_control("POST", "faults", {"fault": fault, **conditions})
 

@@ -101,6 +101,25 @@ impl Segment {
         Ok(records.record_count())
     }
 
+    /// Returns the keys of `shard` that have any record, whether live or not.
+    pub fn list_keys(&self, shard: Shard) -> Result<Vec<Key>> {
+        const BLOCKS_PER_READ: usize = 256;
+        let index = &self.metadata.key_blocks;
+        let blocks = index.find_blocks(&compute_position_range(shard));
+        let mut keys = Vec::new();
+        for start in blocks.clone().step_by(BLOCKS_PER_READ) {
+            let end = blocks.end.min(start + BLOCKS_PER_READ);
+            let bytes = index.read_blocks(&*self.source, start..end)?;
+            let mut input = Decoder(&bytes);
+            while !input.is_empty() {
+                keys.push(Key::from_bytes(input.read_bytes()?));
+                input.read_bytes()?;
+            }
+        }
+        keys.retain(|key| Shard::from_key(key, shard.bits) == shard);
+        Ok(keys)
+    }
+
     /// Returns the body of the key's record. Reads at most one block.
     pub(crate) fn find_key(&self, key: &[u8], position: Position) -> Result<Option<Bytes>> {
         if position > self.info.last_position || !self.metadata.filter.may_contain(position) {

@@ -17,6 +17,7 @@ pub mod replica;
 mod runtimes;
 #[cfg(test)]
 mod test_support;
+pub mod verify;
 pub mod versions;
 
 pub use config::Config;

@@ -25,7 +25,7 @@ use crate::lookup::{Admission, DecodeQueue, Fetcher, IndexService, ResultCache};
 use crate::replica::ReplicaService;
 use crate::runtimes::{build_background_runtime, build_serving_runtime};
 use crate::versions::VersionLog;
-use crate::{Config, NodeContext, NodeOptions};
+use crate::{Config, NodeContext, NodeOptions, verify};
 
 const LISTEN_BACKLOG: u32 = 8_192;
 const LEAVE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -97,6 +97,7 @@ async fn serve_until_signal(
         shutdown: CancellationToken::new(),
     });
     let api = Arc::new(start_services(&context, authenticator, host_filter)?);
+    verify::register_node(&api);
 
     let (mut terminate, mut interrupt) = (
         signal(SignalKind::terminate())?,
@@ -121,6 +122,17 @@ async fn serve_until_signal(
     serve_connections(listener, tls, api.clone(), leave_on_signal).await;
     context.shutdown.cancel();
     cluster.stop();
+    if options.data_directory.is_none() {
+        // The temporary directory is deleted next, so no erasure report needs this node.
+        let index_store = &context.config.index_store;
+        let removal = verify::forget_node(&context.storage, index_store, cluster.node().id);
+        if !matches!(
+            tokio::time::timeout(LEAVE_TIMEOUT, removal).await,
+            Ok(Ok(()))
+        ) {
+            tracing::warn!("cannot remove the node record; see verify --forget-node");
+        }
+    }
     Ok(())
 }
 

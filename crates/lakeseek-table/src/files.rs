@@ -7,7 +7,7 @@ use lakeseek_types::{FileId, FileRecord, KeyDelete, RowSet, Version};
 use serde::{Deserialize, Serialize};
 
 /// A live Parquet data file.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DataFile {
     /// As recorded in the table, before path mappings.
     pub path: Arc<str>,
@@ -85,7 +85,7 @@ impl DeleteFile {
 }
 
 /// A data file with deletes that apply to it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FileScan {
     pub file: DataFile,
     pub deletes: Vec<Arc<DeleteFile>>,

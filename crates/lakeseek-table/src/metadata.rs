@@ -30,6 +30,8 @@ pub struct TableState {
     pub snapshot: Option<Snapshot>,
     /// The unexpired ancestors of `snapshot`, starting with its parent.
     pub ancestors: Vec<Snapshot>,
+    /// Earlier metadata files, oldest first. They can still list snapshots that have expired since.
+    pub previous_metadata_locations: Vec<String>,
     /// The age at which the table's settings let snapshots expire.
     pub snapshot_retention: Duration,
     /// By spec id.
@@ -88,6 +90,13 @@ struct MetadataJson {
     current_snapshot_id: Option<i64>,
     snapshots: Option<Vec<SnapshotJson>>,
     refs: Option<HashMap<String, ReferenceJson>>,
+    metadata_log: Option<Vec<MetadataLogJson>>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+struct MetadataLogJson {
+    metadata_file: String,
 }
 
 #[derive(Deserialize)]
@@ -182,6 +191,7 @@ impl TableState {
             schema: metadata.build_schema(path, tag_schema_id)?.into(),
             snapshot: snapshots.next().transpose()?,
             ancestors: snapshots.collect::<Result<_, _>>()?,
+            previous_metadata_locations: metadata.list_previous_locations(),
             snapshot_retention: Duration::from_millis(
                 retention_ms.unwrap_or(DEFAULT_SNAPSHOT_RETENTION_MS),
             ),
@@ -193,6 +203,17 @@ impl TableState {
     /// Iterates over the snapshot and its unexpired ancestors, newest first.
     pub fn iter_history(&self) -> impl Iterator<Item = &Snapshot> {
         self.snapshot.iter().chain(&self.ancestors)
+    }
+
+    /// Adds the expired ancestors that an earlier metadata file lists, and continues with its log.
+    pub(crate) fn extend_history(&mut self, path: &str, json: &[u8]) -> Result<(), TableError> {
+        let metadata = MetadataJson::parse(path, json)?;
+        let oldest = self.iter_history().last();
+        for snapshot in metadata.list_history(oldest.and_then(|oldest| oldest.parent_snapshot_id)) {
+            self.ancestors.push(snapshot.to_snapshot(path)?);
+        }
+        self.previous_metadata_locations = metadata.list_previous_locations();
+        Ok(())
     }
 
     /// Returns the commit time of the oldest snapshot after `snapshot_id`, if that is a known ancestor.
@@ -215,6 +236,11 @@ impl MetadataJson {
                 format!("Iceberg format version {version}"),
             )),
         }
+    }
+
+    fn list_previous_locations(&self) -> Vec<String> {
+        let entries = self.metadata_log.iter().flatten();
+        entries.map(|entry| entry.metadata_file.clone()).collect()
     }
 
     fn list_history(&self, mut snapshot_id: Option<i64>) -> Vec<&SnapshotJson> {

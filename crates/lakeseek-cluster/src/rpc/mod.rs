@@ -16,12 +16,17 @@ use std::time::Duration;
 use arc_swap::ArcSwapOption;
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use lakeseek_storage::Storage;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub(crate) use client::TcpTransport;
 pub(crate) use identity::Identity;
 pub(crate) use server::accept_connections;
+
+use crate::ClusterError;
+use crate::runtime::{SystemRuntime, TaskGroup};
+use crate::store::IndexStore;
 
 pub const FIRST_BULK_METHOD: u8 = 32;
 pub const MAX_PAYLOAD_BYTES: usize = 256 << 20;
@@ -98,6 +103,21 @@ pub struct Rpc {
 }
 
 impl Rpc {
+    /// Returns an endpoint that calls the nodes of `index_store_url` without joining their cluster.
+    pub async fn connect(storage: Storage, index_store_url: &str) -> Result<Self, ClusterError> {
+        let tasks = TaskGroup::new(Arc::new(SystemRuntime(tokio::runtime::Handle::current())));
+        let store = Arc::new(IndexStore {
+            storage,
+            root_url: index_store_url.to_owned(),
+        });
+        let identity = Identity::start(store, &tasks).await?;
+        Ok(Self {
+            local_address: "".into(),
+            router: Arc::default(),
+            transport: Arc::new(TcpTransport::new(identity, tasks)),
+        })
+    }
+
     /// A call to this node's own address runs the handler in the caller's task.
     pub async fn call(
         &self,

@@ -91,7 +91,11 @@ impl From<StorageError> for LookupError {
 
 impl From<SchemaError> for LookupError {
     fn from(error: SchemaError) -> Self {
-        ErrorCode::UnsupportedColumn.with_message(error)
+        let advice = match error {
+            SchemaError::UnsupportedType { .. } => "; use columns to select the others",
+            _ => "",
+        };
+        ErrorCode::UnsupportedColumn.with_message(format_args!("{error}{advice}"))
     }
 }
 

@@ -18,16 +18,23 @@ const ITEM_OVERHEAD_BYTES: u64 = 256;
 const MIN_HISTORY_SLOTS: usize = 4_096;
 
 #[derive(Clone)]
+struct CachedResult {
+    output: Output,
+    /// Hashes of the lookup's keys, by which an erasure report finds the result.
+    key_tags: Arc<[u64]>,
+}
+
+#[derive(Clone)]
 struct OutputWeighter;
 
-impl Weighter<u128, Output> for OutputWeighter {
-    fn weight(&self, _: &u128, output: &Output) -> u64 {
-        output.body.len() as u64 + ITEM_OVERHEAD_BYTES
+impl Weighter<u128, CachedResult> for OutputWeighter {
+    fn weight(&self, _: &u128, result: &CachedResult) -> u64 {
+        (result.output.body.len() + size_of_val(&*result.key_tags)) as u64 + ITEM_OVERHEAD_BYTES
     }
 }
 
 pub struct ResultCache {
-    results: Cache<u128, Output, OutputWeighter>,
+    results: Cache<u128, CachedResult, OutputWeighter>,
     /// Tags of recent misses. A result is stored on its second miss, so cold keys evict nothing.
     recent_misses: Vec<AtomicU32>,
 }
@@ -44,22 +51,34 @@ impl ResultCache {
     }
 
     pub(super) fn get(&self, fingerprint: u128) -> Option<Output> {
-        self.results.get(&fingerprint)
+        self.results.get(&fingerprint).map(|result| result.output)
     }
 
-    pub(super) fn record_miss(&self, fingerprint: u128, output: &Output) {
+    /// Counts the results that include the key with `key_tag`, whether still reachable or not.
+    pub(super) fn count_results(&self, key_tag: u64) -> usize {
+        (self.results.iter())
+            .filter(|(_, result)| result.key_tags.contains(&key_tag))
+            .count()
+    }
+
+    pub(super) fn record_miss(
+        &self,
+        fingerprint: u128,
+        output: &Output,
+        key_tags: impl Iterator<Item = u64>,
+    ) {
         let tag = (fingerprint >> 64) as u32;
         let slot = &self.recent_misses[fingerprint as usize % self.recent_misses.len()];
         let fits = (output.body.len() as u64) < self.results.shard_capacity();
         if fits && slot.swap(tag, Ordering::Relaxed) == tag {
             // The copy has no spare capacity, so its weight is its real size.
-            self.results.insert(
-                fingerprint,
-                Output {
-                    body: Bytes::copy_from_slice(&output.body),
-                    ..output.clone()
-                },
-            );
+            let output = Output {
+                body: Bytes::copy_from_slice(&output.body),
+                ..output.clone()
+            };
+            let key_tags = key_tags.collect();
+            self.results
+                .insert(fingerprint, CachedResult { output, key_tags });
         }
     }
 
@@ -86,9 +105,9 @@ mod tests {
             read_end: tokio::time::Instant::now(),
         };
         let build_fingerprint = |key: u32| xxhash_rust::xxh3::xxh3_128(&key.to_le_bytes());
-        cache.record_miss(build_fingerprint(0), &output);
-        (0..10_000).for_each(|key| cache.record_miss(build_fingerprint(key), &output));
+        cache.record_miss(build_fingerprint(0), &output, 0..1);
+        (0..10_000).for_each(|key| cache.record_miss(build_fingerprint(key), &output, 0..1));
         assert!(cache.get(build_fingerprint(0)).is_some());
-        assert_eq!(cache.results.len(), 1);
+        assert_eq!((cache.count_results(0), cache.count_results(1)), (1, 0));
     }
 }

@@ -7,7 +7,7 @@ use chrono::DateTime;
 use lakeseek_cluster::{BootTime, HeadWatcher};
 use lakeseek_storage::{AttemptOutcome, AttemptTrace, ReadTrace};
 use lakeseek_types::wire::{Explain, ExplainRead, SnapshotInfo};
-use lakeseek_types::{Shard, Version};
+use lakeseek_types::{Key, Shard, Version};
 use quick_cache::sync::Cache;
 
 use super::error::{ErrorCode, Result};
@@ -119,6 +119,15 @@ impl IndexService {
         }
     }
 
+    /// Returns how many cached results include `key`. It visits the whole cache.
+    pub fn count_cached_results(&self, key: &Key) -> usize {
+        self.results.count_results(self.hash_key(key))
+    }
+
+    fn hash_key(&self, key: &Key) -> u64 {
+        xxhash_rust::xxh3::xxh3_64_with_seed(key.as_bytes(), self.cache_salt as u64)
+    }
+
     async fn wait_for_version(&self, query: &Query, min_version: Version) -> Result<()> {
         let mut heads = self.head.subscribe();
         let wait = async {
@@ -201,7 +210,8 @@ impl IndexService {
             Operation::Summary => Box::pin(execute_summary(&self.fetcher, query, &lookup)).await?,
         };
         if output.read_end > lookup.probe_end {
-            self.results.record_miss(cache_key, &output);
+            let key_tags = (lookup.histories.iter()).map(|history| self.hash_key(&history.key));
+            self.results.record_miss(cache_key, &output, key_tags);
         }
         Ok(Execution {
             lookup,

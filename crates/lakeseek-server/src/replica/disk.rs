@@ -149,5 +149,13 @@ pub(super) fn count_cached_records(path: &Path, key: &Key) -> lakeseek_index::Re
         file => file?,
     };
     let size_bytes = file.metadata()?.len();
-    Segment::from_source(Arc::new(file), size_bytes)?.count_records(key)
+    let is_in_key_shard = || {
+        let directory = path.parent().unwrap_or(path);
+        (0..32).any(|bits| directory.ends_with(Shard::from_key(key, bits).to_string()))
+    };
+    match Segment::from_source(Arc::new(file), size_bytes) {
+        // Some merge or download is nearly always writing a file for another shard.
+        Err(_) if !is_in_key_shard() => Ok(0),
+        segment => segment?.count_records(key),
+    }
 }

@@ -5,6 +5,7 @@ mod deletion_vector;
 mod equality;
 mod parquet_file;
 mod position;
+mod reference;
 mod row_group_filter;
 
 use std::collections::{BTreeMap, BTreeSet};

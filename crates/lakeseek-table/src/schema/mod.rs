@@ -91,6 +91,14 @@ impl TableSchema {
         self.fields.iter().map(|field| field.id).collect()
     }
 
+    /// Like `field_ids`, without the columns that contain an unsupported type.
+    pub fn list_readable_field_ids(&self) -> Vec<i32> {
+        (self.fields.iter())
+            .filter(|field| field.to_arrow(FieldIds::Omit).is_ok())
+            .map(|field| field.id)
+            .collect()
+    }
+
     /// Returns the schema of the batches that `plan_projection` gives for `field_ids`.
     pub fn build_arrow_schema(&self, field_ids: &[i32]) -> Result<SchemaRef, SchemaError> {
         build_arrow_schema(&self.select_fields(field_ids)?, FieldIds::Omit)

@@ -11,7 +11,7 @@ use super::data_diff::{ChangedDeletes, DataDiff};
 use super::delete_diff::DeleteDiff;
 use super::delete_index::{DeleteIndex, EqualityColumns};
 use super::retained::{FileAction, RetainedFilePlanner};
-use super::rollback::{Divergence, SnapshotPosition};
+use super::rollback::{Divergence, SnapshotPosition, recover_history};
 use super::state::TrackedManifest;
 use super::{FileTracker, RevivedFile, Rollback, TrackerChange};
 use crate::manifest::{ManifestFile, load_manifest_list};
@@ -53,10 +53,7 @@ impl FileTracker {
         options: DiffOptions,
     ) -> BoxFuture<'a, Result<TableChange, TableError>> {
         async move {
-            state
-                .schema
-                .build_writer_schema()
-                .map_err(|error| TableError::schema(&state.metadata_location, error))?;
+            let state = &*recover_history(&reader.storage, state, self.header.snapshot).await;
             let manifests = load_manifest_list(&reader.storage, state.snapshot.as_ref()).await?;
             let live_ids: HashSet<_> = manifests.iter().map(|manifest| manifest.id).collect();
             let removed_manifest_ids = self

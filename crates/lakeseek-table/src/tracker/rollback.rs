@@ -1,12 +1,17 @@
 //! Detects rollbacks, and the rows that following one would bring back.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use lakeseek_storage::Storage;
 use serde::{Deserialize, Serialize};
 
+use crate::catalog::read_metadata_file;
 use crate::manifest::ManifestEntry;
 use crate::{DeleteFile, FileScan, Snapshot, TableState};
+
+const MAX_RECOVERED_METADATA_FILES: usize = 256;
 
 /// What following a snapshot that does not descend from the indexed one would mean.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,6 +60,31 @@ impl SnapshotPosition {
         (self.sequence_number, self.timestamp_ms)
             < (snapshot.sequence_number, snapshot.timestamp_ms)
     }
+}
+
+/// Returns `state` with the expired ancestors back to `indexed`, as far as earlier metadata files
+/// still list them. Without ancestry, a rollback followed by a compaction leaves no trace.
+pub(super) async fn recover_history<'a>(
+    storage: &Storage,
+    state: &'a TableState,
+    indexed: Option<SnapshotPosition>,
+) -> Cow<'a, TableState> {
+    let mut state = Cow::Borrowed(state);
+    for _ in 0..MAX_RECOVERED_METADATA_FILES {
+        let divergence = indexed.and_then(|indexed| Divergence::detect(indexed, &state));
+        if divergence.is_none_or(|divergence| divergence.is_certain()) {
+            break;
+        }
+        let Some(path) = state.to_mut().previous_metadata_locations.pop() else {
+            break;
+        };
+        // Tables may delete these files, so an unreadable one must not stop indexing.
+        let file = read_metadata_file(storage, &path).await;
+        if !file.is_ok_and(|file| state.to_mut().extend_history(&path, &file.metadata).is_ok()) {
+            tracing::debug!(path, "cannot read an earlier metadata file");
+        }
+    }
+    state
 }
 
 /// The history of a snapshot that is not known to descend from the indexed one.

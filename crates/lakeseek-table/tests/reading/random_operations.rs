@@ -1,5 +1,9 @@
 //! Seeded random sequences of table operations, against the model in `TestTable`.
 
+use std::collections::HashMap;
+use std::iter::successors;
+
+use lakeseek_table::TableChange;
 use rand::prelude::*;
 
 use crate::test_files::{Content, KEY, Row, VALUE};
@@ -83,39 +87,47 @@ async fn commit_random_change(table: &mut TestTable, random: &mut StdRng) {
     table.commit_change(&Vec::from_iter(&added), &removed).await;
 }
 
+/// Requires a rollback report exactly when the table has left the indexed history. Only if expiry
+/// has erased that history may a rollback be missed, or a dropped live delete be taken for one.
+fn check_rollback(change: &TableChange, has_forked: bool, has_lost_history: bool) {
+    if !has_lost_history {
+        assert_eq!(change.rollback.is_some(), has_forked);
+    } else if let Some(rollback) = change.rollback.as_ref().filter(|_| !has_forked) {
+        let files = &rollback.revived_files;
+        assert!(!files.is_empty() && files.iter().all(|file| !file.dropped_deletes.is_empty()));
+    }
+}
+
 async fn run_operations(seed: u64) {
     let random = &mut StdRng::seed_from_u64(seed);
     let mut table = TestTable::new();
-    let (mut has_rolled_back, mut has_expired) = (false, false);
+    table.keeps_metadata_files = seed.is_multiple_of(2);
+    let (mut indexed_id, mut has_lost_history) = (0, false);
+    let mut parent_ids = HashMap::new();
     for _ in 0..60 {
         match random.random_range(0..20) {
             0 => table.index.restart_from_checkpoint(),
             1 | 2 => {
                 table.expire_snapshots().await;
-                has_expired = true;
+                has_lost_history = !table.keeps_metadata_files;
             }
             3 if !table.snapshots.is_empty() => {
                 table.roll_back_to(table.snapshots.choose(random).unwrap().id);
-                has_rolled_back = true;
             }
             4..12 => {
                 table.index.options.max_new_file_count = *[1, usize::MAX].choose(random).unwrap();
                 let change = table.index_and_check().await;
-                if let Some(rollback) = change.rollback.filter(|_| !has_rolled_back) {
-                    // Once its history has expired, a commit that drops a delete that still
-                    // applies cannot be told from a rollback.
-                    assert!(has_expired && !rollback.revived_files.is_empty());
-                    assert!(
-                        rollback
-                            .revived_files
-                            .iter()
-                            .all(|file| !file.dropped_deletes.is_empty())
-                    );
+                let has_forked = !successors(Some(&table.current.id), |id| parent_ids.get(*id))
+                    .any(|id| *id == indexed_id);
+                check_rollback(&change, has_forked, has_lost_history);
+                if change.is_complete {
+                    (indexed_id, has_lost_history) = (table.current.id, false);
                 }
-                has_expired &= !change.is_complete;
-                has_rolled_back &= !change.is_complete;
             }
-            _ => commit_random_change(&mut table, random).await,
+            _ => {
+                commit_random_change(&mut table, random).await;
+                parent_ids.insert(table.current.id, table.current.parent_id);
+            }
         }
     }
     while !table.index_and_check().await.is_complete {}

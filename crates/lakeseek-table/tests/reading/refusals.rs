@@ -59,14 +59,10 @@ async fn unsupported_metadata_is_refused_by_name() {
         "encryption",
     );
     metadata["schemas"][0]["fields"][1]["type"] = json!("variant");
-    assert_blocked(
-        table
-            .index
-            .plan_change(&parse_metadata(&metadata, None).unwrap())
-            .await,
-        METADATA_LOCATION,
-        "\"value\" has type variant",
-    );
+    let schema = parse_metadata(&metadata, None).unwrap().schema;
+    assert_eq!(schema.list_readable_field_ids(), [1, 3]);
+    let error = schema.build_arrow_schema(&schema.field_ids()).unwrap_err();
+    assert!(error.to_string().contains("\"value\" has type variant"));
     metadata["format-version"] = json!(4);
     assert_blocked(
         parse_metadata(&metadata, None),

@@ -51,6 +51,9 @@ pub struct TestTable {
     pub snapshots: Vec<TestSnapshot>,
     /// Whether a commit rewrites all manifests, and not only those that it removes files from.
     pub merges_manifests: bool,
+    /// Whether expiry leaves the previous metadata file, as Iceberg does by default.
+    pub keeps_metadata_files: bool,
+    metadata_log: Vec<Value>,
     last_snapshot_id: i64,
     object_count: usize,
 }
@@ -71,6 +74,8 @@ impl TestTable {
             current: TestSnapshot::default(),
             snapshots: Vec::new(),
             merges_manifests: false,
+            keeps_metadata_files: false,
+            metadata_log: Vec::new(),
             last_snapshot_id: 0,
             object_count: 0,
         }
@@ -216,6 +221,12 @@ impl TestTable {
 
     /// Expires every snapshot but the current one, and deletes all objects that it does not use.
     pub async fn expire_snapshots(&mut self) {
+        let path = format!("s3://bucket/metadata/{}.json", self.metadata_log.len());
+        if self.keeps_metadata_files {
+            let metadata = self.build_metadata().to_string();
+            self.storage.put(&path, metadata.into()).await.unwrap();
+        }
+        self.metadata_log.push(json!({"metadata-file": path}));
         self.snapshots
             .retain(|snapshot| snapshot.id == self.current.id);
         let mut live_paths: HashSet<_> = self
@@ -263,6 +274,7 @@ impl TestTable {
                 {"spec-id": 0, "fields": []},
                 {"spec-id": 1, "fields": [{"source-id": 3, "field-id": 1000, "transform": "identity"}]},
             ],
+            "metadata-log": self.metadata_log,
             "current-snapshot-id": if self.current.id == 0 { -1 } else { self.current.id },
             "snapshots": self.snapshots.iter().map(build_snapshot).collect::<Vec<_>>(),
         })

@@ -3,7 +3,7 @@
 use std::io::{self, Write};
 use std::path::PathBuf;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use lakeseek_server::Config;
 use lakeseek_server::indexing::PendingRollback;
 use lakeseek_storage::Storage;
@@ -23,16 +23,7 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let config = Config::load(&arguments.config)?;
     let storage = Storage::new(config.storage.clone())?;
-    let mut indexes: Vec<_> = config.indexes.iter().collect();
-    if let Some(name) = &arguments.index {
-        indexes.retain(|index| index.name == *name);
-        ensure!(
-            !indexes.is_empty(),
-            "{} has no index named {name:?}",
-            arguments.config.display()
-        );
-    }
-    for index in indexes {
+    for index in super::select_indexes(&config, arguments.index.as_deref())? {
         let name = &index.name;
         let rollback = PendingRollback::find(&config, index, &storage).await;
         match rollback.with_context(|| format!("cannot compare index {name} with its table"))? {

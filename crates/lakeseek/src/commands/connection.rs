@@ -5,6 +5,8 @@ use std::path::PathBuf;
 use anyhow::Context;
 use lakeseek_client::{Client, ClientConfig};
 
+const DEFAULT_URL: &str = "http://127.0.0.1:7480";
+
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
 pub struct ConnectionArguments {
@@ -14,7 +16,7 @@ pub struct ConnectionArguments {
         env = "LAKESEEK_URL",
         value_name = "URL",
         value_delimiter = ',',
-        default_value = "http://127.0.0.1:7480"
+        default_value = DEFAULT_URL
     )]
     urls: Vec<String>,
     /// The bearer token. The environment variable keeps it out of the process list.
@@ -26,6 +28,14 @@ pub struct ConnectionArguments {
 }
 
 impl ConnectionArguments {
+    /// Replaces the default of `--url` by `urls`, unless there are none.
+    pub fn with_default_urls(mut self, urls: Vec<String>) -> Self {
+        if self.urls == [DEFAULT_URL] && !urls.is_empty() {
+            self.urls = urls;
+        }
+        self
+    }
+
     pub fn create_client(self) -> anyhow::Result<Client> {
         Ok(Client::new(ClientConfig {
             // Discovering the nodes costs more than it saves on one request.

@@ -12,9 +12,11 @@ mod serve;
 mod status;
 mod table_writing;
 mod write;
+mod verify;
 
 use anyhow::Context;
 use lakeseek_bench::demo::{DemoOptions, run_demo};
+use lakeseek_server::config::{Config, IndexConfig};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -40,6 +42,8 @@ pub enum Command {
     Status(status::Arguments),
     /// Predict the latency and cost of lookups in a table, and recommend a layout.
     Advise(advise::Arguments),
+    /// Compare an index with a scan of its table, or report the copies of an erased key.
+    Verify(Box<verify::Arguments>),
     /// Let an index follow a rollback of its table, which can bring deleted rows back.
     AcceptRollback(accept_rollback::Arguments),
 }
@@ -60,9 +64,21 @@ impl Command {
             }
             Self::AcceptRollback(arguments) => block_on(accept_rollback::run(arguments)),
             Self::Advise(arguments) => block_on(advise::run(arguments)),
+            Self::Verify(arguments) => block_on(verify::run(*arguments)),
             Self::Status(arguments) => block_on(status::run(arguments)),
         }
     }
+}
+
+/// Returns the index `name`, or else all indexes.
+fn select_indexes<'a>(config: &'a Config, name: Option<&str>) -> anyhow::Result<&'a [IndexConfig]> {
+    let Some(name) = name else {
+        return Ok(&config.indexes);
+    };
+    (config.indexes.iter())
+        .find(|index| index.name == name)
+        .map(std::slice::from_ref)
+        .with_context(|| format!("the configuration has no index named {name:?}"))
 }
 
 /// Runs `future` on a new runtime with one worker thread per available core.

@@ -38,7 +38,7 @@ pub(super) async fn write_entries(
     let convert_error = |error: SchemaError| TaskError::in_file(path, error);
     // A file that lookups could not read must block its snapshot, whichever column is at fault.
     schema
-        .plan_projection(&scanner.arrow_schema(), &schema.field_ids())
+        .plan_projection(&scanner.arrow_schema(), &schema.list_readable_field_ids())
         .map_err(convert_error)?;
     let projection = schema
         .plan_projection(&scanner.arrow_schema(), &definition.list_field_ids())

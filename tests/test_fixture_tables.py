@@ -1,0 +1,73 @@
+"""Every key of the tables that other engines wrote, over HTTP."""
+
+import re
+import struct
+import zlib
+from pathlib import Path
+from typing import Any
+
+import pyarrow.parquet as pq
+import pytest
+from harness.answers import assert_rows_are_served
+from harness.cluster import StartCluster
+from harness.processes import FIXTURES, run_command
+
+if not FIXTURES.is_dir():
+    pytest.skip(f"{FIXTURES} does not exist; set LAKESEEK_FIXTURES", allow_module_level=True)
+
+TABLES = FIXTURES.resolve() / "iceberg"
+
+
+def build_config(name: str, index_directory: Path) -> dict[str, Any]:
+    """Take the key column, metadata file and recorded prefixes from the fixtures' README."""
+    lines = (FIXTURES / "README.md").read_text().splitlines()
+    line = next(line for line in lines if line.startswith(f"| `{name}` |"))
+    [key_column], [metadata_file], prefixes = (
+        re.findall("`(.*?)`", cell) for cell in line.split("|")[5:8]
+    )
+    url = f"file://{TABLES / name}"
+    index = {"metadata_location": f"{url}/metadata/{metadata_file}", "key_column": key_column}
+    return {
+        "index_store": f"file://{index_directory}",
+        "storage": {
+            "endpoint": "http://127.0.0.1:0",
+            "path_mappings": [{"from": prefix, "to": url} for prefix in prefixes],
+        },
+        "indexes": [{"name": name, **index}],
+    }
+
+
+def list_stored_keys(name: str, key_column: str) -> set[Any]:
+    """Return the keys in all files of the table, which include the deleted ones."""
+    keys = set()
+    for path in (TABLES / name).rglob("*.parq*"):
+        file = pq.ParquetFile(path)
+        if key_column in file.schema_arrow.names:
+            keys |= set(file.read([key_column])[key_column].to_pylist())
+    return keys - {None}
+
+
+@pytest.mark.parametrize("name", sorted(path.name for path in TABLES.iterdir()))
+def test_every_key_matches(name: str, tmp_path: Path, start_cluster: StartCluster) -> None:
+    config = build_config(name, tmp_path)
+    key_column = config["indexes"][0]["key_column"]
+    expected = pq.read_table(TABLES / name / "expected.parquet").to_pylist()
+    if name == "iceberg_alltypes_part":  # See test_the_manifest_holds_a_double.
+        expected = [row | {"p_double": 2.222} for row in expected]
+    cluster = start_cluster(config)
+    stored_keys = list_stored_keys(name, key_column)
+    assert_rows_are_served(cluster.nodes[0], name, key_column, expected, stored_keys)
+    sample_divisor = 8 if len(stored_keys) > 1_000 else 1
+    run_command("verify", "--config", cluster.config_path, "--sample", sample_divisor)
+
+
+def test_the_manifest_holds_a_double() -> None:
+    """PyIceberg rounded this partition value to single precision in expected.parquet."""
+    [path] = (TABLES / "iceberg_alltypes_part/metadata").glob("*-m0.avro")
+    content = path.read_bytes()
+    header, block, _ = content.split(content[-16:])  # Avro's sync marker ends each part.
+    entries = re.sub(rb"^([\x80-\xff]*[\x00-\x7f]){2}", b"", block)  # The count and the size.
+    if b"deflate" in header:
+        entries = zlib.decompress(entries, wbits=-15)
+    assert struct.pack("<d", 2.222) in entries
+    assert struct.pack("<d", 2.2219998836517334) not in entries

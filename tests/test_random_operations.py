@@ -1,0 +1,83 @@
+"""Seeded random sequences of table operations, served by a cluster and compared with a model.
+
+LAKESEEK_SEED_COUNT runs more seeds.
+"""
+
+import os
+
+import pytest
+from harness.answers import assert_rows_are_served
+from harness.cluster import Node, StartCluster
+from harness.lake import Lake
+from harness.processes import run_command, wait_until
+from harness.table_model import KEYS, TableModel
+
+SEEDS_PER_CLUSTER = 4
+SEED_COUNT = int(os.environ.get("LAKESEEK_SEED_COUNT", SEEDS_PER_CLUSTER))
+
+
+def is_current(node: Node, model: TableModel) -> bool:
+    status = node.get_index_status(model.name)
+    schema = [(item["id"], item["name"], item["type"]) for item in status["schema"]]
+    return status.get("snapshot_id") == str(model.table.metadata.current_snapshot_id) and schema == [
+        (field.field_id, field.name, str(field.field_type)) for field in model.table.schema().fields
+    ]
+
+
+def check_range_queries(node: Node, model: TableModel, key: int) -> None:
+    """Pages and summaries use the counts, bounds and sums in the index, which deletes affect."""
+    key_column, time_column, amount_column = model.list_columns()[:3]
+    start, end = sorted(model.rng.sample(range(-4, 13), 2))
+    rows = [row.values for row in model.rows if row.values[key_column] == key]
+    rows = [row for row in rows if row[time_column] in range(start, end)]
+    times = sorted((row[time_column] for row in rows), reverse=True)
+    bounds = {"from": start, "to": end}
+
+    path = f"/v1/indexes/{model.name}/summary"
+    summary = node.get_json(path, key=key, timeout_ms=60_000, **bounds)
+    assert summary["row_count"] == len(rows)
+    assert not rows or (int(summary["max"]), int(summary["min"])) == (times[0], times[-1])
+    assert int(summary["sums"][amount_column] or 0) == sum(row[amount_column] or 0 for row in rows)
+
+    paged_times, cursor = [], None
+    while True:
+        page = node.get_rows(
+            key, model.name, columns=time_column, order="desc", limit=4, cursor=cursor, **bounds
+        )
+        paged_times += [int(row[time_column]) for row in page["rows"]]
+        if not (cursor := page["next_cursor"]):
+            break
+    assert paged_times == times
+
+
+def check_model(node: Node, model: TableModel) -> None:
+    wait_until(lambda: is_current(node, model), f"the snapshot and schema of {model.name}")
+    rows = [row.values for row in model.rows]
+    assert_rows_are_served(node, model.name, model.list_columns()[0], rows, KEYS)
+    for key in model.rng.sample(KEYS, 4):
+        check_range_queries(node, model, key)
+
+
+@pytest.mark.parametrize("first_seed", range(0, SEED_COUNT, SEEDS_PER_CLUSTER))
+def test_answers_match_the_model(
+    first_seed: int, local_lake: Lake, start_cluster: StartCluster
+) -> None:
+    models = [TableModel(local_lake, first_seed + index) for index in range(SEEDS_PER_CLUSTER)]
+    config = local_lake.build_config(key_column="key", order_column="time", sum_columns=["amount"])
+    config["indexes"] = [
+        config["indexes"][0] | {"name": model.name, "table": f"ravel.{model.name}"}
+        for model in models
+    ]
+    # The short deadline makes shards merge between the checks.
+    cluster = start_cluster(config | {"purge_deadline": "40s"}, node_count=2)
+    for round_index in range(10):
+        for model in models:
+            for _ in range(model.rng.choice([1, 2, 7])):
+                model.apply_random_operation()
+        if round_index == 5:
+            for node in cluster.nodes:
+                node.stop()
+                node.start()
+        for model in models:
+            check_model(cluster.nodes[round_index % 2], model)
+    run_command("verify", "--config", cluster.config_path)

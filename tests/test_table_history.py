@@ -1,0 +1,222 @@
+"""Branches, rollbacks, expiry, recreated tables, and files that cannot be read."""
+
+import pytest
+from harness.cluster import Node, StartCluster
+from harness.emulator import Emulator
+from harness.lake import HISTORY_INDEX, Lake, assert_table_is_served, generate_history
+from harness.processes import run_command, wait_until
+from harness.table_files import (
+    add_field_ids,
+    commit_files,
+    expire_old_snapshots,
+    read_object,
+    write_equality_deletes,
+    write_file,
+    write_object,
+)
+from pyiceberg.manifest import FileFormat
+from pyiceberg.table import Table
+
+
+def wait_until_blocked(node: Node, reason: str, path: str | None = None) -> None:
+    def is_blocked() -> bool:
+        blocked = node.get_index_status()["blocked"] or {}
+        return (blocked.get("reason"), blocked.get("file")) == (reason, path)
+
+    wait_until(is_blocked, f"blocked.reason {reason} with file {path}")
+
+
+def get_snapshot_id(table: Table) -> int:
+    assert table.metadata.current_snapshot_id
+    return table.metadata.current_snapshot_id
+
+
+def roll_back_table(table: Table, snapshot_id: int) -> None:
+    table.manage_snapshots().rollback_to_snapshot(snapshot_id).commit()
+
+
+def compact_table(table: Table) -> None:
+    paths = [task.file.file_path for task in table.scan().plan_files()]
+    commit_files(table, [write_file(table, add_field_ids(table, table.scan().to_arrow()))], paths)
+
+
+def test_branches_and_tags(lake: Lake, history_table: Table, start_cluster: StartCluster) -> None:
+    table, first_id = history_table, get_snapshot_id(history_table)
+    table.manage_snapshots().create_branch(first_id, "audit").create_tag(first_id, "v1").commit()
+    indexes = [HISTORY_INDEX | {"name": name, "ref": name} for name in ("main", "audit", "v1")]
+    node = start_cluster(lake.build_config() | {"indexes": indexes}).nodes[0]
+    first_rows = node.get_rows(3, "main")["rows"]
+
+    table.update_schema().rename_column("track_id", "track").commit()
+    table.append(generate_history(1).rename_columns({"track_id": "track"}), branch="audit")
+    table.delete("listener_id = 3")
+    expected = {name: str(reference.snapshot_id) for name, reference in table.refs().items()}
+    wait_until(
+        lambda: expected == {name: node.get_rows(3, name)["snapshot_id"] for name in expected},
+        "the snapshots of all references",
+    )
+    assert node.get_rows(3, "main")["rows"] == []
+    assert node.get_rows(3, "audit", columns="track")["row_count"] == 2 * len(first_rows)
+    assert node.get_rows(3, "v1")["rows"] == first_rows
+
+
+def test_a_rolled_back_append_resumes_at_the_next_commit(
+    lake: Lake, history_table: Table, start_cluster: StartCluster
+) -> None:
+    table, first_id = history_table, get_snapshot_id(history_table)
+    table.append(generate_history(2))
+    cluster = start_cluster(lake.build_config())
+    node = cluster.nodes[0]
+    before = node.get_rows(3)
+    roll_back_table(table, first_id)
+    wait_until_blocked(node, "rollback")
+    after = node.get_rows(3)
+    assert (after["snapshot_id"], after["rows"]) == (before["snapshot_id"], before["rows"])
+    assert (after["stale"], after["stale_reason"]) == (True, "rollback")
+
+    table.append(generate_history(3))
+    cluster.wait_for_snapshot(table)
+    assert_table_is_served([node], table)
+
+
+@pytest.mark.parametrize("is_observed", [True, False])
+def test_compaction_and_expiry_do_not_hide_a_rolled_back_erasure(
+    is_observed: bool, lake: Lake, history_table: Table, start_cluster: StartCluster
+) -> None:
+    table, first_id = history_table, get_snapshot_id(history_table)
+    commit_files(table, [write_equality_deletes(table, [{"listener_id": 3}])])
+    cluster = start_cluster(lake.build_config())
+    node = cluster.nodes[0]
+    command = ["accept-rollback", "--config", cluster.config_path]
+    if is_observed:
+        roll_back_table(table, first_id)
+        wait_until_blocked(node, "rollback")
+        assert run_command(*command, "--dry-run").stdout == "3\n"
+    node.stop()
+    roll_back_table(table, first_id)
+    compact_table(table)
+    table.append(generate_history(2))
+    expire_old_snapshots(table)
+    if is_observed:  # Only the index store remembers the rollback now.
+        for entry in table.metadata.metadata_log:
+            table.io.delete(entry.metadata_file)
+    log_length = len(node.read_log())
+    node.start()
+
+    wait_until(
+        lambda: "accept-rollback" in node.read_log()[log_length:] or node.get_rows(3)["rows"],
+        "the new leader's decision",
+    )
+    assert node.get_rows(3)["rows"] == []
+    wait_until_blocked(node, "rollback")
+    run_command(*command)
+    cluster.wait_for_snapshot(table)
+    assert_table_is_served([node], table)
+
+
+def test_catching_up_after_expiry_reads_only_new_files(
+    lake: Lake, history_table: Table, emulator: Emulator, start_cluster: StartCluster
+) -> None:
+    table = history_table
+    [retained] = table.scan().plan_files()
+    removed = write_file(table, add_field_ids(table, generate_history(2)))
+    commit_files(table, [removed])
+    cluster = start_cluster(lake.build_config())
+    cluster.nodes[0].stop()
+    commit_files(table, removed_paths=[removed.file_path])
+    properties = {"commit.manifest-merge.enabled": "true", "commit.manifest.min-count-to-merge": "1"}
+    table.transaction().set_properties(properties).commit_transaction()
+    table.append(generate_history(3))
+    expire_old_snapshots(table)
+    emulator.send_control("PUT", "requests")
+    cluster.nodes[0].start()
+    cluster.wait_for_snapshot(table)
+    paths = emulator.list_requested_urls(".parquet")
+    assert len(paths) == 1 and retained.file.file_path not in paths
+    assert_table_is_served(cluster.nodes, table)
+
+
+def test_a_file_is_removed_and_added_again(
+    lake: Lake, history_table: Table, start_cluster: StartCluster
+) -> None:
+    table = history_table
+    [task] = table.scan().plan_files()
+    cluster = start_cluster(lake.build_config())
+    node = cluster.nodes[0]
+    expected = [node.get_rows(key)["rows"] for key in (3, 4)]
+    commit_files(table, [write_equality_deletes(table, [{"listener_id": 3}])])
+    cluster.wait_for_snapshot(table)
+    commit_files(table, removed_paths=[task.file.file_path])
+    cluster.wait_for_snapshot(table)
+    assert [node.get_rows(key)["rows"] for key in (3, 4)] == [[], []]
+    # The new sequence number is above that of the delete.
+    commit_files(table, [task.file])
+    cluster.wait_for_snapshot(table)
+    assert [node.get_rows(key)["rows"] for key in (3, 4)] == expected
+
+
+def test_a_table_is_dropped_and_created_again(
+    lake: Lake, history_table: Table, start_cluster: StartCluster
+) -> None:
+    cluster = start_cluster(lake.build_config(), node_count=2)
+    before = cluster.nodes[0].get_rows(3)
+    lake.catalog.drop_table(history_table.name())
+    wait_until_blocked(cluster.nodes[0], "catalog_unavailable")
+    assert cluster.nodes[0].get_rows(3)["rows"] == before["rows"]
+
+    rows = generate_history(2).select([3, 2, 1, 0])  # The same names get other field ids.
+    table = lake.create_table(schema=rows.schema)
+    table.append(rows)
+    cluster.wait_for_snapshot(table)
+    assert_table_is_served(cluster.nodes, table)
+    assert cluster.nodes[1].get_rows(3)["version"] > before["version"]
+
+
+def test_an_overwritten_or_deleted_file_is_refused(lake: Lake, start_cluster: StartCluster) -> None:
+    table = lake.create_table()
+    rows = add_field_ids(table, generate_history(1))
+    file = write_file(table, rows, writer_options={"compression": "none"})
+    commit_files(table, [file])
+    node = start_cluster(lake.build_config()).nodes[0]
+    path, original = file.file_path, read_object(table, file.file_path)
+    # The first replacement is a valid file with the same size, layout and keys.
+    for content in (original.replace(b"track-", b"other-"), original[:100], None):
+        table.io.delete(path)
+        if content:
+            write_object(table, path, content)
+        response = node.send_get("/v1/indexes/history/rows", key=3)
+        assert (response.status_code, list(response.json())) == (503, ["error"])
+    write_object(table, path, original)
+    assert_table_is_served([node], table)
+
+
+def test_an_unindexable_snapshot_leaves_the_last_one_served(
+    lake: Lake, history_table: Table, start_cluster: StartCluster
+) -> None:
+    table = history_table
+    cluster = start_cluster(lake.build_config(), node_count=2)
+    before = cluster.nodes[0].get_rows(3)
+    rows = add_field_ids(table, generate_history(2))
+    corrupt, missing = write_file(table, rows), write_file(table, rows)
+    write_object(table, corrupt.file_path, bytes(99) + read_object(table, corrupt.file_path)[99:])
+    table.io.delete(missing.file_path)
+    files = [
+        write_file(table, rows, file_format=FileFormat.ORC),
+        write_file(table, rows, key_metadata=b"encryption key"),
+        write_file(table, rows, record_count=1),
+        corrupt,
+        missing,
+    ]
+    removed_paths: list[str] = []
+    for file in files:
+        commit_files(table, [file, write_file(table, rows[:100])], removed_paths)
+        removed_paths = [file.file_path]
+        for node in cluster.nodes:
+            wait_until_blocked(node, "unindexable_snapshot", file.file_path)
+            after = node.get_rows(3)
+            assert (after["snapshot_id"], after["rows"]) == (before["snapshot_id"], before["rows"])
+            assert after["stale_reason"] == "unindexable_snapshot"
+    commit_files(table, removed_paths=removed_paths)
+    cluster.wait_for_snapshot(table)
+    assert_table_is_served(cluster.nodes, table)
+    wait_until(lambda: not cluster.nodes[0].get_rows(3)["stale"], "a fresh answer")
