@@ -74,7 +74,8 @@ Ancestry decides while it exists. After expiry, two signs remain: a file that is
 whose file sequence number is not, and a dropped delete that still applied. Checking only for revived
 files missed one case: a compaction after the rollback copies revived rows into files that look new.
 The diff now also compares against the rollback's target, and distrusts later rewrites if that revives
-anything. If the rollback, the compaction and the expiry all happen between two diffs, no sign remains.
+anything. If the rollback, the compaction and the expiry all happen between two diffs, the only sign is in
+earlier metadata files (see `verification.md`).
 
 ## Wrong guesses
 

@@ -19,7 +19,9 @@ SEED_COUNT = int(os.environ.get("LAKESEEK_SEED_COUNT", SEEDS_PER_CLUSTER))
 def is_current(node: Node, model: TableModel) -> bool:
     status = node.get_index_status(model.name)
     schema = [(item["id"], item["name"], item["type"]) for item in status["schema"]]
-    return status.get("snapshot_id") == str(model.table.metadata.current_snapshot_id) and schema == [
+    return status.get("snapshot_id") == str(
+        model.table.metadata.current_snapshot_id
+    ) and schema == [
         (field.field_id, field.name, str(field.field_type)) for field in model.table.schema().fields
     ]
 

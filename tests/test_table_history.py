@@ -124,7 +124,10 @@ def test_catching_up_after_expiry_reads_only_new_files(
     cluster = start_cluster(lake.build_config())
     cluster.nodes[0].stop()
     commit_files(table, removed_paths=[removed.file_path])
-    properties = {"commit.manifest-merge.enabled": "true", "commit.manifest.min-count-to-merge": "1"}
+    properties = {
+        "commit.manifest-merge.enabled": "true",
+        "commit.manifest.min-count-to-merge": "1",
+    }
     table.transaction().set_properties(properties).commit_transaction()
     table.append(generate_history(3))
     expire_old_snapshots(table)

@@ -141,7 +141,9 @@ def list_footer_reads(emulator: Emulator, table: Table) -> set[str]:
     urls = set()
     for request in emulator.send_control("GET", "requests"):
         url, byte_range = f"s3://{request['path']}", request["range"]
-        if url.endswith(".parquet") and (not byte_range or byte_range["end"] == len(table.io.new_input(url))):
+        if url.endswith(".parquet") and (
+            not byte_range or byte_range["end"] == len(table.io.new_input(url))
+        ):
             urls.add(url)
     return urls
 

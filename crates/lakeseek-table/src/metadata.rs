@@ -208,8 +208,14 @@ impl TableState {
     /// Adds the expired ancestors that an earlier metadata file lists, and continues with its log.
     pub(crate) fn extend_history(&mut self, path: &str, json: &[u8]) -> Result<(), TableError> {
         let metadata = MetadataJson::parse(path, json)?;
-        let oldest = self.iter_history().last();
-        for snapshot in metadata.list_history(oldest.and_then(|oldest| oldest.parent_snapshot_id)) {
+        let Some(oldest) = self.ancestors.last_mut().or(self.snapshot.as_mut()) else {
+            return Ok(());
+        };
+        // PyIceberg clears the id of an expired parent.
+        if let Some(listed) = metadata.list_history(Some(oldest.snapshot_id)).first() {
+            oldest.parent_snapshot_id = oldest.parent_snapshot_id.or(listed.parent_snapshot_id);
+        }
+        for snapshot in metadata.list_history(oldest.parent_snapshot_id) {
             self.ancestors.push(snapshot.to_snapshot(path)?);
         }
         self.previous_metadata_locations = metadata.list_previous_locations();

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{BooleanArray, RecordBatch};
+use arrow::datatypes::{DataType, Schema, TimeUnit};
 use arrow::error::ArrowError;
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -11,9 +12,12 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use lakeseek_storage::Storage;
 use lakeseek_types::{Key, KeyColumn};
-use parquet::arrow::arrow_reader::{ArrowPredicateFn, ArrowReaderOptions, RowFilter, RowSelection};
+use parquet::arrow::arrow_reader::{
+    ArrowPredicateFn, ArrowReaderMetadata, ArrowReaderOptions, RowFilter, RowSelection,
+};
 use parquet::arrow::async_reader::AsyncFileReader;
 use parquet::arrow::{ParquetRecordBatchStreamBuilder, ProjectionMask};
+use parquet::basic::Type as PhysicalType;
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{ParquetMetaData, ParquetMetaDataReader};
 use roaring::RoaringTreemap;
@@ -36,11 +40,10 @@ impl TableReader {
     ) -> Result<BoxStream<'static, Result<RecordBatch, TableError>>, TableError> {
         let (path, partition) = (scan.file.path.clone(), scan.file.partition_values.clone());
         let deleted = self.load_deleted_positions(schema, scan).await?;
-        let file = BufferedFile::open(&self.storage, &path).await?;
-        let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
-        let builder = ParquetRecordBatchStreamBuilder::new_with_options(file, options)
-            .await
-            .map_err(|error| convert_error(&path, error))?;
+        let mut file = BufferedFile::open(&self.storage, &path).await?;
+        let metadata = load_metadata(&mut file).await;
+        let metadata = metadata.map_err(|error| convert_error(&path, error))?;
+        let builder = ParquetRecordBatchStreamBuilder::new_with_metadata(file, metadata);
         let plan_columns = |field_ids: &[i32]| {
             let projection = schema
                 .plan_projection(builder.schema(), field_ids)
@@ -71,6 +74,21 @@ impl TableReader {
         };
         Ok(batches.map(project).boxed())
     }
+}
+
+/// Reads top-level INT96 columns as microseconds, because nanoseconds overflow after the year 2262.
+async fn load_metadata(file: &mut BufferedFile) -> Result<ArrowReaderMetadata, ParquetError> {
+    let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
+    let metadata = ArrowReaderMetadata::load_async(file, options.clone()).await?;
+    let mut fields = metadata.schema().fields().to_vec();
+    let columns = metadata.parquet_schema().root_schema().get_fields();
+    for (field, column) in fields.iter_mut().zip(columns) {
+        if column.is_primitive() && column.get_physical_type() == PhysicalType::INT96 {
+            Arc::make_mut(field).set_data_type(DataType::Timestamp(TimeUnit::Microsecond, None));
+        }
+    }
+    let options = options.with_schema(Schema::new(fields).into());
+    ArrowReaderMetadata::try_new(metadata.metadata().clone(), options)
 }
 
 fn select_rows(

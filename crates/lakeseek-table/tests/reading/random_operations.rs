@@ -102,7 +102,8 @@ async fn run_operations(seed: u64) {
     let random = &mut StdRng::seed_from_u64(seed);
     let mut table = TestTable::new();
     table.keeps_metadata_files = seed.is_multiple_of(2);
-    let (mut indexed_id, mut has_lost_history) = (0, false);
+    // The snapshots of the last complete step and of the steps since.
+    let (mut step_ids, mut has_lost_history) = (vec![0], false);
     let mut parent_ids = HashMap::new();
     for _ in 0..60 {
         match random.random_range(0..20) {
@@ -117,12 +118,18 @@ async fn run_operations(seed: u64) {
             4..12 => {
                 table.index.options.max_new_file_count = *[1, usize::MAX].choose(random).unwrap();
                 let change = table.index_and_check().await;
-                let has_forked = !successors(Some(&table.current.id), |id| parent_ids.get(*id))
-                    .any(|id| *id == indexed_id);
-                check_rollback(&change, has_forked, has_lost_history);
-                if change.is_complete {
-                    (indexed_id, has_lost_history) = (table.current.id, false);
+                let is_ancestor = |step_id: &i64| {
+                    successors(Some(&table.current.id), |id| parent_ids.get(*id))
+                        .any(|id| id == step_id)
+                };
+                // The server discards an unpublished step that was rolled back, and diffs again.
+                if !has_lost_history || step_ids.iter().all(is_ancestor) {
+                    check_rollback(&change, !is_ancestor(&step_ids[0]), has_lost_history);
                 }
+                if change.is_complete {
+                    (step_ids, has_lost_history) = (Vec::new(), false);
+                }
+                step_ids.push(table.current.id);
             }
             _ => {
                 commit_random_change(&mut table, random).await;

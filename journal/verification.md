@@ -1,0 +1,56 @@
+# Verifying exactness through a running cluster
+
+## Problem
+
+Deletes, projection and rollbacks had crate tests, but few had passed through real processes, and an
+operator could neither check an index nor prove an erasure.
+
+## What `verify` compares
+
+| Option | Outcome |
+|---|---|
+| Index entries against a scan, offline | Not built. It never runs the decoder, caches or delete merging, and merges raise a shard's floor past the version during a long scan |
+| Answers against one scan | Not built. A live table changes its snapshot before the scan ends |
+| **Answers against a scan that follows the table** | Additive digests per file and key, so a newer snapshot costs only its changed files. Keys also come from the index objects: a key that the table lacks would otherwise never be looked up |
+
+The scan uses the `parquet` crate's reader. Its first run reported differences on INT96 timestamps in
+the years 1500 and 9999. The reference was wrong (nanosecond overflow), not the lookups, so it now
+requests microseconds for top-level INT96 columns.
+
+For `--key`, asking the current members would report success seconds after a node with the key on its
+disk had stopped. Nodes therefore leave a permanent record in the index store. Cached results are keyed
+by a fingerprint, so they now also carry hashes of their keys.
+
+## What the tests found
+
+- **Erased rows returned** after a rollback, a compaction and an expiry that all happened while the
+  leader was stopped. It had been documented as undetectable. But `metadata-log` names earlier metadata
+  files, which expiry leaves in place and which list the expired snapshots. The diff now walks them when
+  its history has a gap. The first version passed against the test crate's own table writer and failed
+  against PyIceberg, which clears `parent-snapshot-id` when the parent expires.
+- The table crate's random test had been relaxed to allow a false rollback report after expiry. That is
+  the safe direction and unavoidable without history. The real gap was that it never required a true
+  rollback to be reported. It now requires an exact verdict whenever history or metadata files exist,
+  which is always for half of the seeds.
+- A `variant` column blocked its whole table. Now only requests that select it are refused.
+- No wrong answer in the 32 fixture tables, nine key columns, SeaweedFS with two engines, or 32 seeds of
+  about 33 random operations each. `iceberg_alltypes_part/expected.parquet` is wrong: the inflated
+  manifest holds the 8 bytes of 2.222, and not those of 2.2219998836517334.
+- **Missed:** 12 index bytes per row on an unsorted table holds only above 10 rows per key (measured: 9.8,
+  10.7, 12.03, 15.8 and 20.7 bytes at 300, 30, 10, 3 and 1). A whole 8-byte key with its lengths takes 11
+  bytes, and its first timestamp 8. Trimming integer keys would save 4 to 5 bytes per key (extrapolated).
+- Rewriting the whole table every 3 seconds with `purge_deadline = "16s"` held the store plus one node's
+  disk at 3.9 times the live index from the third rewrite on, and under 2.3 times afterwards (measured).
+
+## Cursors after a compaction
+
+A cursor hashes the key's file ids and row positions, so a compaction gives 409 although no row changed.
+
+| Option | Why not |
+|---|---|
+| A content digest in each entry | Indexers would decode every column, and 8 more bytes per entry break the size bound |
+| A digest of the delivered rows in the cursor, checked again after a rewrite | The pages stay exact, but an update of an undelivered row would not give the promised 409 |
+| Trust `replace` commits | An append, a delete and a compaction between two pages look like a compaction alone |
+
+The 409 stays. With 5% of files rewritten daily, paging for 10 seconds over 300 files restarts 0.2% of
+the time (extrapolated), and the clients restart by themselves.
