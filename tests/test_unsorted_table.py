@@ -35,7 +35,7 @@ def write_days(lake: Lake, day_count: int, daily_rows: int, key_count: int, widt
     commit_files(table, files)
 
 
-# Each key costs about 15 bytes more, so a table with very few rows per key exceeds 12 bytes per row.
+# Each key has a fixed cost, so a table with very few rows per key exceeds 12 bytes per row.
 @pytest.mark.parametrize(("rows_per_key", "max_bytes_per_row"), [(10, 12), (3, 15)])
 def test_index_bytes_per_row(
     rows_per_key: int, max_bytes_per_row: int, local_lake: Lake, start_cluster: StartCluster
