@@ -70,6 +70,7 @@ def test_answers_match_the_model(
         config["indexes"][0] | {"name": model.name, "table": f"ravel.{model.name}"}
         for model in models
     ]
+    config["indexes"][0]["covering_rows_percent"] = 100
     # The short deadline makes shards merge between the checks.
     cluster = start_cluster(config | {"purge_deadline": "40s"}, node_count=2)
     for round_index in range(10):

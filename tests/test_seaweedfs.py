@@ -17,6 +17,7 @@ from harness.cluster import StartCluster
 from harness.duckdb_client import connect_duckdb
 from harness.lake import Lake, generate_history
 from harness.processes import run_command, wait_until
+from pyiceberg.transforms import BucketTransform, YearTransform
 
 WEED = os.environ.get("LAKESEEK_WEED") or shutil.which("weed") or ""
 pytestmark = pytest.mark.skipif(not WEED, reason="SeaweedFS is not installed; set LAKESEEK_WEED")
@@ -90,6 +91,7 @@ def test_two_engines_change_a_served_table(
     start_cluster: StartCluster,
 ) -> None:
     table = seaweedfs_lake.create_table(properties={"format-version": str(format_version)})
+    table.update_spec().add_field("listener_id", BucketTransform(2), "bucket").commit()
     cluster = start_cluster(seaweedfs_lake.build_config(), node_count=2)
 
     def check_answers() -> None:
@@ -109,6 +111,9 @@ def test_two_engines_change_a_served_table(
         "UPDATE lake.ravel.history SET listener_id = 20 WHERE ms_played < 30000",
         "DELETE FROM lake.ravel.history WHERE track_id IS NULL",
     ]:
+        if statement.startswith("UPDATE"):  # Later deletes refer to files of two partition specs.
+            with table.update_spec() as update:
+                update.remove_field("bucket").add_field("played_at", YearTransform(), "year")
         connection.execute(statement)
         check_answers()
     delete_formats = connection.sql("""

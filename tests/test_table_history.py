@@ -1,6 +1,7 @@
 """Branches, rollbacks, expiry, recreated tables, and files that cannot be read."""
 
 import pytest
+from harness.answers import assert_rows_are_served
 from harness.cluster import Node, StartCluster
 from harness.emulator import Emulator
 from harness.lake import HISTORY_INDEX, Lake, assert_table_is_served, generate_history
@@ -13,9 +14,11 @@ from harness.table_files import (
     write_equality_deletes,
     write_file,
     write_object,
+    write_position_deletes,
 )
 from pyiceberg.manifest import FileFormat
 from pyiceberg.table import Table
+from pyiceberg.types import LongType
 
 
 def wait_until_blocked(node: Node, reason: str, path: str | None = None) -> None:
@@ -58,6 +61,37 @@ def test_branches_and_tags(lake: Lake, history_table: Table, start_cluster: Star
     assert node.get_rows(3, "main")["rows"] == []
     assert node.get_rows(3, "audit", columns="track")["row_count"] == 2 * len(first_rows)
     assert node.get_rows(3, "v1")["rows"] == first_rows
+
+
+def test_a_version_1_table_is_upgraded_emptied_and_given_a_new_key_column(
+    lake: Lake, start_cluster: StartCluster
+) -> None:
+    table = lake.create_table(properties={"format-version": "1"})
+    table.append(generate_history(1))
+    cluster = start_cluster(lake.build_config())
+
+    def check_answers() -> None:
+        cluster.wait_for_snapshot(table)
+        assert_table_is_served(cluster.nodes, table)
+
+    table.delete("listener_id = 3")
+    expire_old_snapshots(table)
+    check_answers()
+    table.transaction().upgrade_table_version(2).commit_transaction()
+    [task] = table.scan().plan_files()
+    commit_files(table, [write_position_deletes(table, [(task.file.file_path, 0)])])
+    check_answers()
+    table.delete()
+    check_answers()
+
+    table.append(generate_history(2))
+    table.update_schema().delete_column("listener_id").commit()
+    wait_until_blocked(cluster.nodes[0], "invalid_definition")
+    table.update_schema().add_column("listener_id", LongType()).commit()
+    table.append(generate_history(3))
+    cluster.wait_for_snapshot(table)
+    rows = generate_history(3).select([1, 2, 3, 0]).to_pylist()  # Older rows have null keys now.
+    assert_rows_are_served(cluster.nodes[0], "history", "listener_id", rows, range(21))
 
 
 def test_a_rolled_back_append_resumes_at_the_next_commit(

@@ -5,6 +5,7 @@ import json
 import os
 import signal
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -90,6 +91,7 @@ def test_erased_keys_leave_every_disk_and_object(
         write_file(table, rows[4:]),
     ]
     commit_files(table, files, [second.file_path])
+    commit_time = time.monotonic()
     wait_until(
         lambda: all(
             path.is_relative_to(stopped_directory)
@@ -97,6 +99,7 @@ def test_erased_keys_leave_every_disk_and_object(
         ),
         "the purge of an idle index",
     )
+    print(f"purged {time.monotonic() - commit_time:.1f} s after the commit")
     wait_until(lambda: verify_key(cluster, "erased-by-key")["result"] != "purge_pending", "purge")
     report = verify_key(cluster, "erased-by-key")
     [unknown] = [node for node in report["nodes"] if node["copies"] is None]

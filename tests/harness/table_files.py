@@ -8,7 +8,9 @@ from typing import Any
 from uuid import uuid4
 
 import pyarrow as pa
+import pyarrow.compute as pc
 import pyarrow.parquet as pq
+from pyiceberg.conversions import to_bytes
 from pyiceberg.manifest import (
     DataFile,
     DataFileContent,
@@ -24,7 +26,9 @@ from pyiceberg.table import Table
 from pyiceberg.table.snapshots import Operation, Snapshot, Summary
 from pyiceberg.table.update import AddSnapshotUpdate, SetSnapshotRefUpdate
 from pyiceberg.typedef import Record
+from pyiceberg.types import DecimalType, IntegerType, LongType, StringType
 
+BOUNDED_TYPES = (IntegerType, LongType, DecimalType, StringType)
 POSITION_DELETE_SCHEMA = pa.schema(
     [
         pa.field("file_path", pa.string(), False, {"PARQUET:field_id": "2147483546"}),
@@ -55,6 +59,23 @@ def read_object(table: Table, path: str) -> bytes:
         return source.read()
 
 
+def compute_statistics(table: Table, rows: pa.Table) -> dict[str, dict[int, Any]]:
+    """Return the manifest fields by which equality deletes are pruned."""
+    lower_bounds, upper_bounds, null_counts = {}, {}, {}
+    for field in table.schema().fields:
+        if field.name in rows.column_names and isinstance(field.field_type, BOUNDED_TYPES):
+            null_counts[field.field_id] = rows[field.name].null_count
+            low, high = pc.min_max(rows[field.name]).as_py().values()
+            if low is not None:
+                lower_bounds[field.field_id] = to_bytes(field.field_type, low)
+                upper_bounds[field.field_id] = to_bytes(field.field_type, high)
+    return {
+        "lower_bounds": lower_bounds,
+        "upper_bounds": upper_bounds,
+        "null_value_counts": null_counts,
+    }
+
+
 def write_file(
     table: Table,
     rows: pa.Table,
@@ -73,6 +94,7 @@ def write_file(
         "partition": Record(*partition[1]),
         "record_count": rows.num_rows,
         "file_size_in_bytes": buffer.tell(),
+        **compute_statistics(table, rows),
     }
     file = DataFile.from_args(**(default_fields | manifest_fields))
     file.spec_id = partition[0]

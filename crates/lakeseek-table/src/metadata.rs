@@ -212,8 +212,13 @@ impl TableState {
             return Ok(());
         };
         // PyIceberg clears the id of an expired parent.
-        if let Some(listed) = metadata.list_history(Some(oldest.snapshot_id)).first() {
-            oldest.parent_snapshot_id = oldest.parent_snapshot_id.or(listed.parent_snapshot_id);
+        if oldest.parent_snapshot_id.is_none() {
+            let Some(&listed) = metadata.list_history(Some(oldest.snapshot_id)).first() else {
+                // This file predates the snapshot, which therefore never had a parent.
+                self.previous_metadata_locations.clear();
+                return Ok(());
+            };
+            oldest.parent_snapshot_id = listed.parent_snapshot_id;
         }
         for snapshot in metadata.list_history(oldest.parent_snapshot_id) {
             self.ancestors.push(snapshot.to_snapshot(path)?);

@@ -11,8 +11,8 @@ mod optimize;
 mod serve;
 mod status;
 mod table_writing;
-mod write;
 mod verify;
+mod write;
 
 use anyhow::Context;
 use lakeseek_bench::demo::{DemoOptions, run_demo};
