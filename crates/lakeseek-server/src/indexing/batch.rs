@@ -19,8 +19,12 @@ pub(super) const SLOT_COUNT_STATUS: &str = "indexing/slots";
 
 /// The fixed cost of a task, in bytes of Parquet that take as long to index.
 const TASK_OVERHEAD_BYTES: u64 = 256 << 10;
+/// The cost of a row in the same unit, which dominates in narrow tables.
+const ROW_COST_BYTES: u64 = 16;
 /// Below this, another batch would add a request and a segment without saving time.
 const MIN_BATCH_COST_BYTES: u64 = 8 << 20;
+/// Above this, a slot gets more batches, which evens out the workers' loads and the progress.
+const LARGE_BATCH_COST_BYTES: u64 = 512 << 20;
 /// Bounds the work that is repeated when a worker fails.
 const MAX_BATCH_COST_BYTES: u64 = 1 << 30;
 
@@ -86,7 +90,11 @@ pub(super) fn sum_added_bytes(tasks: &[FileTask]) -> u64 {
 /// Estimates the work of `tasks`, in bytes of Parquet.
 pub(super) fn estimate_cost_bytes(tasks: &[FileTask]) -> u64 {
     let estimate_task = |task: &FileTask| match task {
-        FileTask::IndexFile { scan, .. } => scan.file.size_bytes,
+        FileTask::IndexFile { scan, .. } => scan
+            .file
+            .record_count
+            .saturating_mul(ROW_COST_BYTES)
+            .saturating_add(scan.file.size_bytes),
         FileTask::ResolveDeletes { deletes, .. } => deletes.scan.file.size_bytes / 8,
         FileTask::LoadKeyDeletes { file, .. } => file.record_count.saturating_mul(64),
     };
@@ -97,10 +105,12 @@ pub(super) fn estimate_cost_bytes(tasks: &[FileTask]) -> u64 {
         .fold(overhead, u64::saturating_add)
 }
 
-/// Cuts `tasks` into runs of similar cost, about two for each of `slot_count` worker slots.
+/// Cuts `tasks` into runs of similar cost, usually several for each of `slot_count` worker slots.
 /// Neighbouring tasks stay together, because they tend to share delete files and shards.
 pub(super) fn split_into_batches(tasks: &[FileTask], slot_count: usize) -> Vec<Range<usize>> {
-    let target_cost = (estimate_cost_bytes(tasks) / (2 * slot_count.max(1) as u64))
+    let slot_cost = estimate_cost_bytes(tasks) / slot_count.max(1) as u64;
+    let target_cost = LARGE_BATCH_COST_BYTES
+        .clamp(slot_cost / 32, slot_cost / 2)
         .clamp(MIN_BATCH_COST_BYTES, MAX_BATCH_COST_BYTES);
     let mut batches = Vec::new();
     let (mut start, mut cost) = (0, 0_u64);
