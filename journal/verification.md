@@ -28,17 +28,23 @@ by a fingerprint, so they now also carry hashes of their keys.
   files, which expiry leaves in place and which list the expired snapshots. The diff now walks them when
   its history has a gap. The first version passed against the test crate's own table writer and failed
   against PyIceberg, which clears `parent-snapshot-id` when the parent expires.
+- **Deleted rows were served** after DuckDB deleted from a table whose partition spec had changed. DuckDB
+  1.5.5 files such deletes under the new spec, and the specification's partition rule then ignores them.
+  `verify` could not have seen it, because it shares that rule; only a second engine did. Position deletes
+  and deletion vectors now match by path and sequence number alone.
 - The table crate's random test had been relaxed to allow a false rollback report after expiry. That is
   the safe direction and unavoidable without history. The real gap was that it never required a true
   rollback to be reported. It now requires an exact verdict whenever history or metadata files exist,
   which is always for half of the seeds.
 - A `variant` column blocked its whole table. Now only requests that select it are refused.
-- No wrong answer in the 32 fixture tables, nine key columns, SeaweedFS with two engines, or 32 seeds of
+- No wrong answer in the 32 fixture tables, in nine key columns, or in 32 seeds of
   about 33 random operations each. `iceberg_alltypes_part/expected.parquet` is wrong: the inflated
   manifest holds the 8 bytes of 2.222, and not those of 2.2219998836517334.
 - **Missed:** 12 index bytes per row on an unsorted table holds only above 10 rows per key (measured: 9.8,
   10.7, 12.03, 15.8 and 20.7 bytes at 300, 30, 10, 3 and 1). A whole 8-byte key with its lengths takes 11
   bytes, and its first timestamp 8. Trimming integer keys would save 4 to 5 bytes per key (extrapolated).
+- With `purge_deadline = "20s"`, keys erased in four ways left all objects and disks 6.7 s after the commit
+  (measured, one run). The test only waits for it, because a loaded machine can miss any deadline.
 - Rewriting the whole table every 3 seconds with `purge_deadline = "16s"` held the store plus one node's
   disk at 3.9 times the live index from the third rewrite on, and under 2.3 times afterwards (measured).
 

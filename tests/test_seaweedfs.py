@@ -107,7 +107,8 @@ def test_two_engines_change_a_served_table(
     connection.register("new_rows", generate_history(2))
     for statement in [
         "INSERT INTO lake.ravel.history FROM new_rows",
-        "DELETE FROM lake.ravel.history WHERE listener_id = 3",
+        """BEGIN; INSERT INTO lake.ravel.history FROM new_rows;
+        DELETE FROM lake.ravel.history WHERE listener_id = 3; COMMIT""",
         "UPDATE lake.ravel.history SET listener_id = 20 WHERE ms_played < 30000",
         "DELETE FROM lake.ravel.history WHERE track_id IS NULL",
     ]:

@@ -60,11 +60,13 @@ def verify_key(cluster: Cluster, key: str, *arguments: Any) -> Any:
 def test_erased_keys_leave_every_disk_and_object(
     tmp_path: Path, local_lake: Lake, start_cluster: StartCluster
 ) -> None:
-    keys = [*ERASED_KEYS, *(f"retained-{index}" for index in range(50))]
-    rows = pa.table({"name": keys, "number": range(len(keys))})
+    # The first key loses only one row, whose covering values must leave the index too.
+    keys = ["retained-0", *ERASED_KEYS, *(f"retained-{index}" for index in range(50))]
+    notes = ["erased-by-row"] + [None] * (len(keys) - 1)
+    rows = pa.table({"name": keys, "number": range(len(keys)), "note": notes})
     table = local_lake.create_table(schema=rows.schema)
     rows = add_field_ids(table, rows)
-    first, second = write_file(table, rows[:3]), write_file(table, rows[3:])
+    first, second = write_file(table, rows[:4]), write_file(table, rows[4:])
     commit_files(table, [first, second])
     config = local_lake.build_config(
         key_column="name", order_column="number", sum_columns=["number"], covering_rows_percent=100
@@ -86,9 +88,9 @@ def test_erased_keys_leave_every_disk_and_object(
     cluster.nodes[2].stop(signal.SIGTERM)
     files = [
         write_equality_deletes(table, [{"name": "erased-by-key"}]),
-        write_equality_deletes(table, [{"number": 1}]),
-        write_position_deletes(table, [(first.file_path, 2)]),
-        write_file(table, rows[4:]),
+        write_equality_deletes(table, [{"number": 2}]),
+        write_position_deletes(table, [(first.file_path, 0), (first.file_path, 3)]),
+        write_file(table, rows[5:]),
     ]
     commit_files(table, files, [second.file_path])
     commit_time = time.monotonic()
