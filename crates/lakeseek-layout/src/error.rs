@@ -20,6 +20,8 @@ pub enum LayoutError {
     },
     #[error("the lease {url} expired and another process revoked it; run the command again")]
     LeaseRevoked { url: String },
+    #[error("every conditional write to the lease {url} conflicted")]
+    LeaseConflict { url: String },
     #[error("cannot parse {url}: {source}")]
     InvalidJobRecord {
         url: String,

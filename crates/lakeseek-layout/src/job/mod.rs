@@ -206,8 +206,9 @@ async fn update_lease(
     update: impl Fn(&mut Lease),
 ) -> Result<Option<Lease>> {
     const MAX_FAILED_WRITES: u32 = 5;
+    const MAX_WRITES: u32 = 100;
     let mut failed_write_count = 0;
-    loop {
+    for _ in 0..MAX_WRITES {
         let Some((stored, etag)) = read_record::<Lease>(storage, url).await? else {
             return Ok(None);
         };
@@ -227,6 +228,9 @@ async fn update_lease(
         }
         tokio::time::sleep(Duration::from_millis(50 << failed_write_count)).await;
     }
+    Err(LayoutError::LeaseConflict {
+        url: url.to_owned(),
+    })
 }
 
 async fn delete_objects(storage: &Storage, urls: Vec<String>) -> Result<()> {

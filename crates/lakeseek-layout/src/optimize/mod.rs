@@ -287,12 +287,13 @@ impl Optimizer {
         tasks
     }
 
+    /// A group that fails, such as one with a corrupt file, does not keep the others from committing.
     async fn commit_finished_rewrites(
         &mut self,
         tasks: &mut JoinSet<Result<Rewrite>>,
         job: &Job,
     ) -> Result<OptimizeReport> {
-        let mut report = OptimizeReport::default();
+        let (mut report, mut first_error) = (OptimizeReport::default(), None);
         while let Some(first) = tasks.join_next().await {
             let deadline = tokio::time::Instant::now() + COMMIT_DELAY;
             let (mut rewrites, mut next) = (Vec::new(), Some(first));
@@ -304,7 +305,7 @@ impl Optimizer {
                         tracing::warn!(%error, "an input file is missing");
                         report.discarded_group_count += 1;
                     }
-                    Err(error) => return Err(error),
+                    Err(error) => _ = first_error.get_or_insert(error),
                 }
                 next = tokio::time::timeout_at(deadline, tasks.join_next())
                     .await
@@ -312,6 +313,6 @@ impl Optimizer {
             }
             report += commit::commit_rewrites(&mut self.table, &self.reader, job, rewrites).await?;
         }
-        Ok(report)
+        first_error.map_or(Ok(report), Err)
     }
 }
