@@ -178,7 +178,8 @@ impl Dispatcher {
             Err(ClientError::Unreachable { .. }) => self.mark_down(&node),
             _ => node.record_response(),
         }
-        if result.is_ok() {
+        if let Ok(response) = &result {
+            node.record_utilization(response.headers());
             self.record_success(started_at.elapsed());
         }
         (node, result)

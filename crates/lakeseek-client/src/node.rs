@@ -2,12 +2,16 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
+
+use http::HeaderMap;
+use lakeseek_types::wire::headers;
 
 pub(crate) struct Node {
     pub url: String,
     in_flight_count: AtomicU64,
     response_count: AtomicU64,
+    utilization_percent: AtomicU8,
     is_down: AtomicBool,
 }
 
@@ -26,6 +30,7 @@ impl Node {
             url: url.trim_end_matches('/').into(),
             in_flight_count: AtomicU64::new(0),
             response_count: AtomicU64::new(0),
+            utilization_percent: AtomicU8::new(0),
             is_down: AtomicBool::new(false),
         })
     }
@@ -45,6 +50,18 @@ impl Node {
 
     pub fn record_response(&self) {
         self.response_count.fetch_add(1, Relaxed);
+    }
+
+    /// Returns what the node reported in its last answer, or 0 before the first.
+    pub fn utilization_percent(&self) -> u8 {
+        self.utilization_percent.load(Relaxed)
+    }
+
+    pub fn record_utilization(&self, response_headers: &HeaderMap) {
+        let value = response_headers.get(headers::UTILIZATION);
+        if let Some(percent) = value.and_then(|value| value.to_str().ok()?.parse().ok()) {
+            self.utilization_percent.store(percent, Relaxed);
+        }
     }
 
     pub fn is_down(&self) -> bool {

@@ -19,6 +19,13 @@ const MIN_HOT_COUNT: usize = 16;
 /// A hot key is spread until it is about the reciprocal of this of a node's mean load.
 const SPREAD_FACTOR: usize = 8;
 
+/// A node keeps all its keys up to this many points of utilization above another replica's.
+const TOLERATED_UTILIZATION_GAP: u8 = 2;
+/// The share of a node's lookups that moves for each further point.
+const DIVERTED_SHARE_PER_POINT: f64 = 0.08;
+/// The remaining lookups keep the node's reported utilization current.
+const MAX_DIVERTED_SHARE: f64 = 0.8;
+
 pub(crate) type NodeList = SmallVec<[Arc<Node>; 4]>;
 
 /// Estimates how often each key occurs among recent lookups.
@@ -127,6 +134,7 @@ impl RoutingTable {
             );
         }
         nodes.retain(|node| !node.is_down());
+        divert_from_busy_node(&mut nodes);
         let least_loaded = (0..nodes.len()).min_by_key(|index| nodes[*index].in_flight_count())?;
         if nodes[0].in_flight_count() > nodes[least_loaded].in_flight_count() * 5 / 4 + 2 {
             nodes.swap(0, least_loaded);
@@ -157,6 +165,22 @@ impl RoutingTable {
         .or_else(|| candidates.min_by_key(|node| find_attempt(*node)))
         .expect("a routing table has at least one seed node")
         .clone()
+    }
+}
+
+/// Moves a share of the first node's lookups to the least busy node. In a large cluster, one
+/// client has too few requests in flight on each node to see its load from those.
+fn divert_from_busy_node(nodes: &mut [Arc<Node>]) {
+    let utilizations = nodes.iter().map(|node| node.utilization_percent());
+    let Some((lowest_percent, index)) = utilizations.zip(0..).min() else {
+        return;
+    };
+    let gap = nodes[0]
+        .utilization_percent()
+        .saturating_sub(lowest_percent);
+    let share = f64::from(gap.saturating_sub(TOLERATED_UTILIZATION_GAP)) * DIVERTED_SHARE_PER_POINT;
+    if rand::random_bool(share.min(MAX_DIVERTED_SHARE)) {
+        nodes.swap(0, index);
     }
 }
 
@@ -207,6 +231,20 @@ mod tests {
             .map(|key| (route_key("0"), route_key(&key.to_string())))
             .unzip();
         assert_eq!((hot_urls.len(), cold_urls.len()), (12, 3));
+    }
+
+    #[test]
+    fn a_busy_replica_gets_fewer_lookups_but_not_none() {
+        let (table, frequencies) = (build_table("http://seed"), KeyFrequencies::new());
+        let busy_node = &table.serving_nodes[1];
+        let name = http::HeaderName::from_static(lakeseek_types::wire::headers::UTILIZATION);
+        busy_node.record_utilization(&[(name, 90.into())].into_iter().collect());
+        let is_sent_to_busy_node = |key: &u32| {
+            let nodes = table.list_preferred_nodes("history", &key.to_string(), &frequencies);
+            Arc::ptr_eq(&nodes.unwrap()[0], busy_node)
+        };
+        let lookup_count = (0..6_000).filter(is_sent_to_busy_node).count();
+        assert!((200..600).contains(&lookup_count), "{lookup_count}");
     }
 
     #[test]

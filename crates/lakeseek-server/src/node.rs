@@ -19,7 +19,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
 use crate::auth::{Authenticator, HostFilter};
-use crate::http::{Api, serve_connections, start_tls};
+use crate::http::{Api, UtilizationMeter, serve_connections, start_tls};
 use crate::indexing::{self, IndexHandle};
 use crate::lookup::{Admission, DecodeQueue, Fetcher, IndexService, ResultCache};
 use crate::replica::ReplicaService;
@@ -208,6 +208,7 @@ fn start_services(
         admission,
         authenticator,
         host_filter,
+        utilization: UtilizationMeter::start(),
         draining: CancellationToken::new(),
     };
     let build_handle = |index: &crate::config::IndexConfig| IndexHandle {

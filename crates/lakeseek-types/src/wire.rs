@@ -25,6 +25,8 @@ pub mod headers {
     pub const ROW_COUNT: &str = "lakeseek-row-count";
     /// `hit` if the rows came from the result cache, else `miss`.
     pub const CACHE: &str = "lakeseek-cache";
+    /// The recent busy time of the node's serving threads, in percent.
+    pub const UTILIZATION: &str = "lakeseek-utilization";
     pub const NEXT_CURSOR: &str = "lakeseek-next-cursor";
     /// On `/health`, so that a client can verify that an advertised address leads to that node.
     pub const NODE_ID: &str = "lakeseek-node-id";

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use http::header::ACCEPT;
 use http::request::Parts;
-use http::{HeaderMap, Method};
+use http::{HeaderMap, HeaderName, Method};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use hyper::body::Incoming;
-use lakeseek_types::wire::{ARROW_CONTENT_TYPE, LookupRequest};
+use lakeseek_types::wire::{ARROW_CONTENT_TYPE, LookupRequest, headers};
 use prometheus::{HistogramVec, IntCounterVec, register_histogram_vec, register_int_counter_vec};
 
 use super::Api;
@@ -77,7 +77,10 @@ pub(super) async fn handle_lookup(
             if caller.is_end_user() {
                 hide_file_paths(&mut answer);
             }
-            Ok(build_answer(answer, format))
+            let mut response = build_answer(answer, format);
+            let name = const { HeaderName::from_static(headers::UTILIZATION) };
+            (response.headers_mut()).insert(name, api.utilization.get_percent().into());
+            Ok(response)
         }
         Err(error) if error.code.status().is_server_error() => {
             log_refusal(index, &error);

@@ -6,6 +6,7 @@ mod openapi;
 mod response;
 mod status;
 mod tls;
+mod utilization;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
@@ -19,6 +20,7 @@ use tokio_util::sync::CancellationToken;
 pub use listener::serve_connections;
 use response::HttpResponse;
 pub use tls::start_tls;
+pub use utilization::UtilizationMeter;
 
 use crate::NodeContext;
 use crate::auth::{Authenticator, HostFilter};
@@ -40,6 +42,7 @@ pub struct Api {
     pub admission: Arc<Admission>,
     pub authenticator: Authenticator,
     pub host_filter: Option<HostFilter>,
+    pub utilization: Arc<UtilizationMeter>,
     /// Cancelled when the node begins to shut down. It still answers, but is no longer ready.
     pub draining: CancellationToken,
 }

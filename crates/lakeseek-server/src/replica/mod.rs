@@ -21,6 +21,7 @@ mod metrics;
 mod preload;
 mod prober;
 mod remote;
+mod remote_cache;
 mod service;
 mod store_probe;
 mod supervisor;

@@ -20,6 +20,7 @@ use super::local_shard::{LocalShard, list_sizes};
 use super::metrics::METRICS;
 use super::preload::PreloadChannel;
 use super::remote::{RoundTripEstimate, probe_replicas};
+use super::remote_cache::RemoteProbeCache;
 use super::service::NodeResources;
 use super::supervisor::{GenerationId, Placement};
 use crate::versions::{VersionLog, VersionState};
@@ -37,6 +38,7 @@ pub struct Prober {
     pub(super) placement: ArcSwap<Placement>,
     pub(super) preload: PreloadChannel,
     pub(super) round_trip: RoundTripEstimate,
+    pub(super) remote_cache: RemoteProbeCache,
     file_caches: Cache<GenerationId, Arc<FileCache>>,
 }
 
@@ -53,6 +55,7 @@ impl Prober {
             placement: ArcSwap::default(),
             preload: PreloadChannel::default(),
             round_trip: RoundTripEstimate::default(),
+            remote_cache: RemoteProbeCache::new(),
             file_caches: Cache::new(MAX_CACHED_GENERATIONS),
         }
     }
@@ -65,11 +68,16 @@ impl Prober {
         key: &Key,
         range: OrderRange,
     ) -> Result<Vec<ProbeHit>, ProbeError> {
-        match self.probe_local(state, key, range).await {
-            Some(hits) => Ok(hits),
-            // Boxing keeps the future of the common, local case small.
-            None => Box::pin(self.probe_remote(state, key, range)).await,
+        if let Some(hits) = self.probe_local(state, key, range).await {
+            return Ok(hits);
         }
+        if let Some(hits) = self.remote_cache.get_hits(state, key, range) {
+            return Ok(hits);
+        }
+        // Boxing keeps the future of the common, local case small.
+        let hits = Box::pin(self.probe_remote(state, key, range)).await?;
+        self.remote_cache.insert_hits(state, key, range, &hits);
+        Ok(hits)
     }
 
     /// Like [`Self::probe`], but returns `None` unless this node holds the key's shard at that version.

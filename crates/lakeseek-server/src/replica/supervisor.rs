@@ -169,6 +169,7 @@ pub(super) async fn supervise_shards(prober: Arc<Prober>) {
             .send_replace(preloaded_version);
         supervisor.sweep_directories(!targets.is_empty());
         supervisor.update_metrics();
+        prober.remote_cache.clear();
         tokio::select! {
             Ok(()) = members.changed() => {}
             Ok(()) = versions.changed() => {}

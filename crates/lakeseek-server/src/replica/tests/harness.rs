@@ -88,8 +88,14 @@ impl TestNode {
         self.prober.log.load(model.version.unwrap()).await.unwrap()
     }
 
-    /// Checks probes of the first 100 keys against `model`.
+    /// Checks probes of the first 100 keys against `model`, with and without cached results.
     pub async fn check_probes(&self, model: &Model) {
+        self.compare_probes(model).await;
+        self.prober.remote_cache.clear();
+        self.compare_probes(model).await;
+    }
+
+    async fn compare_probes(&self, model: &Model) {
         let state = self.load_state(model).await;
         for key in (0..100).map(create_key) {
             let hits = self
@@ -100,6 +106,12 @@ impl TestNode {
             let expected = model.hits.get(&key).cloned().unwrap_or_default();
             assert_eq!(hits.len(), expected.len());
             assert_eq!(HashSet::from_iter(hits), expected);
+            // The model's order values are null, which no bounded range matches.
+            let range = OrderRange {
+                from: Some(0),
+                to: None,
+            };
+            assert_eq!(self.prober.probe(&state, &key, range).await.unwrap(), []);
         }
     }
 
