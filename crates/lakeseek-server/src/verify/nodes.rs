@@ -153,8 +153,8 @@ pub async fn count_node_copies(
     index_name: &str,
     key: &Key,
 ) -> anyhow::Result<Vec<(NodeRecord, Result<NodeCopies, String>)>> {
-    let rpc = Rpc::connect(storage.clone(), index_store).await?;
-    let call_node = async |node: NodeRecord| {
+    let rpc = &Rpc::connect(storage.clone(), index_store).await?;
+    let call_node = |node: NodeRecord| async move {
         let request = CountRequest {
             node_id: node.id,
             index_name: index_name.into(),
@@ -172,7 +172,7 @@ pub async fn count_node_copies(
     };
     let nodes = list_nodes(storage, index_store).await?;
     Ok(stream::iter(nodes)
-        .map(|node| call_node(node))
+        .map(call_node)
         .buffered(CONCURRENCY)
         .collect()
         .await)
