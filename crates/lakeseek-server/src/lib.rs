@@ -1,6 +1,7 @@
 //! The lakeseek node: lookup path, indexer, merger and HTTP API.
 
 mod auth;
+pub mod checks;
 pub mod config;
 mod context;
 pub mod covering;
@@ -18,6 +19,7 @@ mod runtimes;
 #[cfg(test)]
 mod test_support;
 pub mod verify;
+mod vending;
 pub mod versions;
 
 pub use config::Config;

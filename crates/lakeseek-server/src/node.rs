@@ -20,10 +20,12 @@ use tokio_util::sync::CancellationToken;
 
 use crate::auth::{Authenticator, HostFilter};
 use crate::http::{Api, UtilizationMeter, serve_connections, start_tls};
+use crate::checks::run_startup_checks;
 use crate::indexing::{self, IndexHandle};
 use crate::lookup::{Admission, DecodeQueue, Fetcher, IndexService, ResultCache};
 use crate::replica::ReplicaService;
 use crate::runtimes::{build_background_runtime, build_serving_runtime};
+use crate::vending::start_vending;
 use crate::versions::VersionLog;
 use crate::{Config, NodeContext, NodeOptions, verify};
 
@@ -63,6 +65,7 @@ async fn serve_until_signal(
 ) -> anyhow::Result<()> {
     let tls = config.tls.as_ref().map(start_tls).transpose()?;
     let authenticator = Authenticator::start(&config).await?;
+    run_startup_checks(&config, &background).await?;
     let listener = bind_listener(options.listen)
         .with_context(|| format!("cannot listen on {}", options.listen))?;
     let rpc_address = SocketAddr::new(options.listen.ip(), options.rpc_port);
@@ -96,7 +99,7 @@ async fn serve_until_signal(
         background,
         shutdown: CancellationToken::new(),
     });
-    let api = Arc::new(start_services(&context, authenticator, host_filter)?);
+    let api = Arc::new(start_services(&context, authenticator, host_filter).await?);
     verify::register_node(&api);
 
     let (mut terminate, mut interrupt) = (
@@ -161,7 +164,7 @@ fn build_host_filter(config: &Config, options: &NodeOptions, own_host: &str) -> 
     (!allows_any_host).then(|| HostFilter::new([&allowed_hosts[..], &[own_host.into()]].concat()))
 }
 
-fn start_services(
+async fn start_services(
     context: &Arc<NodeContext>,
     authenticator: Authenticator,
     host_filter: Option<HostFilter>,
@@ -202,23 +205,26 @@ fn start_services(
         (index.name.clone(), service)
     };
     let indexes = config.indexes.iter().map(open_index).collect();
-    let api = Api {
+    let mut api = Api {
         context: context.clone(),
         indexes,
         admission,
         authenticator,
         host_filter,
         utilization: UtilizationMeter::start(),
+        has_credentials: Vec::new(),
         draining: CancellationToken::new(),
     };
     let build_handle = |index: &crate::config::IndexConfig| IndexHandle {
         config: index.clone(),
         versions: api.indexes[&index.name].versions.clone(),
     };
-    indexing::start(
-        context.clone(),
-        config.indexes.iter().map(build_handle).collect(),
-    );
+    let handles: Vec<_> = config.indexes.iter().map(build_handle).collect();
+    for handle in &handles {
+        api.has_credentials
+            .push(start_vending(context, handle).await?);
+    }
+    indexing::start(context.clone(), handles);
     Ok(api)
 }
 

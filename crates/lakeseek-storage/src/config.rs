@@ -16,6 +16,7 @@ pub struct StorageConfig {
     pub secret_access_key: Option<Secret>,
     pub session_token: Option<Secret>,
     /// Prefix replacements for relocated tables. The longest matching prefix applies.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     pub path_mappings: Vec<PathMapping>,
 }
 

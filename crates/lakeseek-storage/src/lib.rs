@@ -8,6 +8,7 @@
 
 mod config;
 mod credentials;
+mod delegation;
 mod error;
 mod hedging;
 mod http;
@@ -15,10 +16,12 @@ mod local;
 mod object_url;
 mod reader;
 mod s3;
+mod service_signer;
 mod stall;
 mod storage;
 
 pub use config::{PathMapping, Secret, StorageConfig};
+pub use delegation::DelegatedAccess;
 pub use error::{Result, StorageError};
 pub use hedging::{LatencyPrediction, LookupShape, predict_latency};
 pub use object_url::join_url;
@@ -26,4 +29,5 @@ pub use reader::{
     AttemptOutcome, AttemptTrace, RangeReader, ReadOptions, ReadRequest, ReadTrace, ReaderConfig,
     list_merged_lengths,
 };
+pub use service_signer::ServiceSigner;
 pub use storage::{ETag, ObjectInfo, PutCondition, PutOutcome, Storage};

@@ -10,6 +10,7 @@ use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
 use tokio::runtime;
 
 use crate::credentials::select_credentials;
+use crate::delegation::Delegation;
 use crate::{Result, StorageConfig, StorageError};
 
 /// Whether a client repeats failed requests.
@@ -32,6 +33,8 @@ pub(crate) struct S3Clients {
     pub region: String,
     /// `None` for unsigned requests.
     pub credentials: Option<AwsCredentialProvider>,
+    /// The prefixes that other clients serve.
+    pub delegations: ArcSwap<Vec<Arc<Delegation>>>,
 }
 
 impl S3Clients {
@@ -69,6 +72,7 @@ impl S3Clients {
             endpoint,
             region,
             credentials,
+            delegations: ArcSwap::default(),
         })
     }
 

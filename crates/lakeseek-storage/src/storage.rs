@@ -12,7 +12,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::aws::AwsCredentialProvider;
 use object_store::buffered::BufWriter;
 use object_store::local::LocalFileSystem;
 use object_store::path::Path as ObjectPath;
@@ -90,20 +89,6 @@ impl Storage {
         })
     }
 
-    /// Like [`Storage::new`], but signs with `credentials`, such as those that a catalog vends.
-    /// The provider is called for every request, so it must cache.
-    pub fn with_credentials(
-        config: StorageConfig,
-        credentials: AwsCredentialProvider,
-    ) -> Result<Self> {
-        let backend = Backend::Standard(Arc::new(S3Clients::new(&config, Some(credentials))?));
-        Ok(Self {
-            config: Arc::new(config),
-            backend,
-            compares_reads: false,
-        })
-    }
-
     /// Serves `s3://BUCKET/KEY` from the path `BUCKET/KEY` of `store`, for tests and simulations.
     pub fn with_object_store(store: Arc<dyn ObjectStore>) -> Self {
         Self {
@@ -127,11 +112,8 @@ impl Storage {
     /// Where the transport has no integrity check (an `http://` endpoint), `get`, `get_range` and
     /// `download_file` read twice, and again until two results are equal.
     pub fn with_verified_reads(&self) -> Self {
-        let endpoint = self
-            .get_s3_clients()
-            .and_then(|clients| clients.endpoint.as_ref());
         Self {
-            compares_reads: endpoint.is_some_and(|url| url.scheme() == "http"),
+            compares_reads: true,
             ..self.clone()
         }
     }
@@ -151,7 +133,7 @@ impl Storage {
         url: &str,
         read_bytes: impl Fn() -> F,
     ) -> Result<Bytes> {
-        if !self.compares_reads || matches!(self.resolve_url(url)?, ObjectUrl::Local(_)) {
+        if !self.compares_reads || !self.uses_plain_http(url)? {
             return read_bytes().await;
         }
         let compute_hash = |bytes: &Bytes| xxhash_rust::xxh3::xxh3_128(bytes);
@@ -168,6 +150,17 @@ impl Storage {
             bytes = read_bytes().await?;
         }
         Ok(bytes)
+    }
+
+    fn uses_plain_http(&self, url: &str) -> Result<bool> {
+        let ObjectUrl::S3 { bucket, key } = self.resolve_url(url)? else {
+            return Ok(false);
+        };
+        let delegation = self.find_delegation(&bucket, &key);
+        let clients =
+            (delegation.as_ref().map(|delegation| &*delegation.clients)).or(self.get_s3_clients());
+        let endpoint = clients.and_then(|clients| clients.endpoint.as_ref());
+        Ok(endpoint.is_some_and(|url| url.scheme() == "http"))
     }
 
     async fn get_once(&self, url: &str) -> Result<Bytes> {
@@ -362,6 +355,10 @@ impl Storage {
                 ObjectPath::from_absolute_path(path),
             ),
             (ObjectUrl::S3 { bucket, key }, Backend::Standard(clients)) => {
+                let delegation = self.find_delegation(&bucket, &key);
+                let clients = delegation
+                    .as_ref()
+                    .map_or(clients, |delegation| &delegation.clients);
                 (clients.get_client(bucket, retries)?, ObjectPath::parse(key))
             }
             (ObjectUrl::S3 { bucket, key }, Backend::Custom(store)) => {

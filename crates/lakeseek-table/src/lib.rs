@@ -14,6 +14,7 @@ mod tracker;
 
 pub use error::{SchemaError, TableError};
 pub use files::{DataFile, DeleteFile, DeleteKind, FileScan, FileTask, NewDeletes};
+pub use manifest::check_file_access;
 pub use metadata::{PartitionField, Snapshot, TableState};
 pub use partition::{Partition, PartitionValue, Scalar};
 pub use reader::TableReader;

@@ -9,6 +9,7 @@ mod tls;
 mod utilization;
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, LazyLock};
 
 use http::header::CONNECTION;
@@ -43,6 +44,8 @@ pub struct Api {
     pub authenticator: Authenticator,
     pub host_filter: Option<HostFilter>,
     pub utilization: Arc<UtilizationMeter>,
+    /// For each index, false until this node has the credentials that its catalog vends.
+    pub has_credentials: Vec<Arc<AtomicBool>>,
     /// Cancelled when the node begins to shut down. It still answers, but is no longer ready.
     pub draining: CancellationToken,
 }

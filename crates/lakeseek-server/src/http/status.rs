@@ -3,6 +3,7 @@
 //! A status shows a snapshot under the same rule as a lookup, so it never runs ahead of answers.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -52,6 +53,13 @@ pub(super) async fn check_readiness(api: &Api) -> Result<(), LookupError> {
                 blocked.message
             )));
         }
+    }
+    if !api
+        .has_credentials
+        .iter()
+        .all(|flag| flag.load(Ordering::Relaxed))
+    {
+        return Err(ErrorCode::NotReady.with_message("waiting for the catalog to vend credentials"));
     }
     try_join_all(api.indexes.values().map(load_active_state)).await?;
     match api

@@ -225,6 +225,10 @@ impl RangeReader {
             match (self.0.storage.resolve_url(url)?, &self.0.http_client) {
                 (ObjectUrl::Local(path), _) => Source::File(path),
                 (ObjectUrl::S3 { bucket, key }, Some(client)) => {
+                    let delegation = self.0.storage.find_delegation(&bucket, &key);
+                    let client = delegation
+                        .as_ref()
+                        .map_or(client, |delegation| delegation.get_http_client());
                     Source::Http(client.resolve_object(&bucket, &key)?)
                 }
                 (ObjectUrl::S3 { .. }, None) => Source::General(self.0.storage.clone()),

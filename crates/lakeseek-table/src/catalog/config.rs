@@ -8,12 +8,18 @@ use serde::{Deserialize, Serialize};
 /// How to reach one Iceberg catalog. `Debug` output omits everything that can hold a secret.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "lowercase")]
+#[expect(clippy::large_enum_variant, reason = "a process has only a few")]
 pub enum CatalogConfig {
     Sql(SqlCatalogConfig),
     Rest(RestCatalogConfig),
+    Glue(GlueCatalogConfig),
 }
 
 impl CatalogConfig {
+    pub fn vends_credentials(&self) -> bool {
+        matches!(self, Self::Rest(config) if config.vended_credentials)
+    }
+
     /// A REST catalog if `uri` is an HTTP URL, otherwise a SQL catalog, with default settings.
     pub fn from_uri(uri: impl Into<String>) -> Self {
         let uri = uri.into();
@@ -54,15 +60,38 @@ pub struct RestCatalogConfig {
     pub prefix: Option<String>,
     /// A fixed bearer token.
     pub token: Option<String>,
+    /// The environment variable that holds `token`.
+    pub token_env: Option<String>,
     /// OAuth2 client credentials, as `CLIENT_ID:CLIENT_SECRET` or a secret alone.
     pub credential: Option<String>,
+    /// The environment variable that holds `credential`.
+    pub credential_env: Option<String>,
     /// The OAuth2 token endpoint. Defaults to `{uri}/v1/oauth/tokens`.
     pub oauth2_server_uri: Option<String>,
     /// The OAuth2 scope. Defaults to `catalog`.
     pub scope: Option<String>,
+    /// Signs requests with Signature Version 4 for this service, such as `glue` or `s3tables`.
+    pub signing_name: Option<String>,
+    /// Defaults to the region of the `[storage]` section.
+    pub signing_region: Option<String>,
+    /// Reads each table's files with credentials from the catalog.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub vended_credentials: bool,
     /// Headers added to every catalog request.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub headers: BTreeMap<String, String>,
+}
+
+/// The AWS Glue Data Catalog, called with the credentials of the `[storage]` section.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GlueCatalogConfig {
+    /// Defaults to the region of the `[storage]` section.
+    pub region: Option<String>,
+    /// The id of another account's catalog.
+    pub catalog_id: Option<String>,
+    #[serde(alias = "uri")]
+    pub endpoint: Option<String>,
 }
 
 impl fmt::Debug for SqlCatalogConfig {

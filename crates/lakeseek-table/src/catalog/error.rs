@@ -1,8 +1,16 @@
 //! Errors of catalog operations.
 
+use std::error::Error;
 use std::path::PathBuf;
 
 use lakeseek_storage::StorageError;
+
+/// Glue returns these with status 400.
+const TRANSIENT_GLUE_CODES: [&str; 3] = [
+    "ThrottlingException",
+    "OperationTimeoutException",
+    "InternalServiceException",
+];
 
 /// A failed catalog operation. No variant holds a password or token.
 #[derive(Debug, thiserror::Error)]
@@ -30,8 +38,25 @@ pub enum CatalogError {
     },
     #[error("SQL catalog query failed: {0}")]
     Sql(#[from] sqlx::Error),
-    #[error("REST catalog request failed: {0}")]
+    #[error("catalog request failed: {}", describe_http_error(.0))]
     Http(#[from] reqwest::Error),
+    #[error(
+        "the OAuth2 endpoint returned status {status}; check credential, scope and oauth2_server_uri"
+    )]
+    OAuth2 { status: u16 },
+    #[error(
+        "the catalog vended no S3 credentials for {0}; remove vended_credentials to use this node's own"
+    )]
+    NoVendedCredentials(String),
+    #[error("Glue {action} failed with {code} (status {status}): {message}")]
+    Glue {
+        action: &'static str,
+        status: u16,
+        code: String,
+        message: String,
+    },
+    #[error("table {0} is not an Iceberg table")]
+    NotIceberg(String),
     #[error("REST catalog returned status {status} for {path}: {message}")]
     Status {
         path: String,
@@ -57,8 +82,19 @@ impl CatalogError {
     pub fn is_transient(&self) -> bool {
         match self {
             Self::Sql(_) | Self::Http(_) | Self::Storage(_) => true,
-            Self::Status { status, .. } => matches!(status, 408 | 429 | 500..),
+            Self::Glue { code, .. } if TRANSIENT_GLUE_CODES.contains(&code.as_str()) => true,
+            Self::Status { status, .. } | Self::OAuth2 { status } | Self::Glue { status, .. } => {
+                matches!(status, 408 | 429 | 500..)
+            }
             _ => false,
         }
+    }
+}
+
+/// Adds the root cause, such as an untrusted certificate, which the error's own message omits.
+fn describe_http_error(error: &reqwest::Error) -> String {
+    match std::iter::successors(error.source(), |cause| (*cause).source()).last() {
+        Some(cause) => format!("{error}: {cause}"),
+        None => error.to_string(),
     }
 }

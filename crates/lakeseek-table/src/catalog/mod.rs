@@ -6,6 +6,9 @@
 
 mod config;
 mod error;
+mod glue;
+mod http;
+mod metadata_files;
 mod rest;
 mod sql;
 mod sql_uri;
@@ -21,8 +24,9 @@ use iceberg::{TableRequirement, TableUpdate};
 use lakeseek_storage::Storage;
 use parking_lot::Mutex;
 
-pub use config::{CatalogConfig, RestCatalogConfig, SqlCatalogConfig};
+pub use config::{CatalogConfig, GlueCatalogConfig, RestCatalogConfig, SqlCatalogConfig};
 pub use error::CatalogError;
+use glue::GlueCatalog;
 use rest::RestCatalog;
 use sql::SqlCatalog;
 
@@ -63,12 +67,13 @@ pub struct Catalog {
 
 enum Backend {
     Sql(SqlCatalog),
-    Rest(Box<RestCatalog>),
+    Glue(Box<GlueCatalog>),
+    Rest(Arc<RestCatalog>),
 }
 
 impl Catalog {
     /// Validates `config` without contacting the catalog. `storage` reads and writes the metadata
-    /// files of SQL catalogs.
+    /// files of SQL and Glue catalogs, and receives the credentials that a REST catalog vends.
     pub async fn connect(
         name: &str,
         config: &CatalogConfig,
@@ -78,7 +83,12 @@ impl Catalog {
             CatalogConfig::Sql(config) => {
                 Backend::Sql(SqlCatalog::new(name, config, storage.clone())?)
             }
-            CatalogConfig::Rest(config) => Backend::Rest(Box::new(RestCatalog::new(name, config)?)),
+            CatalogConfig::Glue(config) => {
+                Backend::Glue(Box::new(GlueCatalog::new(name, config, storage.clone())?))
+            }
+            CatalogConfig::Rest(config) => {
+                Backend::Rest(Arc::new(RestCatalog::new(name, config, &storage)?))
+            }
         };
         Ok(Self {
             backend: Arc::new(backend),
@@ -98,7 +108,17 @@ impl Catalog {
         let cached = self.last_loaded.lock().get(table).cloned();
         let loaded = match &*self.backend {
             Backend::Sql(catalog) => catalog.load_table(name, cached).await?,
-            Backend::Rest(catalog) => catalog.load_table(name, cached).await?,
+            Backend::Glue(catalog) => catalog.load_table(name, cached).await?,
+            Backend::Rest(catalog) => {
+                let loaded = catalog.load_table(name, cached.clone()).await?;
+                if cached.is_none_or(|cached| cached.metadata_location != loaded.metadata_location)
+                {
+                    catalog
+                        .install_vended_credentials(name, &loaded, &self.storage)
+                        .await?;
+                }
+                loaded
+            }
         };
         self.cache_table(table, &loaded);
         Ok(loaded)
@@ -109,6 +129,7 @@ impl Catalog {
     pub async fn create_namespace(&self, namespace: &str) -> Result<(), CatalogError> {
         match &*self.backend {
             Backend::Sql(catalog) => catalog.create_namespace(namespace).await,
+            Backend::Glue(catalog) => catalog.create_namespace(namespace).await,
             Backend::Rest(catalog) => catalog.create_namespace(namespace).await,
         }
     }
@@ -123,6 +144,7 @@ impl Catalog {
         self.create_namespace(name.namespace).await?;
         match &*self.backend {
             Backend::Sql(catalog) => catalog.register_table(name, metadata_location).await,
+            Backend::Glue(catalog) => catalog.register_table(name, metadata_location).await,
             Backend::Rest(catalog) => catalog.register_table(name, metadata_location).await,
         }
     }
@@ -132,6 +154,7 @@ impl Catalog {
         let name = TableName::parse(table)?;
         match &*self.backend {
             Backend::Sql(catalog) => catalog.drop_table(name).await,
+            Backend::Glue(catalog) => catalog.drop_table(name).await,
             Backend::Rest(catalog) => catalog.drop_table(name).await,
         }
     }
@@ -146,6 +169,7 @@ impl Catalog {
         self.create_namespace(name.namespace).await?;
         match &*self.backend {
             Backend::Sql(catalog) => catalog.create_table(name, metadata).await,
+            Backend::Glue(catalog) => catalog.create_table(name, metadata).await,
             Backend::Rest(catalog) => catalog.create_table(name, metadata).await,
         }
     }
@@ -159,6 +183,7 @@ impl Catalog {
         let name = TableName::parse(table)?;
         let committed = match &*self.backend {
             Backend::Sql(catalog) => catalog.commit_table(name, commit).await?,
+            Backend::Glue(catalog) => catalog.commit_table(name, commit).await?,
             Backend::Rest(catalog) => catalog.commit_table(name, commit).await?,
         };
         Ok(committed.inspect(|loaded| self.cache_table(table, loaded)))

@@ -3,17 +3,16 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use bytes::Bytes;
 use iceberg::spec::TableMetadata;
 use lakeseek_storage::Storage;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use sqlx::AnyPool;
 use sqlx::any::{AnyArguments, AnyPoolOptions};
 
+use super::metadata_files::{commit_metadata_file, write_metadata_file};
 use super::sql_uri::{Database, parse_database_uri};
 use super::{
-    CatalogError, DELETE_AFTER_COMMIT_PROPERTY, LoadedTable, MetadataCommit, SqlCatalogConfig,
-    TableName, read_metadata_file,
+    CatalogError, LoadedTable, MetadataCommit, SqlCatalogConfig, TableName, read_metadata_file,
 };
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
@@ -155,7 +154,7 @@ impl SqlCatalog {
         name: TableName<'_>,
         metadata: &TableMetadata,
     ) -> Result<(), CatalogError> {
-        let written = self.write_metadata_file(metadata, 0).await?;
+        let written = write_metadata_file(&self.storage, metadata, 0).await?;
         self.register_table(name, &written.metadata_location).await
     }
 
@@ -184,40 +183,15 @@ impl SqlCatalog {
         name: TableName<'_>,
         commit: MetadataCommit<'_>,
     ) -> Result<Option<LoadedTable>, CatalogError> {
-        let MetadataCommit {
-            base_location,
-            base,
-            updates,
-            ..
-        } = commit;
-        let builder = base.clone().into_builder(Some(base_location.to_owned()));
-        let built = updates
-            .into_iter()
-            .try_fold(builder, |builder, update| update.apply(builder))
-            .and_then(|builder| builder.build())
-            .map_err(|error| CatalogError::from_metadata_error(base_location, error))?;
-        let version =
-            parse_metadata_version(base_location).map_or(0, |version| u64::from(version) + 1);
-        let written = self.write_metadata_file(&built.metadata, version).await?;
-
-        let swap = self
-            .bind_table(SWAP_METADATA_LOCATION, name)
-            .bind(&written.metadata_location)
-            .bind(base_location);
-        if swap.execute(&self.pool).await?.rows_affected() == 0 {
-            self.delete_metadata_file(&written.metadata_location).await;
-            return Ok(None);
-        }
-        let delete_after_commit = built
-            .metadata
-            .properties()
-            .get(DELETE_AFTER_COMMIT_PROPERTY);
-        if delete_after_commit.is_some_and(|value| value.eq_ignore_ascii_case("true")) {
-            for expired in &built.expired_metadata_logs {
-                self.delete_metadata_file(&expired.metadata_file).await;
-            }
-        }
-        Ok(Some(written))
+        let base_location = commit.base_location;
+        let swap_location = |location: String| async move {
+            let swap = self
+                .bind_table(SWAP_METADATA_LOCATION, name)
+                .bind(location)
+                .bind(base_location);
+            Ok(swap.execute(&self.pool).await?.rows_affected() > 0)
+        };
+        commit_metadata_file(&self.storage, commit, swap_location).await
     }
 
     /// Binds `$1` to `$3` of `statement` to the primary key of the table's row.
@@ -231,40 +205,4 @@ impl SqlCatalog {
             .bind(name.namespace)
             .bind(name.table)
     }
-
-    async fn write_metadata_file(
-        &self,
-        metadata: &TableMetadata,
-        version: u64,
-    ) -> Result<LoadedTable, CatalogError> {
-        let directory = metadata
-            .metadata_location()
-            .map_err(|error| CatalogError::from_metadata_error(metadata.location(), error))?;
-        let location = format!(
-            "{directory}/{version:05}-{}.metadata.json",
-            uuid::Uuid::new_v4()
-        );
-        let json = serde_json::to_vec(metadata)
-            .map(Bytes::from)
-            .map_err(|error| CatalogError::from_metadata_error(&location, error))?;
-        self.storage.put(&location, json.clone()).await?;
-        Ok(LoadedTable {
-            metadata_location: location,
-            metadata: json,
-            etag: None,
-        })
-    }
-
-    /// A failure only leaves an unreferenced file, so it does not fail the commit.
-    async fn delete_metadata_file(&self, location: &str) {
-        if let Err(error) = self.storage.delete(location).await {
-            tracing::warn!(%error, "cannot delete an unreferenced metadata file");
-        }
-    }
-}
-
-/// Parses the number in `00007-UUID.metadata.json` or `v7.metadata.json`.
-fn parse_metadata_version(location: &str) -> Option<u32> {
-    let file_name = location.rsplit('/').next()?.trim_start_matches('v');
-    file_name.split(['-', '.']).next()?.parse().ok()
 }

@@ -25,6 +25,22 @@ const READ_AHEAD_ENTRY_COUNT: i64 = 100_000;
 const COMPRESSED_ENTRY_BYTES: i64 = 100;
 const MAX_CONCURRENCY: i64 = 64;
 
+/// Reads the manifest list, one small manifest and one byte of a data file, to test permissions.
+pub async fn check_file_access(storage: &Storage, state: &TableState) -> Result<(), TableError> {
+    let manifests = load_manifest_list(storage, state.snapshot.as_ref()).await?;
+    let smallest = (manifests
+        .into_iter()
+        .filter(|manifest| !manifest.holds_deletes))
+    .min_by_key(|manifest| (manifest.count_live_entries() == 0, manifest.size_bytes));
+    let mut loads = stream_manifests(storage, state, Vec::from_iter(smallest), Vec::new());
+    let (_, entries) = loads.next().await.transpose()?.unwrap_or_default();
+    if let Some(ManifestEntry { file, .. }) = entries.first() {
+        (storage.get_range(&file.path, 0..1).await)
+            .map_err(|error| TableError::storage(&file.path, error))?;
+    }
+    Ok(())
+}
+
 /// Loads and decodes `manifests` in parallel, and yields their live entries in order. Data files
 /// get the bounds of `bounded_field_ids`, and equality delete files those of their equality columns.
 pub(crate) fn stream_manifests(

@@ -3,8 +3,10 @@
 mod accept_rollback;
 mod advise;
 mod bench;
+mod check;
 mod connection;
 mod get;
+mod init;
 mod local_cluster;
 mod mcp;
 mod optimize;
@@ -22,6 +24,10 @@ use lakeseek_server::config::{Config, IndexConfig};
 pub enum Command {
     /// Start an emulator, a live table and three nodes, and perform one lookup.
     Demo(DemoOptions),
+    /// Inspect a table and write a configuration file for it.
+    Init(Box<init::Arguments>),
+    /// Check a configuration file against the catalog, the tables and the index store.
+    Check(check::Arguments),
     /// Run one node. Nodes with the same index_store form a cluster.
     Serve(serve::Arguments),
     /// Run several nodes on this machine.
@@ -52,6 +58,8 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Demo(options) => run_demo(&options),
+            Self::Init(arguments) => block_on(init::run(*arguments)),
+            Self::Check(arguments) => block_on(check::run(arguments)),
             Self::Serve(arguments) => serve::run(arguments),
             Self::LocalCluster(arguments) => block_on(local_cluster::run(arguments)),
             Self::Get(arguments) => block_on(get::run(*arguments)),

@@ -21,15 +21,17 @@ pub(super) enum Authenticator {
 
 impl Authenticator {
     pub fn new(config: &RestCatalogConfig, api_url: &str) -> Result<Self, CatalogError> {
-        match (&config.token, &config.credential) {
+        let token = resolve_secret("token", &config.token, &config.token_env)?;
+        let credential = resolve_secret("credential", &config.credential, &config.credential_env)?;
+        match (token, credential) {
             (None, None) => Ok(Self::Anonymous),
-            (Some(token), None) => Ok(Self::Bearer(token.clone())),
+            (Some(token), None) => Ok(Self::Bearer(token)),
             (None, Some(credential)) => Ok(Self::OAuth2(ClientCredentials {
                 token_url: config
                     .oauth2_server_uri
                     .clone()
                     .unwrap_or_else(|| format!("{api_url}/oauth/tokens")),
-                credential: credential.clone(),
+                credential,
                 scope: config.scope.as_deref().unwrap_or("catalog").to_owned(),
                 token: Mutex::default(),
             })),
@@ -60,6 +62,22 @@ impl Authenticator {
         *credentials.token.lock().await = None;
         true
     }
+}
+
+fn resolve_secret(
+    setting: &str,
+    value: &Option<String>,
+    variable: &Option<String>,
+) -> Result<Option<String>, CatalogError> {
+    let reason = match (value, variable.as_ref().map(std::env::var)) {
+        (value, None) => return Ok(value.clone()),
+        (None, Some(Ok(value))) => return Ok(Some(value.trim().to_owned())),
+        (None, Some(Err(_))) => {
+            format!("the environment variable that {setting}_env names is not set")
+        }
+        (Some(_), Some(_)) => format!("set either {setting} or {setting}_env, not both"),
+    };
+    Err(CatalogError::InvalidConfig(reason))
 }
 
 /// The OAuth2 client credentials grant.
@@ -100,7 +118,7 @@ impl ClientCredentials {
         Ok(response.access_token)
     }
 
-    async fn request_token(&self, client: &Client) -> reqwest::Result<TokenResponse> {
+    async fn request_token(&self, client: &Client) -> Result<TokenResponse, CatalogError> {
         let mut form = vec![("grant_type", "client_credentials"), ("scope", &self.scope)];
         match self.credential.split_once(':') {
             Some((id, secret)) => form.extend([("client_id", id), ("client_secret", secret)]),
@@ -108,6 +126,11 @@ impl ClientCredentials {
         }
         // The body of an error is discarded because it can repeat the secret.
         let response = client.post(&self.token_url).form(&form).send().await?;
-        response.error_for_status()?.json().await
+        if !response.status().is_success() {
+            return Err(CatalogError::OAuth2 {
+                status: response.status().as_u16(),
+            });
+        }
+        Ok(response.json().await?)
     }
 }

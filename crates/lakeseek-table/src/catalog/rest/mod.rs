@@ -1,12 +1,13 @@
 //! A client for the Iceberg REST catalog protocol.
 
 mod auth;
+mod vending;
 
 use std::collections::HashMap;
-use std::time::Duration;
 
 use bytes::Bytes;
 use iceberg::spec::TableMetadata;
+use lakeseek_storage::{ServiceSigner, Storage};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::header::{ETAG, HeaderMap, IF_NONE_MATCH};
 use reqwest::{Client, RequestBuilder, Response, StatusCode};
@@ -15,11 +16,10 @@ use serde_json::value::RawValue;
 use serde_json::{Value, json};
 use tokio::sync::OnceCell;
 
+use super::http::{build_client, send_signed};
 use super::{CatalogError, LoadedTable, MetadataCommit, RestCatalogConfig, TableName};
 use auth::Authenticator;
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 const DEFAULT_NAMESPACE_SEPARATOR: &str = "%1F";
 const RESERVED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'~');
 
@@ -31,6 +31,7 @@ pub(super) struct RestCatalog {
     client: Client,
     headers: HeaderMap,
     authenticator: Authenticator,
+    signer: Option<ServiceSigner>,
     routes: OnceCell<Routes>,
 }
 
@@ -60,23 +61,26 @@ impl Routes {
 }
 
 impl RestCatalog {
-    pub fn new(name: &str, config: &RestCatalogConfig) -> Result<Self, CatalogError> {
+    pub fn new(
+        name: &str,
+        config: &RestCatalogConfig,
+        storage: &Storage,
+    ) -> Result<Self, CatalogError> {
         reqwest::Url::parse(&config.uri)
             .map_err(|error| CatalogError::InvalidConfig(format!("uri is not a URL: {error}")))?;
         let headers = HeaderMap::try_from(&HashMap::<_, _>::from_iter(config.headers.clone()))
             .map_err(|error| CatalogError::InvalidConfig(format!("headers: {error}")))?;
         let api_url = format_api_url(&config.uri);
-        let client = Client::builder()
-            .user_agent(concat!("lakeseek/", env!("CARGO_PKG_VERSION")))
-            .connect_timeout(CONNECT_TIMEOUT)
-            .timeout(REQUEST_TIMEOUT)
-            .build()?;
+        let signer = (config.signing_name.as_ref())
+            .map(|service| ServiceSigner::new(storage, service, config.signing_region.as_deref()))
+            .transpose()?;
         Ok(Self {
             name: name.to_owned(),
             config: config.clone(),
             authenticator: Authenticator::new(config, &api_url)?,
             api_url,
-            client,
+            client: build_client()?,
+            signer,
             headers,
             routes: OnceCell::new(),
         })
@@ -238,7 +242,10 @@ impl RestCatalog {
             .authenticator
             .authenticate(&self.client, request)
             .await?;
-        Ok(request.send().await?)
+        match &self.signer {
+            Some(signer) => send_signed(request, signer).await,
+            None => Ok(request.send().await?),
+        }
     }
 }
 
@@ -257,9 +264,13 @@ async fn check_status(response: Response) -> Result<Response, CatalogError> {
     }
     let path = response.url().path().to_owned();
     let body: Value = response.json().await.unwrap_or_default();
-    let message = body["error"]["message"]
+    // AWS puts its message at the top level. The further lines of a signature error repeat the
+    // request, with its session token.
+    let message = (body["error"]["message"]
         .as_str()
-        .or(status.canonical_reason());
+        .or(body["message"].as_str()))
+    .and_then(|message| message.lines().next())
+    .or(status.canonical_reason());
     Err(CatalogError::Status {
         path,
         status: status.as_u16(),

@@ -1,0 +1,88 @@
+//! Checks that the index store is writable and enforces conditional writes.
+//!
+//! Some S3-compatible stores accept `If-Match` and `If-None-Match` and ignore them. Two leaders
+//! could then overwrite each other's versions, so the check makes writes that must fail.
+
+use anyhow::anyhow;
+use lakeseek_storage::{PutCondition, PutOutcome, Storage, StorageError, join_url};
+
+use super::CheckError;
+
+const MAX_ATTEMPTS: u32 = 6;
+const REQUIREMENT: &str = "index_store needs a store that enforces conditional writes";
+
+/// Writes and deletes one small object below `index_store_url`.
+pub async fn check_index_store(storage: &Storage, index_store_url: &str) -> Result<(), CheckError> {
+    let mut attempt = 1;
+    loop {
+        // The outcome of a failed write is unknown, so each attempt has its own object.
+        let url = join_url(
+            index_store_url,
+            &format!("cluster/checks/{}", uuid::Uuid::new_v4()),
+        );
+        match find_ignored_header(storage, &url).await {
+            Ok(ignored_header) => {
+                if let Err(error) = storage.delete(&url).await {
+                    tracing::warn!(%error, "cannot delete from the index store; garbage collection needs to");
+                }
+                return ignored_header.map_or(Ok(()), |header| {
+                    Err(CheckError::Misconfigured(anyhow!(
+                        "the store of {index_store_url} ignores {header}; {REQUIREMENT}"
+                    )))
+                });
+            }
+            Err(CheckError::Unreachable(_)) if attempt < MAX_ATTEMPTS => {
+                tokio::time::sleep(std::time::Duration::from_millis(20 << attempt)).await;
+            }
+            Err(error) => return Err(error),
+        }
+        attempt += 1;
+    }
+}
+
+async fn find_ignored_header(
+    storage: &Storage,
+    url: &str,
+) -> Result<Option<&'static str>, CheckError> {
+    let write_object = |content: &'static str, condition| async move {
+        match storage.put_if(url, content.into(), condition).await {
+            Ok(PutOutcome::Written(etag)) => Ok(Some(etag)),
+            Ok(PutOutcome::Conflict) => Ok(None),
+            Err(error) => Err(classify_error(error)),
+        }
+    };
+    let build_refusal = |header| {
+        CheckError::Unreachable(anyhow!(
+            "the store refused a write of {url} whose {header} condition was true; {REQUIREMENT}"
+        ))
+    };
+    let etag = write_object("1", PutCondition::Absent).await?;
+    let first_version = PutCondition::Matches(etag.ok_or_else(|| build_refusal("If-None-Match"))?);
+    (write_object("2", first_version.clone()).await?).ok_or_else(|| build_refusal("If-Match"))?;
+    let (overwritten, recreated) = tokio::try_join!(
+        write_object("3", first_version),
+        write_object("4", PutCondition::Absent)
+    )?;
+    Ok(recreated
+        .map(|_| "If-None-Match")
+        .or(overwritten.map(|_| "If-Match")))
+}
+
+fn classify_error(error: StorageError) -> CheckError {
+    // `object_store` exposes the status of these responses only as text.
+    let hint = match &error {
+        StorageError::NotFound { .. } => "the bucket of index_store does not exist",
+        StorageError::Rejected { .. } => {
+            "the store refuses the AWS credentials, or they may not write below index_store"
+        }
+        StorageError::InvalidUrl { .. } | StorageError::InvalidConfig { .. } => {
+            "check index_store and [storage]"
+        }
+        _ if error.to_string().contains("501 Not Implemented") => REQUIREMENT,
+        _ => {
+            let hint = "check storage.endpoint, storage.region and the AWS credentials";
+            return CheckError::Unreachable(anyhow!(error).context(hint));
+        }
+    };
+    CheckError::Misconfigured(anyhow!(error).context(hint))
+}

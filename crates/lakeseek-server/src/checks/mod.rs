@@ -1,0 +1,118 @@
+//! Checks of the index store and the tables, for start-up, `lakeseek check` and `lakeseek init`.
+//!
+//! A node refuses to start only for a fault that makes it unsafe or an index impossible to build.
+//! An index that already has a version never delays or prevents the start, whatever has happened
+//! to its catalog or table since.
+
+mod index_store;
+mod table;
+
+use std::time::Duration;
+
+use anyhow::Context;
+use futures::future::join_all;
+use lakeseek_cluster::read_head;
+use lakeseek_storage::Storage;
+use tokio::runtime::Handle;
+use tokio::time::timeout;
+
+pub use index_store::check_index_store;
+pub use table::check_table;
+
+use crate::Config;
+use crate::auth::Authenticator;
+use crate::config::IndexConfig;
+use crate::http::start_tls;
+
+const CHECK_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// A failed check, classified by what a starting node does about it.
+#[derive(Debug, thiserror::Error)]
+pub enum CheckError {
+    /// The configuration, the permissions or the store must change.
+    #[error(transparent)]
+    Misconfigured(anyhow::Error),
+    /// A service did not answer, because of an outage or a wrong address.
+    #[error(transparent)]
+    Unreachable(anyhow::Error),
+    /// The table's current snapshot cannot be indexed, but a later one may be.
+    #[error(transparent)]
+    UnreadableSnapshot(anyhow::Error),
+}
+
+/// Loads the certificate, the tokens and the key set files.
+pub async fn check_access_control(config: &Config) -> anyhow::Result<()> {
+    config.tls.as_ref().map(start_tls).transpose()?;
+    Authenticator::start(config).await.map(drop)
+}
+
+pub(crate) async fn run_startup_checks(config: &Config, background: &Handle) -> anyhow::Result<()> {
+    let storage = Storage::new(config.storage.clone())?;
+    let (store_result, has_versions) = tokio::join!(
+        timeout(
+            CHECK_TIMEOUT,
+            check_index_store(&storage, &config.index_store)
+        ),
+        join_all(
+            config
+                .indexes
+                .iter()
+                .map(|index| has_version(config, index, &storage))
+        ),
+    );
+    // With nothing to serve, an unreachable service more likely has a wrong address than an outage.
+    let is_first_start = has_versions.iter().all(|known| *known == Some(false));
+    handle_result(store_result.ok(), is_first_start, "the index store")?;
+    for (index, has_version) in config.indexes.iter().zip(has_versions) {
+        let (config, index, storage) = (config.clone(), index.clone(), storage.clone());
+        if has_version == Some(false) {
+            let result = timeout(CHECK_TIMEOUT, check_table(&config, &index, &storage)).await;
+            handle_result(
+                result.ok(),
+                is_first_start,
+                &format!("index {}", index.name),
+            )?;
+            continue;
+        }
+        background.spawn(async move {
+            if let Err(error) = check_table(&config, &index, &storage).await {
+                let error = format!("{:#}", anyhow::Error::from(error));
+                tracing::warn!(
+                    index = index.name,
+                    error,
+                    "the table check failed; starting from the existing index"
+                );
+            }
+        });
+    }
+    Ok(())
+}
+
+/// Returns `None` if the index store does not tell.
+async fn has_version(config: &Config, index: &IndexConfig, storage: &Storage) -> Option<bool> {
+    let head = read_head(storage, &config.index_store, &index.name)
+        .await
+        .ok()?;
+    Some(head.is_some_and(|head| head.active.is_some() || head.pending.is_some()))
+}
+
+/// `result` is `None` after a timeout.
+fn handle_result<T>(
+    result: Option<Result<T, CheckError>>,
+    is_first_start: bool,
+    subject: &str,
+) -> anyhow::Result<()> {
+    let error = match result {
+        Some(Ok(_)) => return Ok(()),
+        Some(Err(CheckError::UnreadableSnapshot(error))) => error,
+        Some(Err(CheckError::Unreachable(error))) if !is_first_start => error,
+        Some(Err(error)) => return Err(error).with_context(|| format!("cannot use {subject}")),
+        None => anyhow::anyhow!("no result within {CHECK_TIMEOUT:?}"),
+    };
+    tracing::warn!(
+        subject,
+        error = format!("{error:#}"),
+        "a start-up check failed; starting anyway"
+    );
+    Ok(())
+}

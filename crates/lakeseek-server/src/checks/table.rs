@@ -1,0 +1,79 @@
+//! Checks that an index's table loads, has the configured columns, and has readable files.
+
+use std::sync::Arc;
+
+use anyhow::anyhow;
+use lakeseek_cluster::read_head;
+use lakeseek_storage::{Storage, StorageError};
+use lakeseek_table::catalog::CatalogError;
+use lakeseek_table::{TableError, TableState, check_file_access};
+
+use super::CheckError;
+use crate::Config;
+use crate::config::IndexConfig;
+use crate::indexing::{open_table_source, resolve_definition};
+use crate::versions::{IndexLayout, VersionManifest, read_object};
+
+/// Returns the table's current state. A column that was renamed after the index was built passes.
+pub async fn check_table(
+    config: &Config,
+    index: &IndexConfig,
+    storage: &Storage,
+) -> Result<Arc<TableState>, CheckError> {
+    let storage = &storage.with_verified_reads();
+    let source = (open_table_source(config, index, storage.clone()).await)
+        .map_err(|error| CheckError::Misconfigured(error.into()))?;
+    let table = source.load().await.map_err(classify_error)?;
+    let previous = (read_latest_manifest(config, index, storage).await)
+        .filter(|manifest| manifest.table_uuid == table.table_uuid);
+    let previous_definition = previous.as_ref().map(|manifest| &manifest.definition);
+    resolve_definition(&index.into(), &table.schema, previous_definition)
+        .map_err(|error| CheckError::Misconfigured(error.into()))?;
+    check_file_access(storage, &table)
+        .await
+        .map_err(classify_error)?;
+    Ok(table)
+}
+
+async fn read_latest_manifest(
+    config: &Config,
+    index: &IndexConfig,
+    storage: &Storage,
+) -> Option<VersionManifest> {
+    let head = read_head(storage, &config.index_store, &index.name)
+        .await
+        .ok()??;
+    let layout = IndexLayout::new(&config.index_store, &index.name, head.incarnation);
+    read_object(storage, &layout.manifest_url(head.pending.or(head.active)?))
+        .await
+        .ok()
+}
+
+fn classify_error(error: TableError) -> CheckError {
+    let storage_error = match &error {
+        TableError::Storage { source, .. } => source,
+        TableError::Catalog { source, .. } => match &**source {
+            CatalogError::Storage(source) => source,
+            source if source.is_transient() => return CheckError::Unreachable(error.into()),
+            _ => return CheckError::Misconfigured(error.into()),
+        },
+        TableError::UnknownReference { .. } => return CheckError::Misconfigured(error.into()),
+        _ => return CheckError::UnreadableSnapshot(error.into()),
+    };
+    match storage_error {
+        StorageError::Rejected { .. } => CheckError::Misconfigured(anyhow!(error).context(
+            "the store refuses the AWS credentials, or they may not read the table's files",
+        )),
+        StorageError::NotFound { .. } if error.blocking_file().is_some() => {
+            CheckError::UnreadableSnapshot(
+                anyhow!(error).context(
+                    "a file is missing; if the table was moved, set storage.path_mappings",
+                ),
+            )
+        }
+        StorageError::NotFound { .. }
+        | StorageError::InvalidUrl { .. }
+        | StorageError::InvalidConfig { .. } => CheckError::Misconfigured(error.into()),
+        _ => CheckError::Unreachable(error.into()),
+    }
+}

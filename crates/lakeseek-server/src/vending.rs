@@ -1,0 +1,65 @@
+//! Obtains vended storage credentials on every node.
+//!
+//! Only the leader polls a table, but every node reads its files. Loading a table installs
+//! credentials that refresh themselves, so later loads only discover new table locations.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::future::try_join;
+
+use crate::NodeContext;
+use crate::indexing::{IndexHandle, open_table_source};
+use crate::reload::record_reload;
+use crate::versions::ListedVersions;
+
+const RELOAD_INTERVAL: Duration = Duration::from_mins(1);
+const RETRY_DELAY: Duration = Duration::from_secs(2);
+
+/// Returns a flag that becomes true once this node has credentials for the table of `index`.
+pub async fn start_vending(
+    context: &Arc<NodeContext>,
+    index: &IndexHandle,
+) -> anyhow::Result<Arc<AtomicBool>> {
+    let config = &context.config;
+    let catalog = index
+        .config
+        .catalog
+        .as_ref()
+        .and_then(|name| config.catalogs.get(name));
+    if !catalog.is_some_and(|catalog| catalog.vends_credentials()) {
+        return Ok(Arc::new(AtomicBool::new(true)));
+    }
+    let serving = open_table_source(config, &index.config, context.storage.clone()).await?;
+    let background =
+        open_table_source(config, &index.config, context.background_storage.clone()).await?;
+    let has_credentials = Arc::new(AtomicBool::new(false));
+    let (flag, mut versions) = (has_credentials.clone(), index.versions.subscribe());
+    let source_name = format!("table:{}", index.config.name);
+    context.background.spawn(async move {
+        loop {
+            let get_generation = |listed: &ListedVersions| {
+                let newest = listed.pending.as_ref().or(listed.active.as_ref());
+                newest.map(|state| state.manifest.generation)
+            };
+            let generation = get_generation(&versions.borrow());
+            let result = try_join(serving.load(), background.load())
+                .await
+                .map_err(Into::into);
+            record_reload(&source_name, &result);
+            flag.fetch_or(result.is_ok(), Ordering::Relaxed);
+            let delay = if result.is_ok() {
+                RELOAD_INTERVAL
+            } else {
+                RETRY_DELAY
+            };
+            // A new generation can mean that the table was created again at another location.
+            let change = versions.wait_for(|listed| get_generation(listed) != generation);
+            if let Ok(Err(_)) = tokio::time::timeout(delay, change).await {
+                return;
+            }
+        }
+    });
+    Ok(has_credentials)
+}

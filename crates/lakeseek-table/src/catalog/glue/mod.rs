@@ -1,0 +1,209 @@
+//! The AWS Glue Data Catalog.
+//!
+//! A table's parameter `metadata_location` names its metadata file. A commit is an `UpdateTable`
+//! call that is conditional on the `VersionId` under which that parameter was read.
+
+mod table_input;
+
+use iceberg::spec::TableMetadata;
+use lakeseek_storage::{ServiceSigner, Storage};
+use reqwest::header::CONTENT_TYPE;
+use reqwest::{Client, Url};
+use serde_json::{Value, json};
+
+use super::http::{build_client, send_signed};
+use super::metadata_files::{commit_metadata_file, write_metadata_file};
+use super::{
+    CatalogError, GlueCatalogConfig, LoadedTable, MetadataCommit, TableName, read_metadata_file,
+};
+use table_input::{build_new_table, build_updated_table};
+
+pub(super) struct GlueCatalog {
+    name: String,
+    catalog_id: Option<String>,
+    endpoint: Url,
+    client: Client,
+    signer: ServiceSigner,
+    storage: Storage,
+}
+
+impl GlueCatalog {
+    pub fn new(
+        name: &str,
+        config: &GlueCatalogConfig,
+        storage: Storage,
+    ) -> Result<Self, CatalogError> {
+        let signer = ServiceSigner::new(&storage, "glue", config.region.as_deref())?;
+        let suffix = if signer.region.starts_with("cn-") {
+            ".cn"
+        } else {
+            ""
+        };
+        let endpoint = (config.endpoint.clone())
+            .or_else(|| std::env::var("AWS_ENDPOINT_URL_GLUE").ok())
+            .or_else(|| std::env::var("AWS_ENDPOINT_URL").ok())
+            .unwrap_or_else(|| format!("https://glue.{}.amazonaws.com{suffix}", signer.region));
+        Ok(Self {
+            name: name.to_owned(),
+            catalog_id: config.catalog_id.clone(),
+            endpoint: Url::parse(&endpoint).map_err(|error| {
+                CatalogError::InvalidConfig(format!("endpoint is not a URL: {error}"))
+            })?,
+            client: build_client()?,
+            signer,
+            storage,
+        })
+    }
+
+    pub async fn load_table(
+        &self,
+        name: TableName<'_>,
+        cached: Option<LoadedTable>,
+    ) -> Result<LoadedTable, CatalogError> {
+        let (_, location) = self.get_table(name).await?;
+        match cached {
+            Some(cached) if cached.metadata_location == location => Ok(cached),
+            _ => read_metadata_file(&self.storage, &location).await,
+        }
+    }
+
+    pub async fn create_namespace(&self, namespace: &str) -> Result<(), CatalogError> {
+        let input = json!({"DatabaseInput": {"Name": namespace}});
+        match self.call_action("CreateDatabase", input).await {
+            Err(error) if has_code(&error, "AlreadyExistsException") => Ok(()),
+            result => result.map(drop),
+        }
+    }
+
+    pub async fn create_table(
+        &self,
+        name: TableName<'_>,
+        metadata: &TableMetadata,
+    ) -> Result<(), CatalogError> {
+        let written = write_metadata_file(&self.storage, metadata, 0).await?;
+        self.register_table(name, &written.metadata_location).await
+    }
+
+    pub async fn register_table(
+        &self,
+        name: TableName<'_>,
+        metadata_location: &str,
+    ) -> Result<(), CatalogError> {
+        let loaded = read_metadata_file(&self.storage, metadata_location).await?;
+        let metadata = serde_json::from_slice(&loaded.metadata)
+            .map_err(|error| CatalogError::from_metadata_error(metadata_location, error))?;
+        let table = build_new_table(name.table, metadata_location, &metadata);
+        let input = json!({"DatabaseName": name.namespace, "TableInput": table});
+        match self.call_action("CreateTable", input).await {
+            Err(error) if has_code(&error, "AlreadyExistsException") => {
+                Err(CatalogError::TableAlreadyExists(name.to_string()))
+            }
+            result => result.map(drop),
+        }
+    }
+
+    pub async fn drop_table(&self, name: TableName<'_>) -> Result<(), CatalogError> {
+        let input = json!({"Name": name.table});
+        self.call_table_action("DeleteTable", name, input)
+            .await
+            .map(drop)
+    }
+
+    pub async fn commit_table(
+        &self,
+        name: TableName<'_>,
+        commit: MetadataCommit<'_>,
+    ) -> Result<Option<LoadedTable>, CatalogError> {
+        let (table, location) = self.get_table(name).await?;
+        if location != commit.base_location {
+            return Ok(None);
+        }
+        let version_id = table["VersionId"].as_str().ok_or_else(|| {
+            CatalogError::InvalidConfig(format!(
+                "Glue returned no VersionId for table {name}, so a commit cannot be conditional"
+            ))
+        })?;
+        let swap_location = |new_location: String| {
+            let input = json!({
+                "TableInput": build_updated_table(&table, &new_location),
+                "VersionId": version_id,
+                // Archived versions count against a quota, which frequent commits would exhaust.
+                "SkipArchive": true,
+            });
+            async move {
+                match self.call_table_action("UpdateTable", name, input).await {
+                    Err(error) if has_code(&error, "ConcurrentModificationException") => Ok(false),
+                    result => result.map(|_| true),
+                }
+            }
+        };
+        commit_metadata_file(&self.storage, commit, swap_location).await
+    }
+
+    /// Returns Glue's description of the table, and the metadata location in it.
+    async fn get_table(&self, name: TableName<'_>) -> Result<(Value, String), CatalogError> {
+        let input = json!({"Name": name.table});
+        let output = self.call_table_action("GetTable", name, input).await?;
+        let get_parameter = |name: &str| output["Table"]["Parameters"][name].as_str();
+        match (
+            get_parameter("table_type"),
+            get_parameter("metadata_location"),
+        ) {
+            (Some(table_type), Some(location)) if table_type.eq_ignore_ascii_case("iceberg") => {
+                Ok((output["Table"].clone(), location.to_owned()))
+            }
+            _ => Err(CatalogError::NotIceberg(name.to_string())),
+        }
+    }
+
+    async fn call_table_action(
+        &self,
+        action: &'static str,
+        name: TableName<'_>,
+        mut input: Value,
+    ) -> Result<Value, CatalogError> {
+        input["DatabaseName"] = name.namespace.into();
+        match self.call_action(action, input).await {
+            Err(error) if has_code(&error, "EntityNotFoundException") => {
+                Err(name.to_not_found_error(&self.name))
+            }
+            result => result,
+        }
+    }
+
+    async fn call_action(
+        &self,
+        action: &'static str,
+        mut input: Value,
+    ) -> Result<Value, CatalogError> {
+        if let Some(catalog_id) = &self.catalog_id {
+            input["CatalogId"] = catalog_id.as_str().into();
+        }
+        let request = (self.client.post(self.endpoint.clone()))
+            .header(CONTENT_TYPE, "application/x-amz-json-1.1")
+            .header("x-amz-target", format!("AWSGlue.{action}"))
+            .body(input.to_string());
+        let response = send_signed(request, &self.signer).await?;
+        let status = response.status();
+        let output: Value = serde_json::from_slice(&response.bytes().await?).unwrap_or_default();
+        if status.is_success() {
+            return Ok(output);
+        }
+        let code = output["__type"]
+            .as_str()
+            .and_then(|code| code.rsplit('#').next());
+        // The further lines of a signature error repeat the request, with its session token.
+        let message = (output["Message"].as_str().or(output["message"].as_str()))
+            .and_then(|message| message.lines().next());
+        Err(CatalogError::Glue {
+            action,
+            status: status.as_u16(),
+            code: code.unwrap_or("UnknownError").to_owned(),
+            message: message.unwrap_or_default().to_owned(),
+        })
+    }
+}
+
+fn has_code(error: &CatalogError, expected: &str) -> bool {
+    matches!(error, CatalogError::Glue { code, .. } if code == expected)
+}

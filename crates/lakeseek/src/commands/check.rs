@@ -1,0 +1,84 @@
+//! `lakeseek check`: runs a node's start-up checks without starting it.
+
+use std::path::PathBuf;
+
+use anyhow::ensure;
+use bytesize::ByteSize;
+use lakeseek_server::Config;
+use lakeseek_server::checks::{check_access_control, check_index_store, check_table};
+use lakeseek_server::config::IndexConfig;
+use lakeseek_storage::Storage;
+use lakeseek_table::TableState;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The cluster's configuration file.
+    #[arg(long, env = "LAKESEEK_CONFIG", value_name = "FILE")]
+    config: PathBuf,
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    run_checks(&Config::load(&arguments.config)?).await
+}
+
+/// Prints one line for each check, and fails if any check does.
+pub(super) async fn run_checks(config: &Config) -> anyhow::Result<()> {
+    let storage = Storage::new(config.storage.clone())?;
+    let mut failure_count = 0;
+    let mut print_result = |subject: &str, result: anyhow::Result<String>| match result {
+        Ok(description) => println!("ok      {subject}: {description}"),
+        Err(error) => {
+            failure_count += 1;
+            println!("FAILED  {subject}: {}", crate::format_error(&error));
+        }
+    };
+    let result = check_access_control(config).await;
+    print_result("access", result.map(|()| describe_access(config)));
+    let result = check_index_store(&storage, &config.index_store).await;
+    let description = format!("{} enforces conditional writes", config.index_store);
+    print_result(
+        "index store",
+        result.map(|()| description).map_err(Into::into),
+    );
+    for index in &config.indexes {
+        let result = check_table(config, index, &storage).await;
+        let result = result.map(|table| describe_table(index, &table));
+        print_result(&format!("index {}", index.name), result.map_err(Into::into));
+    }
+    ensure!(failure_count == 0, "{failure_count} of the checks failed");
+    Ok(())
+}
+
+fn describe_access(config: &Config) -> String {
+    let transport = if config.tls.is_some() {
+        "TLS"
+    } else {
+        "no TLS"
+    };
+    match config.auth.is_enabled() {
+        true => format!("{transport}; lookups need a token"),
+        false => format!("{transport}; no authentication, so nodes listen on loopback only"),
+    }
+}
+
+fn describe_table(index: &IndexConfig, table: &TableState) -> String {
+    let snapshot = table.snapshot.as_ref();
+    let parts = [
+        Some(format!("key {}", index.key_column)),
+        index
+            .order_column
+            .as_ref()
+            .map(|name| format!("order {name}")),
+        Some(format!("Iceberg v{}", table.format_version)),
+        Some(snapshot.map_or("no snapshot yet".into(), |snapshot| {
+            format!("snapshot {}", snapshot.snapshot_id)
+        })),
+        snapshot
+            .and_then(|snapshot| snapshot.total_record_count)
+            .map(|count| format!("{count} rows")),
+        snapshot
+            .and_then(|snapshot| snapshot.total_size_bytes)
+            .map(|bytes| ByteSize(bytes).to_string()),
+    ];
+    Vec::from_iter(parts.into_iter().flatten()).join(", ")
+}

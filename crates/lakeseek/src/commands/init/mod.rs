@@ -1,0 +1,257 @@
+//! `lakeseek init`: inspects a table, and writes a configuration file that has passed the checks.
+
+mod columns;
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, bail, ensure};
+use lakeseek_server::Config;
+use lakeseek_storage::{PathMapping, Storage, StorageConfig};
+use lakeseek_table::catalog::{Catalog, CatalogConfig, CatalogError};
+use lakeseek_table::{TableSource, TableState};
+use serde::Serialize;
+
+use columns::{choose_key_column, choose_order_column};
+
+const CATALOG_NAME: &str = "lake";
+
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  lakeseek init --catalog sqlite:////data/catalog.db --table ravel.history --key-column listener_id
+  lakeseek init --catalog glue --table ravel.history --index-store s3://ravel-index/prod
+  lakeseek init --metadata-location s3://lake/history/metadata/v7.metadata.json")]
+pub struct Arguments {
+    /// A REST catalog's URL, a SQLite or PostgreSQL URI, or the word glue.
+    #[arg(
+        long,
+        value_name = "URI",
+        requires = "table",
+        required_unless_present = "metadata_location"
+    )]
+    catalog: Option<String>,
+    /// The table's name in the catalog.
+    #[arg(long, value_name = "NAMESPACE.TABLE", requires = "catalog")]
+    table: Option<String>,
+    /// The table's metadata file, instead of a catalog.
+    #[arg(long, value_name = "URL", conflicts_with = "catalog")]
+    metadata_location: Option<String>,
+    /// The column to look rows up by [default: the column that the table is bucketed by]
+    #[arg(long, alias = "key", value_name = "COLUMN")]
+    key_column: Option<String>,
+    /// The column for time ranges and paging [default: the table's time column, if unambiguous]
+    #[arg(long, alias = "order", value_name = "COLUMN")]
+    order_column: Option<String>,
+    /// The index's name [default: the table's]
+    #[arg(long)]
+    name: Option<String>,
+    /// Where to keep the index [default: the directory lakeseek-index beside the output file]
+    #[arg(long, value_name = "URL")]
+    index_store: Option<String>,
+    /// A further catalog setting, such as warehouse=lake or vended_credentials=true. Can be repeated.
+    #[arg(long = "catalog-option", value_name = "KEY=VALUE", requires = "catalog", value_parser = parse_pair)]
+    catalog_options: Vec<(String, String)>,
+    /// The URL of an S3-compatible store [default: AWS]
+    #[arg(long, value_name = "URL")]
+    endpoint: Option<String>,
+    /// The store's region [default: $AWS_REGION]
+    #[arg(long)]
+    region: Option<String>,
+    /// Replaces a URL prefix of a table that was moved. Can be repeated.
+    #[arg(long = "path-mapping", value_name = "FROM=TO", value_parser = parse_pair)]
+    path_mappings: Vec<(String, String)>,
+    /// The file to write.
+    #[arg(long, short, value_name = "FILE", default_value = "lakeseek.toml")]
+    output: PathBuf,
+    /// Replace the output file if it exists.
+    #[arg(long)]
+    force: bool,
+}
+
+#[derive(Serialize)]
+struct ConfigFile {
+    index_store: String,
+    #[serde(skip_serializing_if = "is_default")]
+    storage: StorageConfig,
+    catalogs: Option<Catalogs>,
+    indexes: [IndexSection; 1],
+}
+
+#[derive(Serialize)]
+struct Catalogs {
+    lake: CatalogConfig,
+}
+
+#[derive(Serialize)]
+struct IndexSection {
+    name: String,
+    catalog: Option<&'static str>,
+    table: Option<String>,
+    metadata_location: Option<String>,
+    key_column: String,
+    order_column: Option<String>,
+}
+
+fn is_default(config: &StorageConfig) -> bool {
+    *config == StorageConfig::default()
+}
+
+fn parse_pair(text: &str) -> Result<(String, String), &'static str> {
+    let (left, right) = text.split_once('=').ok_or("expected an equals sign")?;
+    Ok((left.into(), right.into()))
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let path = arguments.output.display();
+    ensure!(
+        arguments.force || !arguments.output.exists(),
+        "{path} exists; pass --force to replace it, or another --output"
+    );
+    let file = inspect_table(&arguments).await?;
+    let text = toml::to_string(&file)?;
+    super::check::run_checks(&Config::parse(&text)?).await?;
+    write_private_file(&arguments.output, &text).with_context(|| format!("cannot write {path}"))?;
+    let [index] = &file.indexes;
+    println!("\nWrote {path}.");
+    if index.order_column.is_none() {
+        println!("It has no order_column, which time ranges and paging need.");
+    }
+    if arguments.index_store.is_none() {
+        println!("Its index_store is local; nodes on several machines need an s3:// URL there.");
+    }
+    println!(
+        "\nNext:\n  lakeseek serve --config {path}\n  lakeseek get {} KEY",
+        index.name
+    );
+    Ok(())
+}
+
+async fn inspect_table(arguments: &Arguments) -> anyhow::Result<ConfigFile> {
+    let storage_config = StorageConfig {
+        endpoint: arguments.endpoint.clone(),
+        region: arguments.region.clone(),
+        path_mappings: (arguments.path_mappings.iter())
+            .map(|(from, to)| {
+                Ok(PathMapping {
+                    from: from.clone(),
+                    to: resolve_url(to)?,
+                })
+            })
+            .collect::<anyhow::Result<_>>()?,
+        ..StorageConfig::default()
+    };
+    let mut catalog = (arguments.catalog.as_ref())
+        .map(|uri| build_catalog_config(uri, &arguments.catalog_options))
+        .transpose()?;
+    let table = load_table(
+        arguments,
+        catalog.as_mut(),
+        Storage::new(storage_config.clone())?,
+    )
+    .await?;
+    let key_column = match &arguments.key_column {
+        Some(name) => name.clone(),
+        None => choose_key_column(&table)?,
+    };
+    let default_store = arguments.output.with_file_name("lakeseek-index");
+    Ok(ConfigFile {
+        index_store: resolve_url(
+            arguments
+                .index_store
+                .as_deref()
+                .unwrap_or(&default_store.to_string_lossy()),
+        )?,
+        storage: storage_config,
+        indexes: [IndexSection {
+            name: arguments
+                .name
+                .clone()
+                .unwrap_or_else(|| derive_index_name(arguments, &table)),
+            catalog: catalog.as_ref().map(|_| CATALOG_NAME),
+            table: arguments.table.clone(),
+            metadata_location: catalog.is_none().then(|| table.metadata_location.clone()),
+            order_column: arguments
+                .order_column
+                .clone()
+                .or_else(|| choose_order_column(&table, &key_column)),
+            key_column,
+        }],
+        catalogs: catalog.map(|lake| Catalogs { lake }),
+    })
+}
+
+/// Sets a SQL catalog's `name` to the one that the table is registered under, unless it is set.
+async fn load_table(
+    arguments: &Arguments,
+    catalog: Option<&mut CatalogConfig>,
+    storage: Storage,
+) -> anyhow::Result<Arc<TableState>> {
+    let source = match (
+        catalog.zip(arguments.table.as_ref()),
+        &arguments.metadata_location,
+    ) {
+        (Some((config, table)), _) => {
+            let mut catalog = Catalog::connect(CATALOG_NAME, config, storage.clone()).await?;
+            if let CatalogConfig::Sql(sql) = config
+                && sql.name.is_none()
+                && let Err(CatalogError::CatalogNameMismatch { actual, .. }) =
+                    catalog.load_table(table).await
+            {
+                sql.name = Some(actual);
+                catalog = Catalog::connect(CATALOG_NAME, config, storage).await?;
+            }
+            TableSource::from_catalog(catalog, table, None)
+        }
+        (None, Some(location)) => {
+            TableSource::from_metadata_file(storage, resolve_url(location)?, None)
+        }
+        (None, None) => bail!("pass --catalog and --table, or --metadata-location"),
+    };
+    Ok(source.load().await?)
+}
+
+fn build_catalog_config(uri: &str, options: &[(String, String)]) -> anyhow::Result<CatalogConfig> {
+    let mut section = serde_json::to_value(match uri {
+        "glue" => CatalogConfig::Glue(Default::default()),
+        _ if Path::new(uri).is_file() => {
+            CatalogConfig::from_uri(format!("sqlite:///{}", std::path::absolute(uri)?.display()))
+        }
+        _ => CatalogConfig::from_uri(uri),
+    })?;
+    for (key, value) in options {
+        section[key] = value
+            .parse::<bool>()
+            .map_or_else(|_| value.as_str().into(), Into::into);
+    }
+    serde_json::from_value(section).context("invalid --catalog-option")
+}
+
+/// Returns the table's name, or else that of the directory above its `metadata` directory.
+fn derive_index_name(arguments: &Arguments, table: &TableState) -> String {
+    let name = match &arguments.table {
+        Some(name) => name.rsplit('.').next(),
+        None => table.metadata_location.rsplit('/').nth(2),
+    };
+    (name.filter(|name| !name.is_empty()).unwrap_or("table")).replace(
+        |character: char| !character.is_ascii_alphanumeric() && character != '-',
+        "_",
+    )
+}
+
+/// Turns a local path into an absolute URL, so that the file works from any directory.
+fn resolve_url(text: &str) -> std::io::Result<String> {
+    if text.contains("://") || text.starts_with("file:") {
+        return Ok(text.into());
+    }
+    Ok(format!("file://{}", std::path::absolute(text)?.display()))
+}
+
+/// Only the owner may read the file, because a catalog's settings can include a password.
+fn write_private_file(path: &Path, text: &str) -> anyhow::Result<()> {
+    let path = std::path::absolute(path)?;
+    let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(&path))?;
+    file.write_all(text.as_bytes())?;
+    file.persist(path)?;
+    Ok(())
+}
