@@ -18,7 +18,7 @@ use super::response::{HttpResponse, build_answer};
 use crate::auth::Caller;
 use crate::config::Limits;
 use crate::lookup::{Answer, ErrorCode, Format, LookupError, Operation, Query};
-use crate::redaction::redact_serde_message;
+use crate::redaction::{redact_serde_message, redact_urls};
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -88,7 +88,7 @@ pub(super) async fn handle_lookup(
                 true => Err(error
                     .code
                     .with_message("the lookup cannot be answered now; retry")),
-                false => Err(error),
+                false => Err(error.code.with_message(redact_urls(&error.message))),
             }
         }
         Err(error) => Err(error),

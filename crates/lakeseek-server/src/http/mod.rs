@@ -2,7 +2,9 @@
 
 mod listener;
 mod lookups;
+mod metrics;
 mod openapi;
+mod page;
 mod response;
 mod status;
 mod tls;
@@ -64,6 +66,7 @@ enum Route<'a> {
     Health,
     Ready,
     Metrics,
+    Page(page::Asset),
     OpenApi,
 }
 
@@ -77,7 +80,7 @@ impl<'a> Route<'a> {
                 "/ready" => Self::Ready,
                 "/metrics" => Self::Metrics,
                 "/openapi.json" => Self::OpenApi,
-                _ => return None,
+                _ => Self::Page(page::Asset::find(path)?),
             });
         };
         let Some((index, action)) = suffix.split_once('/') else {
@@ -160,6 +163,7 @@ impl Api {
                 }
                 Ok(response::build_json(&topology))
             }
+            Route::Page(asset) => Ok(asset.to_response()),
             Route::OpenApi => Ok(response::build_json(&*openapi::DOCUMENT)),
             Route::Health => Ok(response::build_health(self.context.cluster.node().id)),
             Route::Ready => match status::check_readiness(self).await {
@@ -171,7 +175,7 @@ impl Api {
                 if !self.context.config.auth.public_metrics {
                     require_permission(caller?.can_monitor, "read metrics")?;
                 }
-                Ok(response::build_text(status::render_metrics(self)))
+                Ok(response::build_text(metrics::render_metrics(self)))
             }
         }
     }

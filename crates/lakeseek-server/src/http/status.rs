@@ -3,14 +3,13 @@
 //! A status shows a snapshot under the same rule as a lookup, so it never runs ahead of answers.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use lakeseek_types::NodeInfo;
 use lakeseek_types::wire::{ClusterStatus, ColumnInfo, IndexRouting, IndexStatus, Topology};
-use prometheus::{GaugeVec, TextEncoder, register_gauge_vec};
 
 use super::Api;
 use crate::auth::Caller;
@@ -20,15 +19,6 @@ use crate::replica::Prober;
 use crate::versions::{VersionManifest, VersionState};
 
 const VERSION_TIMEOUT: Duration = Duration::from_secs(2);
-
-static LAG: LazyLock<GaugeVec> = LazyLock::new(|| {
-    register_gauge_vec!(
-        "lakeseek_lag_seconds",
-        "Upper bound on the age of the oldest commit that answers may not reflect",
-        &["index"]
-    )
-    .expect("the metric name is unique")
-});
 
 async fn load_active_state(service: &IndexService) -> Result<Arc<VersionState>, LookupError> {
     let result = tokio::time::timeout(VERSION_TIMEOUT, service.load_active_state()).await;
@@ -203,16 +193,4 @@ fn build_routing(
             .map(|replicas| replicas.to_vec())
             .collect(),
     })
-}
-
-pub(super) fn render_metrics(api: &Api) -> String {
-    for (name, service) in &api.indexes {
-        if let Some(version) = service.head.get_latest().and_then(|head| head.active) {
-            let lag = Duration::from_millis(service.head.get_freshness(version).lag_ms);
-            LAG.with_label_values(&[name]).set(lag.as_secs_f64());
-        }
-    }
-    TextEncoder
-        .encode_to_string(&prometheus::gather())
-        .expect("registered metrics are valid")
 }

@@ -1,0 +1,101 @@
+//! The `/metrics` endpoint, and the gauges that are computed when it is scraped.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use prometheus::{GaugeVec, TextEncoder, register_gauge_vec};
+
+use super::Api;
+use crate::indexing::IndexingStatus;
+use crate::lookup::IndexService;
+
+/// Locked during a scrape, which removes and recreates series.
+static GAUGES: LazyLock<Mutex<IndexGauges>> =
+    LazyLock::new(|| Mutex::new(IndexGauges::register().expect("the metric names are unique")));
+
+struct IndexGauges {
+    ready: GaugeVec,
+    lag: GaugeVec,
+    stale: GaugeVec,
+    blocked: GaugeVec,
+    snapshot_retention: GaugeVec,
+    remaining_bytes: GaugeVec,
+}
+
+impl IndexGauges {
+    fn register() -> prometheus::Result<Self> {
+        register_gauge_vec!("lakeseek_build_info", "The node's version", &["version"])?
+            .with_label_values(&[env!("CARGO_PKG_VERSION")])
+            .set(1.0);
+        let register = |name: &str, help: &str| register_gauge_vec!(name, help, &["index"]);
+        Ok(Self {
+            ready: register(
+                "lakeseek_index_ready",
+                "1 once the index has a version and this node has loaded its shards",
+            )?,
+            lag: register(
+                "lakeseek_lag_seconds",
+                "Upper bound on the age of the oldest commit that answers may not reflect",
+            )?,
+            stale: register("lakeseek_index_stale", "1 while answers are marked stale")?,
+            blocked: register_gauge_vec!(
+                "lakeseek_index_blocked",
+                "1 while the table's current snapshot is not being indexed",
+                &["index", "reason"]
+            )?,
+            snapshot_retention: register(
+                "lakeseek_snapshot_retention_seconds",
+                "The age at which the table's settings let snapshots expire",
+            )?,
+            remaining_bytes: register(
+                "lakeseek_indexing_remaining_bytes",
+                "Table bytes that a backfill or a large commit has yet to index",
+            )?,
+        })
+    }
+
+    fn record_index(&self, name: &str, service: &IndexService, stale_after: Duration) {
+        let set_value = |gauge: &GaugeVec, value: f64| gauge.with_label_values(&[name]).set(value);
+        let version = service.head.get_latest().and_then(|head| head.active);
+        set_value(
+            &self.ready,
+            (version.is_some() && service.prober.is_loaded()).into(),
+        );
+        if let Some(freshness) = version.map(|version| service.head.get_freshness(version)) {
+            let lag = Duration::from_millis(freshness.lag_ms);
+            set_value(&self.lag, lag.as_secs_f64());
+            set_value(
+                &self.stale,
+                (lag > stale_after || freshness.stale_reason.is_some()).into(),
+            );
+        }
+        let status = IndexingStatus::from_head(&service.head);
+        let reason = status
+            .blocked
+            .as_ref()
+            .map(|blocked| blocked.reason.as_str());
+        (self
+            .blocked
+            .with_label_values(&[name, reason.unwrap_or_default()]))
+        .set(reason.is_some().into());
+        if let Some(seconds) = status.snapshot_retention_seconds {
+            set_value(&self.snapshot_retention, seconds as f64);
+        }
+        let remaining_bytes = (status.progress).map_or(0, |progress| {
+            progress
+                .total_bytes
+                .saturating_sub(progress.completed_bytes)
+        });
+        set_value(&self.remaining_bytes, remaining_bytes as f64);
+    }
+}
+
+pub(super) fn render_metrics(api: &Api) -> String {
+    let gauges = GAUGES.lock();
+    gauges.blocked.reset();
+    for (name, service) in &api.indexes {
+        gauges.record_index(name, service, api.context.config.stale_after);
+    }
+    (TextEncoder.encode_to_string(&prometheus::gather())).expect("registered metrics are valid")
+}

@@ -1,0 +1,55 @@
+// API calls, element construction and formatting. Strings only ever become text nodes.
+
+/** The token stays in its input field, and is never stored or put in a URL. */
+export async function callApi(path, body) {
+  const token = document.getElementById("token").value.trim();
+  const response = await fetch(path, {
+    method: body ? "POST" : "GET",
+    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    body: body && JSON.stringify(body),
+    signal: AbortSignal.timeout(60_000),
+  });
+  if (!response.ok) {
+    const { error } = await response.json().catch(() => ({}));
+    const message = error ? `${error.code}: ${error.message}` : `HTTP status ${response.status}`;
+    throw Object.assign(new Error(message), { status: response.status });
+  }
+  return response;
+}
+
+export function createElement(tag, properties, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children);
+  return element;
+}
+
+export function createTable(headings, rows) {
+  const createRow = (tag, cells) =>
+    createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
+  return createElement(
+    "table",
+    {},
+    createElement("thead", {}, createRow("th", headings)),
+    createElement("tbody", {}, ...rows.map((cells) => createRow("td", cells))),
+  );
+}
+
+export function setContent(id, ...children) {
+  document.getElementById(id).replaceChildren(...children);
+}
+
+export function formatBytes(bytes) {
+  const exponent = Math.min(5, Math.floor(Math.log2(Math.max(bytes, 1)) / 10));
+  const unit = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"][exponent];
+  return `${(bytes / 1024 ** exponent).toFixed(exponent ? 1 : 0)} ${unit}`;
+}
+
+export function formatDuration(milliseconds) {
+  const units = [["h", 3_600_000], ["min", 60_000], ["s", 1000]];
+  const [unit, length] = units.find(([, length]) => milliseconds >= length) ?? ["ms", 1];
+  return `${Number((milliseconds / length).toFixed(1))} ${unit}`;
+}
+
+export function formatCount(count, noun) {
+  return `${count.toLocaleString("en")} ${noun}${count === 1 ? "" : "s"}`;
+}

@@ -1,0 +1,187 @@
+// Polls the cluster's status and this node's latency histogram.
+
+import {
+  callApi,
+  createElement,
+  createTable,
+  formatBytes,
+  formatCount,
+  formatDuration,
+  setContent,
+} from "./common.js";
+
+const POLL_INTERVAL_MS = 2000;
+const LATENCY_WINDOW_MS = 60_000;
+const BUCKET_PATTERN = /^lakeseek_lookup_duration_seconds_bucket\{.*le="([^"]+)"\} (\S+)$/gm;
+
+let latencySamples = [];
+
+function describeState(index) {
+  if (index.blocked) return ["error", "blocked"];
+  if (!index.ready) return ["warning", index.progress ? "building" : "not ready"];
+  return index.stale ? ["warning", `stale (${index.stale_reason})`] : ["good", "fresh"];
+}
+
+function listIndexCells(index) {
+  const [className, state] = describeState(index);
+  const { segments } = index;
+  const details = [
+    index.snapshot_id ?? "none",
+    formatDuration(index.lag_ms),
+    `${formatCount(index.file_count, "file")}, ${formatBytes(index.table_bytes)}`,
+    `${segments.local_shard_count} of ${index.shard_count}`,
+    `${segments.segment_count} (${formatBytes(segments.segment_bytes)})`,
+    segments.max_segments_per_shard,
+  ];
+  const stateElement = createElement("strong", { className }, state);
+  return [index.name, stateElement, ...details.map((text) => (index.ready ? text : "–"))];
+}
+
+function* createIndexNotes({ name, blocked, progress }) {
+  if (blocked) {
+    yield createElement("p", { className: "error" }, `${name}: ${blocked.reason}: ${blocked.message}`);
+  }
+  if (progress) {
+    const { completed_bytes: value, total_bytes: max } = progress;
+    const seconds = progress.estimated_remaining_seconds;
+    yield createElement(
+      "p",
+      {},
+      createElement("progress", { value, max, ariaLabel: `Indexing of ${name}` }),
+      ` ${name}: indexed ${formatBytes(value)} of ${formatBytes(max)}`,
+      seconds === null ? "" : `, about ${formatDuration(seconds * 1000)} left`,
+    );
+  }
+}
+
+function renderIndexes(indexes) {
+  const headings = ["Index", "State", "Snapshot", "Lag", "Table"];
+  headings.push("Shards here", "Segments here", "Most per shard");
+  const notes = indexes.flatMap((index) => [...createIndexNotes(index)]);
+  setContent("indexes", createTable(headings, indexes.map(listIndexCells)), ...notes);
+
+  const select = document.querySelector("select[name=index]");
+  const names = indexes.map((index) => index.name);
+  if (names.join() !== [...select.options].map((option) => option.value).join()) {
+    select.replaceChildren(...names.map((name) => new Option(name)));
+  }
+}
+
+function renderNodes(status) {
+  const rows = status.nodes.map(({ id, url, zone, roles }) => [
+    id === status.node_id ? `${url} (this node)` : url,
+    zone || "–",
+    [roles.serve && "serve", roles.index && "index", id === status.leader_id && "leader"]
+      .filter(Boolean)
+      .join(", "),
+  ]);
+  const warning = status.leader_id === null ? "No node leads, so commits are not indexed." : "";
+  const warningElement = createElement("p", { className: "warning" }, warning);
+  setContent("nodes", createTable(["Address", "Zone", "Roles"], rows), warningElement);
+}
+
+/** Returns the cumulative lookup count by upper bound in milliseconds, over all indexes. */
+function parseBuckets(metrics) {
+  const buckets = new Map();
+  for (const [, bound, count] of metrics.matchAll(BUCKET_PATTERN)) {
+    const boundMs = bound === "+Inf" ? Infinity : bound * 1000;
+    buckets.set(boundMs, (buckets.get(boundMs) ?? 0) + Number(count));
+  }
+  return buckets;
+}
+
+/** Shows the lookups of the last minute or, if there were none, all since the node started. */
+function renderLatency(totals) {
+  const now = performance.now();
+  latencySamples = latencySamples.filter((sample) => now - sample.time <= LATENCY_WINDOW_MS);
+  latencySamples.push({ time: now, totals });
+  const [oldest] = latencySamples;
+  const recent = [...totals].map(([bound, count]) => [bound, count - (oldest.totals.get(bound) ?? 0)]);
+  const [buckets, period] =
+    recent.at(-1)?.[1] > 0
+      ? [recent, `in the last ${formatDuration(now - oldest.time)}`]
+      : [[...totals], "since the node started"];
+  const total = buckets.at(-1)?.[1];
+  if (!total) {
+    setContent("latency", createElement("p", { className: "muted" }, "No lookups yet."));
+    return;
+  }
+  const percentiles = [50, 99].map((percentile) => {
+    const [bound] = buckets.find(([, count]) => count >= (total * percentile) / 100);
+    return bound === Infinity
+      ? `p${percentile} > ${formatDuration(buckets.at(-2)[0])}`
+      : `p${percentile} ≤ ${formatDuration(bound)}`;
+  });
+  const summary = `${formatCount(total, "lookup")} ${period}: ${percentiles.join(", ")}`;
+  const caption = createElement("small", { className: "muted" }, "Upper bounds in milliseconds");
+  setContent("latency", createElement("p", {}, summary), createHistogram(buckets), caption);
+}
+
+function createHistogram(buckets) {
+  const counts = buckets.map(([, count], index) => count - (buckets[index - 1]?.[1] ?? 0));
+  const columns = buckets.map(([bound], index) => {
+    const bar = createElement("div", { className: "bar" });
+    bar.style.height = `${(100 * counts[index]) / Math.max(...counts)}%`;
+    const label = bound.toLocaleString("en", { notation: "compact" });
+    return createElement("div", { title: formatCount(counts[index], "lookup") }, bar, label);
+  });
+  return createElement("div", { className: "histogram" }, ...columns);
+}
+
+/** A token that is limited to one key may not read the status, but can still look its key up. */
+async function fetchStatus() {
+  try {
+    return await (await callApi("v1/status")).json();
+  } catch (error) {
+    const select = document.querySelector("select[name=index]");
+    if (error.status === 403 && !select.length) {
+      const { indexes } = await (await callApi("v1/topology")).json();
+      select.append(...Object.keys(indexes).map((name) => new Option(name)));
+    }
+    throw error;
+  }
+}
+
+async function refreshStatus() {
+  let message = "";
+  try {
+    const status = await fetchStatus();
+    // Replacing the tables would discard text that the user has selected in them.
+    const selection = getSelection();
+    if (selection.isCollapsed || !selection.anchorNode.parentElement.closest("#indexes, #nodes")) {
+      renderIndexes(status.indexes);
+      renderNodes(status);
+    }
+  } catch (error) {
+    const lacksToken = error.status === 401 && !document.getElementById("token").value;
+    message = lacksToken ? "Enter a token to see the status." : `No status: ${error.message}`;
+  }
+  setContent("status-error", message);
+  for (const id of ["indexes", "nodes"]) {
+    document.getElementById(id).classList.toggle("outdated", message !== "");
+  }
+}
+
+async function refreshLatency() {
+  try {
+    renderLatency(parseBuckets(await (await callApi("metrics")).text()));
+  } catch (error) {
+    const message = error.status < 500 ? "Needs a token with monitor = true." : error.message;
+    setContent("latency", createElement("p", { className: "muted" }, message));
+  }
+}
+
+function refreshPage() {
+  return Promise.all([refreshStatus(), refreshLatency()]);
+}
+
+async function pollStatus() {
+  if (!document.hidden) await refreshPage();
+  setTimeout(pollStatus, POLL_INTERVAL_MS);
+}
+
+document.getElementById("token-form").addEventListener("submit", (event) => {
+  event.preventDefault();
+  refreshPage();
+});
+pollStatus();
