@@ -13,7 +13,7 @@ import trustme
 from harness.cluster import Cluster
 from harness.issuer import KEY_GENERATORS, Issuer, sign_token
 from harness.lake import HISTORY_INDEX, Lake, generate_history
-from harness.processes import run_command, wait_until
+from harness.processes import get_startup_error, run_command, wait_until
 
 ROWS = "/v1/indexes/history/rows"
 SUMMARY = "/v1/indexes/history/summary"
@@ -40,15 +40,6 @@ def create_config(directory):
 def assert_refused(response, status, code):
     assert (response.status_code, response.json()["error"]["code"]) == (status, code), response.text
     assert list(response.json()) == ["error"]
-
-
-def get_startup_error(directory, config, *arguments):
-    path = directory / "invalid.toml"
-    path.write_text(config if isinstance(config, str) else tomli_w.dumps(config))
-    arguments = arguments or ["--listen", "127.0.0.1:0"]
-    result = run_command("serve", "--config", path, *arguments, check=False, timeout_seconds=120)
-    assert result.returncode == 1
-    return result.stderr
 
 
 @pytest.fixture
@@ -83,6 +74,7 @@ def node(tmp_path_factory, issuer):
 def test_each_endpoint_requires_its_permission(node, issuer):
     tokens = [None, "wrong-0123456789abcdef", HISTORY_TOKEN, MONITOR_TOKEN, issuer.create_token()]
     expected = {
+        "/": [200, 200, 200, 200, 200],
         "/health": [200, 200, 200, 200, 200],
         "/ready": [200, 200, 200, 200, 200],
         "/metrics": [401, 401, 403, 200, 403],

@@ -6,6 +6,8 @@ import subprocess
 import time
 from pathlib import Path
 
+import tomli_w
+
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("LAKESEEK_BINARY", REPOSITORY / "target/debug/lakeseek"))
 FIXTURES = Path(os.environ.get("LAKESEEK_FIXTURES", REPOSITORY.parent / "shared/fixtures"))
@@ -37,6 +39,16 @@ def run_command(*arguments, check=True, timeout_seconds=600):
     result = subprocess.run(command, capture_output=True, text=True, timeout=timeout_seconds)
     assert not check or result.returncode == 0, result.stderr
     return result
+
+
+def get_startup_error(directory, config, *arguments):
+    """Return the message of a node that must refuse to start with `config`."""
+    path = directory / "invalid.toml"
+    path.write_text(config if isinstance(config, str) else tomli_w.dumps(config))
+    arguments = arguments or ["--listen", "127.0.0.1:0"]
+    result = run_command("serve", "--config", path, *arguments, check=False, timeout_seconds=120)
+    assert result.returncode == 1
+    return result.stderr
 
 
 class ServerProcess:

@@ -1,0 +1,108 @@
+# Prometheus alert rules. Each lakeseek cluster is one `job`.
+groups:
+  - name: lakeseek
+    rules:
+      - alert: LakeseekNodeDown
+        expr: up{job=~".*lakeseek.*"} == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot be scraped."
+          runbook: docs/operations.md#lakeseeknodedown
+      - alert: LakeseekIndexNotReady
+        expr: >-
+          max by (job, index) (lakeseek_index_ready) == 0
+          unless max by (job, index) (lakeseek_indexing_remaining_bytes) > 0
+        for: 10m
+        labels: { severity: critical }
+        annotations:
+          summary: "No node can serve index {{ $labels.index }}, and no backfill is running."
+          runbook: docs/operations.md#lakeseekindexnotready
+      - alert: LakeseekLookupsRefused
+        expr: >-
+          sum by (job, index) (rate(lakeseek_lookups_total{outcome=~"not_ready|.*_unavailable|data_mismatch|overloaded|timeout"}[5m]))
+          / sum by (job, index) (rate(lakeseek_lookups_total[5m])) > 0.01
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the lookups on {{ $labels.index }} are refused."
+          runbook: docs/operations.md#lakeseeklookupsrefused
+      - alert: LakeseekLatencyHigh
+        expr: >-
+          histogram_quantile(0.99, sum by (job, index, le) (rate(lakeseek_lookup_duration_seconds_bucket[5m]))) > 0.1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "The p99 of {{ $labels.index }} is {{ $value | humanizeDuration }}."
+          runbook: docs/operations.md#lakeseeklatencyhigh
+      - alert: LakeseekNoLeader
+        expr: >-
+          count by (job) (lakeseek_build_info)
+          unless count by (job) (lakeseek_cluster_is_leader == 1)
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "No node leads, so commits are not indexed."
+          runbook: docs/operations.md#lakeseeknoleader
+      - alert: LakeseekIndexBlocked
+        expr: max by (job, index, reason) (lakeseek_index_blocked) == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "Indexing of {{ $labels.index }} is blocked: {{ $labels.reason }}."
+          runbook: docs/operations.md#lakeseekindexblocked
+      - alert: LakeseekLagHigh
+        expr: max by (job, index) (lakeseek_lag_seconds) > 180
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Answers of {{ $labels.index }} may be {{ $value | humanizeDuration }} old."
+          runbook: docs/operations.md#lakeseeklaghigh
+      # A new leader learns the retention only from the catalog, so an outage needs the last value.
+      - alert: LakeseekLagNearSnapshotRetention
+        expr: >-
+          max by (job, index) (lakeseek_lag_seconds)
+          / (min by (job, index) (lakeseek_snapshot_retention_seconds)
+          or min by (job, index) (last_over_time(lakeseek_snapshot_retention_seconds[7d]))) > 0.5
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The lag of {{ $labels.index }} is {{ $value | humanizePercentage }} of its table's snapshot retention."
+          runbook: docs/operations.md#lakeseeklagnearsnapshotretention
+      - alert: LakeseekShardsLagging
+        expr: lakeseek_lagging_shards > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} lacks the active version of {{ $value }} shards of {{ $labels.index }}."
+          runbook: docs/operations.md#lakeseekshardslagging
+      - alert: LakeseekStorageFailing
+        expr: >-
+          sum by (job) (rate(lakeseek_storage_failures_total[5m]))
+          / sum by (job) (rate(lakeseek_storage_requests_total[5m])) > 0.02
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of the reads from object storage fail."
+          runbook: docs/operations.md#lakeseekstoragefailing
+      - alert: LakeseekReloadFailing
+        expr: lakeseek_reload_failing == 1
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot reload {{ $labels.source }}."
+          runbook: docs/operations.md#lakeseekreloadfailing
+      - alert: LakeseekVendedCredentialsFailing
+        expr: lakeseek_vended_credentials_failing == 1
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot refresh the credentials of {{ $labels.table }}."
+          runbook: docs/operations.md#lakeseekvendedcredentialsfailing
+      - alert: LakeseekCertificateExpiring
+        expr: lakeseek_tls_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+          runbook: docs/operations.md#lakeseekcertificateexpiring

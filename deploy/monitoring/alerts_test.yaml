@@ -1,0 +1,23 @@
+# Run with `promtool test rules`.
+rule_files: [alerts.yaml]
+tests:
+  - name: a leader is lost during a catalog outage, and the retention is no longer reported
+    interval: 1m
+    input_series:
+      - { series: 'lakeseek_build_info{job="a"}', values: 1x60 }
+      - { series: 'lakeseek_cluster_is_leader{job="a"}', values: 1 1 0x58 }
+      - { series: 'lakeseek_lag_seconds{job="a", index="history"}', values: 0+60x60 }
+      - series: 'lakeseek_snapshot_retention_seconds{job="a", index="history"}'
+        values: 3600 3600 stale
+    promql_expr_test:
+      - { expr: ALERTS, eval_time: 1m, exp_samples: [] }
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples:
+          - { labels: '{alertname="LakeseekNoLeader"}', value: 1 }
+          - { labels: '{alertname="LakeseekLagHigh"}', value: 1 }
+      - expr: count by (alertname) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 35m
+        exp_samples:
+          - { labels: '{alertname="LakeseekNoLeader"}', value: 1 }
+          - { labels: '{alertname="LakeseekLagNearSnapshotRetention"}', value: 1 }

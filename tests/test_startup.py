@@ -1,0 +1,129 @@
+"""`lakeseek init`, `lakeseek check` and a node's start-up checks."""
+
+import socket
+import tomllib
+
+import pytest
+from harness.gateways import forward_request
+from harness.lake import assert_table_is_served, generate_history
+from harness.mock_server import MockServer
+from harness.processes import get_startup_error, run_command, wait_until
+from pyiceberg.catalog import load_catalog
+from pyiceberg.transforms import BucketTransform
+
+
+@pytest.fixture
+def table(lake):
+    table = lake.create_table()
+    table.append(generate_history(1))
+    return table
+
+
+def test_init_infers_the_settings_that_serve_a_table(start_cluster, emulator, table, tmp_path):
+    with table.update_spec() as update:
+        update.add_field("listener_id", BucketTransform(4))
+    uri = f"sqlite:///{tmp_path}/other.db"
+    catalog = load_catalog("production", type="sql", uri=uri, **{"s3.endpoint": emulator.url})
+    catalog.create_namespace("ravel")
+    catalog.register_table("ravel.history", table.metadata_location)
+    path = tmp_path / "lakeseek.toml"
+    arguments = [
+        "--catalog",
+        uri,
+        "--table",
+        "ravel.history",
+        "--endpoint",
+        emulator.url,
+        "-o",
+        path,
+    ]
+    assert "2000 rows" in run_command("init", *arguments).stdout
+    assert path.stat().st_mode & 0o777 == 0o600
+    assert_table_is_served(start_cluster(tomllib.loads(path.read_text())).nodes, table)
+    assert "--force" in run_command("init", *arguments, check=False).stderr
+    run_command("init", *arguments, "--force")
+
+
+def test_init_writes_nothing_until_the_checks_pass(emulator, table, tmp_path):
+    path = tmp_path / "lakeseek.toml"
+    arguments = [
+        "init",
+        "--metadata-location",
+        table.metadata_location,
+        "--endpoint",
+        emulator.url,
+        "-o",
+        path,
+    ]
+    assert "listener_id (long), track_id (string)" in run_command(*arguments, check=False).stderr
+    result = run_command(*arguments, "--key-column", "listener", check=False)
+    assert result.returncode == 1 and 'nearest names are ["listener_id"' in result.stdout
+    assert not path.exists()
+    run_command(*arguments, "--key-column", "listener_id", "--index-store", "s3://index/store")
+    assert "ok      index history" in run_command("check", "--config", path).stdout
+
+
+def test_first_start_names_what_is_wrong(emulator, lake, table, tmp_path):
+    config = lake.build_config()
+    cases = [
+        (lake.build_config(key_column="listner_id"), 'nearest names are ["listener_id"'),
+        (lake.build_config(order_column="PlayedAt"), 'nearest names are ["played_at"'),
+        (lake.build_config(table="ravel.plays"), "ravel.plays does not exist"),
+        (lake.build_config(branch="audit"), 'no branch or tag named "audit"'),
+        (config | {"index_store": "s3://missing/store"}, "bucket of index_store does not exist"),
+        (config | {"index_store": "gs://index/store"}, 'scheme "gs"'),
+    ]
+    for invalid_config, expected in cases:
+        assert expected in get_startup_error(tmp_path, invalid_config)
+    emulator.add_fault({"type": "error", "status": 403}, suffix=".parquet")
+    assert "may not read the table's files" in get_startup_error(tmp_path, config)
+    emulator.send_control("PUT", "credentials", {"other": "other"})
+    assert "refuses the AWS credentials" in get_startup_error(tmp_path, config)
+
+
+@pytest.mark.parametrize("header", ["If-Match", "If-None-Match"])
+def test_store_that_ignores_a_condition_is_refused(emulator, lake, table, tmp_path, header):
+    with MockServer(
+        lambda request: forward_request(request, emulator.url, [header.lower()])
+    ) as store:
+        config = lake.build_config() | {"storage": {"endpoint": store.url}}
+        assert f"ignores {header};" in get_startup_error(tmp_path, config)
+
+
+def test_store_without_conditional_writes_is_refused(emulator, lake, table, tmp_path):
+    emulator.add_fault({"type": "error", "status": 501}, method="PUT")
+    assert "enforces conditional writes" in get_startup_error(tmp_path, lake.build_config())
+
+
+@pytest.mark.parametrize(("catalog_type", "scheme"), [("sql", "postgresql"), ("rest", "http")])
+def test_unreachable_catalog_is_reported_without_its_password(lake, tmp_path, catalog_type, scheme):
+    with socket.socket() as reservation:
+        reservation.bind(("127.0.0.1", 0))
+        uri = (
+            f"{scheme}://user:SECRET@127.0.0.1:{reservation.getsockname()[1]}/lake?password=SECRET"
+        )
+        config = lake.build_config() | {"catalogs": {"lake": {"type": catalog_type, "uri": uri}}}
+        error = get_startup_error(tmp_path, config)
+    assert "cannot load table ravel.history" in error and "SECRET" not in error
+
+
+def test_existing_index_starts_after_a_rename_and_during_an_outage(
+    start_cluster, lake, table, tmp_path
+):
+    cluster = start_cluster(lake.build_config())
+    [node] = cluster.nodes
+    row_count = node.get_rows(7)["row_count"]
+    node.stop()
+    with table.update_schema() as update:
+        update.rename_column("listener_id", "user_id")
+    node.start()
+    wait_until(lambda: node.get_index_status()["key_column"] == "user_id", "the new schema")
+    run_command("check", "--config", cluster.config_path)
+
+    node.stop()
+    (tmp_path / "catalog.db").rename(tmp_path / "unavailable.db")
+    assert (
+        "FAILED  index history"
+        in run_command("check", "--config", cluster.config_path, check=False).stdout
+    )
+    assert cluster.add_node().get_rows(7)["row_count"] == row_count > 0

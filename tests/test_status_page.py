@@ -1,0 +1,141 @@
+"""The status page, in Chromium. Each test leaves a screenshot in its temporary directory."""
+
+import os
+import shutil
+
+import pyarrow as pa
+import pytest
+from harness.issuer import Issuer
+from harness.lake import HISTORY_SCHEMA, generate_history
+from playwright.sync_api import expect, sync_playwright
+
+CHROMIUM = os.environ.get("LAKESEEK_CHROMIUM") or shutil.which("chromium")
+TOKEN = "operator-0123456789abcdef"
+
+pytestmark = pytest.mark.skipif(not CHROMIUM, reason="chromium is not on PATH")
+expect.set_options(timeout=120_000)
+
+
+@pytest.fixture(scope="module")
+def browser():
+    with sync_playwright() as playwright:
+        arguments = [
+            "--disable-gpu",
+            "--disable-quic",
+            "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+        ]
+        yield playwright.chromium.launch(executable_path=CHROMIUM, args=arguments)
+
+
+@pytest.fixture
+def page(browser, tmp_path):
+    page = browser.new_page()
+    page.set_default_timeout(120_000)
+    errors = []
+    page.on("pageerror", lambda error: errors.append(error.message))
+    page.on("console", lambda message: errors.append(message.text))
+    yield page
+    page.screenshot(path=tmp_path / "page.png", full_page=True)
+    page.close()
+    assert [error for error in errors if "Failed to load resource" not in error] == []
+
+
+def submit_lookup(page, key):
+    expect(page.get_by_role("combobox")).to_have_value("history")
+    page.get_by_label("Key").fill(key)
+    page.get_by_role("button", name="Look up").click()
+
+
+def enter_token(page, token):
+    page.get_by_label("Token").fill(token)
+    page.get_by_role("button", name="Use token").click()
+
+
+def test_page_shows_the_cluster_and_a_timeline_with_hedges(start_cluster, emulator, lake, page):
+    table = lake.create_table()
+    for seed in range(3):
+        table.append(generate_history(seed))
+    node = start_cluster(lake.build_config(), node_count=2).nodes[0]
+    emulator.send_control(
+        "PUT", "profile", {"latency": {"type": "uniform", "min_ms": 15, "max_ms": 40}}
+    )
+    row_counts = [node.get_rows(key)["row_count"] for key in range(20)]
+    urls = []
+    page.on("request", lambda request: urls.append(request.url))
+    page.goto(node.url)
+    expect(page.locator("#indexes")).to_contain_text(str(table.current_snapshot().snapshot_id))
+    expect(page.locator("#nodes tbody tr")).to_have_count(2)
+    expect(page.locator("#nodes")).to_contain_text("leader")
+    expect(page.locator("#latency")).to_contain_text("20 lookups since the node started: p50")
+
+    emulator.add_fault({"type": "hold_reply"}, suffix=".parquet", max_count=1)
+    submit_lookup(page, "7")
+    expect(page.locator("#lookup-summary")).to_contain_text(f"{row_counts[7]} rows")
+    expect(page.locator("#rows tbody tr")).to_have_count(row_counts[7])
+    primary, hedge = (
+        page.locator(f".span.{kind}").first.bounding_box() for kind in ("primary", "hedge")
+    )
+    assert primary["x"] <= hedge["x"]
+    expect(page.locator("#timeline")).to_contain_text("in flight")
+    assert all(url.startswith(node.url) and "?" not in url for url in urls)
+
+
+def test_token_field_and_markup_in_values(start_cluster, lake, page):
+    markup = '<img src="x" onerror="document.title = 1"><b>text</b>'
+    schema = HISTORY_SCHEMA.append(pa.field("<i>name</i>", pa.string()))
+    row = {"listener_id": 2**53 + 1, "track_id": markup, "<i>name</i>": markup}
+    lake.create_table(schema=schema).append(pa.Table.from_pylist([row], schema))
+    with Issuer() as issuer:
+        operator = {"name": "operator", "token": TOKEN, "indexes": ["*"], "monitor": True}
+        auth = {"tokens": [operator], "jwt": [issuer.build_config()]}
+        cluster = start_cluster(lake.build_config(key_column="track_id") | {"auth": auth}, 0)
+        node = cluster.add_node("--zone", "<b>zone</b>")
+        cluster.wait_until_ready()
+        page.emulate_media(color_scheme="dark")
+        page.goto(node.url)
+        expect(page.locator("#status-error")).to_have_text("Enter a token to see the status.")
+        enter_token(page, issuer.create_token())
+        submit_lookup(page, markup)
+        expect(page.locator("#lookup-error")).to_contain_text("limited to another key")
+
+    enter_token(page, TOKEN)
+    expect(page.locator("#nodes")).to_contain_text("<b>zone</b>")
+    page.get_by_label("Columns").fill("<b>missing</b>")
+    submit_lookup(page, markup)
+    expect(page.locator("#lookup-error")).to_contain_text("<b>missing</b>")
+    page.get_by_label("Columns").clear()
+    submit_lookup(page, markup)
+    for text in (markup, "<i>name</i>", str(2**53 + 1)):
+        expect(page.locator("#rows")).to_contain_text(text)
+    assert page.locator("img, b, i").count() == 0
+    assert (
+        page.evaluate("localStorage.length + sessionStorage.length + document.cookie.length") == 0
+    )
+
+
+def test_page_shows_progress_blockage_and_a_lost_node(start_cluster, lake, tmp_path, page):
+    lake.create_table().append(generate_history(1))
+    [node] = start_cluster(lake.build_config()).nodes
+
+    def add_progress(route):
+        # A backfill reports progress only on tables that are too large for this test.
+        status = node.get_json("/v1/status")
+        progress = {
+            "completed_bytes": 2**40,
+            "total_bytes": 2**42,
+            "estimated_remaining_seconds": 5400,
+        }
+        status["indexes"][0]["progress"] = progress
+        route.fulfill(json=status)
+
+    page.route("**/v1/status", add_progress)
+    page.set_viewport_size({"width": 400, "height": 800})
+    (tmp_path / "catalog.db").rename(tmp_path / "unavailable.db")
+    page.goto(node.url)
+    expect(page.locator("#indexes")).to_contain_text("indexed 1.0 TiB of 4.0 TiB, about 1.5 h left")
+    expect(page.locator("#indexes")).to_contain_text("history: catalog_unavailable")
+    assert page.evaluate("document.documentElement.scrollWidth") == 400
+    page.screenshot(path=tmp_path / "progress.png", full_page=True)
+    page.unroute_all(behavior="wait")
+    node.stop()
+    expect(page.locator("#status-error")).to_contain_text("No status")
