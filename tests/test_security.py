@@ -316,6 +316,8 @@ def test_listening_beyond_loopback_needs_authentication_or_consent(start_cluster
 
 
 def test_node_without_authentication_refuses_unknown_host_names(start_cluster, config):
+    node = start_cluster(config, node_count=0).add_node("--allow-unauthenticated")
+    assert_refused(node.send_get("/health", {"Host": "proxy.example"}), 403, "forbidden")
     [node] = start_cluster(config | {"auth": {"allowed_hosts": ["proxy.example"]}}).nodes
     for host in ("localhost:1", "LOCALHOST.", "127.0.0.1", "[::1]:7480", "proxy.example:443"):
         assert node.send_get(ROWS, {"Host": host}, key=7).ok, host

@@ -72,10 +72,8 @@ def test_page_shows_the_cluster_and_a_timeline_with_hedges(start_cluster, emulat
     submit_lookup(page, "7")
     expect(page.locator("#lookup-summary")).to_contain_text(f"{row_counts[7]} rows")
     expect(page.locator("#rows tbody tr")).to_have_count(row_counts[7])
-    primary, hedge = (
-        page.locator(f".span.{kind}").first.bounding_box() for kind in ("primary", "hedge")
-    )
-    assert primary["x"] <= hedge["x"]
+    probe, hedge = (page.locator(name).first.bounding_box() for name in (".phase", ".hedge"))
+    assert probe["x"] < hedge["x"]
     expect(page.locator("#timeline")).to_contain_text("in flight")
     assert all(url.startswith(node.url) and "?" not in url for url in urls)
 

@@ -18,8 +18,8 @@ pub mod replica;
 mod runtimes;
 #[cfg(test)]
 mod test_support;
-pub mod verify;
 mod vending;
+pub mod verify;
 pub mod versions;
 
 pub use config::Config;

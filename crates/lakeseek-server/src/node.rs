@@ -139,9 +139,13 @@ async fn serve_until_signal(
     Ok(())
 }
 
+fn is_loopback(address: SocketAddr) -> bool {
+    address.ip().to_canonical().is_loopback()
+}
+
 fn check_exposure(config: &Config, options: &NodeOptions) -> anyhow::Result<()> {
     let address = options.listen;
-    if address.ip().to_canonical().is_loopback() {
+    if is_loopback(address) {
         return Ok(());
     }
     if !config.auth.is_enabled() {
@@ -159,8 +163,8 @@ fn check_exposure(config: &Config, options: &NodeOptions) -> anyhow::Result<()> 
 
 fn build_host_filter(config: &Config, options: &NodeOptions, own_host: &str) -> Option<HostFilter> {
     let allowed_hosts = &config.auth.allowed_hosts;
-    let allows_any_host =
-        config.auth.is_enabled() || (options.allow_unauthenticated && allowed_hosts.is_empty());
+    let is_unrestricted = !is_loopback(options.listen) && allowed_hosts.is_empty();
+    let allows_any_host = config.auth.is_enabled() || is_unrestricted;
     (!allows_any_host).then(|| HostFilter::new([&allowed_hosts[..], &[own_host.into()]].concat()))
 }
 

@@ -2,13 +2,15 @@
 //!
 //! Files are polled by content, which also detects the symbolic link swaps of Kubernetes volumes.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
+
+use prometheus::{IntGaugeVec, register_int_gauge_vec};
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(2);
 
-static FAILING: std::sync::LazyLock<prometheus::IntGaugeVec> = std::sync::LazyLock::new(|| {
-    prometheus::register_int_gauge_vec!(
+static FAILING: LazyLock<IntGaugeVec> = LazyLock::new(|| {
+    register_int_gauge_vec!(
         "lakeseek_reload_failing",
         "1 while the last reload of a certificate, token file, key set or credential failed",
         &["source"]

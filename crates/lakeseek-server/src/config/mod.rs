@@ -96,7 +96,18 @@ fn describe_toml_error(text: &str, error: &toml::de::Error) -> String {
         .count()
         + 1;
     let message = redact_serde_message(error.message().trim_end());
-    format!("{message} (line {}, column {column})", lines.count())
+    let line_number = lines.count();
+    let hint = (text
+        .lines()
+        .nth(line_number - 1)
+        .unwrap_or_default()
+        .chars())
+    .find(|character| !character.is_ascii() && !character.is_alphanumeric())
+    .map(|character| format!("; the line contains U+{:04X}", u32::from(character)));
+    format!(
+        "{message} (line {line_number}, column {column}{})",
+        hint.unwrap_or_default()
+    )
 }
 
 impl Config {
@@ -176,6 +187,7 @@ mod tests {
             ByteSize::mib(256)
         );
         let cases = [
+            ("key_column ", "key_column\u{a0}", "contains U+00A0"),
             ("key_column", "key_colum", "unknown field `key_colum`"),
             (
                 "catalog = \"lake\"",

@@ -29,7 +29,7 @@ function listIndexCells(index) {
     index.snapshot_id ?? "none",
     formatDuration(index.lag_ms),
     `${formatCount(index.file_count, "file")}, ${formatBytes(index.table_bytes)}`,
-    `${segments.local_shard_count} of ${index.shard_count}`,
+    index.shard_count,
     `${segments.segment_count} (${formatBytes(segments.segment_bytes)})`,
     segments.max_segments_per_shard,
   ];
@@ -56,7 +56,7 @@ function* createIndexNotes({ name, blocked, progress }) {
 
 function renderIndexes(indexes) {
   const headings = ["Index", "State", "Snapshot", "Lag", "Table"];
-  headings.push("Shards here", "Segments here", "Most per shard");
+  headings.push("Shards", "Segments here", "Most per shard");
   const notes = indexes.flatMap((index) => [...createIndexNotes(index)]);
   setContent("indexes", createTable(headings, indexes.map(listIndexCells)), ...notes);
 
