@@ -73,7 +73,7 @@ struct Cursor<'a> {
     /// Whether the row that the previous page may have left unfinished is selected.
     is_open_row_selected: bool,
     found_row_count: usize,
-    values: Values,
+    values: &'a mut Values,
 }
 
 impl LeafReader {
@@ -102,8 +102,26 @@ impl LeafReader {
         pages: &[Page],
         selection: Selection,
     ) -> Result<LeafData<'_>> {
+        let mut values = self.start_leaf(leaf, selection.row_count);
+        self.append_rows(leaf, codec, pages, selection, &mut values)?;
+        Ok(self.finish_leaf(leaf, values))
+    }
+
+    /// Begins a leaf whose `row_count` rows come from one or more calls of `append_rows`.
+    pub fn start_leaf(&mut self, leaf: &Leaf, row_count: usize) -> Values {
         self.repetition_levels.clear();
         self.definition_levels.clear();
+        Values::with_capacity(leaf, row_count.min(MAX_INITIAL_CAPACITY))
+    }
+
+    pub fn append_rows(
+        &mut self,
+        leaf: &Leaf,
+        codec: Codec,
+        pages: &[Page],
+        selection: Selection,
+        values: &mut Values,
+    ) -> Result<()> {
         let mut cursor = Cursor {
             leaf,
             codec,
@@ -112,7 +130,7 @@ impl LeafReader {
             next_row: 0,
             is_open_row_selected: false,
             found_row_count: 0,
-            values: Values::with_capacity(leaf, selection.row_count.min(MAX_INITIAL_CAPACITY)),
+            values,
         };
         for page in pages {
             if let Some(first_row) = page.first_row {
@@ -128,24 +146,24 @@ impl LeafReader {
                 self.read_page(page, &mut cursor)?;
             }
         }
-        let Cursor {
-            found_row_count,
-            mut values,
-            ..
-        } = cursor;
+        let found_row_count = cursor.found_row_count;
         ensure_valid!(
             found_row_count == selection.row_count,
             "the pages hold {found_row_count} of the {} selected rows",
             selection.row_count
         );
+        Ok(())
+    }
+
+    pub fn finish_leaf(&self, leaf: &Leaf, mut values: Values) -> LeafData<'_> {
         if leaf.physical_type == PhysicalType::INT96 {
             values.convert_int96();
         }
-        Ok(LeafData {
+        LeafData {
             repetition_levels: &self.repetition_levels,
             definition_levels: &self.definition_levels,
             values,
-        })
+        }
     }
 
     /// Maps selected rows to levels and levels to values, then decodes those values.

@@ -6,6 +6,7 @@
 mod assembly;
 mod flat;
 mod leaf;
+mod sources;
 
 use std::cell::RefCell;
 use std::ops::Range;
@@ -19,7 +20,8 @@ use lakeseek_types::{ByteRange, ColumnPages, Location, PagedRowGroup, RowSet};
 use self::assembly::Assembler;
 pub(crate) use self::assembly::catch_library_panic;
 pub(crate) use self::leaf::{LeafData, LeafReader, Selection};
-use crate::compression::Codec;
+pub(crate) use self::sources::LeafSource;
+use self::sources::{ConcatenatedLeaves, ResumedLeaves, RowGroupInput};
 use crate::error::{Result, decode_error};
 use crate::format::page::parse_pages;
 use crate::layout::LeafPages;
@@ -31,47 +33,6 @@ const MAX_RETAINED_BYTES: usize = 24 << 20;
 
 thread_local! {
     static SHARED_READER: RefCell<LeafReader> = RefCell::default();
-}
-
-/// The readers for the leaves of one batch.
-enum LeafReaders<'a> {
-    /// One reader for all leaves in turn.
-    Shared(&'a mut LeafReader),
-    /// Indexed by leaf. They keep their state between the batches of a row group.
-    PerLeaf(&'a mut [LeafReader]),
-}
-
-/// The inputs of one batch.
-struct BatchInput<'a> {
-    schema: &'a FileSchema,
-    codecs: &'a [Codec],
-    pages: &'a LeafPages<'a>,
-    selection: Selection<'a>,
-    readers: LeafReaders<'a>,
-}
-
-/// Provides the selected rows of each leaf column.
-pub(crate) trait LeafSource {
-    fn read_leaf(&mut self, leaf_index: usize) -> Result<LeafData<'_>>;
-}
-
-impl LeafSource for BatchInput<'_> {
-    fn read_leaf(&mut self, leaf_index: usize) -> Result<LeafData<'_>> {
-        let reader = match &mut self.readers {
-            LeafReaders::PerLeaf(readers) => &mut readers[leaf_index],
-            LeafReaders::Shared(reader) => {
-                reader.reset();
-                reader
-            }
-        };
-        let (leaf, codec) = (&self.schema.leaves[leaf_index], self.codecs[leaf_index]);
-        reader.read_rows(
-            leaf,
-            codec,
-            self.pages.get_pages(leaf_index),
-            self.selection,
-        )
-    }
 }
 
 /// A selected top-level column.
@@ -148,11 +109,34 @@ impl RowDecoder {
         rows: &RowSet,
         buffers: &[Bytes],
     ) -> Result<RecordBatch> {
-        let selection = validate_rows(location, rows)?;
-        if rows.is_empty() {
+        self.decode_parts(&[(location, rows, buffers)])
+    }
+
+    /// Returns the concatenation of [`Self::decode`] of each part, without building each batch.
+    pub fn decode_parts(&self, parts: &[(&Location, &RowSet, &[Bytes])]) -> Result<RecordBatch> {
+        let parts = parts.iter().filter(|(_, rows, _)| !rows.is_empty());
+        let pages: Vec<_> = parts
+            .clone()
+            .map(|&(location, rows, buffers)| self.parse_buffers(location, rows, buffers))
+            .collect::<Result<_>>()?;
+        let inputs: Vec<_> = std::iter::zip(parts, &pages)
+            .map(|(&(location, rows, _), pages)| {
+                self.build_input(location.first_row(), pages, validate_rows(location, rows)?)
+            })
+            .collect::<Result<_>>()?;
+        if inputs.is_empty() {
             return Ok(RecordBatch::new_empty(self.arrow_schema()));
         }
-        let pages = match (location, buffers) {
+        self.decode_inputs(&inputs)
+    }
+
+    fn parse_buffers<'a>(
+        &self,
+        location: &Location,
+        rows: &RowSet,
+        buffers: &'a [Bytes],
+    ) -> Result<LeafPages<'a>> {
+        Ok(match (location, buffers) {
             _ if self.columns.is_empty() => LeafPages::with_capacity(0),
             (Location::RowGroup(group), [bytes]) => {
                 LeafPages::parse(group, bytes, self.leaf_mask.len())?
@@ -165,8 +149,7 @@ impl RowDecoder {
                 ));
             }
             (Location::Pages(group), _) => self.parse_page_runs(group, rows, buffers)?,
-        };
-        self.decode_pages(location.first_row(), &pages, selection)
+        })
     }
 
     /// Decodes the result of [`RowPacker::pack_rows`](crate::RowPacker::pack_rows) for `row_count`
@@ -224,8 +207,19 @@ impl RowDecoder {
         pages: &LeafPages,
         selection: Selection,
     ) -> Result<RecordBatch> {
+        self.decode_inputs(&[self.build_input(first_row, pages, selection)?])
+    }
+
+    fn decode_inputs(&self, inputs: &[RowGroupInput]) -> Result<RecordBatch> {
+        let row_count = inputs.iter().map(|input| input.selection.row_count).sum();
         SHARED_READER.with_borrow_mut(|reader| {
-            let result = self.build_batch(first_row, pages, selection, LeafReaders::Shared(reader));
+            let mut source = ConcatenatedLeaves {
+                leaves: &self.file_schema.leaves,
+                inputs,
+                row_count,
+                reader,
+            };
+            let result = self.assemble_batch(&mut source, row_count);
             if reader.capacity_bytes() > MAX_RETAINED_BYTES {
                 *reader = LeafReader::default();
             }
@@ -242,25 +236,25 @@ impl RowDecoder {
         selection: Selection,
         readers: &mut [LeafReader],
     ) -> Result<RecordBatch> {
-        self.build_batch(first_row, pages, selection, LeafReaders::PerLeaf(readers))
+        let mut source = ResumedLeaves {
+            leaves: &self.file_schema.leaves,
+            input: self.build_input(first_row, pages, selection)?,
+            readers,
+        };
+        self.assemble_batch(&mut source, selection.row_count)
     }
 
-    fn build_batch<'a>(
+    fn build_input<'a>(
         &'a self,
         first_row: u64,
         pages: &'a LeafPages,
         selection: Selection<'a>,
-        readers: LeafReaders<'a>,
-    ) -> Result<RecordBatch> {
-        let codecs = self.file_schema.get_codecs(first_row)?;
-        let mut input = BatchInput {
-            schema: &self.file_schema,
-            codecs,
+    ) -> Result<RowGroupInput<'a>> {
+        Ok(RowGroupInput {
+            codecs: self.file_schema.get_codecs(first_row)?,
             pages,
             selection,
-            readers,
-        };
-        self.assemble_batch(&mut input, selection.row_count)
+        })
     }
 
     fn assemble_batch(&self, input: &mut impl LeafSource, row_count: usize) -> Result<RecordBatch> {

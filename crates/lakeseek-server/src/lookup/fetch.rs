@@ -42,7 +42,7 @@ static COVERED_ENTRIES: LazyLock<IntCounter> = LazyLock::new(|| {
 
 /// Shared by all indexes of a node.
 pub struct Fetcher {
-    reader: RangeReader,
+    pub(super) reader: RangeReader,
     decode_queue: Arc<DecodeQueue>,
     background: Handle,
     limits: Limits,
@@ -121,9 +121,10 @@ impl Fetcher {
             self.decode_queue.wait_for_turn(query.arrival).await;
             read_end = Instant::now();
             let mut remaining = buffers.as_slice();
-            for read in reads {
-                let (own, rest) = remaining.split_at(read.ranges.len());
-                consume(read.index.history, read.decode(lookup, own)?)?;
+            for group in reads.chunk_by(|left, right| left.is_compatible(right, lookup)) {
+                let (own, rest) =
+                    remaining.split_at(group.iter().map(|read| read.ranges.len()).sum());
+                consume(group[0].index.history, decode_entries(lookup, group, own)?)?;
                 remaining = rest;
             }
         }
@@ -161,7 +162,7 @@ impl Fetcher {
             let own: Vec<_> = buffers.by_ref().take(read.ranges.len()).collect();
             let lookup = lookup.clone();
             self.run_in_background(query, move || {
-                Ok((read.index.history, read.decode(&lookup, &own)?))
+                Ok((read.index.history, decode_entries(&lookup, &[read], &own)?))
             })
         });
         let mut batches = stream::iter(decodes).buffered(2 * self.thread_count);
@@ -285,53 +286,82 @@ impl EntryRead {
             .sum()
     }
 
-    /// Returns the entry's rows that the lookup asks for.
-    fn decode(&self, lookup: &PreparedLookup, buffers: &[Bytes]) -> Result<RecordBatch> {
-        let hit = self.index.get_hit(lookup);
-        let batch = self.decode_verified(lookup, buffers).map_err(|error| {
-            ErrorCode::DataMismatch.with_message(format_args!("{}: {error}", hit.file.path))
-        })?;
-        if lookup.page.covers(&hit.entry.order_bounds) {
-            return Ok(batch);
-        }
-        let Some(values) = lookup.plan.read_order_values(&batch)? else {
-            return Ok(batch);
-        };
-        let mask = BooleanBuffer::collect_bool(values.len(), |row| {
-            lookup
-                .page
-                .contains(values.is_valid(row).then(|| values.value(row)))
-        });
-        Ok(filter_record_batch(&batch, &BooleanArray::from(mask))?)
+    /// Returns whether both entries can be decoded into one batch.
+    fn is_compatible(&self, other: &Self, lookup: &PreparedLookup) -> bool {
+        let hits = [self, other].map(|read| read.index.get_hit(lookup));
+        self.index.history == other.index.history
+            && Arc::ptr_eq(&self.file_plan, &other.file_plan)
+            && hits.iter().all(|hit| hit.entry.covering_rows.is_empty())
+            && (hits[0].file.partition_values == hits[1].file.partition_values
+                || !self.file_plan.projection.uses_partition())
     }
+}
 
-    fn decode_verified(
-        &self,
-        lookup: &PreparedLookup,
-        buffers: &[Bytes],
-    ) -> anyhow::Result<RecordBatch> {
-        let ProbeHit { file, entry } = self.index.get_hit(lookup);
-        let decoder = &self.file_plan.decoder;
-        let stored = if entry.covering_rows.is_empty() {
-            decoder.decode(&entry.location, &entry.rows, buffers)?
-        } else {
-            decoder.decode_packed(&entry.covering_rows, entry.rows.row_count())?
-        };
-        let batch = self
-            .file_plan
-            .projection
-            .apply(&stored, &file.partition_values)?;
-        let expected_count = entry.rows.row_count();
-        ensure!(
-            batch.num_rows() as u64 == expected_count,
-            "decoded {} rows; the index lists {expected_count}",
-            batch.num_rows()
-        );
-        let keys = KeyColumn::new(batch.column(lookup.plan.key_index))?;
-        ensure!(
-            keys.contains_only(&lookup.histories[self.index.history].key),
-            "a row that the index lists has another key"
-        );
-        Ok(batch)
+/// Returns the rows that the lookup asks for of one or more compatible `reads`.
+fn decode_entries(
+    lookup: &PreparedLookup,
+    reads: &[EntryRead],
+    buffers: &[Bytes],
+) -> Result<RecordBatch> {
+    let mut hits = reads.iter().map(|read| read.index.get_hit(lookup));
+    let batch = decode_verified(lookup, reads, buffers).map_err(|error| {
+        let paths: Vec<_> = hits.clone().map(|hit| &*hit.file.path).collect();
+        ErrorCode::DataMismatch.with_message(format_args!("{}: {error}", paths.join(" or ")))
+    })?;
+    if hits.all(|hit| lookup.page.covers(&hit.entry.order_bounds)) {
+        return Ok(batch);
     }
+    let Some(values) = lookup.plan.read_order_values(&batch)? else {
+        return Ok(batch);
+    };
+    let mask = BooleanBuffer::collect_bool(values.len(), |row| {
+        lookup
+            .page
+            .contains(values.is_valid(row).then(|| values.value(row)))
+    });
+    Ok(filter_record_batch(&batch, &BooleanArray::from(mask))?)
+}
+
+fn decode_verified(
+    lookup: &PreparedLookup,
+    reads: &[EntryRead],
+    mut buffers: &[Bytes],
+) -> anyhow::Result<RecordBatch> {
+    let parts: Vec<_> = reads
+        .iter()
+        .map(|read| {
+            let entry = &read.index.get_hit(lookup).entry;
+            (
+                &entry.location,
+                &entry.rows,
+                buffers.split_off(..read.ranges.len()).unwrap_or_default(),
+            )
+        })
+        .collect();
+    let expected_count: u64 = parts.iter().map(|(_, rows, _)| rows.row_count()).sum();
+    let EntryRead {
+        index, file_plan, ..
+    } = &reads[0];
+    let ProbeHit { file, entry } = index.get_hit(lookup);
+    let stored = if entry.covering_rows.is_empty() {
+        file_plan.decoder.decode_parts(&parts)?
+    } else {
+        file_plan
+            .decoder
+            .decode_packed(&entry.covering_rows, expected_count)?
+    };
+    let batch = file_plan
+        .projection
+        .apply(&stored, &file.partition_values)?;
+    ensure!(
+        batch.num_rows() as u64 == expected_count,
+        "decoded {} rows; the index lists {expected_count}",
+        batch.num_rows()
+    );
+    let keys = KeyColumn::new(batch.column(lookup.plan.key_index))?;
+    ensure!(
+        keys.contains_only(&lookup.histories[index.history].key),
+        "a row that the index lists has another key"
+    );
+    Ok(batch)
 }

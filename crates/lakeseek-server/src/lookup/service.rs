@@ -75,6 +75,9 @@ impl IndexService {
             .get_lease()
             .filter(|version| Some(*version) >= query.request.min_version);
         let (state, execution) = execute_at_active_version(self, query, lease).await?;
+        if execution.is_cached || execution.output.read_end == execution.lookup.probe_end {
+            self.fetcher.reader.record_lookup_without_reads();
+        }
         let snapshot = self.describe_snapshot(&state);
         check_freshness(query, &snapshot)?;
         let explain = query

@@ -22,6 +22,8 @@ const CLIENT_SHARE: f64 = 0.025;
 const TIMER_RESOLUTION_SECONDS: f64 = 0.001;
 /// Schedules are tightened while more lookups than this miss, as when requests are correlated.
 const MAX_OBSERVED_MISS_SHARE: f64 = 0.009;
+/// Limits the credit for lookups without reads, so that cold lookups alone still hold the target.
+const MIN_READING_SHARE: f64 = 0.8;
 /// A read is a straggler once it exceeds the latency target and all but this share of requests.
 const STRAGGLER_SHARE: f64 = 0.04;
 const MAX_THROTTLED_SHARE: f64 = 0.02;
@@ -114,6 +116,8 @@ pub(crate) struct HedgePlanner {
     model: Option<Model>,
     /// Scales the allowed miss probability; between 0.25 and 1.
     miss_correction: f64,
+    /// The share of lookups that read from storage.
+    reading_share: MovingAverage,
     read_count: MovingAverage,
     finish_seconds: MovingAverage,
     timer_lateness_seconds: MovingAverage,
@@ -134,6 +138,7 @@ impl HedgePlanner {
             new_samples: LatencyHistogram::new(),
             model: None,
             miss_correction: 1.0,
+            reading_share: MovingAverage::new(1.0, 1024.0),
             read_count: MovingAverage::new(1.0, 64.0),
             finish_seconds: MovingAverage::new(0.0, 64.0),
             timer_lateness_seconds: MovingAverage::new(TIMER_RESOLUTION_SECONDS, 256.0),
@@ -156,6 +161,7 @@ impl HedgePlanner {
         max_length: u64,
     ) -> HedgePlan {
         self.refresh_model(now);
+        self.reading_share.add_sample(true);
         self.read_count.add_sample(read_count as f64);
         let transfer_seconds = max_length as f64 * self.transfer_seconds_per_byte.value;
         let limit_seconds =
@@ -238,6 +244,12 @@ impl HedgePlanner {
         self.miss_correction = (self.miss_correction + 0.02 * error).clamp(0.25, 1.0);
     }
 
+    /// Records a lookup that needed no read. It was on time, which lets more of the others be late.
+    pub fn record_lookup_without_reads(&mut self) {
+        self.reading_share.add_sample(false);
+        self.record_lookup(false);
+    }
+
     pub fn record_finish_time(&mut self, duration: Duration) {
         self.finish_seconds.add_sample(self.clip_outlier(duration));
     }
@@ -294,7 +306,8 @@ impl HedgePlanner {
         };
         // The rest of the 1% is a margin for other causes. A given margin costs the same number of
         // requests at any read count, so larger lookups can afford a wider one.
-        let allowed_miss_probability = (0.004 + 0.006 / read_count as f64).min(0.0075);
+        let allowed_miss_probability = (0.0035 + 0.011 / read_count as f64).min(0.0075)
+            / self.reading_share.value.max(MIN_READING_SHARE);
         let problem = Problem {
             survival: &model.survival,
             deadline_step,

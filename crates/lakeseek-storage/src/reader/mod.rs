@@ -111,7 +111,7 @@ impl RangeReader {
             return Ok(Vec::new());
         };
         let started_at = Instant::now();
-        let age = started_at - options.arrival;
+        let age = started_at - options.arrival + estimate_bulk_time(&reads);
         let plan = self
             .0
             .planner
@@ -171,6 +171,11 @@ impl RangeReader {
     /// Hedge schedules leave that much of the latency target unused.
     pub fn record_finish_time(&self, duration: Duration) {
         self.0.planner.lock().record_finish_time(duration);
+    }
+
+    /// Reports a lookup that was answered without `read_all`. The p99 target covers those too.
+    pub fn record_lookup_without_reads(&self) {
+        self.0.planner.lock().record_lookup_without_reads();
     }
 
     fn start_read(
@@ -235,6 +240,14 @@ impl RangeReader {
             },
         )
     }
+}
+
+/// Returns the CPU time for receiving and decoding a lookup's bytes beyond the first MiB. Counting
+/// it keeps the planner from hedging a lookup that is too large to meet the target in any case.
+fn estimate_bulk_time(reads: &[MergedRead]) -> Duration {
+    const NANOSECONDS_PER_BYTE: u64 = 4;
+    let byte_count: u64 = reads.iter().map(MergedRead::length).sum();
+    Duration::from_nanos(byte_count.saturating_sub(1 << 20) * NANOSECONDS_PER_BYTE)
 }
 
 async fn collect_reads(

@@ -106,6 +106,11 @@ impl Projection {
         &self.output_schema
     }
 
+    /// Returns whether the result of `apply` can depend on `partition_values`.
+    pub fn uses_partition(&self) -> bool {
+        self.columns.iter().any(FieldPlan::uses_partition)
+    }
+
     /// Converts `batch`, which holds exactly `source_columns`, of a file with `partition_values`.
     pub fn apply(
         &self,
@@ -246,6 +251,11 @@ fn build_columns(
 }
 
 impl FieldPlan {
+    fn uses_partition(&self) -> bool {
+        self.prefers_partition
+            || matches!(&self.source, Source::Column { conversion: Conversion::Nested(children), .. } if children.iter().any(Self::uses_partition))
+    }
+
     fn build_column(
         &self,
         stored: &[ArrayRef],
