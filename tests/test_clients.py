@@ -364,12 +364,16 @@ def test_async_client_with_python_values_and_a_token_function(cluster):
     assert len(seen_tokens) >= len(KEYS)
 
 
-def test_blocking_client_is_shared_by_threads_and_a_forked_process(cluster):
+def test_blocking_client_works_in_event_loops_threads_and_forked_processes(cluster):
     def check_key(key):
         assert list_plays(client.get_rows("history", key).to_dicts()) == list_expected(key)
 
+    async def check_key_in_event_loop():
+        check_key(KEY)
+
     with lakeseek.Client(cluster.url, timeout_ms=TIMEOUT_MS) as client:
         check_key(KEY)
+        asyncio.run(check_key_in_event_loop())
         child = multiprocessing.get_context("fork").Process(target=check_key, args=[KEY])
         child.start()
         child.join()

@@ -1,6 +1,7 @@
 """A round-robin HTTP proxy that records requests and can alter responses."""
 
 import itertools
+import sys
 
 from harness.mock_server import MockServer
 
@@ -13,6 +14,11 @@ class LoadBalancer(MockServer):
         self.alter_response = alter_response
         self.lookup_count = 0
         super().__init__(self.forward_request, ssl_context)
+
+    def handle_error(self, request, client_address):
+        # A client closes the connection of an attempt that lost to a hedge.
+        if not isinstance(sys.exception(), ConnectionError):
+            super().handle_error(request, client_address)
 
     def forward_request(self, request):
         self.lookup_count += request.command == "POST"
