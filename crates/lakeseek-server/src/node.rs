@@ -19,8 +19,8 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
 use crate::auth::{Authenticator, HostFilter};
-use crate::http::{Api, UtilizationMeter, serve_connections, start_tls};
 use crate::checks::run_startup_checks;
+use crate::http::{Api, UtilizationMeter, serve_connections, start_tls};
 use crate::indexing::{self, IndexHandle};
 use crate::lookup::{Admission, DecodeQueue, Fetcher, IndexService, ResultCache};
 use crate::replica::ReplicaService;

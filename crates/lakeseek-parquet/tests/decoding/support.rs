@@ -165,7 +165,44 @@ pub fn assert_decodes_exactly(
             &take_record_batch(&expected.project(&columns).unwrap(), &indices).unwrap(),
         );
     }
+    assert_parts_decode_exactly(file, expected, &indexed, random);
     indexed
+}
+
+/// Checks one batch from random rows of the last three row groups, in reverse order.
+fn assert_parts_decode_exactly(
+    file: &Bytes,
+    expected: &RecordBatch,
+    indexed: &IndexedFile,
+    random: &mut StdRng,
+) {
+    let decoder = indexed
+        .schema
+        .select(&list_columns(&indexed.schema))
+        .unwrap();
+    let inputs: Vec<_> = indexed
+        .locations
+        .iter()
+        .rev()
+        .take(3)
+        .map(|location| {
+            let rows = sample_rows(random, get_rows(location));
+            (
+                location,
+                fetch_buffers(file, &decoder, location, &rows),
+                rows,
+            )
+        })
+        .collect();
+    let parts: Vec<_> = inputs
+        .iter()
+        .map(|(location, buffers, rows)| (*location, rows, buffers.as_slice()))
+        .collect();
+    let indices = UInt64Array::from_iter_values(inputs.iter().flat_map(|(_, _, rows)| rows.iter()));
+    assert_same_rows(
+        &decoder.decode_parts(&parts).unwrap(),
+        &take_record_batch(expected, &indices).unwrap(),
+    );
 }
 
 fn assert_same_rows(actual: &RecordBatch, expected: &RecordBatch) {
