@@ -1,5 +1,6 @@
 """Every key of the tables that other engines wrote, over HTTP."""
 
+import json
 import re
 import struct
 import zlib
@@ -8,6 +9,7 @@ from typing import Any
 
 import pyarrow.parquet as pq
 import pytest
+import tomli_w
 from harness.answers import assert_rows_are_served
 from harness.cluster import StartCluster
 from harness.processes import FIXTURES, run_command
@@ -59,6 +61,16 @@ def test_every_key_matches(name: str, tmp_path: Path, start_cluster: StartCluste
     assert_rows_are_served(cluster.nodes[0], name, key_column, expected, stored_keys)
     sample_divisor = 8 if len(stored_keys) > 1_000 else 1
     run_command("verify", "--config", cluster.config_path, "--sample", sample_divisor)
+
+
+@pytest.mark.parametrize("name", sorted(path.name for path in TABLES.iterdir()))
+def test_advise_samples_the_table(name: str, tmp_path: Path) -> None:
+    config_path = tmp_path / "lakeseek.toml"
+    config_path.write_text(tomli_w.dumps(build_config(name, tmp_path)))
+    result = run_command("advise", "--config", config_path, "--timed-reads", 100, "--json")
+    advice = json.loads(result.stdout)
+    assert advice["current"]["reads_per_lookup"] >= advice["table"]["files_per_key"] >= 1
+    assert advice["ordinary_writer"]["reads_per_lookup"] == 1
 
 
 def test_the_manifest_holds_a_double() -> None:

@@ -71,6 +71,8 @@ def test_answers_match_the_model(
         for model in models
     ]
     config["indexes"][0]["covering_rows_percent"] = 100
+    for index in config["indexes"][::2]:
+        index["covering_rows_percent"] = 100
     # The short deadline makes shards merge between the checks.
     cluster = start_cluster(config | {"purge_deadline": "40s"}, node_count=2)
     for round_index in range(10):

@@ -173,7 +173,9 @@ fn recommend_action(advice: &Advice) -> &'static str {
         || current.cpu_ms_per_lookup > MIN_GAIN * optimized.cpu_ms_per_lookup
         || (optimized.p99_ms..current.p99_ms).contains(&store.latency_target_ms);
     if is_worthwhile {
-        "Recommendation: rewrite the table in one of these ways. Each later append adds a read for its keys until it is compacted."
+        "Recommendation: rewrite the table in one of these ways.\n\
+         Each later append adds a read for its keys until it is compacted.\n\
+         With buckets as the only partitions, a dynamic partition overwrite replaces all periods: change such jobs first."
     } else {
         "Recommendation: keep the current layout. A rewrite in one of these ways would gain little."
     }
