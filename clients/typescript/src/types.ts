@@ -112,6 +112,7 @@ export interface IndexStatus {
   schema: { id: number; name: string; type: string; required: boolean }[];
   file_count: number;
   table_bytes: number;
+  covering_bytes: number;
   shard_count: number;
   segments: Record<string, number>;
   progress: Record<string, number | null> | null;

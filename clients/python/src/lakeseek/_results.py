@@ -78,6 +78,7 @@ class IndexStatus(TypedDict):
     schema: list[ColumnInfo]
     file_count: int
     table_bytes: int
+    covering_bytes: int
     shard_count: int
     segments: dict[str, int]
     progress: dict[str, int | None] | None
