@@ -1,10 +1,13 @@
 """The short form of `python -m history`: every fault once, and tests of the checker itself."""
 
+from collections.abc import Callable
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
 import pytest
+from harness.cluster import Cluster
+from harness.lake import Lake, assert_table_is_served, generate_history
 from harness.processes import BINARY, wait_until
 from history.checker import check_history, find_violations
 from history.client import KIND_WEIGHTS
@@ -27,6 +30,21 @@ def test_promises_hold_under_faults(group: str, tmp_path: Path) -> None:
     assert not report["first_violations"], report
     assert set(report["answers"]) == set(KIND_WEIGHTS)
     assert report["served_snapshot_count"] >= len(FAULT_GROUPS[group])
+
+
+def test_lookups_continue_and_become_stale_without_indexers(
+    lake: Lake, start_cluster: Callable[..., Cluster]
+) -> None:
+    table = lake.create_table()
+    table.append(generate_history(1))
+    cluster = start_cluster(lake.build_config() | {"stale_after": "10s"})
+    server = cluster.add_node("--roles", "serve")
+    cluster.wait_until_ready()
+    wait_until(lambda: not server.get_rows(1)["stale"], "a fresh answer")
+    cluster.nodes[0].stop()
+    wait_until(lambda: server.get_rows(1)["lag_ms"] > 12_000, "growing lag")
+    assert server.get_rows(1)["stale"]
+    assert_table_is_served([server], table)
 
 
 @pytest.mark.skipif(not DEFECTIVE_NODE.exists(), reason=f"{DEFECTIVE_NODE} is not built")

@@ -114,6 +114,7 @@ impl Cluster {
             members: watch::Sender::default(),
             coordinator: watch::Sender::default(),
             minimum_epoch: 0.into(),
+            leader_clock: Default::default(),
         });
         let cluster = Self {
             membership: Membership::start(context.clone()).await,

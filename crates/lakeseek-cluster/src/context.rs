@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
+use arc_swap::ArcSwapOption;
 use lakeseek_types::NodeInfo;
 use tokio::sync::watch;
 
@@ -22,11 +24,22 @@ pub(crate) struct Context {
     pub coordinator: watch::Sender<Option<Leader>>,
     /// The highest epoch known from a head or a leader object. A term below it ends.
     pub minimum_epoch: AtomicU64,
+    /// A reading of the leader's wall clock, and a local time before it. `None` on the leader.
+    pub leader_clock: ArcSwapOption<(Duration, BootTime)>,
 }
 
 impl Context {
     pub fn now(&self) -> BootTime {
         self.tasks.runtime.now()
+    }
+
+    /// Returns the leader's wall clock, which stamps catalog polls, erring on the late side. Until
+    /// the first heartbeat reply, this node's wall clock stands in for it.
+    pub fn estimate_leader_time(&self) -> Duration {
+        match self.leader_clock.load().as_deref() {
+            Some((reading, sent_at)) => reading.saturating_add(self.now().duration_since(*sent_at)),
+            None => self.tasks.runtime.get_unix_time(),
+        }
     }
 
     /// Returns how many members with a lower id satisfy `filter`.

@@ -4,14 +4,14 @@ import time
 from collections.abc import Callable
 
 from history.deployment import Deployment
-from history.faults import disks, index_store, network, processes, storage
+from history.faults import clocks, disks, index_store, network, processes, storage
 
 Fault = Callable[[Deployment], None]
 
 FAULT_GROUPS: dict[str, list[Fault]] = {
     "processes": processes.FAULTS,
     "network": network.FAULTS,
-    "disks": disks.FAULTS,
+    "machines": [*disks.FAULTS, clocks.jump_wall_clocks],
     "storage": storage.FAULTS,
     "index_store": index_store.FAULTS,
 }

@@ -1,5 +1,4 @@
-//! How far each recent version is behind the catalog. Only this module's results depend on
-//! differences between wall clocks.
+//! How far each recent version is behind the catalog, by the leader's wall clock.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -69,13 +68,14 @@ impl ProgressHistory {
         self.report = Some(report.clone());
     }
 
-    /// The monotonic clock makes the lag grow even if the wall clock is behind the leader's.
+    /// The leader's clock may have jumped back since a sync time was recorded. So a time in the
+    /// future counts as old, and the lag is at least the monotonic time since its receipt.
     pub fn get_freshness(&self, version: Version, now_unix_ms: u64, now: BootTime) -> Freshness {
         let newest = self.sync_times.range(..=version).next_back();
         Freshness {
             lag_ms: newest.map_or(now_unix_ms, |(_, time)| {
                 let monotonic_lag_ms = now.duration_since(time.received_at).as_millis() as u64;
-                monotonic_lag_ms.max(now_unix_ms.saturating_sub(time.unix_ms))
+                monotonic_lag_ms.max(now_unix_ms.abs_diff(time.unix_ms))
             }),
             stale_reason: self
                 .report
@@ -110,12 +110,13 @@ mod tests {
     }
 
     #[test]
-    fn lag_grows_while_the_wall_clock_is_behind_and_a_report_repeats() {
+    fn wall_clock_that_stops_or_jumps_back_does_not_hide_lag() {
         let mut history = ProgressHistory::default();
         for elapsed_ms in [0, 1_000, 90_000] {
             let now = BootTime::default() + Duration::from_millis(elapsed_ms);
             history.record_report(&build_report(7, 3_600_000), now);
-            assert_eq!(history.get_freshness(7, elapsed_ms, now).lag_ms, elapsed_ms);
+            assert_eq!(history.get_freshness(7, 3_600_000, now).lag_ms, elapsed_ms);
+            assert_eq!(history.get_freshness(7, 0, now).lag_ms, 3_600_000);
         }
     }
 }

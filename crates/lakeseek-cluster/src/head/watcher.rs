@@ -120,7 +120,7 @@ impl HeadWatcher {
 
     /// Returns the lag of an answer at `version`.
     pub fn get_freshness(&self, version: Version) -> Freshness {
-        let now = self.0.context.tasks.runtime.get_unix_time();
+        let now = self.0.context.estimate_leader_time();
         self.0
             .progress
             .load()

@@ -68,6 +68,9 @@ impl Membership {
 
     fn set_leadership(&self, epoch: Option<u64>) {
         IS_LEADER.set(epoch.is_some().into());
+        if epoch.is_some() {
+            self.context.leader_clock.store(None);
+        }
         super::send_if_different(&self.leadership, epoch);
     }
 
@@ -235,6 +238,7 @@ impl Membership {
         }
         Ok(HeartbeatReply {
             update: table.list.compute_update(list_digest),
+            leader_time: self.context.estimate_leader_time(),
             progress: self.progress.borrow().clone(),
         })
     }

@@ -35,6 +35,7 @@ impl Membership {
         let mut observation = None;
         while !self.leave_requested.is_cancelled() {
             statuses.mark_unchanged();
+            let next_poll = sleep(LEADER_POLL_INTERVAL);
             let coordinator = self.context.coordinator.borrow().clone();
             let can_preempt = coordinator
                 .as_ref()
@@ -55,9 +56,7 @@ impl Membership {
                 Err(error) => tracing::warn!(%error, "cannot take part in the leader election"),
             }
             if *self.context.coordinator.borrow() == coordinator {
-                self.leave_requested
-                    .run_until_cancelled(sleep(LEADER_POLL_INTERVAL))
-                    .await;
+                self.leave_requested.run_until_cancelled(next_poll).await;
             }
         }
         self.send_heartbeat(true).await;
@@ -81,9 +80,18 @@ impl Membership {
             self.context
                 .rpc
                 .call_typed(address, HEARTBEAT_METHOD, &heartbeat, HEARTBEAT_INTERVAL);
-        let Ok(HeartbeatReply { update, progress }) = call.await else {
+        let sent_at = self.context.now();
+        let Ok(HeartbeatReply {
+            update,
+            leader_time,
+            progress,
+        }) = call.await
+        else {
             return false;
         };
+        self.context
+            .leader_clock
+            .store(Some((leader_time, sent_at).into()));
         if update != Default::default() {
             self.table.lock().list.apply_update(update);
             self.publish_members();
@@ -123,6 +131,10 @@ impl Membership {
             first_seen_at: previous.map_or(now, |previous| previous.first_seen_at),
         });
         let delay = self.compute_takeover_delay(record.as_ref(), is_first_election);
+        let failed_holder = record
+            .as_ref()
+            .filter(|_| !is_preempting)
+            .map(|record| record.holder.node.id);
         if let Some(record) = record {
             if record.is_released {
                 self.table.lock().list.remove(record.holder.node.id);
@@ -142,10 +154,12 @@ impl Membership {
             holder,
             etag: observation.etag.clone(),
         };
-        Ok(self
-            .write_leader_record(&mut term, false)
-            .await?
-            .then_some(term))
+        let is_elected = self.write_leader_record(&mut term, false).await?;
+        // Otherwise the first indexing tasks of the new term would wait for the failed node.
+        if is_elected && let Some(node_id) = failed_holder {
+            self.table.lock().list.remove(node_id);
+        }
+        Ok(is_elected.then_some(term))
     }
 
     fn compute_takeover_delay(

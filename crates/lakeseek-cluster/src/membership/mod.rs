@@ -81,6 +81,7 @@ struct Heartbeat {
 #[derive(Serialize, Deserialize)]
 struct HeartbeatReply {
     update: ListUpdate,
+    leader_time: Duration,
     progress: ProgressByIndex,
 }
 

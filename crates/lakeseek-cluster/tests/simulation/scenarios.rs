@@ -268,6 +268,25 @@ fn restore_under_a_stopped_cluster_is_detected_from_one_surviving_disk() {
 }
 
 #[test]
+fn lag_does_not_depend_on_the_wall_clock_of_a_follower() {
+    run_scenario(async |simulation, _| {
+        let head = simulation.get_cluster(SERVING_NODE).open_head(INDEX);
+        for error_s in [-3600.0, -3.0, 3600.0] {
+            let conditions = &simulation.world.conditions;
+            conditions
+                .lock()
+                .wall_clock_errors_s
+                .insert(SERVING_NODE, error_s);
+            simulation.wait_for_publication(10).await;
+            let lag_ms = head
+                .get_freshness(simulation.get_active_version().unwrap())
+                .lag_ms;
+            assert!((2_000..12_000).contains(&lag_ms), "{lag_ms}");
+        }
+    });
+}
+
+#[test]
 fn corruption_in_transit_keeps_the_incarnation() {
     run_scenario(async |simulation, _| {
         let incarnation = get_incarnation(simulation);
