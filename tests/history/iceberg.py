@@ -14,9 +14,10 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.parquet as pq
 import requests
+from harness.table_files import DeleteManifestWriter
 from pyiceberg import manifest
 from pyiceberg.io.pyarrow import PyArrowFileIO
-from pyiceberg.manifest import DataFileContent, ManifestContent, ManifestEntryStatus
+from pyiceberg.manifest import DataFileContent, ManifestEntryStatus
 from pyiceberg.partitioning import UNPARTITIONED_PARTITION_SPEC
 from pyiceberg.schema import Schema
 from pyiceberg.typedef import Record
@@ -36,15 +37,6 @@ POSITION_DELETE_SCHEMA = Schema(
 # Shorter than some faults, so that nodes also meet expired snapshots and deleted files.
 RETENTION_SECONDS = 15
 ROW_GROUP_ROW_COUNT = 64
-
-
-class DeleteManifestWriter(manifest.ManifestWriterV2):
-    def content(self) -> ManifestContent:
-        return ManifestContent.DELETES
-
-    @property
-    def _meta(self) -> dict[str, str]:
-        return super()._meta | {"content": "deletes"}
 
 
 @dataclass

@@ -14,14 +14,16 @@ use std::time::Duration;
 use arc_swap::ArcSwap;
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use http::Response;
+use lakeseek_types::wire::headers;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::node::Node;
 use crate::response::decode_json;
 use crate::routing::{KeyFrequencies, NodeList, RoutingTable};
-use crate::transport::{ApiRequest, Transport};
+use crate::transport::{ApiRequest, HEALTH_PATH, Transport};
 use crate::{ClientConfig, ClientError, Result};
 
 const TOPOLOGY_REFRESH_INTERVAL_MS: u64 = 3000;
@@ -60,9 +62,38 @@ impl Dispatcher {
     pub async fn refresh_topology(self: &Arc<Self>) -> Result<()> {
         let request = ApiRequest::get("/v1/topology", self.config.timeout);
         let topology = decode_json(self.send_request(&request, &[]).await?.body())?;
-        self.routing_table
-            .store(Arc::new(self.routing_table.load().apply_topology(topology)));
+        let table = self.routing_table.load().apply_topology(topology);
+        join_all(table.iter_unchecked_nodes().map(|node| async move {
+            if !self.check_health(node).await {
+                self.mark_down(node);
+            }
+        }))
+        .await;
+        self.routing_table.store(Arc::new(table));
         Ok(())
+    }
+
+    /// Returns whether `node` answers, with the id that the topology lists for it.
+    async fn check_health(&self, node: &Node) -> bool {
+        let request = ApiRequest::get(
+            HEALTH_PATH,
+            HEALTH_CHECK_INTERVAL.max(self.get_hedge_delay()),
+        );
+        let result = timeout(
+            request.timeout,
+            self.transport.send_request(&node.url, &request),
+        );
+        let is_healthy = match (result.await, node.expected_id) {
+            (Ok(Ok(response)), Some(id)) => {
+                response.headers().get(headers::NODE_ID) == Some(&id.into())
+            }
+            (Ok(Ok(_) | Err(ClientError::Refused { status: ..500, .. })), None) => true,
+            _ => false,
+        };
+        if is_healthy {
+            node.record_response();
+        }
+        is_healthy
     }
 
     /// Returns the best nodes for the key, and refreshes an old topology in the background.
@@ -219,17 +250,8 @@ impl Dispatcher {
 
 /// Ends when the node answers, leaves the topology, or the client is dropped.
 async fn wait_until_healthy(dispatcher: Weak<Dispatcher>, node: Weak<Node>) {
-    let request = ApiRequest::get("/health", HEALTH_CHECK_INTERVAL);
     while let (Some(dispatcher), Some(node)) = (dispatcher.upgrade(), node.upgrade()) {
-        let result = timeout(
-            request.timeout,
-            dispatcher.transport.send_request(&node.url, &request),
-        )
-        .await;
-        if matches!(
-            result,
-            Ok(Ok(_) | Err(ClientError::Refused { status: ..500, .. }))
-        ) {
+        if dispatcher.check_health(&node).await {
             node.set_down(false);
             return;
         }

@@ -5,10 +5,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
 
 use http::HeaderMap;
+use lakeseek_types::NodeId;
 use lakeseek_types::wire::headers;
 
 pub(crate) struct Node {
     pub url: String,
+    /// The id that the topology lists at `url`; `None` if `url` is a configured one.
+    pub expected_id: Option<NodeId>,
     in_flight_count: AtomicU64,
     response_count: AtomicU64,
     utilization_percent: AtomicU8,
@@ -25,9 +28,10 @@ impl Drop for InFlightGuard<'_> {
 }
 
 impl Node {
-    pub fn new(url: &str) -> Arc<Self> {
+    pub fn new(url: &str, expected_id: Option<NodeId>) -> Arc<Self> {
         Arc::new(Self {
             url: url.trim_end_matches('/').into(),
+            expected_id,
             in_flight_count: AtomicU64::new(0),
             response_count: AtomicU64::new(0),
             utilization_percent: AtomicU8::new(0),

@@ -74,7 +74,7 @@ pub(crate) struct RoutingTable {
 impl RoutingTable {
     pub fn new(seed_urls: &[String]) -> Self {
         Self {
-            seed_nodes: seed_urls.iter().map(|url| Node::new(url)).collect(),
+            seed_nodes: seed_urls.iter().map(|url| Node::new(url, None)).collect(),
             ..Self::default()
         }
     }
@@ -93,8 +93,10 @@ impl RoutingTable {
             .map(|info| {
                 let is_usable = info.roles.serve && info.url.starts_with("https:") == requires_tls;
                 is_usable.then(|| match known_nodes.get(info.url.trim_end_matches('/')) {
-                    Some(node) => Arc::clone(node),
-                    None => Node::new(&info.url),
+                    Some(node) if node.expected_id.is_none_or(|id| id == info.id) => {
+                        Arc::clone(node)
+                    }
+                    _ => Node::new(&info.url, Some(info.id)),
                 })
             })
             .collect();
@@ -104,6 +106,13 @@ impl RoutingTable {
             topology_nodes,
             indexes: topology.indexes,
         }
+    }
+
+    /// Returns the discovered nodes that have had no health check yet.
+    pub fn iter_unchecked_nodes(&self) -> impl Iterator<Item = &Arc<Node>> {
+        (self.serving_nodes.iter()).filter(|node| {
+            node.expected_id.is_some() && node.response_count() == 0 && !node.is_down()
+        })
     }
 
     /// Returns the available nodes that should get the key, best first, if the index is known.
@@ -150,6 +159,8 @@ impl RoutingTable {
     ) -> Arc<Node> {
         let candidates = (preferred_nodes.iter())
             .chain(rotate_randomly(&self.serving_nodes))
+            // Until it passes a health check, a discovered address may belong to another cluster.
+            .filter(|node| node.expected_id.is_none() || !node.is_down())
             .chain(rotate_randomly(&self.seed_nodes));
         let find_attempt = |node| {
             tried_nodes

@@ -16,6 +16,8 @@ use rustls::pki_types::{CertificateDer, pem::PemObject};
 
 use crate::{ClientConfig, ClientError, Format, Result};
 
+/// Needs no token, and gets none, because the server may not be the expected one.
+pub(crate) const HEALTH_PATH: &str = "/health";
 const JSON_CONTENT_TYPE: &str = "application/json";
 
 /// A request that any node can answer, and that is safe to repeat.
@@ -82,7 +84,9 @@ impl Transport {
                 .method(Method::POST)
                 .header(CONTENT_TYPE, HeaderValue::from_static(JSON_CONTENT_TYPE));
         }
-        if let Some(authorization) = &self.authorization {
+        if let Some(authorization) = &self.authorization
+            && request.path != HEALTH_PATH
+        {
             builder = builder.header(AUTHORIZATION, authorization);
         }
         let http_request = builder

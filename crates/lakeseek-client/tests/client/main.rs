@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use lakeseek_client::wire::{IndexRouting, RowsResponse, Topology};
 use lakeseek_client::{Client, ClientConfig, ClientError, KeyText, LookupRequest, Result};
 use lakeseek_types::{KeyType, NodeInfo, Roles};
-use mock_node::{MockNode, build_page, build_refusal};
+use mock_node::{MockNode, NODE_ID, build_page, build_refusal};
 
 /// Returns settings under which a slow test machine causes no hedge or timeout.
 fn build_config(node: &MockNode) -> ClientConfig {
@@ -31,13 +31,16 @@ async fn look_up_key(client: &Client, key: u32) -> Result<RowsResponse> {
 /// Starts a seed node and the only replica of the only shard.
 async fn start_cluster(min_hedge_delay: Duration) -> (Client, [MockNode; 2]) {
     let nodes = [MockNode::start(None).await, MockNode::start(None).await];
-    let infos = (0..).zip(&nodes).map(|(id, node)| NodeInfo {
-        id,
-        url: node.url.clone(),
-        roles: Roles::ALL,
-        rpc_address: "".into(),
-        zone: "".into(),
-    });
+    let infos = [0, NODE_ID]
+        .into_iter()
+        .zip(&nodes)
+        .map(|(id, node)| NodeInfo {
+            id,
+            url: node.url.clone(),
+            roles: Roles::ALL,
+            rpc_address: "".into(),
+            zone: "".into(),
+        });
     let routing = IndexRouting {
         replicas: vec![vec![1]],
         key_type: KeyType::Long,
@@ -73,6 +76,16 @@ async fn routes_to_the_replica_and_fails_over_when_it_is_killed_mid_request() {
     );
     result.unwrap();
     assert_eq!((replica.count_lookups(), seed.count_lookups()), (50, 50));
+}
+
+#[tokio::test]
+async fn sends_no_lookup_to_an_advertised_address_that_has_another_node() {
+    let (client, [seed, replica]) = start_cluster(Duration::from_secs(60)).await;
+    seed.state.topology.lock()["nodes"][1]["id"] = (NODE_ID + 1).into();
+    client.refresh_topology().await.unwrap();
+    *seed.state.replies.lock() = vec![build_refusal(503, "storage_unavailable")];
+    look_up_key(&client, 1).await.unwrap();
+    assert_eq!((replica.count_lookups(), seed.count_lookups()), (0, 2));
 }
 
 #[tokio::test]

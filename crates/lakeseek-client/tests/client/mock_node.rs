@@ -19,6 +19,9 @@ use tokio::sync::RwLock;
 use tokio::task::{JoinHandle, JoinSet};
 use tokio_rustls::TlsAcceptor;
 
+/// The id that every mock node reports.
+pub const NODE_ID: u64 = 1;
+
 type Reply = Response<Full<Bytes>>;
 
 #[derive(Default)]
@@ -98,6 +101,11 @@ async fn answer_request(
     drop(state.pause_lock.read().await);
     let mut replies = state.replies.lock();
     Ok(match parts.method {
+        http::Method::GET if parts.uri == "/health" => {
+            assert!(!parts.headers.contains_key("authorization"));
+            let builder = Response::builder().header(headers::NODE_ID, NODE_ID);
+            builder.body("ok".into()).unwrap()
+        }
         http::Method::GET => Response::new(state.topology.lock().to_string().into()),
         _ if replies.is_empty() => build_page(0, None),
         _ => replies.remove(0),
