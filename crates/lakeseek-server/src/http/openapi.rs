@@ -55,6 +55,7 @@ const ANSWER_HEADERS: &[(&str, &str, bool)] = &[
     (headers::ROW_COUNT, "integer", true),
     (headers::NEXT_CURSOR, "string", false),
     (headers::CACHE, "string", true),
+    (headers::UTILIZATION, "integer", true),
 ];
 
 /// The named schemas that the document refers to.
