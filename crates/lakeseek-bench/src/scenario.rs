@@ -58,6 +58,9 @@ pub struct WorkloadOptions {
     /// Buckets of the table [default: grows with the table, up to 256]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=65_536))]
     pub buckets: Option<u32>,
+    /// Row group size of clustered files [default: that of `lakeseek write`]
+    #[arg(long, value_name = "SIZE")]
+    pub row_group_size: Option<bytesize::ByteSize>,
     /// Determines all rows and live changes
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
@@ -100,6 +103,7 @@ impl WorkloadOptions {
             listeners: Some(listener_count),
             rows_per_listener: None,
             buckets: None,
+            row_group_size: None,
             seed: 1,
             files_per_hour: None,
             rewrite_percent_per_hour: None,
@@ -135,7 +139,9 @@ impl WorkloadOptions {
             layout: if self.scenario == Stock {
                 FileLayout::Stock
             } else {
-                FileLayout::Clustered
+                FileLayout::Clustered {
+                    row_group_bytes: self.row_group_size.map(|size| size.as_u64() as usize),
+                }
             },
             traffic: self.build_traffic(population.mean_row_count),
             has_live_changes: is_live || files_per_hour > 0 || rewrite_percent > 0,

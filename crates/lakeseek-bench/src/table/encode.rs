@@ -18,8 +18,8 @@ const BATCH_ROW_COUNT: usize = 8_192;
 /// The physical layout of a data file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum FileLayout {
-    /// Small row groups that end at key boundaries.
-    Clustered,
+    /// Small row groups that end at key boundaries. `None` selects the writer's default size.
+    Clustered { row_group_bytes: Option<usize> },
     /// The defaults of Iceberg's Java writer.
     Stock,
 }
@@ -35,9 +35,10 @@ pub fn encode_file(
         (!chunk.is_empty()).then(|| build_batch(&chunk))
     });
     match layout {
-        FileLayout::Clustered => {
-            let mut writer =
-                ClusteredWriter::new(output, SCHEMA.clone(), &build_clustered_options())?;
+        FileLayout::Clustered { row_group_bytes } => {
+            let mut options = build_clustered_options();
+            options.row_group_bytes = row_group_bytes.unwrap_or(options.row_group_bytes);
+            let mut writer = ClusteredWriter::new(output, SCHEMA.clone(), &options)?;
             for batch in batches {
                 writer.write(&batch?)?;
             }
