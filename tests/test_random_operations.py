@@ -70,7 +70,6 @@ def test_answers_match_the_model(
         config["indexes"][0] | {"name": model.name, "table": f"ravel.{model.name}"}
         for model in models
     ]
-    config["indexes"][0]["covering_rows_percent"] = 100
     for index in config["indexes"][::2]:
         index["covering_rows_percent"] = 100
     # The short deadline makes shards merge between the checks.

@@ -79,6 +79,9 @@ def test_erased_keys_leave_every_disk_and_object(
         ),
         "the key on every disk",
     )
+    wait_until(
+        lambda: find_copies(b"erased-by-row", cluster, tmp_path / "index"), "covering values"
+    )
     report = verify_key(cluster, "erased-by-key")
     assert (report["result"], report["served_row_count"]) == ("present", 1)
     assert report["table_row_count"] == 1 and report["objects"]
