@@ -93,21 +93,24 @@ class Deployment(contextlib.ExitStack):
     def start_processes(self) -> None:
         self.emulator = Emulator(self.directory, profile="brief")
         self.callback(self.emulator.stop)
-        self.nodes = [self.start_node(roles) for roles in NODE_ROLES]
-        self.servers = [node for node in self.nodes if "serve" in node.roles]
-        self.indexers = [node for node in self.nodes if "index" in node.roles]
         options = {
             "directory": self.directory,
             "endpoint": self.emulator.url,
             "rate": self.rate,
             "seed": self.seed,
         }
-        command = [sys.executable, "-m", "history.workload", *(node.url for node in self.servers)]
+        command = [sys.executable, "-m", "history.workload"]
         command += [f"--{name}={value}" for name, value in options.items()]
         environment = os.environ | {"PYTHONPATH": str(REPOSITORY / "tests")}
-        self.workload = subprocess.Popen(command, stdout=subprocess.PIPE, env=environment)
+        self.workload = subprocess.Popen(
+            command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env=environment
+        )
         self.callback(self.stop_workload)
         assert self.workload.stdout and self.workload.stdout.readline(), "the workload failed"
+        self.nodes = [self.start_node(roles) for roles in NODE_ROLES]
+        self.servers = [node for node in self.nodes if "serve" in node.roles]
+        self.indexers = [node for node in self.nodes if "index" in node.roles]
+        print(*(node.url for node in self.servers), file=self.workload.stdin, flush=True)
         self.wait_for_new_commit()
 
     def stop_workload(self) -> None:

@@ -1,4 +1,7 @@
-"""Runs the table writer and the clients against a running emulator and nodes, until SIGTERM."""
+"""Runs the table writer and the clients until SIGTERM.
+
+It creates the table first, then reads one line with the nodes' URLs from standard input.
+"""
 
 import argparse
 import random
@@ -46,7 +49,6 @@ def main() -> None:
     parser.add_argument("--endpoint", required=True, help="an emulator with the bucket `lake`")
     parser.add_argument("--rate", type=float, default=200, help="operations per second")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("urls", nargs="+", help="the nodes")
     options = parser.parse_args()
 
     stop = threading.Event()
@@ -55,6 +57,7 @@ def main() -> None:
     commit_log = RecordLog(options.directory / COMMITS_FILE)
     writer = TableWriter(options.endpoint, commit_log, random.Random(options.seed))
     print("table created", flush=True)
+    options.urls = input().split()
     with ThreadPoolExecutor() as executor:
         clients = executor.submit(run_clients, options, stop)
         clients.add_done_callback(lambda _: stop.set())
