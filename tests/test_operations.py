@@ -115,7 +115,7 @@ def test_drain_finishes_the_lookups_in_progress(start_cluster, emulator, lake):
     node, peer = start_cluster(lake.build_config() | {"drain_timeout": "2m"}, node_count=2).nodes
     expected = peer.get_rows(7)["rows"]
     wait_until(lambda: len(peer.get_json("/v1/status")["nodes"]) == 2, "both members")
-    address = ("127.0.0.1", int(node.url.rsplit(":", 1)[1]))
+    address = node.get_address()
 
     def is_listening():
         with socket.socket() as connection:

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import socket
 import ssl
 import time
 
@@ -251,6 +252,26 @@ def test_issuer_outage_and_key_revocation(start_cluster, config):
         wait_until(lambda: node.send_get(ROWS, token=token, key=7).status_code == 401, "revocation")
 
 
+def test_end_user_is_not_told_the_cause_of_a_failure(start_cluster, config, issuer, tmp_path):
+    section = issuer.build_config(jwks_file=f"{tmp_path}/jwks.json")
+    del section["jwks_url"]
+    (tmp_path / "jwks.json").write_text(json.dumps({"keys": [issuer.public_keys["RS256"]]}))
+    [node] = start_cluster(config | {"auth": {"tokens": TOKENS, "jwt": [section]}}).nodes
+    [data_file] = tmp_path.rglob("*.parquet")
+    data_file.unlink()
+    for token, shows_path in ((HISTORY_TOKEN, True), (issuer.create_token(), False)):
+        response = node.send_get(ROWS, token=token, key=7, timeout_ms=60_000)
+        assert_refused(response, 503, "storage_unavailable")
+        assert (data_file.name in response.text) == shows_path
+
+
+def test_connection_past_the_limit_waits(start_cluster, config):
+    [node] = start_cluster(config | {"limits": {"max_connections": 1}}, wait=False).nodes
+    with socket.create_connection(node.get_address()), pytest.raises(requests.Timeout):
+        requests.get(f"{node.url}/health", timeout=0.5)
+    assert node.send_get("/health").ok
+
+
 def test_token_file_is_reloaded(start_cluster, config, tmp_path, monkeypatch):
     monkeypatch.setenv("APPLICATION_TOKEN", HISTORY_TOKEN)
     old_token, new_token, path = "old" * 8, "new" * 8, tmp_path / "tokens"
@@ -294,7 +315,7 @@ def test_tls_certificate_is_reloaded(start_cluster, config, tmp_path):
     wait_until(lambda: failing in node.send_get("/metrics").text, "a failed reload")
     assert "does not match the certificate" in get_startup_error(tmp_path, config)
 
-    address = ("127.0.0.1", int(node.url.rsplit(":", 1)[1]))
+    address = node.get_address()
     old_pem = ssl.get_server_certificate(address)
     certificate.private_key_pem.write_to_path(tls["private_key_file"])
     wait_until(lambda: ssl.get_server_certificate(address) != old_pem, "the new certificate")

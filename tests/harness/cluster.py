@@ -15,6 +15,9 @@ class Node(ServerProcess):
     token = None
     ca_file = None
 
+    def get_address(self):
+        return "127.0.0.1", int(self.url.rsplit(":", 1)[1])
+
     def send_request(self, method, path, token=None, headers=None, **options):
         if token := token or self.token:
             headers = {"Authorization": f"Bearer {token}"} | (headers or {})
