@@ -246,14 +246,10 @@ impl Tables<'_> {
         let location = location
             .to_string()
             .replace(".gz.metadata.json", ".metadata.json");
-        let mut json = serde_json::to_value(metadata).map_err(RestError::from_bad_request)?;
-        // The `iceberg` crate lists specs in random order, and DuckDB depends on the usual one.
-        if let Some(specs) = json["partition-specs"].as_array_mut() {
-            specs.sort_by_key(|spec| spec["spec-id"].as_i64());
-        }
+        let json = serde_json::to_vec(metadata).map_err(RestError::from_bad_request)?;
         self.store.commit_object(
             parse_location(&location)?,
-            self.store.stage_file(json.to_string().as_bytes())?,
+            self.store.stage_file(&json)?,
             Precondition::None,
         )?;
         self.set_metadata_location(name, location)?;

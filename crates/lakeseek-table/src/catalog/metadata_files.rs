@@ -52,7 +52,7 @@ pub(super) async fn write_metadata_file(
         "{directory}/{version:05}-{}.metadata.json",
         uuid::Uuid::new_v4()
     );
-    let json = serde_json::to_vec(metadata)
+    let json = super::metadata_json::encode_metadata(metadata)
         .map(Bytes::from)
         .map_err(|error| CatalogError::from_metadata_error(&location, error))?;
     storage.put(&location, json.clone()).await?;

@@ -96,6 +96,8 @@ impl TableWriter {
             writes.push(store.write_manifest(metadata, snapshot_id, path.clone(), kind, chunk));
         }
         manifests.extend(try_join_all(writes).await?);
+        // DuckDB aborts if a manifest whose spec has a void field follows one of the earlier spec.
+        manifests.sort_by_key(|manifest| std::cmp::Reverse(manifest.partition_spec_id));
         // The snapshot log must stay sorted even if the previous writer's clock was ahead.
         let timestamp_ms = chrono::Utc::now()
             .timestamp_millis()
