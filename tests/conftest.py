@@ -8,6 +8,7 @@ from harness.cluster import Cluster  # noqa: E402
 from harness.demo import run_demo  # noqa: E402
 from harness.emulator import Emulator  # noqa: E402
 from harness.lake import Lake, generate_history  # noqa: E402
+from harness.optimizer import OptimizedLake  # noqa: E402
 from harness.processes import set_test_environment  # noqa: E402
 
 set_test_environment()
@@ -57,3 +58,9 @@ def start_cluster(tmp_path_factory):
             return cluster
 
         yield start_nodes
+
+
+@pytest.fixture
+def optimized_lake(tmp_path, emulator, monkeypatch):
+    monkeypatch.chdir(tmp_path)  # DuckDB creates an empty `data` directory.
+    return OptimizedLake(tmp_path, emulator)

@@ -2,8 +2,11 @@
 
 import json
 import re
+import shutil
+import sqlite3
 import struct
 import zlib
+from contextlib import closing
 from pathlib import Path
 from typing import Any
 
@@ -12,22 +15,28 @@ import pytest
 import tomli_w
 from harness.answers import assert_rows_are_served
 from harness.cluster import StartCluster
+from harness.lake import Lake
 from harness.processes import FIXTURES, run_command
 
 if not FIXTURES.is_dir():
     pytest.skip(f"{FIXTURES} does not exist; set LAKESEEK_FIXTURES", allow_module_level=True)
 
 TABLES = FIXTURES.resolve() / "iceberg"
+NAMES = sorted(path.name for path in TABLES.iterdir())
+OPTIMIZER_REFUSALS = {
+    "add_columns_with_defaults": "not supported until v3",
+    "legacy_v1": "only manifest list is supported",
+}
 
 
-def build_config(name: str, index_directory: Path) -> dict[str, Any]:
+def build_config(name: str, index_directory: Path, tables: Path = TABLES) -> dict[str, Any]:
     """Take the key column, metadata file and recorded prefixes from the fixtures' README."""
     lines = (FIXTURES / "README.md").read_text().splitlines()
     line = next(line for line in lines if line.startswith(f"| `{name}` |"))
     [key_column], [metadata_file], prefixes = (
         re.findall("`(.*?)`", cell) for cell in line.split("|")[5:8]
     )
-    url = f"file://{TABLES / name}"
+    url = f"file://{tables / name}"
     index = {"metadata_location": f"{url}/metadata/{metadata_file}", "key_column": key_column}
     return {
         "index_store": f"file://{index_directory}",
@@ -49,13 +58,18 @@ def list_stored_keys(name: str, key_column: str) -> set[Any]:
     return keys - {None}
 
 
-@pytest.mark.parametrize("name", sorted(path.name for path in TABLES.iterdir()))
+def read_expected_rows(name: str) -> list[dict[str, Any]]:
+    rows = pq.read_table(TABLES / name / "expected.parquet").to_pylist()
+    if name == "iceberg_alltypes_part":  # See test_the_manifest_holds_a_double.
+        return [row | {"p_double": 2.222} for row in rows]
+    return rows
+
+
+@pytest.mark.parametrize("name", NAMES)
 def test_every_key_matches(name: str, tmp_path: Path, start_cluster: StartCluster) -> None:
     config = build_config(name, tmp_path)
     key_column = config["indexes"][0]["key_column"]
-    expected = pq.read_table(TABLES / name / "expected.parquet").to_pylist()
-    if name == "iceberg_alltypes_part":  # See test_the_manifest_holds_a_double.
-        expected = [row | {"p_double": 2.222} for row in expected]
+    expected = read_expected_rows(name)
     cluster = start_cluster(config)
     stored_keys = list_stored_keys(name, key_column)
     assert_rows_are_served(cluster.nodes[0], name, key_column, expected, stored_keys)
@@ -63,7 +77,7 @@ def test_every_key_matches(name: str, tmp_path: Path, start_cluster: StartCluste
     run_command("verify", "--config", cluster.config_path, "--sample", sample_divisor)
 
 
-@pytest.mark.parametrize("name", sorted(path.name for path in TABLES.iterdir()))
+@pytest.mark.parametrize("name", NAMES)
 def test_advise_samples_the_table(name: str, tmp_path: Path) -> None:
     config_path = tmp_path / "lakeseek.toml"
     config_path.write_text(tomli_w.dumps(build_config(name, tmp_path)))
@@ -71,6 +85,35 @@ def test_advise_samples_the_table(name: str, tmp_path: Path) -> None:
     advice = json.loads(result.stdout)
     assert advice["current"]["reads_per_lookup"] >= advice["table"]["files_per_key"] >= 1
     assert advice["ordinary_writer"]["reads_per_lookup"] == 1
+
+
+@pytest.mark.parametrize("name", NAMES)
+def test_an_optimized_copy_has_the_same_rows(
+    name: str, tmp_path: Path, local_lake: Lake, start_cluster: StartCluster
+) -> None:
+    shutil.copytree(TABLES / name, tmp_path / name)
+    for path in [tmp_path / name, *(tmp_path / name).rglob("*")]:
+        path.chmod(0o755)
+    config = build_config(name, tmp_path / "index", tmp_path)
+    [index] = config["indexes"]
+    with closing(sqlite3.connect(tmp_path / "catalog.db")) as catalog, catalog:
+        catalog.execute(
+            "INSERT INTO iceberg_tables (catalog_name, table_namespace, table_name,"
+            " metadata_location) VALUES ('lake', 'ravel', 'copy', ?)",
+            [index.pop("metadata_location")],
+        )
+    index.update(catalog="lake", table="ravel.copy")
+    cluster = start_cluster(config | {"catalogs": {"lake": local_lake.catalog_config}}, 0)
+    command = ["optimize", "--config", cluster.config_path, "--rewrite-all"]
+    if name in OPTIMIZER_REFUSALS:
+        assert OPTIMIZER_REFUSALS[name] in run_command(*command, check=False).stderr
+        return
+    run_command(*command, "--shard", "0/2")  # The other files must keep their deletes.
+    run_command(*command, "--repartition")
+    node, key_column = cluster.add_node(), index["key_column"]
+    cluster.wait_until_ready()
+    stored_keys = list_stored_keys(name, key_column)
+    assert_rows_are_served(node, name, key_column, read_expected_rows(name), stored_keys)
 
 
 def test_the_manifest_holds_a_double() -> None:

@@ -1,0 +1,186 @@
+"""`lakeseek optimize` changes a table's layout, and nothing else that other engines can see."""
+
+import io
+from datetime import UTC, datetime, timedelta
+
+import pyarrow as pa
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
+import pytest
+from harness.lake import HISTORY_SCHEMA, generate_history
+from harness.optimizer import OptimizedLake, count_rows, read_report
+from harness.processes import run_command
+from harness.table_files import read_object, write_object
+from pyiceberg.manifest import DataFileContent
+
+
+@pytest.mark.parametrize("format_version", [1, 2, 3])
+def test_repartition_keeps_the_rows(optimized_lake: OptimizedLake, format_version: int) -> None:
+    lake = optimized_lake
+    rows = lake.create_monthly_table(format_version)
+    lake.append_rows(rows)  # Identical rows are separate rows.
+    rows = pa.concat_tables([rows, rows])
+    if format_version > 1:
+        lake.delete_with_duckdb("ms_played < 30000")
+        rows = rows.filter(pc.field("ms_played") >= 30_000)
+
+    report = lake.run_json("optimize", "--repartition", "--buckets", 2)
+    assert report["removed_file_count"] == 24
+    assert report["added_file_count"] <= 2 * 3
+    lake.assert_rows(rows)
+    lake.assert_clustered()
+    assert not lake.list_live_files(DataFileContent.POSITION_DELETES)
+    assert not lake.list_orphans()
+    table = lake.load_table()
+    summary = table.current_snapshot().summary
+    assert (summary.operation.value, summary["total-records"]) == ("replace", str(len(rows)))
+    scan = table.scan("listener_id = 7 AND played_at < '2019-03-01T00:00:00+00:00'")
+    assert len(list(scan.plan_files())) == 1
+    assert lake.run_json("optimize", "--repartition")["commit_count"] == 0
+
+    lake.append_rows(generate_history(2))
+    lake.assert_rows(pa.concat_tables([rows, generate_history(2)]))
+
+
+def test_row_lineage_survives_rewrites(optimized_lake: OptimizedLake) -> None:
+    lake = optimized_lake
+    lake.create_monthly_table(format_version=3)
+    lake.append_rows(generate_history(2))
+    lake.delete_with_duckdb("listener_id = 3")
+    columns = "*, _row_id, _last_updated_sequence_number"
+    expected = lake.read_with_duckdb(columns)
+    assert pc.count_distinct(expected["_row_id"]).as_py() == len(expected)
+    assert pc.count_distinct(expected["_last_updated_sequence_number"]).as_py() == 2
+
+    # One shard leaves files whose row ids were inherited from a manifest that it replaces.
+    for arguments in (["--shard", "0/2"], ["--repartition"], ["--rewrite-all"]):
+        assert lake.run_json("optimize", *arguments)["commit_count"] > 0
+        assert count_rows(lake.read_with_duckdb(columns)) == count_rows(expected)
+    lake.append_rows(generate_history(3))
+    row_ids = lake.read_with_duckdb("_row_id")["_row_id"]
+    assert pc.count_distinct(row_ids).as_py() == len(row_ids)
+
+
+def test_input_larger_than_memory_is_sorted_on_disk(optimized_lake: OptimizedLake) -> None:
+    lake = optimized_lake
+    table = lake.create_table(properties={"write.parquet.row-group-limit": "2000"})
+    rows = generate_history(1, row_count=60_000, listener_count=600)
+    table.append(rows)
+    limits = ["--memory", "128KiB", "--file-size", "150KiB", "--row-group-size", "8KiB"]
+    assert lake.run_json("optimize", *limits)["added_file_count"] > 2
+    lake.assert_rows(rows)
+    lake.assert_clustered()
+    keys = []
+    for file in lake.list_live_files():
+        parquet_file = pq.ParquetFile(io.BytesIO(read_object(table, file.file_path)))
+        assert file.file_size_in_bytes / parquet_file.num_row_groups < 16_000
+        for index in range(parquet_file.num_row_groups):
+            keys += parquet_file.read_row_group(index)["listener_id"].unique().to_pylist()
+    assert sorted(keys) == list(range(600)), "each key must be in one row group"
+    assert lake.run_json("optimize")["commit_count"] == 0
+
+
+def generate_recent_rows(day: int, row_count: int) -> pa.Table:
+    time = datetime(2020, 1, 1, tzinfo=UTC) + timedelta(days=day)
+    field = HISTORY_SCHEMA.field("played_at")
+    times = pa.array([time] * row_count, field.type)
+    return generate_history(day, row_count).set_column(1, field, times)
+
+
+def test_appends_do_not_rewrite_large_tiers(optimized_lake: OptimizedLake) -> None:
+    lake = optimized_lake
+    parts = [lake.create_monthly_table(row_count=24_000)]
+    lake.run_json("optimize", "--repartition", "--buckets", 1)
+    tiers = sorted(lake.list_live_files(), key=lambda file: -file.record_count)
+    # The newest tier has about 2,000 rows.
+    steps = [(10, 3, 4), (10, 3, 4), (10, 3, 4), (200, 2, 3)]
+    for day, (row_count, intact_tier_count, file_count) in enumerate(steps):
+        parts.append(generate_recent_rows(day, row_count))
+        lake.append_rows(parts[-1])
+        lake.run_json("optimize")
+        files = lake.list_live_files()
+        assert [tier for tier in tiers if tier in files] == tiers[:intact_tier_count]
+        assert len(files) == file_count
+    lake.assert_rows(pa.concat_tables(parts))
+
+
+def test_only_many_deletes_cause_a_rewrite(optimized_lake: OptimizedLake) -> None:
+    lake = optimized_lake
+    rows = lake.create_monthly_table()
+    lake.run_json("optimize", "--repartition", "--buckets", 1)
+    lake.delete_with_duckdb("ms_played < 3000")
+    assert lake.run_json("optimize")["commit_count"] == 0
+    lake.delete_with_duckdb("ms_played < 150000 OR played_at >= '2019-12-01 00:00:00+00'")
+    assert lake.run_json("optimize")["added_file_count"] == 2
+    assert not lake.list_live_files(DataFileContent.POSITION_DELETES)
+    is_early = pc.field("played_at") < datetime(2019, 12, 1, tzinfo=UTC)
+    lake.assert_rows(rows.filter((pc.field("ms_played") >= 150_000) & is_early))
+
+
+def test_a_corrupt_file_blocks_only_its_own_group(optimized_lake: OptimizedLake) -> None:
+    lake = optimized_lake
+    lake.create_monthly_table()
+    files = lake.list_live_files()
+    write_object(lake.load_table(), files[0].file_path, bytes(files[0].file_size_in_bytes))
+    result = run_command("optimize", "--rewrite-all", "--config", lake.config_path, check=False)
+    assert result.returncode == 1
+    assert files[0].file_path.rsplit("/", 1)[1] in result.stderr
+    assert [file for file in lake.list_live_files() if file in files] == files[:1]
+
+
+def test_shards_divide_the_work(optimized_lake: OptimizedLake) -> None:
+    lake = optimized_lake
+    rows = lake.create_monthly_table()
+    arguments = ["--repartition", "--buckets", "4", "--tiers", "1", "--shard"]
+    with (
+        lake.start_optimizer(*arguments, "0/2") as first,
+        lake.start_optimizer(*arguments, "1/2") as second,
+    ):
+        assert [read_report(item)["discarded_group_count"] for item in (first, second)] == [0, 0]
+    lake.assert_clustered()
+    before = lake.list_live_files()
+    lake.run_json("optimize", "--rewrite-all", "--tiers", 1, "--shard", "1/2")
+    added = [file for file in lake.list_live_files() if file not in before]
+    assert sorted(file.partition[0] for file in added) == [1, 3]
+    lake.assert_rows(rows)
+
+
+def test_only_the_configured_branch_changes(optimized_lake: OptimizedLake) -> None:
+    lake = optimized_lake
+    rows = lake.create_monthly_table()
+    table = lake.load_table()
+    main_id = table.current_snapshot().snapshot_id
+    table.manage_snapshots().create_branch(main_id, "serving").create_tag(main_id, "v1").commit()
+    table.append(rows, branch="serving")
+    lake.write_config(ref="v1")
+    assert "a tag cannot be written" in lake.run_failing("optimize")
+
+    lake.write_config(ref="serving")
+    assert lake.run_json("optimize")["removed_file_count"] == 24
+    assert table.refresh().current_snapshot().snapshot_id == main_id
+    expected = count_rows(pa.concat_tables([rows, rows]))
+    assert count_rows(table.scan().use_ref("serving").to_arrow()) == expected
+
+
+def test_dry_runs_and_refusals_write_nothing(optimized_lake: OptimizedLake) -> None:
+    lake = optimized_lake
+    lake.create_monthly_table()
+    objects = set((lake.directory / "s3/lake").rglob("*"))
+    arguments = ["optimize", "--repartition", "--dry-run"]
+    plan = lake.run_json(*arguments)
+    assert (plan["input_file_count"], plan["input_row_count"]) == (12, 3_000)
+    text = run_command(*arguments, "--config", lake.config_path).stdout
+    assert "month(played_at) -> bucket[4](listener_id)" in text
+    assert "dynamic partition overwrite" in text
+    assert set((lake.directory / "s3/lake").rglob("*")) == objects
+
+    assert "INDEX below COUNT" in lake.run_failing("optimize", "--shard", "2/2")
+    assert 'no index named "other"' in lake.run_failing("optimize", "other")
+    absent = lake.directory / "absent"
+    assert str(absent) in lake.run_failing("optimize", "--repartition", "--temp-dir", absent)
+    lake.write_config(order_column="track_id")
+    assert "order_column" in lake.run_failing("optimize", "--repartition")
+    lake.write_config()
+    with lake.load_table().transaction() as transaction:
+        transaction.set_properties({"encryption.key-id": "key"})
+    assert "table encryption is not supported" in lake.run_failing("optimize", "--repartition")
