@@ -87,11 +87,12 @@ class RowGenerator:
         return self.generate_rows(start_micros, length_micros, ROWS_PER_APPEND)
 
 
-def add_digests(digests: Digests, rows: pa.Table) -> Digests:
-    query = f"SELECT listener_id, count(*), sum(hash({', '.join(rows.column_names)})) FROM rows"
-    for listener_id, row_count, hash_sum in duckdb.sql(f"{query} GROUP BY 1").fetchall():
-        previous = digests.get(listener_id, (0, 0))
-        digests[listener_id] = (previous[0] + row_count, previous[1] + hash_sum)
+def add_digests(digests: Digests, rows: pa.Table, group_column: str = "listener_id") -> Digests:
+    columns = ", ".join(name for name in rows.column_names if name != "answer")
+    query = f"SELECT {group_column}, count(*), sum(hash({columns})) FROM rows GROUP BY 1"
+    for group, row_count, hash_sum in duckdb.sql(query).fetchall():
+        previous = digests.get(group, (0, 0))
+        digests[group] = (previous[0] + row_count, previous[1] + hash_sum)
     return digests
 
 
@@ -153,15 +154,16 @@ def count_wrong_answers(
         append_count += snapshot.summary.operation.value == "append"
         append_counts[snapshot.snapshot_id] = append_count
     appends = [add_digests({}, generator.generate_append(index)) for index in range(append_count)]
-    wrong_count = 0
-    for listener_id, _, snapshot_id, body in answers:
+    expected, bodies = {}, []
+    for index, (listener_id, _, snapshot_id, body) in enumerate(answers):
         if snapshot_id is not None:
             commits = [base_digests, *appends[: append_counts[snapshot_id]]]
             parts = (digests.get(listener_id, (0, 0)) for digests in commits)
-            expected = tuple(map(sum, zip(*parts, strict=True)))
-            actual = add_digests({listener_id: (0, 0)}, pa.ipc.open_stream(body).read_all())
-            wrong_count += actual != {listener_id: expected}
-    return wrong_count
+            expected[index] = tuple(map(sum, zip(*parts, strict=True)))
+            rows = pa.ipc.open_stream(body).read_all()
+            bodies.append(rows.append_column("answer", pa.repeat(index, len(rows))))
+    actual = add_digests({}, pa.concat_tables(bodies).combine_chunks(), "answer")
+    return sum(actual.get(index, (0, 0)) != digest for index, digest in expected.items())
 
 
 def measure(directory: Path, arguments: argparse.Namespace, stack: ExitStack) -> None:
@@ -187,12 +189,15 @@ def measure(directory: Path, arguments: argparse.Namespace, stack: ExitStack) ->
         phase = send_lookups(node.url, generator, rate, is_done)
         answers.extend(phase)
         gets = emulator.send_control("GET", "counters")["total"]["gets"]
-        p50, p99 = np.percentile([answer.latency_ms for answer in phase], [50, 99])
+        latencies = [answer.latency_ms for answer in phase]
+        p50, p99 = np.percentile(latencies, [50, 99])
+        p99_series = [round(np.percentile(part, 99)) for part in np.array_split(latencies, 6)]
         summary = table.refresh().current_snapshot().summary
         print(
             f"{name}: {time.monotonic() - start_time:.0f} s, {len(phase)} lookups,"
             f" {sum(answer.snapshot_id is None for answer in phase)} refused, p50 {p50:.1f} ms,"
-            f" p99 {p99:.1f} ms, {gets / len(phase):.2f} GETs per lookup; then"
+            f" p99 {p99:.1f} ms (by sixth: {p99_series}),"
+            f" {gets / len(phase):.2f} GETs per lookup; then"
             f" {summary['total-data-files']} files of {summary['total-files-size']} bytes",
             flush=True,
         )

@@ -326,9 +326,8 @@ impl TestTable {
             let Content::Data(rows) = &data.content else {
                 continue;
             };
-            let is_positional_scope = |delete: &TestFile| {
-                delete.region == data.region && delete.sequence_number >= data.sequence_number
-            };
+            let is_positional_scope =
+                |delete: &TestFile| delete.sequence_number >= data.sequence_number;
             let has_vector = files.iter().any(|delete| {
                 is_positional_scope(delete)
                     && matches!(&delete.content, Content::Vector(path, _) if *path == data.path)
