@@ -30,7 +30,9 @@ pub struct IndexConfig {
     /// Numeric columns that `summary` adds up.
     #[serde(default)]
     pub sum_columns: Vec<String>,
-    /// The budget for rows held in the index, in percent of the table's bytes.
+    /// The budget for rows held in the index, in percent of the table's bytes. They remove the reads
+    /// of fresh small files, and are off by default because they copy row data into the index. Turn
+    /// them on for tables with frequent small appends; see `journal/covering-rows.md`.
     #[serde(default)]
     pub covering_rows_percent: f64,
     /// Only rows of files up to this size are held in the index.
