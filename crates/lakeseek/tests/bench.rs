@@ -84,3 +84,11 @@ fn demo_answers_from_three_nodes() {
     assert!(output.contains("curl 'http://127.0.0.1:"), "{output}");
     assert!(output.contains("Status page:"), "{output}");
 }
+
+#[test]
+fn answers_are_exact_while_the_optimizer_rewrites_the_table() {
+    run_scenario(
+        "hot-key --listeners 500 --nodes 1 --rate 50 --duration 20s --files-per-hour 3600 \
+         --rewrite-percent-per-hour 18000 --equality-deletes --optimize-interval 1s",
+    );
+}
