@@ -18,4 +18,4 @@ Appends cost the same throughout. Expiry, and any commit that removes or refers 
 
 **File names matter.** A SeaweedFS table bucket refused a manifest list named `snap-ID-UUID.avro` with 403. The specification prescribes no name, but we now use the conventional `snap-ID-ATTEMPT-UUID.avro`.
 
-**Format versions.** Only version 2 is written. Rewriting a version 3 table must preserve row lineage and use deletion vectors, so versions 1 and 3 are refused by name.
+**Format versions.** At first only version 2 was written, because rewriting a version 3 table must preserve row lineage and use deletion vectors. Versions 1 and 3 were added for the optimizer.

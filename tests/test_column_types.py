@@ -16,7 +16,7 @@ from harness.lake import Lake
 from harness.processes import run_command
 from harness.table_files import commit_files, read_object, write_file, write_object
 
-# The type, keys that a sloppy comparison would confuse, and a key without rows.
+# The type, keys that a lossy comparison would confuse, and a key without rows.
 KEY_COLUMNS: dict[str, tuple[pa.DataType, list[Any], str]] = {
     "int": (pa.int32(), [0, -1, 2**31 - 1, -(2**31), 1], str(2**32)),
     "long": (pa.int64(), [0, 2**53, 2**53 + 1, 2**63 - 1, -(2**63)], "-1"),

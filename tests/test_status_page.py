@@ -111,7 +111,7 @@ def test_token_field_and_markup_in_values(start_cluster, lake, page):
     )
 
 
-def test_page_shows_progress_blockage_and_a_lost_node(start_cluster, lake, tmp_path, page):
+def test_page_shows_progress_a_blocked_index_and_a_lost_node(start_cluster, lake, tmp_path, page):
     lake.create_table().append(generate_history(1))
     [node] = start_cluster(lake.build_config()).nodes
 
