@@ -13,6 +13,8 @@ from history.deployment import Deployment
 from history.faults.disks import corrupt_content, restart_with_empty_disks
 from history.faults.processes import stop_nodes
 
+WRITER_COUNT = 32
+
 
 def read_objects(deployment: Deployment) -> dict[str, bytes]:
     objects = {}
@@ -25,15 +27,17 @@ def read_objects(deployment: Deployment) -> dict[str, bytes]:
 
 def write_objects(deployment: Deployment, objects: Mapping[str, bytes | None]) -> None:
     """Store each object, or delete it if its content is None."""
+    pool = urllib3.PoolManager(
+        maxsize=WRITER_COUNT, retries=urllib3.Retry(10, status_forcelist=[500])
+    )
 
     def write_object(key: str, content: bytes | None) -> None:
         url = f"{deployment.emulator.url}/index/store/{key}"
         method = "DELETE" if content is None else "PUT"
-        retries = urllib3.Retry(10, status_forcelist=[500])
-        response = urllib3.request(method, url, body=content, retries=retries, timeout=120)
+        response = pool.request(method, url, body=content, timeout=120)
         assert response.status < 300, response.data
 
-    with ThreadPoolExecutor(32) as executor:
+    with pool, ThreadPoolExecutor(WRITER_COUNT) as executor:
         list(executor.map(write_object, objects, objects.values()))
 
 

@@ -1,0 +1,54 @@
+# Checking the promises on real processes
+
+## Problem
+
+The model and the simulation cover the cluster crate. The benchmark checks answers, but shares its table writer with the product and uses our own client, whose retries hide a node's mistakes. Nothing checked P3 or P4 under faults. The checker and its first 38 faults were written from the design and the manual, before the server's lookup, indexing and cluster code was read.
+
+## Design
+
+| Choice | Rejected option, and why |
+|---|---|
+| Python, with a small Iceberg writer of its own | PyIceberg's table API writes no delete files, and reads from the store, so read faults would stop the writer. Rust would have shared the product's types |
+| Row values are a function of the row id | Logging whole rows makes long runs too large; a digest alone cannot tell P4 from P5 |
+| One process commits and sends requests | P2 and P3 compare times, which must come from one monotonic clock |
+| Two TCP proxies per node | The emulator cannot tell nodes apart. A proxy also finds which node is writing a merge, holds that write while the node is paused or killed, and delivers it after a takeover |
+| Three defects behind one cargo feature, built as an example | Three patched builds compile three times; a feature on the main binary would overwrite it |
+
+The cost is the rate: the longest run used 600 operations/s. Load in the thousands is left to `lakeseek bench --fault`.
+
+## What it found (measured)
+
+| Finding | Before | Fix | After |
+|---|---|---|---|
+| A backup restored under a stopped cluster | 762 violations of P2, 214 of P4, and 1,013 answers whose version number had been reused, in 2 minutes | Nodes keep the head on disk and ask four peers at start | None |
+| Two storage requests that never get a reply (suspected from reading the client's 120 s timeout) | No new commit in 180 s | Repeat a request after 4 s, then 15 s, plus its transfer time | 11.4 s |
+| A full disk without a node id | The node exited | Continue with an unsaved id | It serves |
+| Wall clocks that differ by hours | `lag_ms` was a difference of two wall clocks, so it could stay 0 | See below | None |
+| A paused leader stayed a member, and got its successor's tasks | 12.8, 9.7 and 12.8 s to the next publication | The successor drops it at once, and polls without a gap after a heartbeat timeout; not measured apart | 10.3, 10.2 and 8.7 s |
+
+The failover runs were not alternated, and compare a release build with a development build on a busy machine. A killed leader took 7.6-7.8 s before and 6.9-8.3 s after.
+
+**Clocks took two attempts.** The first made `lag_ms` at least the monotonic time since the leader's report arrived. On separate machines it still broke P3 3,698 times, by up to 6.3 s: the time from the catalog poll to the publication was not counted. Now heartbeat replies carry the leader's clock, and a time in the future counts as old. The single-machine clock fault gave 223 violations with the first fix and none with the second. The second was not rerun on separate machines.
+
+**The restore fix had a bug.** A peer that knew only its disk copy answered long polls at once, so its followers polled in a loop. No assertion failed; the simulation took 5 minutes instead of 24 s.
+
+A node with no disk and no peer could instead wait for a fresh catalog poll. That closes the remaining gap, but a cold start would then serve nothing during a catalog outage or a blocked rollback. It was not built.
+
+## Leads that needed no change
+
+- A stored build is written without a fence. By reading, a late write is harmless: a build resumes only if its parent is still active and its objects exist, and its file ids came from the head. If a late delete then removes one of its deltas, the index is rebuilt. The checker's table is too small to have stored builds.
+- Flipped bits in files that have no checksum: indexers read twice over plain HTTP. 51 rounds of damaged responses and 132,637 answers had no violation.
+
+## Runs (measured)
+
+| Run | Faults | Answers | Violations | Longest recovery |
+|---|---|---|---|---|
+| Five runs on one machine, 12 to 16 minutes each, three with `--overlap`, before the second clock fix | 252 | 520,672 | 0 | 20.6 s |
+| One 9-minute run with `--overlap`, after all fixes | 32 | 40,936 | 0 | 12.6 s |
+| Five nodes, the store and the clients on seven machines, 226 s | Four partitions (two one-way), power loss on two nodes and twice on all, packet loss, a slow and a full disk, a pause, clock jumps, a catalog outage, a lost head | 47,662 | Only the lag under clock jumps, above | About 10 s |
+
+## Not covered
+
+- Rollbacks, schema changes and backfills during faults.
+- More than 32 nodes, where relays start: only the simulation has those.
+- A leader that alone cannot reach the catalog keeps its term. Answers say that they are stale, but another indexer could have continued.
