@@ -75,6 +75,14 @@ hash (`2e852a2`) raised 30-31 MB per CPU second to 45-63.
 builder and the replica's merge. Reaching the target needs a columnar path from Arrow arrays to key
 blocks with one radix sort and reused buffers, which was not built.
 
+## Twenty million files
+
+Commits cost the same at every size, but RSS jumped from 1,389 to 4,153 MiB while the node loaded its
+shards. Reading small local files had started 512 blocking threads, and each delta's file table was a
+5 MB buffer that one of them allocated and another thread freed. 512 such buffers match the jump, so
+we infer that each thread's heap retained one. With at most 48 threads (`3586b7e`), the jump at 2
+million files fell from 549 to 273 MiB. The full run takes 35 minutes and was not repeated.
+
 ## Other faults
 
 - Blocking threads inherited nice 10 and added 10 more, so merges ran at nice 19.
