@@ -69,9 +69,10 @@ impl Fixture {
             .add_fault(FaultRule::new("bucket", fault).with_max_count(max_count));
     }
 
-    /// Reads two near ranges and checks them. Also returns the outcome of each request.
+    /// Reads two adjacent ranges and checks them. Also returns the outcome of each request.
     async fn read_ranges(&self, options: ReadOptions) -> (Result<()>, Vec<AttemptOutcome>) {
-        let spans = [100..9000, 10_000..20_000];
+        // No gap: a bit that is flipped between the ranges is correctly ignored.
+        let spans = [100..10_000, 10_000..20_000];
         let requests = spans
             .clone()
             .map(|span| build_request(URL, &self.content, span));
