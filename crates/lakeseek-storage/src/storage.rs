@@ -24,6 +24,8 @@ use crate::stall::retry_if_stalled;
 use crate::{Result, StorageConfig, StorageError, join_url, local};
 
 const TRANSFER_PART_BYTES: usize = 16 << 20;
+/// S3's limit for one multipart upload.
+const MAX_PART_COUNT: u64 = 10_000;
 const TRANSFER_CONCURRENCY: usize = 4;
 const MAX_COMPARED_READS: usize = 5;
 
@@ -266,8 +268,10 @@ impl Storage {
     /// Uploads `file` from its current position, in parts if it is large.
     pub async fn upload_open_file(&self, url: &str, file: tokio::fs::File) -> Result<()> {
         let (store, path) = self.resolve_store(url, Retries::Enabled)?;
+        let metadata =
+            (file.metadata().await).map_err(|error| StorageError::unavailable(url, error))?;
         let mut reader = BufReader::with_capacity(1 << 20, file);
-        let mut writer = BufWriter::with_capacity(store, path, TRANSFER_PART_BYTES)
+        let mut writer = BufWriter::with_capacity(store, path, choose_part_bytes(metadata.len()))
             .with_max_concurrency(TRANSFER_CONCURRENCY);
         if let Err(error) = tokio::io::copy_buf(&mut reader, &mut writer).await {
             // The copy error is the one to report; a failed abort only leaves unused parts.
@@ -372,6 +376,10 @@ impl Storage {
     }
 }
 
+fn choose_part_bytes(file_bytes: u64) -> usize {
+    TRANSFER_PART_BYTES.max(file_bytes.div_ceil(MAX_PART_COUNT) as usize)
+}
+
 pub(crate) fn require_etag(url: &str, etag: Option<String>) -> Result<ETag> {
     etag.map(ETag)
         .ok_or_else(|| StorageError::unavailable(url, "the response has no ETag"))
@@ -384,5 +392,17 @@ trait WithUrl<T> {
 impl<T> WithUrl<T> for object_store::Result<T> {
     fn with_url(self, url: &str) -> Result<T> {
         self.map_err(|error| StorageError::from_object_store(url, error))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn uploads_stay_within_the_part_limits_of_s3() {
+        for file_bytes in [0, (16 << 20) * 10_000 + 1, 5 << 40] {
+            let part_bytes = super::choose_part_bytes(file_bytes) as u64;
+            assert!((5 << 20..=5 << 30).contains(&part_bytes));
+            assert!(file_bytes.div_ceil(part_bytes) <= 10_000);
+        }
     }
 }
