@@ -93,7 +93,33 @@ async fn list_input_files(storage: &Storage, input: &str) -> anyhow::Result<Vec<
         .await?
         .into_iter()
         .map(|object| object.url);
-    let urls: Vec<_> = urls.filter(|url| url.ends_with(".parquet")).collect();
+    let prefix_length = url.trim_end_matches('/').len();
+    let urls: Vec<_> = urls
+        .filter(|file_url| is_data_file(&file_url[prefix_length..]))
+        .collect();
     ensure!(!urls.is_empty(), "{input} holds no *.parquet file");
     Ok(urls)
+}
+
+/// Engines keep logs and the output of failed tasks under names that start with `_` or `.`, such as
+/// `_temporary`. A partition directory may also start with `_`.
+fn is_data_file(relative_path: &str) -> bool {
+    let is_hidden =
+        |name: &str| name.starts_with('.') || name.starts_with('_') && !name.contains('=');
+    relative_path.ends_with(".parquet") && !relative_path.split('/').any(is_hidden)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn staging_files_are_not_inputs() {
+        for (path, expected) in [
+            ("/_day=1/part-0.parquet", true),
+            ("/_temporary/0/attempt_1/part-0.parquet", false),
+            ("/.spark-staging-1/day=1/part-0.parquet", false),
+            ("/part-0.csv", false),
+        ] {
+            assert_eq!(super::is_data_file(path), expected, "{path}");
+        }
+    }
 }
