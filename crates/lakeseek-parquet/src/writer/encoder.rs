@@ -10,7 +10,6 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
-use parquet::arrow::ArrowSchemaConverter;
 use parquet::arrow::arrow_writer::{ArrowRowGroupWriterFactory, compute_leaves};
 use parquet::basic::{Compression, PageType, ZstdLevel};
 use parquet::column::page::{CompressedPage, Page, PageWriter};
@@ -25,6 +24,7 @@ use parquet::file::statistics::Statistics;
 use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite};
 use parquet::schema::types::{ColumnDescPtr, SchemaDescriptor};
 
+use super::schema::convert_schema;
 use super::{ColumnEncoding, DecompressionCharge, WriteError, WriterOptions};
 
 /// How one leaf column is stored.
@@ -89,7 +89,7 @@ impl RowGroupEncoder {
         schema: &SchemaRef,
         options: &WriterOptions,
     ) -> Result<(Self, SerializedFileWriter<W>), WriteError> {
-        let descriptor = ArrowSchemaConverter::new().convert(schema)?;
+        let descriptor = convert_schema(schema)?;
         let leaves = descriptor.columns().iter();
         let formats: Vec<_> = leaves.map(|leaf| options.list_formats(leaf)[0]).collect();
         let properties = Arc::new(options.build_properties(&descriptor, &formats)?);

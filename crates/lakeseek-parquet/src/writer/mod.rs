@@ -4,6 +4,7 @@
 mod boundaries;
 mod encoder;
 mod options;
+mod schema;
 mod summary;
 mod tuning;
 
