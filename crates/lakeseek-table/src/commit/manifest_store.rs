@@ -15,6 +15,7 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 
 use super::CommitError;
+use super::compatibility::{find_invalid_avro_name, promote_partition, restore_missing_values};
 use super::row_lineage::inherit_first_row_ids;
 
 const CACHED_MANIFEST_ENTRIES: u64 = 500_000;
@@ -102,7 +103,7 @@ impl ManifestStore {
         let path = &manifest.manifest_path;
         let load = async {
             let bytes = self.storage.get(path).await?;
-            let (mut entries, _) = Manifest::parse_avro(&bytes)
+            let (mut entries, header) = Manifest::parse_avro(&bytes)
                 .map_err(|source| CommitError::InvalidManifest {
                     path: path.clone(),
                     source: Box::new(source),
@@ -117,6 +118,7 @@ impl ManifestStore {
                     .file_sequence_number
                     .get_or_insert(manifest.sequence_number);
             }
+            restore_missing_values(&bytes, manifest, &header, &mut entries)?;
             inherit_first_row_ids(manifest, &mut entries)?;
             Ok(Arc::new(entries))
         };
@@ -152,6 +154,11 @@ impl ManifestStore {
         let spec = metadata.partition_spec_by_id(kind.spec_id).ok_or_else(|| {
             CommitError::InvalidChange(format!("partition spec {} does not exist", kind.spec_id))
         })?;
+        if let Some(name) = find_invalid_avro_name(spec) {
+            let reason = format!("partition field name {name:?} is not an Avro name");
+            return Err(CommitError::UnsupportedManifest { path, reason });
+        }
+        let partition_type = spec.partition_type(metadata.current_schema())?;
         let buffer = FileIO::new_with_memory();
         let builder = ManifestWriterBuilder::new(
             buffer.new_output(BUFFER_PATH)?,
@@ -176,6 +183,7 @@ impl ManifestStore {
                 data_file,
             } = entry.as_ref().clone();
             let sequence_number = sequence_number.unwrap_or_default();
+            let data_file = promote_partition(data_file, kind.spec_id, &partition_type)?;
             match status {
                 ManifestStatus::Added if sequence_number == next_sequence_number => {
                     writer.add_file(data_file, UNASSIGNED_SEQUENCE_NUMBER)

@@ -6,6 +6,7 @@
 //! not applied twice. Cancelling a commit leaves its outcome unknown.
 
 mod change;
+mod compatibility;
 mod deletion_vector;
 mod encode;
 mod expiry;
@@ -23,7 +24,8 @@ use futures::TryStreamExt;
 use futures::future::BoxFuture;
 pub use iceberg::spec::{FormatVersion, Literal, Transform};
 use iceberg::spec::{
-    MAIN_BRANCH, ManifestEntryRef, Snapshot, SnapshotRef, SnapshotReference, TableMetadata,
+    MAIN_BRANCH, ManifestEntryRef, Snapshot, SnapshotRef, SnapshotReference, SnapshotRetention,
+    TableMetadata,
 };
 pub use iceberg::{TableRequirement, TableUpdate};
 use lakeseek_parquet::writer::WriteError;
@@ -70,6 +72,8 @@ pub enum CommitError {
         path: String,
         source: Box<iceberg::Error>,
     },
+    #[error("manifest {path} is not supported for writing: {reason}")]
+    UnsupportedManifest { path: String, reason: String },
     #[error("cannot build table metadata: {0}")]
     Metadata(#[from] iceberg::Error),
     #[error(transparent)]
@@ -314,15 +318,26 @@ impl TableWriter {
             .set_branch_snapshot(snapshot, &self.branch)?
             .build()?
             .changes;
-        if self.try_update_metadata(vec![requirement], updates).await? {
-            return Ok(Some(committed));
-        }
+        let rejection = match self.try_update_metadata(vec![requirement], updates).await {
+            Ok(true) => return Ok(Some(committed)),
+            Ok(false) => None,
+            Err(error @ CommitError::Catalog(CatalogError::Status { status: 400, .. })) => {
+                Some(error)
+            }
+            Err(error) => return Err(error),
+        };
+        let base_location = self.metadata_location().to_owned();
         // A proxy that repeats a successful request turns it into a conflict.
         self.refresh().await?;
         if self.metadata.snapshot_by_id(snapshot_id).is_none()
             && let Err(error) = self.manifests.delete_files(written_paths).await
         {
             tracing::warn!(%error, "cannot delete the manifests of a conflicting commit");
+        }
+        // No requirement covers sequence numbers and row ids. When a commit to another branch has
+        // taken them, many REST servers reply with status 400 instead of 409.
+        if let Some(error) = rejection.filter(|_| self.metadata_location() == base_location) {
+            return Err(error);
         }
         Ok(self
             .metadata
@@ -382,9 +397,19 @@ fn parse_metadata(table: &str, loaded: &LoadedTable) -> Result<TableMetadata, Co
     {
         return Err(build_error("table encryption".to_owned()));
     }
+    if let Some(name) = compatibility::find_invalid_avro_name(metadata.default_partition_spec()) {
+        return Err(build_error(format!("the partition field name {name:?}")));
+    }
     // The `iceberg` crate ignores the references of a version 1 table, so a commit could drop them.
     if metadata.format_version() == FormatVersion::V1 {
-        let mut names = parse_references(loaded)?.into_keys();
+        let references = parse_references(loaded)?;
+        let default_retention = SnapshotRetention::branch(None, None, None);
+        if (references.get(MAIN_BRANCH)).is_some_and(|main| main.retention != default_retention) {
+            return Err(build_error(
+                "a retention setting of branch main in format version 1".to_owned(),
+            ));
+        }
+        let mut names = references.into_keys();
         if let Some(name) =
             names.find(|name| name != MAIN_BRANCH && metadata.snapshot_for_ref(name).is_none())
         {

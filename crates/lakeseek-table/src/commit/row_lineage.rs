@@ -48,8 +48,8 @@ pub(super) fn inherit_first_row_ids(
     Ok(())
 }
 
-/// `DataFile` has no setters. The fields of delete files are not copied.
-fn copy_to_builder(file: &DataFile) -> DataFileBuilder {
+/// `DataFile` has no setters.
+pub(super) fn copy_to_builder(file: &DataFile) -> DataFileBuilder {
     let mut builder = DataFileBuilder::default();
     builder
         .content(file.content_type())
@@ -64,6 +64,11 @@ fn copy_to_builder(file: &DataFile) -> DataFileBuilder {
         .nan_value_counts(file.nan_value_counts().clone())
         .lower_bounds(file.lower_bounds().clone())
         .upper_bounds(file.upper_bounds().clone())
+        .equality_ids(file.equality_ids())
+        .first_row_id(file.first_row_id())
+        .referenced_data_file(file.referenced_data_file())
+        .content_offset(file.content_offset())
+        .content_size_in_bytes(file.content_size_in_bytes())
         .key_metadata(file.key_metadata().map(<[u8]>::to_vec))
         .split_offsets(file.split_offsets().map(<[i64]>::to_vec));
     if let Some(sort_order_id) = file.sort_order_id() {

@@ -17,7 +17,7 @@ pub(crate) use bounds::FileBounds;
 pub(crate) use entry::ManifestEntry;
 pub(crate) use list::{ManifestFile, load_manifest_list};
 
-use crate::{TableError, TableState};
+use crate::{PartitionField, TableError, TableState};
 
 /// Bounds the entries, of about 400 bytes each, that are decoded ahead of the consumer.
 const READ_AHEAD_ENTRY_COUNT: i64 = 100_000;
@@ -39,6 +39,17 @@ pub async fn check_file_access(storage: &Storage, state: &TableState) -> Result<
             .map_err(|error| TableError::storage(&file.path, error))?;
     }
     Ok(())
+}
+
+/// Returns the live entries of a manifest whose partition spec has `fields`.
+pub(crate) fn parse_manifest_with_spec(
+    bytes: &[u8],
+    mut manifest: ManifestFile,
+    fields: Vec<PartitionField>,
+) -> Result<Vec<ManifestEntry>, TableError> {
+    manifest.spec_id = Some(0);
+    entry::parse_manifest(bytes, &manifest, &[(0, fields)].into(), &[])
+        .map_err(|error| error.with_path(&manifest.path))
 }
 
 /// Loads and decodes `manifests` in parallel, and yields their live entries in order. Data files

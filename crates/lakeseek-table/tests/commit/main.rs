@@ -3,6 +3,7 @@
 mod catalogs;
 mod format_versions;
 mod other_readers;
+mod other_writers;
 mod rest_authentication;
 mod snapshots;
 mod support;

@@ -1,0 +1,141 @@
+//! Covers the cases in which the `iceberg` crate cannot copy another writer's manifest entries.
+
+use std::sync::Arc;
+
+use iceberg::spec::{
+    DataFile, Literal, ManifestContentType, ManifestEntryRef, ManifestFile, ManifestMetadata,
+    PartitionSpec, PrimitiveLiteral, PrimitiveType, Struct, StructType, Type,
+};
+
+use super::CommitError;
+use super::row_lineage::copy_to_builder;
+use crate::manifest::{self, parse_manifest_with_spec};
+use crate::{Partition, PartitionField, Scalar};
+
+/// Gives `entries` the sequence numbers and partition values that the manifest `bytes` stores.
+///
+/// The `iceberg` crate matches Avro fields by name and substitutes nulls for the others. Copying
+/// such an entry would move its file to the null partition, or change which deletes apply to it.
+pub(super) fn restore_missing_values(
+    bytes: &[u8],
+    listed: &ManifestFile,
+    header: &ManifestMetadata,
+    entries: &mut [ManifestEntryRef],
+) -> Result<(), CommitError> {
+    let spec = header.partition_spec();
+    let build_error = |reason: String| CommitError::UnsupportedManifest {
+        path: listed.manifest_path.clone(),
+        reason,
+    };
+    let manifest = manifest::ManifestFile {
+        path: listed.manifest_path.clone(),
+        holds_deletes: listed.content == ManifestContentType::Deletes,
+        sequence_number: listed.sequence_number,
+        size_bytes: listed.manifest_length,
+        added_file_count: listed.added_files_count.map(i64::from),
+        existing_file_count: listed.existing_files_count.map(i64::from),
+        ..Default::default()
+    };
+    let fields = spec.fields().iter().map(|field| PartitionField {
+        source_id: Some(field.source_id),
+        field_id: Some(field.field_id),
+        transform: field.transform.to_string(),
+    });
+    let stored_entries = parse_manifest_with_spec(bytes, manifest, fields.collect())
+        .map_err(|error| build_error(error.to_string()))?;
+    let partition_type = spec.partition_type(header.schema())?;
+    let live_entries = entries.iter_mut().filter(|entry| entry.is_alive());
+    for (entry, stored) in live_entries.map(Arc::make_mut).zip(stored_entries) {
+        entry.sequence_number = Some(stored.file.sequence_number);
+        let stored_partition = Partition::decode(&stored.file.partition_values).unwrap_or_default();
+        let values = (entry.data_file.partition().iter()).zip(stored_partition.values);
+        let partition = (values.zip(partition_type.fields()))
+            .map(|((decoded, stored), field)| match (decoded, stored.value) {
+                (Some(_), _) | (_, Scalar::Null) => Ok(decoded.cloned()),
+                (None, value) => convert_scalar(value, &field.field_type)
+                    .map(Some)
+                    .ok_or_else(|| {
+                        build_error(format!(
+                            "partition field {:?} has a value of another type",
+                            field.name
+                        ))
+                    }),
+            })
+            .collect::<Result<_, _>>()?;
+        set_partition(&mut entry.data_file, spec.spec_id(), partition)?;
+    }
+    Ok(())
+}
+
+fn convert_scalar(value: Scalar, field_type: &Type) -> Option<Literal> {
+    let field_type = field_type.as_primitive_type()?;
+    let literal = match (value, field_type) {
+        (Scalar::Null, _) => return None,
+        (Scalar::Boolean(value), _) => Literal::bool(value),
+        (Scalar::Long(value), PrimitiveType::Int | PrimitiveType::Date) => {
+            Literal::int(i32::try_from(value).ok()?)
+        }
+        (Scalar::Long(value), _) => Literal::long(value),
+        (Scalar::Double(bits), PrimitiveType::Float) => Literal::float(f64::from_bits(bits) as f32),
+        (Scalar::Double(bits), _) => Literal::double(f64::from_bits(bits)),
+        (Scalar::Decimal(value), _) => Literal::decimal(value),
+        (Scalar::Bytes(bytes), PrimitiveType::String) => {
+            Literal::string(String::from_utf8(bytes).ok()?)
+        }
+        (Scalar::Bytes(bytes), _) => Literal::binary(bytes),
+    };
+    field_type
+        .compatible(&literal.as_primitive_literal()?)
+        .then_some(literal)
+}
+
+/// Returns a partition field name that is not an Avro name. Other writers escape such names in
+/// manifests; the `iceberg` crate would write an invalid Avro schema.
+pub(super) fn find_invalid_avro_name(spec: &PartitionSpec) -> Option<&str> {
+    let is_invalid = |name: &&str| {
+        name.starts_with(|first: char| first.is_ascii_digit())
+            || name.contains(|other: char| !other.is_ascii_alphanumeric() && other != '_')
+    };
+    (spec.fields().iter().map(|field| field.name.as_str())).find(is_invalid)
+}
+
+/// Widens the partition values of a file that was added before a type promotion.
+pub(super) fn promote_partition(
+    mut file: DataFile,
+    spec_id: i32,
+    partition_type: &StructType,
+) -> Result<DataFile, CommitError> {
+    if file.partition().fields().len() != partition_type.fields().len() {
+        return Err(CommitError::InvalidChange(format!(
+            "the partition values of {} do not match partition spec {spec_id}",
+            file.file_path()
+        )));
+    }
+    let partition: Struct = (file.partition().iter().zip(partition_type.fields()))
+        .map(|(value, field)| {
+            Some(match (value?, field.field_type.as_primitive_type()) {
+                (Literal::Primitive(PrimitiveLiteral::Int(value)), Some(PrimitiveType::Long)) => {
+                    Literal::long(*value)
+                }
+                (
+                    Literal::Primitive(PrimitiveLiteral::Float(value)),
+                    Some(PrimitiveType::Double),
+                ) => Literal::double(value.0),
+                (value, _) => value.clone(),
+            })
+        })
+        .collect();
+    set_partition(&mut file, spec_id, partition)?;
+    Ok(file)
+}
+
+fn set_partition(file: &mut DataFile, spec_id: i32, partition: Struct) -> Result<(), CommitError> {
+    if partition != *file.partition() {
+        *file = copy_to_builder(file)
+            .partition_spec_id(spec_id)
+            .partition(partition)
+            .build()
+            .map_err(|error| CommitError::InvalidChange(error.to_string()))?;
+    }
+    Ok(())
+}
