@@ -44,6 +44,25 @@ def test_concurrent_deletes_are_carried_over(
     lake.assert_rows(rows.filter(pc.field("ms_played") >= 30_000))
 
 
+@pytest.mark.parametrize("columns", [["track_id"], ["track_id", "listener_id"]])
+def test_concurrent_deletes_may_have_partitions_of_an_earlier_spec(
+    optimized_lake: OptimizedLake, columns: list[str]
+) -> None:
+    """DuckDB lists them under the default spec, whose fields differ in count or type."""
+    lake, rows = optimized_lake, generate_history(1, 200, 4)
+    track_ids = pa.array(["track-1"] * len(rows), rows.schema.field("track_id").type)
+    rows = rows.set_column(rows.schema.get_field_index("track_id"), "track_id", track_ids)
+    with lake.create_table().update_spec() as spec:
+        for column in columns:
+            spec.add_identity(column)
+    lake.append_rows(rows)
+    with lake.start_held_optimizer("--repartition") as optimizer:
+        lake.delete_with_duckdb("ms_played < 30000")
+        lake.release_replies()
+        assert read_report(optimizer)["carried_delete_count"] > 0
+    lake.assert_rows(rows.filter(pc.field("ms_played") >= 30_000))
+
+
 def test_concurrent_equality_deletes_keep_their_scope(optimized_lake: OptimizedLake) -> None:
     lake = optimized_lake
     rows = lake.create_monthly_table()

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use iceberg::spec::{
-    DataFile, Literal, ManifestContentType, ManifestEntryRef, ManifestFile, ManifestMetadata,
-    PartitionSpec, PrimitiveLiteral, PrimitiveType, Struct, StructType, Type,
+    DataContentType, DataFile, Literal, ManifestContentType, ManifestEntryRef, ManifestFile,
+    ManifestMetadata, PartitionSpec, PrimitiveLiteral, PrimitiveType, Struct, StructType, Type,
 };
 
 use super::CommitError;
@@ -52,14 +52,16 @@ pub(super) fn restore_missing_values(
         let partition = (values.zip(partition_type.fields()))
             .map(|((decoded, stored), field)| match (decoded, stored.value) {
                 (Some(_), _) | (_, Scalar::Null) => Ok(decoded.cloned()),
-                (None, value) => convert_scalar(value, &field.field_type)
-                    .map(Some)
-                    .ok_or_else(|| {
-                        build_error(format!(
+                (None, value) => match convert_scalar(value, &field.field_type) {
+                    // DuckDB can list a position delete under a spec that is not its tuple's.
+                    None if entry.content_type() != DataContentType::PositionDeletes => {
+                        Err(build_error(format!(
                             "partition field {:?} has a value of another type",
                             field.name
-                        ))
-                    }),
+                        )))
+                    }
+                    literal => Ok(literal),
+                },
             })
             .collect::<Result<_, _>>()?;
         set_partition(&mut entry.data_file, spec.spec_id(), partition)?;

@@ -148,7 +148,8 @@ impl EntryReader<'_> {
                 "file_path" => raw.path = decoder.read_string(avro_type)?,
                 "file_format" => raw.format = decoder.read_string(avro_type)?,
                 "partition" if !self.spec.is_empty() => {
-                    raw.partition_values = Some(self.read_partition(decoder, avro_type)?)
+                    raw.partition_values =
+                        Some(self.read_partition(decoder, avro_type, raw.content)?)
                 }
                 "record_count" => raw.record_count = decoder.read_long(avro_type)?,
                 "file_size_in_bytes" => raw.size_bytes = decoder.read_long(avro_type)?,
@@ -180,6 +181,7 @@ impl EntryReader<'_> {
         &self,
         decoder: &mut Decoder,
         record_type: &AvroType,
+        content: Option<i64>,
     ) -> Result<Bytes, DecodeError> {
         let fields = decoder.read_fields(record_type)?;
         let mut stored = Vec::with_capacity(fields.len());
@@ -199,6 +201,8 @@ impl EntryReader<'_> {
             let value = match index {
                 _ if spec_field.transform == "void" => Scalar::Null,
                 Some(index) => stored[index].clone(),
+                // DuckDB can list these under another spec. They are matched by path alone.
+                None if content == Some(CONTENT_POSITION_DELETES) => Scalar::Null,
                 None => {
                     return Err(format!(
                         "its partition tuples do not match partition spec {}",
