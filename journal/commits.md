@@ -18,4 +18,4 @@ Appends cost the same throughout. Expiry, and any commit that removes or refers 
 
 **File names matter.** A SeaweedFS table bucket refused a manifest list named `snap-ID-UUID.avro` with 403. The specification prescribes no name, but we now use the conventional `snap-ID-ATTEMPT-UUID.avro`.
 
-**Format versions.** At first only version 2 was written, because rewriting a version 3 table must preserve row lineage and use deletion vectors. Versions 1 and 3 were added for the optimizer.
+**Format versions.** At first only version 2 was written. For version 3, the crate does not inherit `first_row_id` when it parses a manifest, so copying an entry would have given its rows new ids; we fill it in, and cache a manifest under its path and first row id, because an upgrade assigns ids to manifests that already exist. The crate also ignores the branches and tags of a version 1 table, so a commit could drop them, and such tables are refused.

@@ -6,6 +6,7 @@ compares each answer with the generated rows of the snapshot that the answer sta
 """
 
 import argparse
+import gc
 import http.client
 import multiprocessing
 import os
@@ -182,6 +183,7 @@ def measure(directory: Path, arguments: argparse.Namespace, stack: ExitStack) ->
     writer.start()
     stack.callback(writer.kill)
     answers: list[Answer] = []
+    gc.disable()  # A full collection would stall the lookups in flight.
 
     def run_phase(name: str, rate: float, is_done: Callable[[float], bool]) -> None:
         emulator.send_control("DELETE", "counters")

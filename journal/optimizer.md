@@ -1,0 +1,60 @@
+# Rewriting a live table
+
+**Problem.** In a table of 2,920 day partitions, a lookup took about 300 GETs (measured). The optimizer must turn that into a few reads and keep it so, while other engines append and delete, and while it can be killed.
+
+## Tiers are files, not partitions
+
+Iceberg has no transform for periods of unequal length. `year()` would fix the fan-out at 8 and let it grow, and a derived column would change the schema. So the spec is `bucket(key)` alone, and a tier is a sorted run whose bounds let engines prune it. The price is that dynamic partition overwrites become dangerous; the dry run warns of that.
+
+## Merge policy
+
+Merging only the small files leaves one extra read for every recently active key. Merging each append into the newest tier removes it, but rewrites that tier each time. The rule between them is a limit on rows written per row outside the largest run.
+
+Simulated (`continuous_merging_bounds_runs_and_written_rows`): tiers of 6,000, 1,000 and 1,000 units, then 8,000 appends of one unit with a pass after each.
+
+| Limit | Rows written per appended row | Runs: mean, maximum |
+|---|---|---|
+| 2 | 6.9 | 8.2, 14 |
+| 5 | 14 | 5.8, 8 |
+| 10 | 23 | 5.0, 6 |
+| **20** | 36 | 4.5, 5 |
+| 50 | 68 | 4.0, 5 |
+| None | 2,502 | 3.0, 3 |
+
+In the `main` benchmark, ten minutes of appends are 6-9% of the newest tier during the first hour (calculated), so 20 is the lowest of these limits that returns to three runs at each pass.
+
+## Concurrent deletes
+
+Iceberg's rule is to fail a rewrite if a position delete for one of its inputs was committed meanwhile. With a delete every minute, a rewrite that takes several minutes would never commit. Three alternatives were considered, and only the last was built:
+
+- Rewrite the affected output files again. That takes seconds per file, and can starve too.
+- Find the deleted rows in the output by value. That needs a row comparison for every type, and reads of both files.
+- Carry each row's input position through the sort, and keep that column on local disk until the commit. Late deletes of any kind then become position deletes or deletion vectors on the output, in the same snapshot, without reading it.
+
+A copy-on-write delete still discards the group: its user expects the rows to be physically gone.
+
+## Orphans
+
+Deleting by age alone would let a paused optimizer commit files that no longer exist. A lease with conditional writes is not enough either, because the commit goes to the catalog, not to the store. So the lease records the parent snapshot of each attempt. After revocation, only that attempt can succeed, and only while the branch is at that parent; recovery waits until the branch has moved, and then deletes what no snapshot uses.
+
+## Cost
+
+Measured on a heavily loaded 32-core AMD EPYC machine, from and to local files: 2,997 files, 625 MB and 18 million rows became 12 files of 460 MB in all. Three alternating runs:
+
+| Options | CPU seconds | Peak RSS, MiB | Peak temporary space, MB |
+|---|---|---|---|
+| `--threads 4` (2 GiB) | 67, 73, 82 | 1,649, 1,685, 1,610 | 1,161, 1,150, 1,006 |
+| `--threads 1 --memory 64MiB` | 63, 77, 62 | 1,248, 1,024, 1,061 | 922, 1,017, 923 |
+
+The profile is flat: zstd about 22% (spill and output), copying 12%, key comparison 11%. The second row's RSS was a surprise. It is mostly memory that the allocator retains over about 100 threads: six seconds into a run it was 648 MiB, 383 MiB with `MIMALLOC_ALLOW_THP=0`, and 175 MiB with `MIMALLOC_PURGE_DELAY=0` as well. The process's allocator settings were left as they are.
+
+## What the tests found
+
+| Finding | Change |
+|---|---|
+| After a change of spec, DuckDB 1.5.5 records position deletes under the new spec with the old partition values. By the specification they apply to nothing, so lookups returned, and the rewrite revived, rows that DuckDB showed as deleted | Deletes by position match by path and sequence number only |
+| PyIceberg 0.12 retries an append across a change of spec without repartitioning it, which gave "bucket 588" of 2 | Files with an impossible bucket are rewritten |
+| The identity partitions `a b` and `a_b` got one directory and one file name, and overwrote each other | Each partition has its own run id, and a commit rejects a path that is added twice |
+| A paused job's upload arrived after recovery had deleted its intent | A job also remembers its uploads in memory |
+| DuckDB aborted on half of the repartitioned version 1 tables. The first guess, the random order of `partition-specs`, was wrong; the cause was the order of the manifest list | Manifests are listed by descending spec id |
+| The `iceberg` crate panics when it formats a timestamp partition before 1970 | Neither paths nor summaries use its formatting |
