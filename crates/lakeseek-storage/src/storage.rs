@@ -380,7 +380,7 @@ fn choose_part_bytes(file_bytes: u64) -> usize {
     TRANSFER_PART_BYTES.max(file_bytes.div_ceil(MAX_PART_COUNT) as usize)
 }
 
-pub(crate) fn require_etag(url: &str, etag: Option<String>) -> Result<ETag> {
+fn require_etag(url: &str, etag: Option<String>) -> Result<ETag> {
     etag.map(ETag)
         .ok_or_else(|| StorageError::unavailable(url, "the response has no ETag"))
 }

@@ -1,10 +1,15 @@
 //! Range reads over TLS. A separate test program, because it sets an environment variable.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use lakeseek_emulator::{Emulator, EmulatorConfig};
-use lakeseek_storage::{RangeReader, ReaderConfig, Storage, StorageConfig};
+use lakeseek_storage::{
+    RangeReader, ReadOptions, ReadRequest, ReaderConfig, Storage, StorageConfig,
+};
+use lakeseek_types::ByteRange;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::time::Instant;
 use tokio_rustls::TlsAcceptor;
 
 async fn run_tls_proxy(listener: TcpListener, acceptor: TlsAcceptor, emulator: Emulator) {
@@ -55,14 +60,25 @@ fn reads_over_tls_and_verifies_the_host_name() {
         let (url, content) = ("s3://bucket/object", vec![7; 200_000]);
         matching.put(url, content.clone().into()).await.unwrap();
 
+        let read_object = async |reader: &RangeReader| {
+            let request = ReadRequest {
+                url: url.into(),
+                range: ByteRange::from_bytes(0, &content).unwrap(),
+            };
+            let arrival = Instant::now();
+            let options = ReadOptions {
+                arrival,
+                deadline: arrival + Duration::from_secs(50),
+                trace: None,
+            };
+            reader.read_all(vec![request], options).await
+        };
         let reader = RangeReader::new(matching, ReaderConfig::default());
         for _ in 0..2 {
-            assert_eq!(reader.get_fresh(url).await.unwrap().unwrap().0, content);
+            assert_eq!(read_object(&reader).await.unwrap()[0], content);
         }
-        let error = RangeReader::new(mismatched, ReaderConfig::default())
-            .get_fresh(url)
-            .await
-            .unwrap_err();
+        let reader = RangeReader::new(mismatched, ReaderConfig::default());
+        let error = read_object(&reader).await.unwrap_err();
         assert!(error.to_string().contains("certificate"), "{error}");
     });
 }

@@ -92,11 +92,11 @@ impl Budget {
     }
 
     fn spend_tokens(&mut self, tokens: f64) -> bool {
-        let is_affordable = self.tokens >= tokens;
-        if is_affordable {
+        let has_enough_tokens = self.tokens >= tokens;
+        if has_enough_tokens {
             self.tokens -= tokens;
         }
-        is_affordable
+        has_enough_tokens
     }
 }
 
@@ -181,7 +181,7 @@ impl HedgePlanner {
         }
     }
 
-    pub fn get_straggler_delay(&self) -> Duration {
+    fn get_straggler_delay(&self) -> Duration {
         let factor = self
             .model
             .as_ref()

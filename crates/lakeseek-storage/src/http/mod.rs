@@ -33,7 +33,6 @@ const ENCODED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC
     .remove(b'.')
     .remove(b'_')
     .remove(b'~');
-const MAX_WHOLE_OBJECT_BYTES: usize = 16 << 20;
 
 pub(crate) struct HttpClient {
     endpoint: Option<Url>,
@@ -112,12 +111,12 @@ impl HttpClient {
 }
 
 impl HttpObject {
-    /// Sends one GET for the non-empty `range`, or for the whole object.
+    /// Sends one GET for the non-empty `range`.
     ///
     /// A connection is closed when its responses keep taking longer than `slow_threshold`.
     pub async fn send_get(
         &self,
-        range: Option<Range<u64>>,
+        range: Range<u64>,
         slow_threshold: Duration,
         on_first_byte: impl FnMut(),
     ) -> io::Result<Response> {
@@ -129,18 +128,15 @@ impl HttpObject {
         } = &*self.host;
         let mut request = String::with_capacity(self.path.len() + 512);
         request.extend(["GET ", &self.path, " HTTP/1.1\r\nhost: ", authority, "\r\n"]);
-        let mut max_body_length = MAX_WHOLE_OBJECT_BYTES;
-        if let Some(range) = range {
-            write!(
-                request,
-                "range: bytes={}-{}\r\n",
-                range.start,
-                range.end - 1
-            )
-            .map_err(io::Error::other)?;
-            max_body_length = (range.end - range.start) as usize;
-            pool.keep_warm();
-        }
+        write!(
+            request,
+            "range: bytes={}-{}\r\n",
+            range.start,
+            range.end - 1
+        )
+        .map_err(io::Error::other)?;
+        let max_body_length = (range.end - range.start) as usize;
+        pool.keep_warm();
         if let Some(signer) = signer {
             signer
                 .append_headers(&mut request, authority, &self.path)

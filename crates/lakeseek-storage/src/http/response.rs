@@ -19,8 +19,6 @@ const MAX_PREALLOCATED_BYTES: usize = 128 << 10;
 #[derive(Debug, Default)]
 pub(crate) struct Response {
     pub status: u16,
-    /// Parsed for status 200 only.
-    pub etag: Option<String>,
     pub body: Bytes,
     pub is_connection_reusable: bool,
 }
@@ -119,8 +117,6 @@ fn parse_head(bytes: &[u8]) -> Parsed<(Response, Framing)> {
             framing = Framing::Chunked;
         } else if has_name("connection") && header.value.eq_ignore_ascii_case(b"close") {
             response.is_connection_reusable = false;
-        } else if has_name("etag") && response.status == 200 {
-            response.etag = Some(String::from_utf8_lossy(header.value).into());
         }
     }
     Ok(Status::Complete((head_length, (response, framing))))

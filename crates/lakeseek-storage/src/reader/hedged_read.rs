@@ -7,14 +7,16 @@ use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use super::in_flight::Registration;
 use super::merge::MergedRead;
 use super::metrics::METRICS;
-use super::source::{Failure, Payload, Source};
+use super::source::{Failure, Source};
 use super::trace::{AttemptOutcome, ReadTracer};
 use crate::hedging::{ExtraRequest, HedgePlan, HedgePlanner, MAX_DUPLICATES};
 use crate::{Result, StorageError};
@@ -29,21 +31,12 @@ const WAITER_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 const LOSER_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Receives the result of a read.
-pub(super) trait ResultSink {
-    /// Returns true if nobody waits any more. The read then ends without a result.
-    fn close_if_unused(&mut self) -> bool;
-    fn send_result(self, result: Result<Payload>);
-}
-
 pub(super) struct HedgedRead<'a> {
     pub planner: &'a Mutex<HedgePlanner>,
     pub plan: HedgePlan,
     pub started_at: Instant,
     pub source: Source,
-    pub url: &'a str,
-    /// `None` reads the whole object.
-    pub merged_read: Option<&'a MergedRead>,
+    pub read: &'a MergedRead,
     pub tracer: Option<ReadTracer>,
 }
 
@@ -60,7 +53,7 @@ struct Progress {
 }
 
 impl HedgedRead<'_> {
-    pub async fn run(&self, mut sink: impl ResultSink) {
+    pub async fn run(&self, mut registration: Registration) {
         let mut progress = Progress {
             next_planned_index: 0,
             straggler_at: self.started_at + self.plan.straggler_delay,
@@ -80,7 +73,7 @@ impl HedgedRead<'_> {
             tokio::select! {
                 biased;
                 Some(result) = attempts.next() => match result {
-                    Ok(payload) => break Ok(payload),
+                    Ok(bytes) => break Ok(bytes),
                     Err(failure) => {
                         if let Err(error) = self.handle_failure(&mut progress, failure, attempts.len()) {
                             break Err(error);
@@ -90,10 +83,10 @@ impl HedgedRead<'_> {
                 () = &mut timer => {
                     let now = Instant::now();
                     if now - self.started_at >= READ_TIMEOUT {
-                        break Err(StorageError::Timeout { url: self.url.into() });
+                        break Err(StorageError::Timeout { url: self.read.url.to_string() });
                     }
                     if now >= progress.waiter_check_at {
-                        if sink.close_if_unused() {
+                        if registration.close_if_unused() {
                             return self.record_unanswered(attempts.len());
                         }
                         progress.waiter_check_at = now + WAITER_CHECK_INTERVAL;
@@ -106,7 +99,7 @@ impl HedgedRead<'_> {
             }
             timer.as_mut().reset(self.get_next_wakeup(&progress));
         };
-        sink.send_result(result);
+        registration.send_result(result);
         if !progress.is_straggler {
             self.planner.lock().record_read(false);
         }
@@ -221,7 +214,7 @@ impl HedgedRead<'_> {
         &self,
         kind: Option<ExtraRequest>,
         receiving_count: &AtomicUsize,
-    ) -> Result<Payload, Failure> {
+    ) -> Result<Bytes, Failure> {
         let (counter, is_hedge) = match kind {
             None => (&METRICS.primary_requests, false),
             Some(ExtraRequest::Retry) => (&METRICS.retry_requests, false),
@@ -234,16 +227,21 @@ impl HedgedRead<'_> {
             .map(|tracer| (tracer, tracer.start_attempt(is_hedge)));
         let started_at = Instant::now();
         let mut first_byte_at = None;
-        let span = self.merged_read.map(|read| read.span.clone());
+        let span = self.read.span.clone();
         let on_first_byte = || {
             first_byte_at = Some(Instant::now());
             receiving_count.fetch_add(1, Relaxed);
         };
         let result = (self
             .source
-            .fetch_payload(self.url, span, self.plan.straggler_delay, on_first_byte)
+            .fetch_span(
+                &self.read.url,
+                span,
+                self.plan.straggler_delay,
+                on_first_byte,
+            )
             .await)
-            .and_then(|payload| self.verify_payload(payload));
+            .and_then(|bytes| self.verify_bytes(bytes));
         match &result {
             Ok(_) => self.record_response(started_at, first_byte_at),
             Err(failure) => {
@@ -264,22 +262,22 @@ impl HedgedRead<'_> {
         result
     }
 
-    fn verify_payload(&self, payload: Payload) -> Result<Payload, Failure> {
-        METRICS.received_bytes.inc_by(payload.bytes.len() as u64);
-        match self.merged_read {
-            Some(read) if !read.matches(&payload.bytes) => Err(StorageError::Corrupt {
-                url: self.url.into(),
-                offset: read.span.start,
-                length: read.length(),
+    fn verify_bytes(&self, bytes: Bytes) -> Result<Bytes, Failure> {
+        METRICS.received_bytes.inc_by(bytes.len() as u64);
+        if !self.read.matches(&bytes) {
+            return Err(StorageError::Corrupt {
+                url: self.read.url.to_string(),
+                offset: self.read.span.start,
+                length: self.read.length(),
             }
-            .into()),
-            _ => Ok(payload),
+            .into());
         }
+        Ok(bytes)
     }
 
-    /// Only remote range reads are samples: a polled object is warmer than a data file.
+    /// Only remote reads are samples.
     fn record_response(&self, started_at: Instant, first_byte_at: Option<Instant>) {
-        if let Some(read) = self.merged_read.filter(|_| self.is_remote()) {
+        if self.is_remote() {
             let now = Instant::now();
             let first_byte_at = first_byte_at.unwrap_or(now);
             METRICS
@@ -288,7 +286,7 @@ impl HedgedRead<'_> {
             self.planner.lock().record_response(
                 first_byte_at - started_at,
                 now - first_byte_at,
-                read.length(),
+                self.read.length(),
             );
         }
     }
@@ -307,7 +305,6 @@ impl HedgedRead<'_> {
                 self.planner.lock().record_throttling(Instant::now());
                 "throttled"
             }
-            StorageError::NotFound { .. } if self.merged_read.is_none() => return,
             StorageError::NotFound { .. } => "not_found",
             StorageError::Corrupt { .. } => "corrupt",
             StorageError::Rejected { .. } => "rejected",

@@ -3,17 +3,16 @@
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use smallvec::{SmallVec, smallvec};
 use tokio::sync::oneshot;
 
-use super::hedged_read::ResultSink;
 use super::merge::MergedRead;
-use super::source::Payload;
 use crate::Result;
 
-type ResultSender = oneshot::Sender<Result<Payload>>;
-pub(super) type ResultReceiver = oneshot::Receiver<Result<Payload>>;
+type ResultSender = oneshot::Sender<Result<Bytes>>;
+pub(super) type ResultReceiver = oneshot::Receiver<Result<Bytes>>;
 type Waiters = SmallVec<[ResultSender; 1]>;
 
 /// The waiters of each read. The key includes the checksums, so every waiter gets verified bytes.
@@ -57,16 +56,9 @@ impl Registration {
             .and_then(|read| self.reads.0.lock().remove(&read))
             .unwrap_or_default()
     }
-}
 
-impl Drop for Registration {
-    fn drop(&mut self) {
-        self.remove_waiters();
-    }
-}
-
-impl ResultSink for Registration {
-    fn close_if_unused(&mut self) -> bool {
+    /// Returns true if no waiter is left. The read then ends without a result.
+    pub fn close_if_unused(&mut self) -> bool {
         if let Some(read) = self.read.clone()
             && let Entry::Occupied(mut entry) = self.reads.0.lock().entry(read)
         {
@@ -79,20 +71,16 @@ impl ResultSink for Registration {
         self.read.is_none()
     }
 
-    fn send_result(mut self, result: Result<Payload>) {
+    pub fn send_result(mut self, result: Result<Bytes>) {
         for waiter in self.remove_waiters() {
-            waiter.send_result(result.clone());
+            // The waiter may have timed out.
+            let _ = waiter.send(result.clone());
         }
     }
 }
 
-impl ResultSink for ResultSender {
-    fn close_if_unused(&mut self) -> bool {
-        self.is_closed()
-    }
-
-    fn send_result(self, result: Result<Payload>) {
-        // The waiter may have timed out.
-        let _ = self.send(result);
+impl Drop for Registration {
+    fn drop(&mut self) {
+        self.remove_waiters();
     }
 }

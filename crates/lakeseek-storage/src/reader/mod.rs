@@ -16,7 +16,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use lakeseek_types::ByteRange;
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout_at};
 
 use self::hedged_read::HedgedRead;
@@ -24,14 +23,13 @@ use self::in_flight::{InFlightReads, ResultReceiver};
 pub use self::merge::list_merged_lengths;
 use self::merge::{MergedRead, merge_requests};
 use self::metrics::METRICS;
-use self::source::{Payload, Source};
+use self::source::Source;
 use self::trace::ReadTracer;
 pub use self::trace::{AttemptOutcome, AttemptTrace, ReadTrace};
 use crate::hedging::{HedgePlan, HedgePlanner};
 use crate::http::HttpClient;
 use crate::object_url::ObjectUrl;
-use crate::storage::require_etag;
-use crate::{ETag, Result, Storage, StorageError};
+use crate::{Result, Storage, StorageError};
 
 #[derive(Clone, Debug)]
 pub struct ReaderConfig {
@@ -135,38 +133,6 @@ impl RangeReader {
             .collect())
     }
 
-    /// Reads a small mutable object, with requests that start after this call and are not shared.
-    /// Only stragglers are hedged. Returns `None` if the object is absent.
-    pub async fn get_fresh(&self, url: &str) -> Result<Option<(Bytes, ETag)>> {
-        let source @ Source::Http(_) = self.resolve_source(url)? else {
-            return self.0.storage.get_tagged(url).await;
-        };
-        let (sender, mut receiver) = oneshot::channel();
-        let (state, owned_url) = (self.0.clone(), url.to_string());
-        tokio::spawn(async move {
-            let straggler_delay = state.planner.lock().get_straggler_delay();
-            let read = HedgedRead {
-                planner: &state.planner,
-                plan: HedgePlan {
-                    delays: Default::default(),
-                    straggler_delay,
-                    time_limit: None,
-                },
-                started_at: Instant::now(),
-                source,
-                url: &owned_url,
-                merged_read: None,
-                tracer: None,
-            };
-            read.run(sender).await;
-        });
-        match receive_payload(&mut receiver, url).await {
-            Ok(payload) => Ok(Some((payload.bytes, require_etag(url, payload.etag)?))),
-            Err(StorageError::NotFound { .. }) => Ok(None),
-            Err(error) => Err(error),
-        }
-    }
-
     /// Reports the time from the return of `read_all` until the lookup's response was ready.
     /// Hedge schedules leave that much of the latency target unused.
     pub fn record_finish_time(&self, duration: Duration) {
@@ -216,8 +182,7 @@ impl RangeReader {
                 plan,
                 started_at,
                 source,
-                url: &read.url,
-                merged_read: Some(&read),
+                read: &read,
                 tracer,
             };
             hedged_read.run(registration).await;
@@ -258,11 +223,7 @@ async fn collect_reads(
     let receive_all = async {
         for pending_read in &mut pending_reads {
             buffers.push(match &mut pending_read.receiver {
-                Some(receiver) => {
-                    receive_payload(receiver, &pending_read.read.url)
-                        .await?
-                        .bytes
-                }
+                Some(receiver) => receive_bytes(receiver, &pending_read.read.url).await?,
                 None => Bytes::new(),
             });
             if let Some((tracer, index)) = &pending_read.shared_attempt {
@@ -279,7 +240,7 @@ async fn collect_reads(
     }
 }
 
-async fn receive_payload(receiver: &mut ResultReceiver, url: &str) -> Result<Payload> {
+async fn receive_bytes(receiver: &mut ResultReceiver, url: &str) -> Result<Bytes> {
     receiver
         .await
         .map_err(|_| StorageError::unavailable(url, "the read task was cancelled"))?

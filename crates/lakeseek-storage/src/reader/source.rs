@@ -18,12 +18,6 @@ pub(super) enum Source {
     General(Storage),
 }
 
-#[derive(Clone)]
-pub(super) struct Payload {
-    pub bytes: Bytes,
-    pub etag: Option<String>,
-}
-
 pub(super) struct Failure {
     pub error: StorageError,
     pub is_throttled: bool,
@@ -39,15 +33,14 @@ impl From<StorageError> for Failure {
 }
 
 impl Source {
-    /// Fetches `span`, or the whole object, which only [`Source::Http`] supports.
-    pub async fn fetch_payload(
+    pub async fn fetch_span(
         &self,
         url: &str,
-        span: Option<Range<u64>>,
+        span: Range<u64>,
         slow_threshold: Duration,
         on_first_byte: impl FnMut(),
-    ) -> Result<Payload, Failure> {
-        let bytes = match self {
+    ) -> Result<Bytes, Failure> {
+        Ok(match self {
             Self::Http(object) => {
                 let response = object.send_get(span, slow_threshold, on_first_byte).await;
                 return classify_response(
@@ -57,16 +50,13 @@ impl Source {
             }
             Self::File(path) => {
                 let path = path.clone();
-                tokio::task::spawn_blocking(move || read_file_span(&path, span.unwrap_or_default()))
+                tokio::task::spawn_blocking(move || read_file_span(&path, span))
                     .await
                     .unwrap_or_else(|error| Err(error.into()))
                     .map_err(|error| StorageError::from_io(url, error))?
             }
-            Self::General(storage) => {
-                Box::pin(storage.get_range(url, span.unwrap_or_default())).await?
-            }
-        };
-        Ok(Payload { bytes, etag: None })
+            Self::General(storage) => Box::pin(storage.get_range(url, span)).await?,
+        })
     }
 }
 
@@ -79,14 +69,9 @@ fn read_file_span(path: &Path, span: Range<u64>) -> io::Result<Bytes> {
     Ok(bytes.into())
 }
 
-fn classify_response(url: &str, response: Response) -> Result<Payload, Failure> {
+fn classify_response(url: &str, response: Response) -> Result<Bytes, Failure> {
     let error = match response.status {
-        200 | 206 => {
-            return Ok(Payload {
-                bytes: response.body,
-                etag: response.etag,
-            });
-        }
+        200 | 206 => return Ok(response.body),
         404 => StorageError::NotFound { url: url.into() },
         408 | 429 | 500.. => StorageError::unavailable(url, response.describe_error()),
         _ => StorageError::Rejected {

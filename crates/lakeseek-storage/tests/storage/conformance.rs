@@ -27,7 +27,6 @@ async fn check_objects(storage: &Storage, root_url: &str) {
             .unwrap_err()
             .is_not_found()
     );
-    assert_eq!(reader.get_fresh(&url).await.unwrap(), None);
 
     storage.put(&url, content.clone()).await.unwrap();
     assert_eq!(storage.get(&url).await.unwrap(), content);
@@ -36,10 +35,6 @@ async fn check_objects(storage: &Storage, root_url: &str) {
     assert_eq!(
         reader.read_all(requests, build_options()).await.unwrap(),
         spans.map(|span| content.slice(span))
-    );
-    assert_eq!(
-        reader.get_fresh(&url).await.unwrap(),
-        storage.get_tagged(&url).await.unwrap()
     );
 
     storage

@@ -179,11 +179,15 @@ async fn reads_with_different_checksums_are_not_shared() {
 }
 
 #[tokio::test]
-async fn fresh_reads_are_not_shared_and_reuse_connections() {
+async fn different_reads_are_not_shared_and_reuse_connections() {
     let fixture = Fixture::start(UNHEDGED).await;
     fixture.store.emulator.start_request_log();
+    let read_span = |span| {
+        let request = build_request(URL, &fixture.content, span);
+        fixture.reader.read_all(vec![request], build_options())
+    };
     for _ in 0..2 {
-        futures::try_join!(fixture.reader.get_fresh(URL), fixture.reader.get_fresh(URL)).unwrap();
+        futures::try_join!(read_span(0..100), read_span(100..200)).unwrap();
     }
     let requests = fixture.store.emulator.list_requests();
     let connections: std::collections::HashSet<_> = requests
