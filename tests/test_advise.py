@@ -152,3 +152,19 @@ def test_empty_table_is_reported(lake: Lake, tmp_path: Path) -> None:
     result = run_command("advise", "--config", write_config(lake, tmp_path), check=False)
     assert result.returncode == 1
     assert "ravel.history has no row" in result.stderr
+
+
+def test_recipes_use_the_stored_catalog_name_from_the_default_config_file(
+    lake: Lake, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    lake.create_table().append(generate_history(1))
+    write_config(
+        lake,
+        tmp_path,
+        catalogs={"section": lake.catalog_config | {"name": "lake"}},
+        indexes=lake.build_config(catalog="section")["indexes"],
+    )
+    monkeypatch.chdir(tmp_path)
+    recipes = json.loads(run_command("advise", "--json", "--timed-reads", 100).stdout)["recipes"]
+    assert 'load_catalog("lake")' in recipes["pyiceberg"]
+    assert "ALTER TABLE `lake`.`ravel`.`history`" in recipes["spark_sql"]

@@ -1,27 +1,27 @@
 //! `lakeseek accept-rollback`.
 
 use std::io::{self, Write};
-use std::path::PathBuf;
 
 use anyhow::Context;
 use lakeseek_server::Config;
 use lakeseek_server::indexing::PendingRollback;
 use lakeseek_storage::Storage;
 
+use super::config_file::ConfigFile;
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The index to resume. By default, every index whose table was rolled back.
     index: Option<String>,
-    /// The cluster's configuration file.
-    #[arg(long, value_name = "FILE", env = "LAKESEEK_CONFIG")]
-    config: PathBuf,
+    #[command(flatten)]
+    config: ConfigFile,
     /// Change nothing, and print the keys whose rows would return, one per line.
     #[arg(long)]
     dry_run: bool,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let config = Config::load(&arguments.config)?;
+    let config = Config::load(&arguments.config.path)?;
     let storage = Storage::new(config.storage.clone())?;
     for index in super::select_indexes(&config, arguments.index.as_deref())? {
         let name = &index.name;

@@ -1,17 +1,18 @@
 //! `lakeseek advise`.
 
 use std::io::{self, Write};
-use std::path::PathBuf;
 
 use bytesize::ByteSize;
 use lakeseek_layout::advise::{
     Advice, AdviseOptions, LayoutReport, StoreReport, TableReport, advise_table,
 };
 use lakeseek_parquet::writer::WriterOptions;
-use lakeseek_server::Config;
+use lakeseek_server::config::{Config, IndexConfig};
 use lakeseek_server::indexing::open_table_source;
 use lakeseek_storage::{ReaderConfig, Storage};
+use lakeseek_table::catalog::CatalogConfig;
 
+use super::config_file::ConfigFile;
 use super::table_writing::{find_index, format_size};
 use crate::text_table::write_table;
 
@@ -19,9 +20,8 @@ use crate::text_table::write_table;
 pub struct Arguments {
     /// The index whose table, key and order column to use. Optional if there is only one.
     index: Option<String>,
-    /// The configuration file that defines the index.
-    #[arg(long, value_name = "FILE", env = "LAKESEEK_CONFIG")]
-    config: PathBuf,
+    #[command(flatten)]
+    config: ConfigFile,
     /// About this much of the table is read, and at least 8 files.
     #[arg(long, value_name = "SIZE", default_value = "1GiB")]
     sample_size: ByteSize,
@@ -34,15 +34,15 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let config = Config::load(&arguments.config)?;
-    let index = find_index(&config, &arguments.config, arguments.index.as_deref())?;
+    let config = Config::load(&arguments.config.path)?;
+    let index = find_index(&config, &arguments.config.path, arguments.index.as_deref())?;
     let storage = Storage::new(config.storage.clone())?;
     let table = open_table_source(&config, index, storage.clone())
         .await?
         .load()
         .await?;
     let options = AdviseOptions {
-        catalog_name: index.catalog.as_deref().unwrap_or("CATALOG").to_owned(),
+        catalog_name: get_catalog_name(&config, index).to_owned(),
         table_name: index
             .table
             .as_deref()
@@ -75,12 +75,24 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
          lakeseek optimize {} --config {} --repartition --buckets {}\n\n\
          -- With Spark SQL\n{}\n\n# With PyIceberg\n{}",
         index.name,
-        arguments.config.display(),
+        arguments.config.path.display(),
         advice.recipes.bucket_count,
         advice.recipes.spark_sql,
         advice.recipes.pyiceberg,
     )?;
     Ok(())
+}
+
+/// Returns the name under which other engines open the catalog. A SQL catalog stores its name with
+/// each table, so they find no table under another one.
+fn get_catalog_name<'a>(config: &'a Config, index: &'a IndexConfig) -> &'a str {
+    let Some(section_name) = index.catalog.as_deref() else {
+        return "CATALOG";
+    };
+    match config.catalogs.get(section_name) {
+        Some(CatalogConfig::Sql(sql)) => sql.name.as_deref().unwrap_or(section_name),
+        _ => section_name,
+    }
 }
 
 fn describe_store(store: &StoreReport) -> String {
@@ -169,10 +181,10 @@ fn recommend_action(advice: &Advice) -> &'static str {
         optimized,
         ..
     } = advice;
-    let is_worthwhile = current.dollars_per_million > MIN_GAIN * optimized.dollars_per_million
+    let exceeds_min_gain = current.dollars_per_million > MIN_GAIN * optimized.dollars_per_million
         || current.cpu_ms_per_lookup > MIN_GAIN * optimized.cpu_ms_per_lookup
         || (optimized.p99_ms..current.p99_ms).contains(&store.latency_target_ms);
-    if is_worthwhile {
+    if exceeds_min_gain {
         "Recommendation: rewrite the table in one of these ways.\n\
          Each later append adds a read for its keys until it is compacted.\n\
          With buckets as the only partitions, a dynamic partition overwrite replaces all periods: change such jobs first."

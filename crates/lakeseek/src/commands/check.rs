@@ -1,7 +1,5 @@
 //! `lakeseek check`: runs a node's start-up checks without starting it.
 
-use std::path::PathBuf;
-
 use anyhow::ensure;
 use bytesize::ByteSize;
 use lakeseek_server::Config;
@@ -10,15 +8,16 @@ use lakeseek_server::config::IndexConfig;
 use lakeseek_storage::Storage;
 use lakeseek_table::TableState;
 
+use super::config_file::ConfigFile;
+
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The cluster's configuration file.
-    #[arg(long, env = "LAKESEEK_CONFIG", value_name = "FILE")]
-    config: PathBuf,
+    #[command(flatten)]
+    config: ConfigFile,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    run_checks(&Config::load(&arguments.config)?).await
+    run_checks(&Config::load(&arguments.config.path)?).await
 }
 
 /// Prints one line for each check, and fails if any check does.

@@ -14,14 +14,15 @@ use lakeseek_server::Config;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::sleep;
 
+use super::config_file::ConfigFile;
+
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(15);
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The cluster's configuration file.
-    #[arg(long, env = "LAKESEEK_CONFIG", value_name = "FILE")]
-    config: PathBuf,
+    #[command(flatten)]
+    config: ConfigFile,
     /// The number of nodes.
     #[arg(long = "nodes", value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u16).range(1..=1000))]
     node_count: u16,
@@ -35,7 +36,7 @@ pub struct Arguments {
 
 /// Must run on the main thread, because the nodes are killed when their spawning thread ends.
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let has_tls = Config::load(&arguments.config)?.tls.is_some();
+    let has_tls = Config::load(&arguments.config.path)?.tls.is_some();
     let scheme = if has_tls { "https" } else { "http" };
     let temporary_directory = tempfile::TempDir::with_prefix("lakeseek-")?;
     let directory = arguments
@@ -71,7 +72,7 @@ async fn supervise_nodes(
         let log_path = directory.join(format!("node-{index}.log"));
         let mut command = Command::new(std::env::current_exe()?);
         command.args(["serve", "--rpc-port", "0", "--listen", &address.to_string()]);
-        command.arg("--config").arg(&arguments.config);
+        command.arg("--config").arg(&arguments.config.path);
         command
             .arg("--data-dir")
             .arg(directory.join(format!("node-{index}")));

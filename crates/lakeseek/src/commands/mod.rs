@@ -4,6 +4,7 @@ mod accept_rollback;
 mod advise;
 mod bench;
 mod check;
+mod config_file;
 mod connection;
 mod get;
 mod init;

@@ -1,18 +1,17 @@
 //! `lakeseek serve`: runs one node.
 
-use std::path::PathBuf;
-
 use lakeseek_server::{Config, NodeOptions, run_node};
+
+use super::config_file::ConfigFile;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The cluster's configuration file.
-    #[arg(long, env = "LAKESEEK_CONFIG", value_name = "FILE")]
-    config: PathBuf,
+    #[command(flatten)]
+    config: ConfigFile,
     #[command(flatten)]
     node: NodeOptions,
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    run_node(Config::load(&arguments.config)?, arguments.node)
+    run_node(Config::load(&arguments.config.path)?, arguments.node)
 }

@@ -17,15 +17,16 @@ use lakeseek_table::commit::{CommitError, TableWriter};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 
+use super::config_file::ConfigFile;
+
 const PROGRESS_REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 /// Without a terminal, progress is logged once in this many refreshes.
 const REFRESHES_PER_LOG_LINE: u64 = 150;
 
 #[derive(clap::Args)]
 pub struct WritingArguments {
-    /// The configuration file that defines the index.
-    #[arg(long, value_name = "FILE", env = "LAKESEEK_CONFIG")]
-    config: PathBuf,
+    #[command(flatten)]
+    config: ConfigFile,
     /// Compressed size of a row group; files of small keys use down to a third [default: 24KiB]
     #[arg(long, value_name = "SIZE")]
     row_group_size: Option<ByteSize>,
@@ -63,8 +64,8 @@ pub struct TargetTable {
 impl WritingArguments {
     /// `index_name` may be omitted if the configuration has one index.
     pub async fn find_table(&self, index_name: Option<&str>) -> anyhow::Result<TargetTable> {
-        let config = Config::load(&self.config)?;
-        let index = find_index(&config, &self.config, index_name)?;
+        let config = Config::load(&self.config.path)?;
+        let index = find_index(&config, &self.config.path, index_name)?;
         let (Some(catalog_name), Some(name)) = (&index.catalog, &index.table) else {
             bail!(
                 "index {} uses metadata_location; a commit needs a catalog",

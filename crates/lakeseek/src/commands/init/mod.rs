@@ -62,7 +62,7 @@ pub struct Arguments {
     #[arg(long = "path-mapping", value_name = "FROM=TO", value_parser = parse_pair)]
     path_mappings: Vec<(String, String)>,
     /// The file to write.
-    #[arg(long, short, value_name = "FILE", default_value = "lakeseek.toml")]
+    #[arg(long, short, value_name = "FILE", default_value = super::config_file::DEFAULT_CONFIG_PATH)]
     output: PathBuf,
     /// Replace the output file if it exists.
     #[arg(long)]

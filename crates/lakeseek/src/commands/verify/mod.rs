@@ -3,7 +3,6 @@
 mod comparison;
 mod erasure;
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,15 +19,15 @@ use lakeseek_storage::Storage;
 use lakeseek_types::wire::{Columns, KeyText};
 use lakeseek_types::{Key, KeyType, NodeId};
 
+use super::config_file::ConfigFile;
 use super::connection::ConnectionArguments;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The index to verify. By default, every index.
     index: Option<String>,
-    /// The cluster's configuration file.
-    #[arg(long, value_name = "FILE", env = "LAKESEEK_CONFIG")]
-    config: PathBuf,
+    #[command(flatten)]
+    config: ConfigFile,
     /// Report every copy of this key, and fail unless there is none.
     #[arg(long, allow_hyphen_values = true)]
     key: Option<String>,
@@ -58,7 +57,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             "--sample is {divisor}; expected a power of two"
         );
     }
-    let config = Config::load(&arguments.config)?;
+    let config = Config::load(&arguments.config.path)?;
     let indexes = super::select_indexes(&config, arguments.index.as_deref())?;
     let storage = Storage::new(config.storage.clone())?;
     for node_id in &arguments.forget_node {
