@@ -15,7 +15,7 @@ pub struct BootTime(Duration);
 
 #[cfg(target_os = "linux")]
 const CLOCK_ID: libc::clockid_t = libc::CLOCK_BOOTTIME;
-// On macOS, CLOCK_MONOTONIC includes the time spent asleep.
+// On macOS, CLOCK_MONOTONIC includes the time spent suspended.
 #[cfg(not(target_os = "linux"))]
 const CLOCK_ID: libc::clockid_t = libc::CLOCK_MONOTONIC;
 

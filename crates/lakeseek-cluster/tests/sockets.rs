@@ -142,12 +142,12 @@ async fn slow_handler_outlasts_the_ping_timeout() {
 
 #[tokio::test]
 async fn node_of_another_cluster_and_plaintext_client_are_rejected() {
-    let (server, outsider) = (
+    let (server, untrusted_node) = (
         start_node(&Storage::in_memory()).await,
         start_node(&Storage::in_memory()).await,
     );
     assert!(matches!(
-        call_node(&outsider, &server, ECHO_METHOD, "a").await,
+        call_node(&untrusted_node, &server, ECHO_METHOD, "a").await,
         Err(RpcError::Unreachable { .. })
     ));
 

@@ -1,5 +1,7 @@
 //! Primitive encodings: LEB128 varints, zigzag differences and length-prefixed bytes.
 
+use lakeseek_types::varint::{read_varint, write_varint};
+
 use crate::error::{IndexError, Result, ensure_valid};
 
 const TRUNCATED: &str = "truncated record";
@@ -34,12 +36,8 @@ pub(crate) trait Encoder {
 
 impl Encoder for Vec<u8> {
     #[inline]
-    fn write_varint(&mut self, mut value: u64) {
-        while value >= 0x80 {
-            self.push(value as u8 | 0x80);
-            value >>= 7;
-        }
-        self.push(value as u8);
+    fn write_varint(&mut self, value: u64) {
+        write_varint(self, value);
     }
 
     #[inline]
@@ -99,15 +97,10 @@ impl<'a> Decoder<'a> {
 
     #[inline]
     pub fn read_varint(&mut self) -> Result<u64> {
-        let mut value = 0;
-        for (index, byte) in self.0.iter().take(10).enumerate() {
-            value |= u64::from(byte & 0x7f) << (7 * index);
-            if *byte < 0x80 {
-                self.0 = &self.0[index + 1..];
-                return Ok(value);
-            }
+        match read_varint(&mut self.0) {
+            Some(value) => Ok(value),
+            None => Err(IndexError::Corrupt("unterminated varint")),
         }
-        Err(IndexError::Corrupt("unterminated varint"))
     }
 
     #[inline]

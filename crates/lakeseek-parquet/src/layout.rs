@@ -9,11 +9,12 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use lakeseek_types::SmallRowGroup;
+use lakeseek_types::varint::write_varint;
 use smallvec::SmallVec;
 
 use crate::error::{DecodeError, Result, ensure_valid};
 use crate::format::page::{Page, parse_pages};
-use crate::format::reader::{ByteReader, write_varint};
+use crate::format::reader::ByteReader;
 use crate::schema::Leaf;
 
 /// Parsed pages of a row group's leaf columns, added in leaf order.

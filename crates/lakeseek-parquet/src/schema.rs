@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
+use lakeseek_types::varint::write_varint;
 use parquet::arrow::parquet_to_arrow_schema;
 use parquet::basic::{LogicalType, TimeUnit, Type as PhysicalType};
 use parquet::file::metadata::ParquetMetaDataReader;
@@ -18,7 +19,7 @@ use crate::compression::Codec;
 use crate::decode::{RowDecoder, catch_library_panic};
 use crate::error::{Result, decode_error, ensure_valid};
 use crate::format::footer::{CodecSpan, Footer};
-use crate::format::reader::{ByteReader, write_varint};
+use crate::format::reader::ByteReader;
 use crate::format::thrift;
 
 const FORMAT_VERSION: u8 = 1;

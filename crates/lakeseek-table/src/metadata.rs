@@ -226,14 +226,6 @@ impl TableState {
         self.previous_metadata_locations = metadata.list_previous_locations();
         Ok(())
     }
-
-    /// Returns the commit time of the oldest snapshot after `snapshot_id`, if that is a known ancestor.
-    pub fn find_next_commit_time_ms(&self, snapshot_id: i64) -> Option<i64> {
-        let child = self
-            .iter_history()
-            .find(|snapshot| snapshot.parent_snapshot_id == Some(snapshot_id))?;
-        Some(child.timestamp_ms)
-    }
 }
 
 impl MetadataJson {

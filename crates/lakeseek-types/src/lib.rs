@@ -7,6 +7,7 @@ mod location;
 mod order;
 mod placement;
 mod row_set;
+pub mod varint;
 pub mod wire;
 
 pub use columns::{KeyColumn, UnsupportedColumnType, read_order_values};

@@ -65,7 +65,7 @@ pub(super) async fn choose_files(
         let find_bucket = |file: &DataFile| find_file_bucket(table, file, key_field_id, count);
         let buckets: BTreeSet<_> = files.iter().filter_map(find_bucket).collect();
         let chosen_count =
-            buckets.len() * count_affordable_files(&files, sample_bytes) / files.len().max(1);
+            buckets.len() * count_files_within_budget(&files, sample_bytes) / files.len().max(1);
         if chosen_count < buckets.len() {
             let chosen: BTreeSet<_> = buckets.into_iter().take(chosen_count.max(1)).collect();
             files.retain(|file| find_bucket(file).is_none_or(|bucket| chosen.contains(&bucket)));
@@ -74,10 +74,10 @@ pub(super) async fn choose_files(
     }
     let candidate_count = files.len();
     // Exact histories are worth a moderate excess over the budget.
-    if count_affordable_files(&files, sample_bytes.saturating_add(sample_bytes / 4))
+    if count_files_within_budget(&files, sample_bytes.saturating_add(sample_bytes / 4))
         < candidate_count
     {
-        files.truncate(count_affordable_files(&files, sample_bytes));
+        files.truncate(count_files_within_budget(&files, sample_bytes));
     }
     Ok(FileSample {
         totals,
@@ -89,7 +89,7 @@ pub(super) async fn choose_files(
     })
 }
 
-fn count_affordable_files(files: &[DataFile], sample_bytes: u64) -> usize {
+fn count_files_within_budget(files: &[DataFile], sample_bytes: u64) -> usize {
     let total_bytes: f64 = files.iter().map(|file| file.size_bytes as f64).sum();
     let count = files.len() as f64 * sample_bytes as f64 / total_bytes;
     (count as usize).clamp(MIN_SCANNED_FILES, MAX_SCANNED_FILES)

@@ -50,7 +50,7 @@ pub(super) async fn commit_rewrites(
         match job.commit(table, &change).await {
             Ok(snapshot) => {
                 tracing::info!(
-                    snapshot.snapshot_id,
+                    snapshot_id = snapshot.snapshot_id,
                     removed_files = report.removed_file_count,
                     added_files = report.added_file_count,
                     "committed a rewrite"

@@ -3,10 +3,11 @@
 use std::ops::Range;
 
 use arrow::util::bit_chunk_iterator::UnalignedBitChunk;
+use lakeseek_types::varint::write_varint;
 
 use super::{iterate_steps, read_bits};
 use crate::error::{Result, ensure_valid};
-use crate::format::reader::{ByteReader, write_varint};
+use crate::format::reader::ByteReader;
 
 /// The most values allocated ahead of decoding, since a corrupt page can state any count.
 const MAX_STEP_VALUES: usize = 4096;

@@ -1,5 +1,7 @@
 //! A bounds-checked cursor over bytes, and variable-length integers.
 
+use lakeseek_types::varint::decode_zigzag;
+
 use crate::error::{DecodeError, Result, decode_error};
 
 #[derive(Clone)]
@@ -41,6 +43,7 @@ impl<'a> ByteReader<'a> {
         self.remaining = self.remaining.get(length..).unwrap_or_default();
     }
 
+    /// Unlike [`lakeseek_types::varint::read_varint`], distinguishes truncated from corrupt input.
     #[inline(always)]
     pub fn read_varint(&mut self) -> Result<u64> {
         let mut value = 0;
@@ -56,8 +59,7 @@ impl<'a> ByteReader<'a> {
 
     #[inline(always)]
     pub fn read_zigzag(&mut self) -> Result<i64> {
-        let value = self.read_varint()?;
-        Ok((value >> 1) as i64 ^ -((value & 1) as i64))
+        Ok(decode_zigzag(self.read_varint()?))
     }
 
     /// Reads a varint below 2^32, so that products with bit widths cannot overflow.
@@ -77,12 +79,4 @@ impl<'a> ByteReader<'a> {
 #[cold]
 fn make_range_error() -> DecodeError {
     decode_error!(Corrupt, "a variable-length integer is out of range")
-}
-
-pub fn write_varint(output: &mut Vec<u8>, mut value: u64) {
-    while value >= 0x80 {
-        output.push(value as u8 | 0x80);
-        value >>= 7;
-    }
-    output.push(value as u8);
 }

@@ -10,6 +10,7 @@
 mod packer;
 mod sequences;
 
+use lakeseek_types::varint::write_varint;
 use smallvec::SmallVec;
 
 pub use self::packer::RowPacker;
@@ -17,7 +18,7 @@ use self::sequences::{read_integers, read_values, write_integers, write_values};
 use crate::decode::{LeafData, LeafSource};
 use crate::encoding::values::Values;
 use crate::error::{Result, decode_error, ensure_valid};
-use crate::format::reader::{ByteReader, write_varint};
+use crate::format::reader::ByteReader;
 use crate::schema::Leaf;
 
 const FORMAT_VERSION: u8 = 1;

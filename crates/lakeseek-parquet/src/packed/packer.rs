@@ -4,12 +4,12 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use lakeseek_types::RowSet;
+use lakeseek_types::varint::write_varint;
 
 use super::{FORMAT_VERSION, MAX_LEVEL_COUNT, MAX_VALUE_BYTES, create_values, write_section};
 use crate::decode::{LeafData, LeafReader, Selection};
 use crate::encoding::values::Values;
 use crate::format::page::parse_pages;
-use crate::format::reader::write_varint;
 use crate::schema::Leaf;
 use crate::{FileScanner, RowGroupInfo, ScanError};
 

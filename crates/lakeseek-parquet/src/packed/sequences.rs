@@ -9,12 +9,13 @@
 use std::collections::HashMap;
 use std::hash::Hash;
 
+use lakeseek_types::varint::write_varint;
 use smallvec::SmallVec;
 
 use super::MAX_VALUE_BYTES;
 use crate::encoding::read_bits;
 use crate::error::{Result, decode_error, ensure_valid};
-use crate::format::reader::{ByteReader, write_varint};
+use crate::format::reader::ByteReader;
 
 pub(super) type ByteString = SmallVec<[u8; 48]>;
 

@@ -20,7 +20,7 @@ pub use limits::Limits;
 
 use crate::redaction::redact_serde_message;
 
-/// The longest lag that an answer may have without saying that it is stale (P3).
+/// The longest lag that an answer may have without saying that it is stale.
 const MAX_STALE_AFTER: Duration = Duration::from_secs(180);
 
 /// The settings that all nodes of a cluster share.

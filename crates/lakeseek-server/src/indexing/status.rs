@@ -1,4 +1,4 @@
-//! What the leader tells every node about an index: its lag, progress and blockage.
+//! What the leader tells every node about an index: its lag, its progress and what blocks it.
 
 use lakeseek_cluster::{HeadWatcher, IndexProgress};
 use lakeseek_types::Version;

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use super::disk::count_cached_records;
 use super::error::{ProbeError, ReplicaError};
-use super::local_shard::{LocalShard, list_sizes};
+use super::local_shard::{LocalShard, ShardState, list_sizes};
 use super::metrics::METRICS;
 use super::preload::PreloadChannel;
 use super::remote::{RoundTripEstimate, probe_replicas};
@@ -158,15 +158,17 @@ impl Prober {
         self.placement.load().has_caught_up
     }
 
+    /// Returns the state of each local shard that is loaded.
+    fn list_shard_states(&self) -> Vec<Arc<ShardState>> {
+        let placement = self.placement.load();
+        (placement.local_shards.values())
+            .filter_map(|local| local.state.load_full())
+            .collect()
+    }
+
     pub fn get_segment_status(&self) -> SegmentStatus {
         let mut status = SegmentStatus::default();
-        for state in self
-            .placement
-            .load()
-            .local_shards
-            .values()
-            .filter_map(|local| local.state.load_full())
-        {
+        for state in self.list_shard_states() {
             status.local_shard_count += 1;
             status.segment_count += state.segments.len() as u64;
             status.max_segments_per_shard = status
@@ -183,13 +185,7 @@ impl Prober {
         let directory = self.resources.cache_directory.join(&self.index_name);
         let count_records = || {
             let mut record_count = count_cached_records(&directory, key)?;
-            for state in self
-                .placement
-                .load()
-                .local_shards
-                .values()
-                .filter_map(|local| local.state.load_full())
-            {
+            for state in self.list_shard_states() {
                 for segment in state.tail() {
                     record_count += segment.count_records(key)?;
                 }

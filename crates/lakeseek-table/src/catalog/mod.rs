@@ -143,6 +143,15 @@ impl Catalog {
     ) -> Result<(), CatalogError> {
         let name = TableName::parse(table)?;
         self.create_namespace(name.namespace).await?;
+        self.register_in_namespace(name, metadata_location).await
+    }
+
+    /// The namespace of `name` must exist.
+    async fn register_in_namespace(
+        &self,
+        name: TableName<'_>,
+        metadata_location: &str,
+    ) -> Result<(), CatalogError> {
         match &*self.backend {
             Backend::Sql(catalog) => catalog.register_table(name, metadata_location).await,
             Backend::Glue(catalog) => catalog.register_table(name, metadata_location).await,
@@ -168,11 +177,12 @@ impl Catalog {
     ) -> Result<(), CatalogError> {
         let name = TableName::parse(table)?;
         self.create_namespace(name.namespace).await?;
-        match &*self.backend {
-            Backend::Sql(catalog) => catalog.create_table(name, metadata).await,
-            Backend::Glue(catalog) => catalog.create_table(name, metadata).await,
-            Backend::Rest(catalog) => catalog.create_table(name, metadata).await,
+        if let Backend::Rest(catalog) = &*self.backend {
+            return catalog.create_table(name, metadata).await;
         }
+        let written = metadata_files::write_metadata_file(&self.storage, metadata, 0).await?;
+        self.register_in_namespace(name, &written.metadata_location)
+            .await
     }
 
     /// Returns the new metadata, or `None` if a concurrent commit won and nothing was changed.

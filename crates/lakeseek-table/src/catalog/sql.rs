@@ -3,13 +3,12 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use iceberg::spec::TableMetadata;
 use lakeseek_storage::Storage;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use sqlx::AnyPool;
 use sqlx::any::{AnyArguments, AnyPoolOptions};
 
-use super::metadata_files::{commit_metadata_file, write_metadata_file};
+use super::metadata_files::commit_metadata_file;
 use super::sql_uri::{Database, parse_database_uri};
 use super::{
     CatalogError, LoadedTable, MetadataCommit, SqlCatalogConfig, TableName, read_metadata_file,
@@ -147,15 +146,6 @@ impl SqlCatalog {
             .execute(&self.pool)
             .await?;
         Ok(())
-    }
-
-    pub async fn create_table(
-        &self,
-        name: TableName<'_>,
-        metadata: &TableMetadata,
-    ) -> Result<(), CatalogError> {
-        let written = write_metadata_file(&self.storage, metadata, 0).await?;
-        self.register_table(name, &written.metadata_location).await
     }
 
     pub async fn register_table(

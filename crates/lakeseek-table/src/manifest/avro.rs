@@ -7,6 +7,8 @@ use std::borrow::Cow;
 use std::collections::HashMap;
 use std::io::{self, Read};
 
+use lakeseek_types::varint::{decode_zigzag, read_varint};
+
 use super::avro_schema::{AvroField, AvroType, LogicalType, parse_schema};
 use crate::{Scalar, TableError};
 
@@ -149,15 +151,8 @@ impl<'a> Decoder<'a> {
 
     #[inline]
     fn take_long(&mut self) -> Result<i64, DecodeError> {
-        let mut zigzag = 0_u64;
-        for (index, byte) in self.0.iter().take(10).enumerate() {
-            zigzag |= u64::from(byte & 0x7f) << (7 * index);
-            if byte & 0x80 == 0 {
-                self.0 = &self.0[index + 1..];
-                return Ok((zigzag >> 1).cast_signed() ^ -(zigzag & 1).cast_signed());
-            }
-        }
-        Err("an Avro integer is truncated or too long".into())
+        let value = read_varint(&mut self.0).ok_or("an Avro integer is truncated or too long")?;
+        Ok(decode_zigzag(value))
     }
 
     #[inline]

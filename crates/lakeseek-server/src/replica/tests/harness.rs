@@ -6,18 +6,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use lakeseek_cluster::{Cluster, Publisher};
+use lakeseek_cluster::Publisher;
 use lakeseek_index::{SegmentBuilder, SegmentRef};
 use lakeseek_storage::Storage;
 use lakeseek_table::TableSchema;
 use lakeseek_types::{
-    ByteRange, Entry, FileRecord, Key, KeyDelete, Location, NodeInfo, OrderBounds, OrderRange,
-    ProbeHit, SmallRowGroup, Version,
+    ByteRange, Entry, FileRecord, Key, KeyDelete, Location, OrderBounds, OrderRange, ProbeHit,
+    SmallRowGroup, Version,
 };
 use roaring::RoaringTreemap;
-use tokio::net::TcpListener;
 
 use crate::replica::{Prober, ReplicaService, preload_version};
+use crate::test_support::{start_context, wait_until};
 use crate::versions::{
     ConfiguredDefinition, GenerationLayout, IndexDefinition, IndexLayout, LiveFileChanges,
     VersionLog, VersionManifest, VersionState, write_object,
@@ -26,18 +26,6 @@ use crate::{Config, NodeContext};
 
 const INDEX_STORE: &str = "s3://index/test";
 const INDEX_NAME: &str = "history";
-const TIMEOUT: Duration = Duration::from_secs(120);
-
-pub async fn wait_until(description: &str, condition: impl AsyncFn() -> bool) {
-    let start = std::time::Instant::now();
-    while !condition().await {
-        assert!(
-            start.elapsed() < TIMEOUT,
-            "timed out waiting until {description}"
-        );
-        tokio::time::sleep(Duration::from_millis(50)).await;
-    }
-}
 
 pub fn create_key(key_index: u64) -> Key {
     Key::from_bytes(format!("listener-{key_index:08}").as_bytes())
@@ -55,25 +43,8 @@ impl TestNode {
                purge_deadline = "16s"
                indexes = [{{ name = "{INDEX_NAME}", metadata_location = "s3://lake/v1.json", key_column = "id" }}]"#
         );
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let node = NodeInfo {
-            id,
-            url: String::new(),
-            rpc_address: listener.local_addr().unwrap().to_string(),
-            zone: String::new(),
-            roles: roles.parse().unwrap(),
-        };
-        let context = Arc::new(NodeContext {
-            config: Config::parse(&config).unwrap(),
-            storage: storage.clone(),
-            background_storage: storage.clone(),
-            cluster: Cluster::start(node, listener, storage.clone(), INDEX_STORE, None)
-                .await
-                .unwrap(),
-            data_directory: root.join(id.to_string()),
-            background: tokio::runtime::Handle::current(),
-            shutdown: Default::default(),
-        });
+        let context =
+            start_context(Config::parse(&config).unwrap(), storage, root, id, roles).await;
         let log = VersionLog::start(&context, INDEX_NAME, context.cluster.open_head(INDEX_NAME));
         let prober = ReplicaService::start(context.clone()).open_index(INDEX_NAME, log);
         Self { context, prober }

@@ -7,13 +7,14 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use harness::Change::{AddFile, DeleteKey, RemoveOldestFile};
-use harness::{Change, TestLeader, create_key, wait_until};
+use harness::{Change, TestLeader, create_key};
 use lakeseek_storage::Storage;
 use lakeseek_types::{OrderRange, Shard};
 
 use super::ProbeError;
 use super::garbage::collect_segments;
 use super::manifest::{ShardManifest, ShardStore};
+use crate::test_support::wait_until;
 use crate::versions::IndexLayout;
 
 const ADD_SMALL_FILE: Change = AddFile { key_count: 80 };

@@ -5,14 +5,13 @@
 
 mod table_input;
 
-use iceberg::spec::TableMetadata;
 use lakeseek_storage::{ServiceSigner, Storage};
 use reqwest::header::CONTENT_TYPE;
 use reqwest::{Client, Url};
 use serde_json::{Value, json};
 
 use super::http::{build_client, send_signed};
-use super::metadata_files::{commit_metadata_file, write_metadata_file};
+use super::metadata_files::commit_metadata_file;
 use super::{
     CatalogError, GlueCatalogConfig, LoadedTable, MetadataCommit, TableName, read_metadata_file,
 };
@@ -73,15 +72,6 @@ impl GlueCatalog {
             Err(error) if has_code(&error, "AlreadyExistsException") => Ok(()),
             result => result.map(drop),
         }
-    }
-
-    pub async fn create_table(
-        &self,
-        name: TableName<'_>,
-        metadata: &TableMetadata,
-    ) -> Result<(), CatalogError> {
-        let written = write_metadata_file(&self.storage, metadata, 0).await?;
-        self.register_table(name, &written.metadata_location).await
     }
 
     pub async fn register_table(
