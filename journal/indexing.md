@@ -29,7 +29,7 @@ busy table, so such tasks are deferred: the next diff usually removes their file
 they block the snapshot. A task that blocked a snapshot runs first on the next attempt, so retries
 do not repeat the other work.
 
-## Mistakes found in review
+## Mistakes in the first version
 
 - Consecutive file id allocations are not contiguous after a lost reply. The diff is repeated when
   the allocation does not start where it assumed.

@@ -22,7 +22,7 @@ The tail drops nothing, so it can hold a version that is not published yet. If t
 
 ## Fencing garbage collection
 
-The starting design wrote the manifest once more before each collection. Naming a segment after the sequence number of the only manifest that may introduce it makes every ordinary commit a fence. That saves the extra PUT, and a collection can no longer abort a long merge.
+The first design wrote the manifest once more before each collection. Naming a segment after the sequence number of the only manifest that may introduce it makes every ordinary commit a fence. That saves the extra PUT, and a collection can no longer abort a long merge.
 
 ## Splits
 

@@ -81,7 +81,7 @@ earlier metadata files (see `verification.md`).
 
 - The first delete reader wrapped the ordinary Arrow reader with its own range merging (the commit
   "Read Iceberg metadata, diff snapshots and apply deletes"). `FileScanner` already did the same and
-  handles INT96, so it replaced that code. The cost is that table scans share the lookup decoder.
+  handles INT96, so it replaced that code. The cost was that table scans shared the lookup decoder; `verify` now uses the `parquet` crate's reader (see `verification.md`).
 - The random test first required that no rollback is reported unless one happened. That cannot hold:
   after expiry, a commit that drops a live delete looks the same as a rollback. The test now allows
   exactly that case.

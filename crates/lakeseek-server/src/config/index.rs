@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 const MAX_NAME_LENGTH: usize = 128;
 /// An indexer holds such a file in memory.
 const MAX_COVERED_FILE_SIZE: ByteSize = ByteSize::mib(64);
-const MAX_SHARD_COUNT: u32 = 1 << 16;
+pub(crate) const MAX_SHARD_COUNT: u32 = 1 << 16;
 
 /// One index over one table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

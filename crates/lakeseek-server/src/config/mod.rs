@@ -16,6 +16,7 @@ use serde::Deserialize;
 
 pub use auth::{ALL_INDEXES, AuthConfig, JwtConfig, TlsConfig, TokenConfig};
 pub use index::IndexConfig;
+pub(crate) use index::MAX_SHARD_COUNT;
 pub use limits::Limits;
 
 use crate::redaction::redact_serde_message;

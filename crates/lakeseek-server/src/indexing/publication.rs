@@ -19,11 +19,11 @@ use super::status::get_unix_time_ms;
 use super::step::StepPlan;
 use super::tracker_store::TrackerStore;
 use crate::NodeContext;
+use crate::config::MAX_SHARD_COUNT;
 use crate::replica::preload_version;
 use crate::versions::{FileIdSet, IndexLayout, LiveFileChanges, VersionManifest, write_object};
 
 const MIN_SHARD_COUNT: u64 = 4;
-const MAX_SHARD_COUNT: u64 = 1 << 16;
 const SHARDS_PER_SERVING_NODE: u64 = 4;
 const MAX_SHARD_BYTES: u64 = 512 << 20;
 /// Every node reads every manifest and every checkpoint. A checkpoint replaces live-file changes
@@ -263,7 +263,7 @@ fn compute_shard_bits(index_bytes: u64, serving_node_count: u64, min_shard_count
         .max(serving_node_count * SHARDS_PER_SERVING_NODE);
     shard_count
         .max(min_shard_count)
-        .min(MAX_SHARD_COUNT)
+        .min(MAX_SHARD_COUNT.into())
         .next_power_of_two()
         .ilog2() as u8
 }
