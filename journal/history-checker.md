@@ -2,7 +2,7 @@
 
 ## Problem
 
-The model and the simulation cover the cluster crate. The benchmark checks answers, but shares its table writer with the product and uses our own client, whose retries hide a node's mistakes. Nothing checked P3 or P4 under faults. The checker and its first 38 faults were written from the design and the manual, before the server's lookup, indexing and cluster code was read.
+The model and the simulation cover the cluster crate. The benchmark checks answers, but shares its table writer with the product and uses our own client, whose retries hide a node's mistakes. Nothing checked P3 or P4 under faults. The checker and its first 38 faults were written from the promises and the manual, before the server's lookup, indexing and cluster code was read.
 
 ## Design
 
@@ -34,7 +34,7 @@ The failover runs were not alternated, and compare a release build with a develo
 
 A node with no disk and no peer could instead wait for a fresh catalog poll. That closes the remaining gap, but a cold start would then serve nothing during a catalog outage or a blocked rollback. It was not built.
 
-## Leads that needed no change
+## Suspected faults that needed no change
 
 - A stored build is written without a fence. By reading, a late write is harmless: a build resumes only if its parent is still active and its objects exist, and its file ids came from the head. If a late delete then removes one of its deltas, the index is rebuilt. The checker's table is too small to have stored builds.
 - Flipped bits in files that have no checksum: indexers read twice over plain HTTP. 51 rounds of damaged responses and 132,637 answers had no violation.

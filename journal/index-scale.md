@@ -1,7 +1,7 @@
 # Scaling the index: placement, disk probes, live sets and backfills
 
-The machine was shared with builds throughout (load average 35 to 430 on 32 cores), and there was no
-time for three alternating runs of most changes. CPU seconds are more reliable than wall times.
+The machine was shared with builds throughout (load average 35 to 430 on 32 cores), and most changes
+were not timed in three alternating runs. CPU seconds are more reliable than wall times.
 `docs/index-scale.md` has the final figures.
 
 ## What grows with the cluster

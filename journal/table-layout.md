@@ -73,7 +73,7 @@ rows.
 
 Commit e79456e also let the sampler choose `DELTA_BYTE_ARRAY`. That was a mistake twice over. The
 table was larger (1.178), because the charge for zstd favored its smaller uncompressed pages. And
-Iceberg's vectorized Spark reader rejected the encoding until apache/iceberg#15362.
+older releases of Iceberg's vectorized Spark reader reject the encoding.
 
 ## Total cost
 
