@@ -81,7 +81,9 @@ Commits cost the same at every size, but RSS jumped from 1,389 to 4,153 MiB whil
 shards. Reading small local files had started 512 blocking threads, and each delta's file table was a
 5 MB buffer that one of them allocated and another thread freed. 512 such buffers match the jump, so
 we infer that each thread's heap retained one. With at most 48 threads (`3586b7e`), the jump at 2
-million files fell from 549 to 273 MiB. The full run takes 35 minutes and was not repeated.
+million files fell from 549 to 273 MiB. We expected it to stay there, but at 4 million it was 408 MiB,
+so either the retention levels off later or there is a second cause. The full run takes 35 minutes and
+was not repeated; a backfill of this size within 2 GiB remains unshown.
 
 ## Other faults
 
