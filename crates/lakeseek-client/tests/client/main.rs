@@ -82,6 +82,8 @@ async fn routes_to_the_replica_and_fails_over_when_it_is_killed_mid_request() {
 async fn sends_no_lookup_to_an_advertised_address_that_has_another_node() {
     let (client, [seed, replica]) = start_cluster(Duration::from_secs(60)).await;
     seed.state.topology.lock()["nodes"][1]["id"] = (NODE_ID + 1).into();
+    // The client may ask either node for the topology.
+    *replica.state.topology.lock() = seed.state.topology.lock().clone();
     client.refresh_topology().await.unwrap();
     *seed.state.replies.lock() = vec![build_refusal(503, "storage_unavailable")];
     look_up_key(&client, 1).await.unwrap();
