@@ -48,6 +48,17 @@ Measured on a heavily loaded 32-core AMD EPYC machine, from and to local files: 
 
 The profile is flat: zstd about 22% (spill and output), copying 12%, key comparison 11%. The second row's RSS was a surprise. It is mostly memory that the allocator retains over about 100 threads: six seconds into a run it was 648 MiB, 383 MiB with `MIMALLOC_ALLOW_THP=0`, and 175 MiB with `MIMALLOC_PURGE_DELAY=0` as well. The process's allocator settings were left as they are.
 
+## 2,920 day partitions under traffic
+
+All four runs of `tests/measure_repartition.py` (measured; about 27,000 lookups each after the rewrite, none wrong or refused, 5.7 GETs per lookup). The machine was never idle, and the causes of the two misses were not isolated.
+
+| Run | Conditions | p50, p99 after the rewrite |
+|---|---|---|
+| 1 | An earlier build, at the lowest priority, load average 60-110 | 39.1, 1,511 ms |
+| 2 | Five CPUs, shared with another benchmark; Python's garbage collector on in the client | 39.2, 64.3 ms |
+| 3 | 20 shared CPUs; collector off | 38.7, 57.8 ms |
+| 4 | The same | 38.2, 56.2 ms |
+
 ## What the tests found
 
 | Finding | Change |
