@@ -24,6 +24,9 @@ use crate::store::{Precondition, Store, StoreError};
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const COPY_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_CONCURRENT_COPIES: usize = 4;
+/// Bounds the primary's connections. Range reads have a limit of their own, so that a burst of them
+/// does not delay other requests.
+const MAX_CONCURRENT_FORWARDS: usize = 24;
 /// These describe the client's connection or the encoded body, so they are not forwarded.
 const HOP_HEADERS: [&str; 4] = [
     "connection",
@@ -47,6 +50,8 @@ pub(crate) struct Replica {
     copies: RwLock<HashMap<String, CopyState>>,
     lease_expires_at: RwLock<Instant>,
     copy_permits: Semaphore,
+    range_forward_permits: Semaphore,
+    other_forward_permits: Semaphore,
 }
 
 impl Replica {
@@ -61,6 +66,8 @@ impl Replica {
             copies: RwLock::default(),
             lease_expires_at: RwLock::new(Instant::now()),
             copy_permits: Semaphore::new(MAX_CONCURRENT_COPIES),
+            range_forward_permits: Semaphore::new(MAX_CONCURRENT_FORWARDS),
+            other_forward_permits: Semaphore::new(MAX_CONCURRENT_FORWARDS),
         }
     }
 
@@ -86,6 +93,10 @@ impl Replica {
 
     /// Returns the primary's response. After an error, the request may have been executed.
     pub async fn forward_request(&self, request: &Request) -> io::Result<Response> {
+        let _permit = match request.get_header("range") {
+            Some(_) => self.range_forward_permits.acquire().await,
+            None => self.other_forward_permits.acquire().await,
+        };
         let mut builder = http::Request::builder()
             .method(&request.method)
             .uri([&self.primary_url, request.get_target()].concat())
