@@ -16,8 +16,9 @@ use crate::node::Node;
 const FREQUENCY_WINDOW: usize = 8192;
 /// Lower counts can come from hash collisions of cold keys.
 const MIN_HOT_COUNT: usize = 16;
-/// A hot key is spread until it is about the reciprocal of this of a node's mean load.
-const SPREAD_FACTOR: usize = 8;
+/// A hot key is spread until it is about the reciprocal of this of a node's mean load. Each
+/// further node is another peer of the key's three replicas, so a wider spread overloads those.
+const SPREAD_FACTOR: usize = 2;
 
 /// A node keeps all its keys up to this many points of utilization above another replica's.
 const TOLERATED_UTILIZATION_GAP: u8 = 2;
