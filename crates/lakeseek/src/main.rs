@@ -16,7 +16,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Exact key lookups from Iceberg tables in object storage.
 #[derive(Parser)]
-#[command(name = "lakeseek", version)]
+#[command(name = "lakeseek", bin_name = "lakeseek", version)]
 struct Cli {
     #[command(subcommand)]
     command: commands::Command,

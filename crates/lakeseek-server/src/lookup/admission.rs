@@ -91,7 +91,7 @@ impl LimitController {
         Self {
             limit: *bounds.end(),
             bounds,
-            tolerated_delay: (latency_target / 8).max(MIN_TOLERATED_DELAY),
+            tolerated_delay: (latency_target / 6).max(MIN_TOLERATED_DELAY),
             late_count: 0,
         }
     }
@@ -100,7 +100,13 @@ impl LimitController {
         let relative_delay = delay.div_duration_f64(self.tolerated_delay);
         if relative_delay <= 1.0 {
             self.late_count = self.late_count.saturating_sub(1);
-            self.limit += self.limit.div_ceil(256);
+            // Once the queue has been short for a while, a low limit would only refuse bursts.
+            let divisor = if self.late_count == 0 && relative_delay < 0.3 {
+                32
+            } else {
+                256
+            };
+            self.limit += self.limit.div_ceil(divisor);
         } else if self.late_count < LATE_SAMPLE_THRESHOLD {
             self.late_count += 1;
         } else {
@@ -128,7 +134,7 @@ mod tests {
             controller.record_sample(Duration::from_micros(250) * queue_length, controller.limit);
         }
         assert!(
-            (120..140).contains(&controller.limit),
+            (130..150).contains(&controller.limit),
             "{}",
             controller.limit
         );
