@@ -36,7 +36,7 @@ class Lake:
         properties = {f"s3.{name}": value for name, value in self.storage_config.items()}
         properties |= {"s3.access-key-id": "dummy", "s3.secret-access-key": "dummy"}
         self.catalog = load_catalog("lake", **self.catalog_config, **properties)
-        self.catalog.create_namespace("ravel")
+        self.catalog.create_namespace_if_not_exists("ravel")
 
     def create_table(self, name="history", schema=HISTORY_SCHEMA, **options):
         return self.catalog.create_table(
