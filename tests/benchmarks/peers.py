@@ -26,8 +26,10 @@ from benchmarks.peer_engines import write_lance_copy
 # Lookups per second of the first run, for one file per lookup.
 INITIAL_RATES = {"lakeseek": 2_000, "arrow-rs": 500, "lance": 100, "duckdb": 6}
 FILE_COUNTS = {"main": 3, "yearly": 8, "fanout-30": 30, "stock": 8}
-STOCK_RATES = {"lakeseek": 4, "arrow-rs": 2, "lance": 12, "duckdb": 0.4}
+STOCK_RATES = {"lakeseek": 4, "arrow-rs": 2, "lance": 12, "duckdb": 1}
 UTILIZATION = 0.5
+# The lowest rate that the load generator takes.
+MIN_RATE = 1
 
 
 @contextlib.contextmanager
@@ -143,7 +145,9 @@ def compare_engines(arguments: argparse.Namespace, directory: Path) -> None:
                     else INITIAL_RATES[engine] / FILE_COUNTS[scenario]
                 )
                 for seconds in (10, arguments.seconds):
-                    result = measure_load(bench, url, process, endpoint, rate, seconds)
+                    result = measure_load(
+                        bench, url, process, endpoint, max(rate, MIN_RATE), seconds
+                    )
                     rate = UTILIZATION * result["lookups_per_cpu_second"]
             print(json.dumps({"scenario": scenario, "engine": engine} | result), flush=True)
 
