@@ -61,7 +61,7 @@ def test_restart_resumes_without_reading_indexed_files(lake, emulator, start_clu
         node.start()
     cluster.wait_for_snapshot(table)
 
-    paths = {f"s3://{request['path']}" for request in emulator.send_control("GET", "requests")}
+    paths = emulator.list_scanned_urls()
     assert any(path.endswith(".parquet") for path in paths)
     assert task.file.file_path not in paths
     assert_table_is_served(cluster.nodes, table)

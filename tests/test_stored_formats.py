@@ -20,8 +20,6 @@ from harness.lake import Lake, assert_table_is_served, generate_history
 from harness.processes import wait_until
 
 DATA_DIRECTORY = Path(__file__).parent / "data"
-# The start-up check reads this byte of one data file.
-ACCESS_CHECK_RANGE = {"start": 0, "end": 1}
 INDEX_SETTINGS = {"sum_columns": ["ms_played"], "covering_rows_percent": 10}
 
 
@@ -53,9 +51,7 @@ def test_stored_index_is_served_and_extended(name, tmp_path, request, start_clus
     emulator.send_control("PUT", "requests")
     cluster.add_node()
     cluster.wait_for_snapshot(table)
-    log = emulator.send_control("GET", "requests")
-    read_paths = {f"s3://{item['path']}" for item in log if item["range"] != ACCESS_CHECK_RANGE}
-    assert not read_paths & indexed_paths
+    assert not emulator.list_scanned_urls() & indexed_paths
     assert len(list(tmp_path.glob("s3/index/**/deltas"))) == 1, "a new generation was built"
     assert_table_is_served(cluster.nodes, table)
 

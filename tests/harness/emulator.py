@@ -26,6 +26,11 @@ class Emulator(ServerProcess):
         paths = (request["path"] for request in self.send_control("GET", "requests"))
         return {f"s3://{path}" for path in paths if path.endswith(suffix)}
 
+    def list_scanned_urls(self):
+        """Return the logged URLs, without the one-byte read of a node's start-up check."""
+        log = self.send_control("GET", "requests")
+        return {f"s3://{item['path']}" for item in log if item["range"] != {"start": 0, "end": 1}}
+
     def add_fault(self, fault, **conditions):
         self.send_control("POST", "faults", {"fault": fault, **conditions})
 
