@@ -52,3 +52,12 @@ A node with no disk and no peer could instead wait for a fresh catalog poll. Tha
 - Rollbacks, schema changes and backfills during faults.
 - More than 32 nodes, where relays start: only the simulation has those.
 - A leader that alone cannot reach the catalog keeps its term. Answers say that they are stale, but another indexer could have continued.
+
+## Rerun on `a82cb47`
+
+Measured, with new seeds: 60 faults of all 40 types, 215,990 answers, no violation, and a slowest
+recovery of 16.8 s. A separate run had 17 rollbacks, 34 column renames and 68 leader kills. Its 56,830
+answers were exact, but after 4 of the rollbacks a leader kill cleared `stale_reason` for up to 1.5 s.
+
+Starting a new leader's status from the previous leader's report did not remove that gap: two of three
+seeds still showed it, for up to 1.8 s. The change was dropped, and the cause is open.
