@@ -43,6 +43,14 @@ def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:
     items[:] = [*ordered, *other_items]
 
 
+def is_known_issue(item: pytest.Item) -> bool:
+    """Whether `item` must fail with a named exception, which a broken set-up does not raise."""
+    markers = list(item.iter_markers("xfail"))
+    return bool(markers) and all(
+        marker.kwargs.get(name) for marker in markers for name in ("strict", "raises", "reason")
+    )
+
+
 def fail_if_skipped(report):
     if IS_CI and report.skipped:
         vars(report).pop("wasxfail", None)
@@ -51,8 +59,11 @@ def fail_if_skipped(report):
 
 
 @pytest.hookimpl(wrapper=True, tryfirst=True)
-def pytest_runtest_makereport():
-    return fail_if_skipped((yield))
+def pytest_runtest_makereport(item, call):
+    report = yield
+    if call.when == "call" and hasattr(report, "wasxfail") and is_known_issue(item):
+        return report
+    return fail_if_skipped(report)
 
 
 @pytest.hookimpl(wrapper=True, tryfirst=True)

@@ -9,10 +9,12 @@ from harness.processes import BINARY
 from history.checker import check_history
 from history.deployment import INCLUDED_COLUMNS, Deployment
 from history.faults.processes import stop_nodes
-from history.previous_release import PREVIOUS_BINARY
+from history.previous_release import RELEASE_BINARIES
 from history.upgrade import list_generations, upgrade_cluster
 
 OPERATIONS_PER_SECOND = 30
+
+PREVIOUS_BINARY = RELEASE_BINARIES["0.1.0"]
 
 pytestmark = [
     pytest.mark.other_build,
