@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use lakeseek_runtime::Source;
+use lakeseek_runtime::{Source, exit_on_panic};
 use tokio_util::sync::CancellationToken;
 
 /// The nondeterministic services of one node.
@@ -18,7 +18,7 @@ impl Source for SystemRuntime {}
 
 impl Runtime for SystemRuntime {
     fn spawn(&self, task: BoxFuture<'static, ()>) {
-        self.0.spawn(task);
+        self.0.spawn(exit_on_panic(task));
     }
 }
 

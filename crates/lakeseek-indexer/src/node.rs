@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lakeseek_metadata::{build_indexes_url, maintain_local_records};
+use lakeseek_runtime::exit_on_panic;
 use parking_lot::Mutex;
 
 use crate::agreement::{Agreement, Departures, build_status_key};
@@ -39,7 +40,9 @@ impl Indexing {
         let worker = is_indexer.then(|| Worker::register(&context));
         let dispatcher = is_indexer.then(|| {
             let task = departures.clone().follow_members(context.cluster.clone());
-            tokio::spawn(context.shutdown.clone().run_until_cancelled_owned(task));
+            tokio::spawn(exit_on_panic(
+                context.shutdown.clone().run_until_cancelled_owned(task),
+            ));
             leadership_transfer::register_handler(&context, indexes.clone());
             let monitor =
                 leadership_transfer::monitor_table_access(context.clone(), indexes.clone());
@@ -74,7 +77,9 @@ impl Indexing {
             index.config.get_reference().into(),
             index.versions.clone(),
         );
-        tokio::spawn(context.shutdown.clone().run_until_cancelled_owned(records));
+        tokio::spawn(exit_on_panic(
+            context.shutdown.clone().run_until_cancelled_owned(records),
+        ));
         let (definition, departures) = (index.definition.clone(), self.departures.clone());
         let agreement = Arc::new(Agreement::announce(
             &context.cluster,
@@ -96,7 +101,8 @@ impl Indexing {
 
 impl IndexerContext {
     fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.background
-            .spawn(self.shutdown.clone().run_until_cancelled_owned(task));
+        self.background.spawn(exit_on_panic(
+            self.shutdown.clone().run_until_cancelled_owned(task),
+        ));
     }
 }

@@ -11,7 +11,7 @@ use arc_swap::{ArcSwap, ArcSwapOption};
 use futures::future::try_join_all;
 use lakeseek_cluster::{HeadState, HeadWatcher};
 use lakeseek_index::{FileCache, SegmentRef};
-use lakeseek_runtime::RetryPolicy;
+use lakeseek_runtime::{RetryPolicy, exit_on_panic};
 use lakeseek_storage::Storage;
 use lakeseek_types::{Shard, Version};
 use quick_cache::sync::Cache;
@@ -113,7 +113,9 @@ impl VersionLog {
             format_error: ArcSwapOption::empty(),
             damage_announced: Notify::new(),
         });
-        tokio::spawn(shutdown.run_until_cancelled_owned(log.clone().follow_head()));
+        tokio::spawn(exit_on_panic(
+            shutdown.run_until_cancelled_owned(log.clone().follow_head()),
+        ));
         log
     }
 

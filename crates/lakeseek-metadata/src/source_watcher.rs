@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use lakeseek_cluster::{Cluster, FormatLevel};
+use lakeseek_runtime::exit_on_panic;
 use lakeseek_table::{TableError, TableSource, TableState};
 use lakeseek_types::Version;
 use tokio::sync::{Mutex, watch};
@@ -88,7 +89,9 @@ impl SourceWatcher {
             update_lock: Mutex::default(),
             is_upgraded_member: is_upgraded_member.into(),
         });
-        tokio::spawn(shutdown.run_until_cancelled_owned(watcher.clone().follow_record()));
+        tokio::spawn(exit_on_panic(
+            shutdown.run_until_cancelled_owned(watcher.clone().follow_record()),
+        ));
         watcher
     }
 

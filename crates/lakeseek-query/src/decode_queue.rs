@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
+use lakeseek_runtime::exit_on_panic;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -67,7 +68,7 @@ impl DecodeQueue {
             waiter_added: Notify::new(),
         });
         for _ in 0..thread_count {
-            tokio::spawn(queue.clone().dispatch_turns());
+            tokio::spawn(exit_on_panic(queue.clone().dispatch_turns()));
         }
         queue
     }

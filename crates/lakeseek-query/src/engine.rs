@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lakeseek_runtime::MemoryBudget;
+use lakeseek_runtime::{MemoryBudget, exit_on_panic};
 use lakeseek_storage::{RangeReader, ReaderConfig, Storage};
 use tokio::runtime::Handle;
 
@@ -49,7 +49,7 @@ impl QueryEngine {
             decode_queue: queue.clone(),
             readers: readers.clone(),
         };
-        tokio::spawn(monitor.run(controller));
+        tokio::spawn(exit_on_panic(monitor.run(controller)));
         Arc::new(Self {
             large_lookups: LargeLookupQueue::new(background.metrics().num_workers()),
             decode_queue: queue.clone(),

@@ -12,6 +12,7 @@ use lakeseek_cluster::rpc::methods::{
     RESTORE_VERSION_METHOD,
 };
 use lakeseek_metadata::VersionLog;
+use lakeseek_runtime::exit_on_panic;
 use lakeseek_storage::Storage;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -120,7 +121,7 @@ impl ReplicaService {
             expire_file_records(prober.clone()).boxed(),
         ] {
             let task = context.shutdown.clone().run_until_cancelled_owned(task);
-            tasks.spawn_on(task, &context.background);
+            tasks.spawn_on(exit_on_panic(task), &context.background);
         }
         self.index_tasks.lock().insert(index_name.into(), tasks);
         prober
@@ -179,9 +180,9 @@ impl ReplicaService {
 
     fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
         let context = &self.resources.context;
-        context
-            .background
-            .spawn(context.shutdown.clone().run_until_cancelled_owned(task));
+        context.background.spawn(exit_on_panic(
+            context.shutdown.clone().run_until_cancelled_owned(task),
+        ));
     }
 
     async fn sample_load(self: Arc<Self>, serving: Handle) {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lakeseek_metadata::{ListedVersions, VersionState};
+use lakeseek_runtime::exit_on_panic;
 use lakeseek_types::Shard;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -133,7 +134,7 @@ impl Supervisor {
                 .local_shards
                 .insert((id, shard), local.clone());
             ShardTask {
-                _handle: AbortOnDropHandle::new(tokio::spawn(local.run())),
+                _handle: AbortOnDropHandle::new(tokio::spawn(exit_on_panic(local.run()))),
                 last_assigned: Instant::now(),
             }
         });

@@ -17,6 +17,7 @@ mod memory;
 mod prefetch;
 mod retry;
 mod round_trip;
+mod supervision;
 mod time_slice;
 
 use std::cell::RefCell;
@@ -34,6 +35,7 @@ pub use memory::{Consumer, MemoryBudget, MemoryShares, Reservation};
 pub use prefetch::{poll_with_prefetch, prefetch_value};
 pub use retry::RetryPolicy;
 pub use round_trip::read_round_trip_time;
+pub use supervision::exit_on_panic;
 pub use time_slice::set_time_slice;
 
 /// Clocks and randomness. The provided methods read the calling thread's source, so a source that

@@ -9,6 +9,7 @@ use lakeseek_indexer::{IndexConfig, IndexHandle, Indexing, open_table_source};
 use lakeseek_metadata::{SourceWatcher, VersionLog};
 use lakeseek_query::{IndexBinding, IndexService, QueryEngine};
 use lakeseek_replica::{Prober, ReplicaService};
+use lakeseek_runtime::exit_on_panic;
 use lakeseek_table::TableSource;
 use tokio_util::sync::DropGuard;
 
@@ -119,9 +120,9 @@ impl IndexSet {
             source: source.clone(),
         };
         let checks = run_catalog_checks(index.source, head.clone(), handle.clone());
-        context
-            .background
-            .spawn(shutdown.clone().run_until_cancelled_owned(checks));
+        context.background.spawn(exit_on_panic(
+            shutdown.clone().run_until_cancelled_owned(checks),
+        ));
         let has_credentials =
             start_vending(context, &handle, index.vending_source, shutdown.clone());
         self.indexing

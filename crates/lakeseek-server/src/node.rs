@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
+use std::io::Write;
 use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 use std::pin::pin;
@@ -19,7 +20,7 @@ use lakeseek_metadata::permissions::restrict_data_directory;
 use lakeseek_metadata::{forget_node, was_member_of_release_0_1};
 use lakeseek_query::{QueryEngine, QueryLimits, QuerySettings};
 use lakeseek_replica::TemporaryDirectory;
-use lakeseek_runtime::MemoryBudget;
+use lakeseek_runtime::{MemoryBudget, exit_on_panic};
 use lakeseek_storage::Storage;
 use lakeseek_types::{NodeId, NodeInfo};
 use tokio::net::{TcpListener, TcpSocket};
@@ -107,8 +108,11 @@ async fn serve_until_signal(
         indexes,
         set_memory_limit,
     };
-    tokio::spawn(reconfiguration.handle_signals(reload_signals));
-    println!("listening on {}", cluster.node().url);
+    tokio::spawn(exit_on_panic(
+        reconfiguration.handle_signals(reload_signals),
+    ));
+    // The node serves whether or not its standard output works.
+    let _ = writeln!(std::io::stdout(), "listening on {}", cluster.node().url);
     let leave_on_signal = async {
         stop_signal.await;
         tracing::info!("draining");
@@ -252,7 +256,9 @@ async fn start_services(
         context.background.clone(),
     );
     let results = Arc::new(ResultCache::new(memory_plan.cache_bytes));
-    tokio::spawn(results.clone().run_purges(config.purge_deadline));
+    tokio::spawn(exit_on_panic(
+        results.clone().run_purges(config.purge_deadline),
+    ));
 
     let (storage, node_id) = (&context.storage, context.cluster.node().id);
     let is_upgraded_member = was_member_of_release_0_1(storage, &config.index_store, node_id).await;

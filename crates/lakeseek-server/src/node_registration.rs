@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lakeseek_cluster::rpc::methods::COUNT_COPIES_METHOD;
 use lakeseek_metadata::{CountRequest, NodeCopies, NodeRecord, forget_node};
-use lakeseek_runtime::RetryPolicy;
+use lakeseek_runtime::{RetryPolicy, exit_on_panic};
 use lakeseek_types::NodeId;
 use tokio::time::sleep;
 
@@ -19,9 +19,10 @@ const REGISTRATION_INTERVAL: Duration = Duration::from_mins(10);
 /// the nodes whose data directories this one has deleted.
 pub(crate) fn register_node(api: &SharedApi, replaced_node_ids: Vec<NodeId>) {
     let context = api.load().context.clone();
-    context
-        .background
-        .spawn(maintain_record(context.clone(), replaced_node_ids));
+    context.background.spawn(exit_on_panic(maintain_record(
+        context.clone(),
+        replaced_node_ids,
+    )));
     let api = api.clone();
     let handler = move |request| count_with_retries(api.load_full(), Arc::new(request));
     context

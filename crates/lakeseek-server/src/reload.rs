@@ -5,6 +5,7 @@
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use lakeseek_runtime::exit_on_panic;
 use prometheus::{IntGaugeVec, register_int_gauge_vec};
 use tokio::task::JoinHandle;
 
@@ -48,7 +49,7 @@ pub fn spawn_reloads(
 ) -> JoinHandle<()> {
     let reload = Arc::new(reload);
     record_reload(&source, &Ok(()));
-    tokio::spawn(async move {
+    tokio::spawn(exit_on_panic(async move {
         loop {
             tokio::time::sleep(RELOAD_INTERVAL).await;
             let reload = reload.clone();
@@ -56,5 +57,5 @@ pub fn spawn_reloads(
                 record_reload(&source, &result);
             }
         }
-    })
+    }))
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use lakeseek_indexer::{IndexConfig, IndexHandle, open_table_source};
 use lakeseek_metadata::ListedVersions;
-use lakeseek_runtime::RetryPolicy;
+use lakeseek_runtime::{RetryPolicy, exit_on_panic};
 use lakeseek_storage::Storage;
 use lakeseek_table::TableSource;
 use tokio_util::sync::CancellationToken;
@@ -53,28 +53,30 @@ pub fn start_vending(
     let source_name = format!("table:{}", index.config.name);
     context
         .background
-        .spawn(shutdown.run_until_cancelled_owned(async move {
-            let mut failure_count = 0;
-            loop {
-                let get_generation = |listed: &ListedVersions| {
-                    let newest = listed.pending.as_ref().or(listed.active.as_ref());
-                    newest.map(|state| state.manifest.generation)
-                };
-                let generation = get_generation(&versions.borrow());
-                let result = source.load().await.map_err(Into::into);
-                record_reload(&source_name, &result);
-                flag.fetch_or(result.is_ok(), Ordering::Relaxed);
-                failure_count = if result.is_ok() { 0 } else { failure_count + 1 };
-                let delay = match failure_count {
-                    0 => RELOAD_INTERVAL,
-                    _ => RetryPolicy::BACKGROUND.get_delay(failure_count),
-                };
-                // A new generation can mean that the table was created again at another location.
-                let change = versions.wait_for(|listed| get_generation(listed) != generation);
-                if let Ok(Err(_)) = tokio::time::timeout(delay, change).await {
-                    return;
+        .spawn(exit_on_panic(shutdown.run_until_cancelled_owned(
+            async move {
+                let mut failure_count = 0;
+                loop {
+                    let get_generation = |listed: &ListedVersions| {
+                        let newest = listed.pending.as_ref().or(listed.active.as_ref());
+                        newest.map(|state| state.manifest.generation)
+                    };
+                    let generation = get_generation(&versions.borrow());
+                    let result = source.load().await.map_err(Into::into);
+                    record_reload(&source_name, &result);
+                    flag.fetch_or(result.is_ok(), Ordering::Relaxed);
+                    failure_count = if result.is_ok() { 0 } else { failure_count + 1 };
+                    let delay = match failure_count {
+                        0 => RELOAD_INTERVAL,
+                        _ => RetryPolicy::BACKGROUND.get_delay(failure_count),
+                    };
+                    // A new generation can mean that the table was created again at another location.
+                    let change = versions.wait_for(|listed| get_generation(listed) != generation);
+                    if let Ok(Err(_)) = tokio::time::timeout(delay, change).await {
+                        return;
+                    }
                 }
-            }
-        }));
+            },
+        )));
     has_credentials
 }

@@ -11,6 +11,7 @@ mod text_table;
 use std::io;
 use std::process::ExitCode;
 
+use anstream::eprintln;
 use clap::Parser;
 use rustix::fs::Mode;
 
@@ -36,7 +37,7 @@ struct Cli {
 
 fn main() -> ExitCode {
     let cli = Cli::parse();
-    initialize_logging(cli.log_format);
+    initialize_logging(cli.log_format, matches!(cli.command, Command::Serve(_)));
     if let Err(error) = open_files::reserve_descriptors() {
         tracing::warn!(%error, "cannot raise the open-file limit");
     }

@@ -12,6 +12,7 @@ use anyhow::{Context, ensure};
 use arc_swap::ArcSwapOption;
 use jsonwebtoken::jwk::{Jwk, PublicKeyUse};
 use jsonwebtoken::{Algorithm, AlgorithmFamily, DecodingKey, Header};
+use lakeseek_runtime::exit_on_panic;
 use serde::Deserialize;
 use tokio::time::Instant;
 
@@ -122,7 +123,7 @@ impl KeySource {
         if config.jwks_file.is_some() {
             source.load_keys().await?;
         }
-        tokio::spawn(Self::run_refreshes(Arc::downgrade(&source)));
+        tokio::spawn(exit_on_panic(Self::run_refreshes(Arc::downgrade(&source))));
         Ok(source)
     }
 

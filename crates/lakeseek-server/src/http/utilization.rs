@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
 
+use lakeseek_runtime::exit_on_panic;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep};
 
@@ -22,7 +23,7 @@ impl UtilizationMeter {
     /// Starts measuring the current runtime.
     pub fn start() -> Arc<Self> {
         let meter = Arc::<Self>::default();
-        tokio::spawn(meter.clone().run_sampler());
+        tokio::spawn(exit_on_panic(meter.clone().run_sampler()));
         meter
     }
 

@@ -17,6 +17,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use lakeseek_runtime::exit_on_panic;
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 use tokio::sync::{Notify, Semaphore};
@@ -82,7 +83,7 @@ impl ConnectionPool {
             replacement_count: AtomicUsize::new(1),
             is_reserve_requested: AtomicBool::new(false),
         });
-        tokio::spawn(maintain_pool(Arc::downgrade(&pool)));
+        tokio::spawn(exit_on_panic(maintain_pool(Arc::downgrade(&pool))));
         pool
     }
 

@@ -1,5 +1,6 @@
 //! `lakeseek check`: runs a node's start-up checks without starting it.
 
+use anstream::println;
 use anyhow::ensure;
 use bytesize::ByteSize;
 use lakeseek_indexer::IndexConfig;

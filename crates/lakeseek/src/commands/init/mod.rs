@@ -6,6 +6,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use anstream::println;
 use anyhow::{Context, bail, ensure};
 use lakeseek_server::config::{Config, check_url_spelling};
 use lakeseek_storage::{PathMapping, Storage, StorageConfig};
