@@ -48,7 +48,8 @@ def upgrade_cluster(deployment: Deployment) -> None:
     deployment.wait_for_new_commit()
     assert has_format_level(first_leader, 1)
     restart_node(deployment, last_indexer, BINARY)
-    wait_until(lambda: all(has_format_level(node, 3) for node in deployment.nodes), "the level")
+    nodes = deployment.nodes
+    wait_until(lambda: all(has_format_level(node, 4) for node in nodes), "the level", 240)
     for _ in range(2):
         deployment.wait_for_new_commit()
     assert list_generations(deployment) == generations, "the index was rebuilt"

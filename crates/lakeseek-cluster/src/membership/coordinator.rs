@@ -47,7 +47,6 @@ impl Membership {
         }
         self.unstored_progress.lock().clear();
         self.successor.lock().take();
-        self.raise_format_level();
         self.record_coordinator(term.holder.clone());
         if is_indexer {
             self.announce_new_leader();
@@ -78,8 +77,6 @@ impl Membership {
             return;
         }
         let table = &mut *self.table.lock();
-        let unknown_level = (FormatLevel::V0_1, self.context.now());
-        table.levels.insert(holder_id, unknown_level);
         self.remove_lost_member(table, holder_id);
         for id in table.list.nodes().keys() {
             let health = table.health.entry(*id).or_default();
@@ -168,10 +165,7 @@ impl Membership {
             }
             let written = self.unstored_progress.lock().clone();
             match self.renew_term(term, false).await {
-                Ok(true) => {
-                    self.record_renewal();
-                    self.raise_format_level();
-                }
+                Ok(true) => self.record_renewal(),
                 Ok(false) => return,
                 Err(error) => tracing::warn!(%error, "cannot renew the leader object"),
             }
@@ -215,6 +209,8 @@ impl Membership {
     ) -> Result<bool, ClusterError> {
         let mut progress = self.progress.borrow().clone();
         progress.extend(self.unstored_progress.lock().clone());
+        let format_level = self.compute_format_level();
+        format_level.insert_report(&mut progress);
         let record = LeaderRecord {
             holder: term.holder.clone(),
             nonce: self.context.tasks.runtime.generate_random(),
@@ -229,6 +225,7 @@ impl Membership {
             return Ok(false);
         };
         term.etag = Some(etag);
+        self.raise_format_level(format_level);
         Ok(true)
     }
 
@@ -318,6 +315,8 @@ impl Membership {
             self.check_format_level(&node.url, &status);
         }
         let mut table = self.table.lock();
+        let level = FormatLevel::from_status(&status);
+        table.levels.insert(level, self.context.now());
         let previous_digest = table.list.digest();
         if is_leaving {
             table.health.remove(&node.id);

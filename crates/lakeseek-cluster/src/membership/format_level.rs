@@ -10,7 +10,6 @@ use std::sync::LazyLock;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use lakeseek_types::NodeId;
 use prometheus::{IntGauge, register_int_gauge};
 
 use super::{Membership, ProgressByIndex, Status};
@@ -18,7 +17,8 @@ use crate::context::Context;
 use crate::{BootTime, IndexProgress};
 
 const KEY: &str = "/format-level";
-/// How long a member that has left still counts, because it may return with the same release.
+/// How long a level still counts after its last member has left or been upgraded, because that
+/// member may return with the same release.
 const DEPARTURE_GRACE_PERIOD: Duration = Duration::from_secs(60);
 
 static FORMAT_LEVEL: LazyLock<IntGauge> = LazyLock::new(|| {
@@ -39,16 +39,27 @@ impl FormatLevel {
     pub const V0_2: Self = Self(2);
     /// Segments of format version 3.
     pub const COLUMN_BOUNDARIES: Self = Self(3);
+    /// Stored state and RPC methods that release 0.2.0 would ignore or misread.
+    pub const V0_3: Self = Self(4);
     /// What this release reads.
-    pub const CURRENT: Self = Self::COLUMN_BOUNDARIES;
+    pub const CURRENT: Self = Self::V0_3;
 
-    fn from_status(status: &Status) -> Self {
+    pub(super) fn from_status(status: &Status) -> Self {
         let bytes = status.get(KEY).and_then(|value| value[..].try_into().ok());
         bytes.map_or(Self::V0_1, |bytes| Self(u64::from_le_bytes(bytes)))
     }
 
     pub(super) fn to_status(self) -> Status {
         [(KEY.into(), self.0.to_le_bytes().to_vec().into())].into()
+    }
+
+    /// Returns whether `reports` had another level.
+    pub(super) fn insert_report(self, reports: &mut ProgressByIndex) -> bool {
+        let report = IndexProgress {
+            version: Some(self.0),
+            ..IndexProgress::default()
+        };
+        reports.insert(KEY.into(), report.clone()) != Some(report)
     }
 }
 
@@ -58,8 +69,8 @@ impl fmt::Display for FormatLevel {
     }
 }
 
-/// The level of each current or recent member, and when it was last a member.
-pub(super) type MemberLevels = BTreeMap<NodeId, (FormatLevel, BootTime)>;
+/// For each level, the last time at which a member may have had it.
+pub(super) type MemberLevels = BTreeMap<FormatLevel, BootTime>;
 
 impl Context {
     pub fn get_format_level(&self) -> FormatLevel {
@@ -86,34 +97,36 @@ impl Membership {
                 FormatLevel::CURRENT
             );
         }
+        // Only the coordinator knows since when no member has had the reported level, so this node
+        // starts the grace period again if it takes over.
+        let level = self.context.get_format_level();
+        self.table.lock().levels.insert(level, self.context.now());
         super::send_if_different(&self.progress, progress);
     }
 
-    /// Runs on the coordinator. A member that has sent it no heartbeat counts as the lowest level.
-    pub(super) fn raise_format_level(&self) {
-        let now = self.context.now();
-        let lowest = {
-            let table = &mut *self.table.lock();
-            for id in table.list.nodes().keys() {
-                let level = match table.health.get(id) {
-                    _ if *id == self.context.node.id => FormatLevel::CURRENT,
-                    Some(health) => FormatLevel::from_status(&health.status),
-                    None => FormatLevel::V0_1,
-                };
-                table.levels.insert(*id, (level, now));
-            }
-            let levels = &mut table.levels;
-            levels.retain(|_, (_, listed_at)| now < *listed_at + DEPARTURE_GRACE_PERIOD);
-            let levels = levels.values().map(|(level, _)| *level);
-            levels.fold(FormatLevel::CURRENT, Ord::min)
-        };
-        self.context.record_format_level(lowest.0);
-        let report = IndexProgress {
-            version: Some(self.context.get_format_level().0),
-            ..IndexProgress::default()
-        };
+    /// Returns the level for the next write of the leader object. A member that has sent this node
+    /// no heartbeat counts as the lowest level.
+    pub(super) fn compute_format_level(&self) -> FormatLevel {
+        let (table, now) = (&mut *self.table.lock(), self.context.now());
+        for id in table.list.nodes().keys() {
+            let level = match table.health.get(id) {
+                _ if *id == self.context.node.id => FormatLevel::CURRENT,
+                Some(health) => FormatLevel::from_status(&health.status),
+                None => FormatLevel::V0_1,
+            };
+            table.levels.insert(level, now);
+        }
+        let levels = &mut table.levels;
+        levels.retain(|_, seen_at| now < *seen_at + DEPARTURE_GRACE_PERIOD);
+        let lowest = levels.keys().copied().fold(FormatLevel::CURRENT, Ord::min);
+        lowest.max(self.context.get_format_level())
+    }
+
+    /// Runs on the coordinator, once the leader object has `level`.
+    pub(super) fn raise_format_level(&self, level: FormatLevel) {
+        self.context.record_format_level(level.0);
         self.progress
-            .send_if_modified(|reports| reports.insert(KEY.into(), report.clone()) != Some(report));
+            .send_if_modified(|reports| level.insert_report(reports));
     }
 
     /// Logs an error if a joining node cannot read what the cluster writes.

@@ -174,10 +174,6 @@ impl Membership {
             context.store.read_record::<MembersRecord>(MEMBERS_PATH),
             context.store.read_record::<LeaderRecord>(LEADER_PATH),
         );
-        let progress = match leader {
-            Ok(Stored::Valid(record, _)) => record.progress,
-            _ => ProgressByIndex::new(),
-        };
         if let Ok(Stored::Valid(MembersRecord { nodes, .. }, _)) = members {
             nodes.into_iter().for_each(|node| table.list.insert(node));
         }
@@ -196,7 +192,9 @@ impl Membership {
             left: context.tasks.shutdown.child_token(),
             context: context.clone(),
         });
-        membership.record_progress(progress);
+        if let Ok(Stored::Valid(record, _)) = leader {
+            membership.record_progress(record.progress);
+        }
         membership.publish_members();
         membership.register_notice_handler();
         membership.register_heartbeat_handlers();

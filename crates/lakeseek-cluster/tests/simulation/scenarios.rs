@@ -413,3 +413,37 @@ fn format_level_rises_only_after_a_silent_member_has_been_gone_for_a_minute() {
         assert!(has_level(simulation, FormatLevel::CURRENT));
     });
 }
+
+#[test]
+fn format_level_rises_a_minute_after_the_last_upgrade_under_any_leader() {
+    for restarts_leader in [false, true] {
+        Simulation::run(0, async |simulation| {
+            simulation.add_nodes(2, Roles::ALL);
+            simulation.wait_until_stable().await;
+            // Without the leader object, the restarted nodes know no level.
+            (0..2).for_each(|node| simulation.kill_node(node));
+            sleep(Duration::from_secs(6)).await;
+            simulation.world.objects.lock().remove("cluster/leader");
+            (0..2).for_each(|node| simulation.restart_node(node));
+            simulation.wait_until_stable().await;
+            let leader = simulation.list_leaders()[0];
+            let old_level = Bytes::copy_from_slice(&3u64.to_le_bytes());
+            (simulation.get_cluster(1 - leader)).set_status("/format-level", old_level);
+            sleep(Duration::from_secs(90)).await;
+
+            simulation.restart_node(1 - leader);
+            if restarts_leader {
+                simulation.restart_node(leader);
+            }
+            for (seconds, expected) in [
+                (58, FormatLevel::COLUMN_BOUNDARIES),
+                (12, FormatLevel::CURRENT),
+            ] {
+                sleep(Duration::from_secs(seconds)).await;
+                for node in 0..2 {
+                    assert_eq!(simulation.get_cluster(node).get_format_level(), expected);
+                }
+            }
+        });
+    }
+}
