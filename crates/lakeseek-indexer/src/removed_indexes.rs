@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
 use lakeseek_cluster::Cluster;
-use lakeseek_metadata::{SourceRecord, StoredFormat};
+use lakeseek_metadata::{SourceRecord, StoredFormat, is_index_object};
 use lakeseek_replica::delete_objects;
 use lakeseek_storage::{Storage, StorageError};
 use tokio::time::{Instant, sleep};
@@ -34,7 +34,7 @@ pub(crate) async fn collect_removed_indexes(
         }
         let run_pass = async {
             storage
-                .delete_staged_files(&indexes_url, purge_deadline / 2)
+                .delete_staged_files(&indexes_url, purge_deadline / 2, is_index_object)
                 .await?;
             let removed = select_removed(&cluster, list_objects(&storage, &indexes_url).await?);
             removed_since.retain(|name, _| removed.contains_key(name));

@@ -42,7 +42,9 @@ pub use node_records::{
     CountRequest, NodeCopies, NodeRecord, forget_node, list_node_urls, list_nodes,
     was_member_of_release_0_1,
 };
-pub use paths::{GenerationPaths, IndexPaths, ObjectKind, build_indexes_url, find_read_usage};
+pub use paths::{
+    GenerationPaths, IndexPaths, ObjectKind, build_indexes_url, find_read_usage, is_index_object,
+};
 pub use reindexing::{Audit, Gap, Reindexing, RepairPass};
 pub use served_copy::{load_local_records, maintain_local_records, read_watermark};
 pub use served_records::{Approval, ServedRecord, ServedRecords, TableRef};

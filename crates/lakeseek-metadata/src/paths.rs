@@ -27,8 +27,20 @@ pub fn find_read_usage(url: &str, purpose: ReadPurpose) -> ReadUsage {
     ReadUsage::new(find_index_name(url).unwrap_or_default(), purpose)
 }
 
+/// Returns whether nodes own `path`, which is relative to [`build_indexes_url`].
+pub fn is_index_object(path: &str) -> bool {
+    match Vec::from_iter(path.splitn(3, '/'))[..] {
+        [_, "head" | "served" | "source" | "watermark"] => true,
+        [_, incarnation, _] => is_incarnation(incarnation),
+        _ => false,
+    }
+}
+
+fn is_incarnation(text: &str) -> bool {
+    text.len() == 16 && u64::from_str_radix(text, 16).is_ok()
+}
+
 fn find_index_name(url: &str) -> Option<&str> {
-    let is_incarnation = |text: &str| text.len() == 16 && u64::from_str_radix(text, 16).is_ok();
     let segments = Vec::from_iter(url.split('/'));
     segments.windows(3).find_map(|window| match *window {
         ["indexes", name, incarnation] if is_incarnation(incarnation) => Some(name),

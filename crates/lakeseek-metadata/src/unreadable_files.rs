@@ -4,18 +4,28 @@ use std::sync::Arc;
 
 use lakeseek_table::{DeleteFile, FileExtent, TaskId};
 use lakeseek_types::{FileId, Key, OrderRange, ProbeHit};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// One indexing task that failed because of a data file or a delete file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct UnreadableFile {
     pub path: Arc<str>,
     /// Names the file.
+    #[serde(deserialize_with = "deserialize_message")]
     pub message: String,
     pub missing_work: MissingWork,
     pub first_failure_unix_ms: u64,
     /// Whether the failure is known not to be transient. Always true in a version.
     pub is_confirmed: bool,
+}
+
+/// Removes the body of the store's response, which release 0.2.0 kept. It can have a session token.
+fn deserialize_message<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+    let mut message = String::deserialize(deserializer)?;
+    if let Some(end) = message.find("</Code>") {
+        message.truncate(end + "</Code>".len());
+    }
+    Ok(message)
 }
 
 /// What the index lacks because of an unreadable file.

@@ -4,10 +4,24 @@ use std::error::Error;
 use std::io;
 use std::sync::Arc;
 
+use crate::error_response::ErrorResponse;
+
 pub type Result<T, E = StorageError> = std::result::Result<T, E>;
 
-/// The error codes of S3 and Azure for an object in an archive storage class.
-const ARCHIVED_CODES: [&str; 3] = ["InvalidObjectState", "BlobArchived", "BlobBeingRehydrated"];
+/// Why a store refused a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RejectionKind {
+    /// The identity is unknown, or lacks a permission.
+    Denied,
+    /// The object is in an archive storage class.
+    Archived,
+    /// The range ends after the object.
+    OutOfRange,
+    /// The store lacks the operation.
+    Unsupported,
+    /// For example another region, or a disabled encryption key.
+    Other,
+}
 
 /// Cloneable, because concurrent reads of one range share a result.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -18,9 +32,13 @@ pub enum StorageError {
     InvalidUrl { url: String, reason: String },
     #[error("invalid storage configuration: {reason}")]
     InvalidConfig { reason: String },
-    /// The store refused the request, and will refuse a retry: permissions, region or range.
-    #[error("{}", describe_rejection(url, reason))]
-    Rejected { url: String, reason: String },
+    /// The store refused the request, and will refuse a retry.
+    #[error("{}", describe_rejection(url, *kind, reason))]
+    Rejected {
+        url: String,
+        kind: RejectionKind,
+        reason: String,
+    },
     #[error("the {length} bytes at offset {offset} of {url} differ from those that were indexed")]
     Corrupt {
         url: String,
@@ -37,15 +55,17 @@ pub enum StorageError {
     },
 }
 
-pub(crate) fn find_archived_code(text: &str) -> Option<&'static str> {
-    ARCHIVED_CODES.into_iter().find(|code| text.contains(code))
+fn describe_rejection(url: &str, kind: RejectionKind, reason: &str) -> String {
+    match kind {
+        RejectionKind::Archived => {
+            format!("{url} is archived ({reason}), and must be restored to be read")
+        }
+        _ => format!("the store rejected the request for {url}: {reason}"),
+    }
 }
 
-fn describe_rejection(url: &str, reason: &str) -> String {
-    match find_archived_code(reason) {
-        Some(code) => format!("{url} is archived ({code}), and must be restored to be read"),
-        None => format!("the store rejected the request for {url}: {reason}"),
-    }
+fn find_cause<'a, T: Error + 'static>(error: &'a (dyn Error + 'static)) -> Option<&'a T> {
+    std::iter::successors(Some(error), |&error| error.source()).find_map(|it| it.downcast_ref())
 }
 
 impl StorageError {
@@ -55,7 +75,22 @@ impl StorageError {
 
     /// Returns whether the object is in an archive storage class, and must be restored to be read.
     pub fn is_archived(&self) -> bool {
-        matches!(self, Self::Rejected { reason, .. } if find_archived_code(reason).is_some())
+        self.get_rejection() == Some(RejectionKind::Archived)
+    }
+
+    pub fn get_rejection(&self) -> Option<RejectionKind> {
+        match self {
+            Self::Rejected { kind, .. } => Some(*kind),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn rejected(url: &str, kind: RejectionKind, reason: impl ToString) -> Self {
+        Self::Rejected {
+            url: url.into(),
+            kind,
+            reason: reason.to_string(),
+        }
     }
 
     pub(crate) fn unavailable(url: &str, cause: impl Into<Box<dyn Error + Send + Sync>>) -> Self {
@@ -78,22 +113,35 @@ impl StorageError {
         }
     }
 
+    /// `error` is that of a local file.
     pub(crate) fn from_io(url: &str, error: io::Error) -> Self {
-        match error.kind() {
-            io::ErrorKind::NotFound => Self::NotFound { url: url.into() },
-            _ => Self::unavailable(url, error),
-        }
+        Self::classify_file_error(url, &error).unwrap_or_else(|| Self::unavailable(url, error))
+    }
+
+    /// Returns `None` if a retry may succeed.
+    fn classify_file_error(url: &str, error: &io::Error) -> Option<Self> {
+        use io::ErrorKind::{
+            InvalidFilename, IsADirectory, NotADirectory, NotFound, PermissionDenied,
+        };
+        Some(match error.kind() {
+            NotFound => Self::NotFound { url: url.into() },
+            PermissionDenied => Self::rejected(url, RejectionKind::Denied, error),
+            InvalidFilename | IsADirectory | NotADirectory => {
+                Self::rejected(url, RejectionKind::Other, error)
+            }
+            _ => return None,
+        })
     }
 
     pub(crate) fn from_object_store(url: &str, error: object_store::Error) -> Self {
-        use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
-        match error {
-            NotFound { .. } => Self::NotFound { url: url.into() },
-            PermissionDenied { source, .. } | Unauthenticated { source, .. } => Self::Rejected {
-                url: url.into(),
-                reason: source.to_string(),
-            },
-            _ => Self::unavailable(url, error),
-        }
+        let classified = match &error {
+            object_store::Error::NotFound { .. } => Some(Self::NotFound { url: url.into() }),
+            object_store::Error::Generic {
+                store: "LocalFileSystem",
+                ..
+            } => find_cause(&error).and_then(|cause| Self::classify_file_error(url, cause)),
+            _ => find_cause::<ErrorResponse>(&error).map(|it| it.to_failure(url).error),
+        };
+        classified.unwrap_or_else(|| Self::unavailable(url, error))
     }
 }

@@ -1,12 +1,12 @@
 //! Classifies the error responses of object stores, for lookups and for `object_store` alike.
 
+use std::fmt;
 use std::time::Duration;
 
 use bytes::Bytes;
 use chrono::DateTime;
 
-use crate::error::find_archived_code;
-use crate::{StorageError, signing_clock};
+use crate::{RejectionKind, StorageError, signing_clock};
 
 /// Bounds the effect of a wrong header.
 const MAX_RETRY_AFTER: Duration = Duration::from_secs(30);
@@ -20,6 +20,8 @@ const THROTTLING_CODES: [&str; 7] = [
     "ThrottlingException",
     "TooManyRequestsException",
 ];
+/// The error codes of S3 and Azure for an object in an archive storage class.
+const ARCHIVED_CODES: [&str; 3] = ["InvalidObjectState", "BlobArchived", "BlobBeingRehydrated"];
 const CLOCK_SKEW_CODE: &str = "RequestTimeTooSkewed";
 /// STS reports a late clock with this message, under the code of any wrong signature.
 const STS_CLOCK_SKEW_MESSAGE: &str = "Signature expired";
@@ -39,6 +41,19 @@ pub(crate) struct ErrorResponse {
     code: String,
     pub retry_after: Option<Duration>,
 }
+
+impl fmt::Display for ErrorResponse {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let description = format!("status {} {}", self.status, self.code);
+        formatter.write_str(description.trim_end())?;
+        match self.status {
+            301 => formatter.write_str(", as for a bucket in another region"),
+            _ => Ok(()),
+        }
+    }
+}
+
+impl std::error::Error for ErrorResponse {}
 
 /// A failed request of a lookup.
 pub(crate) struct Failure {
@@ -88,8 +103,17 @@ impl ErrorResponse {
         }
     }
 
-    pub fn is_archived(&self) -> bool {
-        find_archived_code(&self.code).is_some()
+    /// Returns `None` if the object is absent, or if a retry may succeed.
+    pub fn get_rejection(&self) -> Option<RejectionKind> {
+        Some(match self.status {
+            405 | 501 => RejectionKind::Unsupported,
+            404 | 408 | 500.. => return None,
+            _ if self.is_temporary_refusal() => return None,
+            _ if ARCHIVED_CODES.contains(&self.code.as_str()) => RejectionKind::Archived,
+            401 | 403 => RejectionKind::Denied,
+            416 => RejectionKind::OutOfRange,
+            _ => RejectionKind::Other,
+        })
     }
 
     pub fn is_throttled(&self) -> bool {
@@ -104,21 +128,12 @@ impl ErrorResponse {
                 && (THROTTLING_CODES.contains(&code) || TRANSIENT_CODES.contains(&code))
     }
 
-    pub fn describe(&self) -> String {
-        let description = format!("status {} {}", self.status, self.code);
-        description.trim_end().into()
-    }
-
     pub fn to_failure(&self, url: &str) -> Failure {
-        let error = match self.status {
-            404 => StorageError::NotFound { url: url.into() },
-            status if matches!(status, 408 | 500..) || self.is_temporary_refusal() => {
-                StorageError::unavailable(url, self.describe())
-            }
-            _ => StorageError::Rejected {
-                url: url.into(),
-                reason: self.describe(),
-            },
+        let error = match self.get_rejection() {
+            Some(kind @ RejectionKind::Archived) => StorageError::rejected(url, kind, &self.code),
+            Some(kind) => StorageError::rejected(url, kind, self),
+            None if self.status == 404 => StorageError::NotFound { url: url.into() },
+            None => StorageError::unavailable(url, self.clone()),
         };
         Failure {
             error,

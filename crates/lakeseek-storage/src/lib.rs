@@ -12,6 +12,7 @@ mod bulk_hedging;
 mod clients;
 mod config;
 mod credentials;
+mod descriptors;
 mod error;
 mod error_response;
 mod hedge;
@@ -31,7 +32,7 @@ mod transfer;
 mod usage;
 
 pub use config::{AzureConfig, GcsConfig, PathMapping, Secret, StorageConfig};
-pub use error::{Result, StorageError};
+pub use error::{RejectionKind, Result, StorageError};
 pub use hedge::{HedgeCause, run_hedged};
 pub use hedging::{LatencyPrediction, LookupClass, LookupShape, predict_latency};
 pub use http::NetworkProbe;

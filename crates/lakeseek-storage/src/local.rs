@@ -1,7 +1,10 @@
 //! Range reads on a local file system, and conditional writes that are atomic across processes.
 //!
-//! The entity tag is a hash of the content, as on S3. A writer syncs a temporary file, then
-//! compares and renames while it holds a lock on the directory. Readers take no lock.
+//! The entity tag is a hash of the content, as on S3. A writer syncs a staged file and renames it
+//! to `NAME.commit#NUMBER`. It deletes every other such file of the object, compares the content,
+//! and renames its file to `NAME`. Of two overlapping writers, at least one therefore finds its file
+//! deleted, and starts again. A lock on the directory avoids that, but a writer waits only briefly
+//! for it, because its holder may be paused. Readers take no lock.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
@@ -11,13 +14,16 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytes::Bytes;
+use tempfile::TempPath;
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 
-use crate::{ETag, PutCondition, PutOutcome, Result, StorageError};
+use crate::staged_files::{is_legacy_staged_name, strip_staging_suffix};
+use crate::{ETag, PutCondition, PutOutcome, RejectionKind, Result, StorageError};
 
 /// Bounds the wait for a process that was paused while it held the directory lock.
-const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
+const LOCK_TIMEOUT: Duration = Duration::from_millis(200);
+const MAX_WRITE_ATTEMPTS: usize = 10;
 /// A longer range, which may come from corrupt metadata, is compared with the file's size before
 /// its buffer is allocated.
 const MAX_UNCHECKED_READ_BYTES: u64 = 64 << 20;
@@ -29,10 +35,11 @@ pub(crate) fn compute_etag(content: &[u8]) -> ETag {
 pub(crate) async fn read_range(url: &str, path: PathBuf, range: Range<u64>) -> Result<Bytes> {
     match read_exact_range(path, range.clone()).await {
         Ok(buffer) => Ok(buffer.into()),
-        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Err(StorageError::Rejected {
-            url: url.into(),
-            reason: format!("range {range:?} ends after the file"),
-        }),
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Err(StorageError::rejected(
+            url,
+            RejectionKind::OutOfRange,
+            format!("range {range:?} ends after the file"),
+        )),
         Err(error) => Err(StorageError::from_io(url, error)),
     }
 }
@@ -59,14 +66,44 @@ pub(crate) fn write_if(
 ) -> io::Result<PutOutcome> {
     let directory_path = path.parent().ok_or(io::ErrorKind::InvalidInput)?;
     fs::create_dir_all(directory_path)?;
-    // `object_store` omits names that end in `#` and digits from listings.
-    let mut staged_file = tempfile::Builder::new()
-        .suffix("#0")
-        .make_in(directory_path, |path| File::create_new(path))?;
-    staged_file.write_all(content)?;
-    staged_file.as_file().sync_all()?;
+    for _ in 0..MAX_WRITE_ATTEMPTS {
+        match attempt_write(directory_path, path, content, condition) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            result => return result,
+        }
+    }
+    Ok(PutOutcome::Conflict)
+}
 
-    let directory = lock_directory(directory_path)?;
+/// Fails with `NotFound` if another writer has deleted the staged file.
+fn attempt_write(
+    directory_path: &Path,
+    path: &Path,
+    content: &[u8],
+    condition: &PutCondition,
+) -> io::Result<PutOutcome> {
+    // `object_store` omits names that end in `#` and digits from listings.
+    let number = lakeseek_runtime::random::<u64>();
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    let commit_name = format!("{name}.commit");
+    let build_path =
+        |name: &str| TempPath::try_from_path(directory_path.join(format!("{name}#{number}")));
+    let (staged_path, commit_path) = (build_path(&name)?, build_path(&commit_name)?);
+    let mut staged_file = File::create_new(&staged_path)?;
+    staged_file.write_all(content)?;
+    staged_file.sync_all()?;
+
+    let directory = File::open(directory_path)?;
+    let has_lock = wait_for_lock(&directory)?;
+    fs::rename(&staged_path, &commit_path)?;
+    for entry in fs::read_dir(directory_path)? {
+        let entry = entry?;
+        let is_competing = strip_staging_suffix(&entry.file_name().to_string_lossy())
+            .is_some_and(|name| name == commit_name || !has_lock && is_legacy_staged_name(name));
+        if is_competing && entry.path() != *commit_path {
+            fs::remove_file(entry.path())?;
+        }
+    }
     let actual_state = match fs::read(path) {
         Ok(current_content) => PutCondition::Matches(compute_etag(&current_content)),
         Err(error) if error.kind() == io::ErrorKind::NotFound => PutCondition::Absent,
@@ -75,22 +112,21 @@ pub(crate) fn write_if(
     if actual_state != *condition {
         return Ok(PutOutcome::Conflict);
     }
-    staged_file.persist(path)?;
+    commit_path.persist(path)?;
     directory.unlock()?;
     directory.sync_all()?;
     Ok(PutOutcome::Written(compute_etag(content)))
 }
 
-fn lock_directory(path: &Path) -> io::Result<File> {
-    let directory = File::open(path)?;
+/// Returns false after [`LOCK_TIMEOUT`].
+fn wait_for_lock(directory: &File) -> io::Result<bool> {
     let deadline = Instant::now() + LOCK_TIMEOUT;
-    loop {
+    while Instant::now() < deadline {
         match directory.try_lock() {
-            Ok(()) => return Ok(directory),
-            Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
-                std::thread::sleep(Duration::from_millis(1));
-            }
+            Ok(()) => return Ok(true),
+            Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(1)),
             Err(error) => return Err(error.into()),
         }
     }
+    Ok(false)
 }

@@ -63,7 +63,8 @@ impl Routes {
             .iter()
             .filter(|Route { prefix, .. }| {
                 (prefix.service, &prefix.bucket) == (object.service, &object.bucket)
-                    && object.key.starts_with(&prefix.key)
+                    && (object.key.starts_with(&prefix.key)
+                        || prefix.key.strip_suffix('/') == Some(&object.key))
             })
             .max_by_key(|route| route.prefix.key.len())
             .map_or(&self.default_clients, |route| &route.clients)

@@ -13,31 +13,60 @@ use crate::{Result, Storage, StorageError};
 
 impl Storage {
     /// Deletes the staged files below `directory_url` that nothing has written to for `min_age`.
+    /// `is_own_object` takes the relative path of the object that such a file would have become.
     /// Does nothing unless the directory is local.
-    pub async fn delete_staged_files(&self, directory_url: &str, min_age: Duration) -> Result<()> {
+    pub async fn delete_staged_files(
+        &self,
+        directory_url: &str,
+        min_age: Duration,
+        is_own_object: fn(&str) -> bool,
+    ) -> Result<()> {
         let ObjectUrl::Local(path) = self.resolve_url(directory_url)? else {
             return Ok(());
         };
-        spawn_blocking(move || delete_recursively(&path, min_age))
+        let root = path.clone();
+        let is_staged = move |path: &Path| {
+            let relative_path = path.strip_prefix(&root).ok().and_then(Path::to_str);
+            relative_path
+                .and_then(strip_staging_suffix)
+                .is_some_and(|target| {
+                    is_own_object(target.strip_suffix(".commit").unwrap_or(target))
+                        || target.rsplit('/').next().is_some_and(is_legacy_staged_name)
+                })
+        };
+        spawn_blocking(move || delete_recursively(&path, min_age, &is_staged))
             .await
             .map_err(|error| StorageError::unavailable(directory_url, error))?
             .map_err(|error| StorageError::from_io(directory_url, error))
     }
 }
 
+/// Returns the `NAME` of `NAME#NUMBER`.
+pub(crate) fn strip_staging_suffix(text: &str) -> Option<&str> {
+    let (name, number) = text.rsplit_once('#')?;
+    number.parse::<u64>().is_ok().then_some(name)
+}
+
+/// Returns whether a conditional write of release 0.2.0 or earlier can have staged `name`.
+pub(crate) fn is_legacy_staged_name(name: &str) -> bool {
+    name.strip_prefix(".tmp").is_some_and(|random| {
+        random.len() == 6 && random.bytes().all(|byte| byte.is_ascii_alphanumeric())
+    })
+}
+
 #[expect(clippy::disallowed_methods, reason = "the file system stamps files")]
-fn delete_recursively(path: &Path, min_age: Duration) -> io::Result<()> {
+fn delete_recursively(
+    path: &Path,
+    min_age: Duration,
+    is_staged: &impl Fn(&Path) -> bool,
+) -> io::Result<()> {
     let visit_path = || {
         let metadata = fs::symlink_metadata(path)?;
         if metadata.is_dir() {
             return fs::read_dir(path)?
-                .try_for_each(|entry| delete_recursively(&entry?.path(), min_age));
+                .try_for_each(|entry| delete_recursively(&entry?.path(), min_age, is_staged));
         }
-        let is_staged = path
-            .to_string_lossy()
-            .rsplit_once('#')
-            .is_some_and(|(_, suffix)| suffix.parse::<u64>().is_ok());
-        if is_staged && metadata.modified()?.elapsed().unwrap_or_default() >= min_age {
+        if is_staged(path) && metadata.modified()?.elapsed().unwrap_or_default() >= min_age {
             fs::remove_file(path)?;
         }
         Ok(())

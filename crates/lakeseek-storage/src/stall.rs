@@ -5,8 +5,15 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
+use futures::{TryStreamExt, stream};
+use object_store::{GetResult, GetResultPayload, collect_bytes};
+
+use crate::{Result, StorageError};
+
 /// The timeouts of successive attempts, without the transfer time. The last attempt has none.
 const BASE_TIMEOUTS: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(15)];
+const MAX_BODY_PAUSE: Duration = Duration::from_secs(15);
 const MIN_BYTES_PER_SECOND: u64 = 1 << 19;
 
 /// Runs an idempotent request that transfers `byte_count` bytes.
@@ -23,4 +30,19 @@ pub(crate) async fn retry_if_stalled<F: Future>(
         }
     }
     send_request().await
+}
+
+/// Fails if no byte arrives for [`MAX_BODY_PAUSE`].
+pub(crate) async fn receive_body(url: &str, response: GetResult) -> Result<Bytes> {
+    let convert_error = |error| StorageError::from_object_store(url, error);
+    let length = response.range.end - response.range.start;
+    let GetResultPayload::Stream(chunks) = response.payload else {
+        return response.bytes().await.map_err(convert_error);
+    };
+    let chunks = stream::try_unfold(chunks, |mut chunks| async move {
+        let chunk = tokio::time::timeout(MAX_BODY_PAUSE, chunks.try_next()).await;
+        let chunk = chunk.map_err(|_| StorageError::unavailable(url, "the response stalled"))?;
+        Ok(chunk.map_err(convert_error)?.map(|chunk| (chunk, chunks)))
+    });
+    collect_bytes(Box::pin(chunks), Some(length)).await
 }

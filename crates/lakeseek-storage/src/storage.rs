@@ -24,8 +24,8 @@ use crate::error_response::Failure;
 use crate::http::HttpObject;
 use crate::object_url::{ObjectUrl, RemoteObject, Service};
 use crate::routes::Routes;
-use crate::stall::retry_if_stalled;
-use crate::{ReadUsage, Result, StorageConfig, StorageError, local};
+use crate::stall::{receive_body, retry_if_stalled};
+use crate::{ReadUsage, RejectionKind, Result, StorageConfig, StorageError, local};
 
 const MAX_COMPARED_READS: usize = 5;
 const MAX_BODY_ATTEMPTS: usize = 4;
@@ -222,12 +222,8 @@ impl Storage {
     async fn get_once(&self, url: &str) -> Result<Bytes> {
         let (store, path) = self.resolve_store(url, Retries::Enabled)?;
         let _permit = self.acquire_read_permit().await;
-        retry_if_stalled(0, || store.get_opts(&path, self.build_get_options()))
-            .await
-            .with_url(url)?
-            .bytes()
-            .await
-            .with_url(url)
+        let response = retry_if_stalled(0, || store.get_opts(&path, self.build_get_options()));
+        receive_body(url, response.await.with_url(url)?).await
     }
 
     async fn get_range_once(&self, url: &str, range: Range<u64>) -> Result<Bytes> {
@@ -257,10 +253,11 @@ impl Storage {
         .with_url(url)?;
         if bytes.len() as u64 != length {
             let reason = format!("range {range:?} has only {} bytes", bytes.len());
-            return Err(StorageError::Rejected {
-                url: url.into(),
+            return Err(StorageError::rejected(
+                url,
+                RejectionKind::OutOfRange,
                 reason,
-            });
+            ));
         }
         Ok(bytes)
     }
@@ -360,7 +357,7 @@ impl Storage {
             result => result.with_url(url)?,
         };
         let etag = response.meta.e_tag.clone().filter(|_| !is_local).map(ETag);
-        Ok(Some((response.bytes().await.with_url(url)?, etag)))
+        Ok(Some((receive_body(url, response).await?, etag)))
     }
 
     async fn get_tagged_once(&self, url: &str) -> Result<Option<(Bytes, ETag)>> {
@@ -372,7 +369,7 @@ impl Storage {
                 result => result.with_url(url)?,
             };
         let (etag, version) = (response.meta.e_tag.clone(), response.meta.version.clone());
-        let bytes = response.bytes().await.with_url(url)?;
+        let bytes = receive_body(url, response).await?;
         let etag = match self.resolve_url(url)? {
             ObjectUrl::Local(_) => local::compute_etag(&bytes),
             ObjectUrl::Remote(object) => select_tag(url, object.service, etag, version)?,
@@ -433,14 +430,34 @@ impl Storage {
     ///
     /// Omits directory markers, whose keys end with `/`.
     pub async fn list(&self, directory_url: &str) -> Result<Vec<ObjectInfo>> {
+        self.list_from(directory_url, None).await
+    }
+
+    /// As [`Self::list`], but may omit the names that do not sort after `offset`.
+    pub async fn list_from(
+        &self,
+        directory_url: &str,
+        offset: Option<&str>,
+    ) -> Result<Vec<ObjectInfo>> {
         let (store, directory_path) = self.resolve_store(directory_url, Retries::Enabled)?;
+        let mut offset = offset.map(|name| directory_path.clone().join(name));
         let (prefix, has_encoded_keys) = match (self.resolve_url(directory_url)?, &self.backend) {
-            (ObjectUrl::Remote(object), Backend::Standard(_)) => {
+            (ObjectUrl::Remote(object), Backend::Standard(routes)) => {
+                // Directory buckets and Azurite take no offset.
+                if object.service == Service::Azure
+                    || routes.find_clients(&object).s3.is_express(&object.bucket)
+                {
+                    offset = None;
+                }
                 (to_prefix(&object.key), object.service != Service::Azure)
             }
             _ => (to_prefix(directory_path.as_ref()), false),
         };
-        let (mut listing, mut objects) = (store.list(Some(&directory_path)), Vec::new());
+        let mut listing = match &offset {
+            Some(offset) => store.list_with_offset(Some(&directory_path), offset),
+            None => store.list(Some(&directory_path)),
+        };
+        let mut objects = Vec::new();
         while let Some(object) = listing.try_next().await.with_url(directory_url)? {
             let mut key = String::from(object.location);
             if has_encoded_keys {

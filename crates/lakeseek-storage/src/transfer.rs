@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::buffered::BufWriter;
 use tokio::io::{AsyncWriteExt, BufReader};
 
-use crate::clients::Retries;
+use crate::clients::{Retries, Upload};
 use crate::{Result, Storage, StorageError};
 
 const TRANSFER_PART_BYTES: usize = 16 << 20;
@@ -31,7 +31,10 @@ impl Storage {
             .await
             .map_err(|error| StorageError::unavailable(url, error))?;
         let mut reader = BufReader::with_capacity(1 << 20, file);
+        let mut extensions = http::Extensions::new();
+        extensions.insert(Upload);
         let mut writer = BufWriter::with_capacity(store, path, choose_part_bytes(metadata.len()))
+            .with_extensions(extensions)
             .with_max_concurrency(TRANSFER_CONCURRENCY);
         if let Err(error) = tokio::io::copy_buf(&mut reader, &mut writer).await {
             // The copy error is the one to report; a failed abort only leaves unused parts.

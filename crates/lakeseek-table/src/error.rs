@@ -52,11 +52,13 @@ impl TableError {
         }
     }
 
-    /// Like `blocking_file`, but also returns a file to which the store denies access. That may be
-    /// caused by the file, such as by its encryption key, or by the credentials.
+    /// Like `blocking_file`, but also returns a file whose read or URL is rejected. That may be
+    /// caused by the file, such as by its encryption key, or by this node's settings.
     pub fn get_unreadable_file(&self) -> Option<&str> {
         match self.get_storage_error() {
-            Some((path, StorageError::Rejected { .. })) => Some(path),
+            Some((path, StorageError::Rejected { .. } | StorageError::InvalidUrl { .. })) => {
+                Some(path)
+            }
             _ => self.blocking_file(),
         }
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use lakeseek_metadata::permissions::restrict_index_store;
-use lakeseek_storage::{PutCondition, PutOutcome, Storage, StorageError, join_url};
+use lakeseek_storage::{PutCondition, PutOutcome, RejectionKind, Storage, StorageError, join_url};
 use tokio::time::timeout;
 
 use super::{CheckError, retry_check};
@@ -76,16 +76,19 @@ async fn find_ignored_header(
 }
 
 fn classify_error(error: StorageError) -> CheckError {
-    // `object_store` exposes the status of these responses only as text.
     let hint = match &error {
         StorageError::NotFound { .. } => "the bucket of index_store does not exist",
-        StorageError::Rejected { .. } => {
-            "the store refuses the credentials, or they may not write below index_store"
-        }
+        StorageError::Rejected {
+            kind: RejectionKind::Denied,
+            ..
+        } => "the store refuses the credentials, or they may not write below index_store",
         StorageError::InvalidUrl { .. } | StorageError::InvalidConfig { .. } => {
             "check index_store and [storage]"
         }
-        _ if error.to_string().contains("501 Not Implemented") => REQUIREMENT,
+        StorageError::Rejected {
+            kind: RejectionKind::Unsupported,
+            ..
+        } => REQUIREMENT,
         _ => {
             let hint = "check storage.endpoint, storage.region and the credentials";
             return CheckError::Unreachable(anyhow!(error).context(hint));

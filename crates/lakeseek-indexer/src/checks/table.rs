@@ -10,7 +10,7 @@ use lakeseek_cluster::read_head;
 use lakeseek_metadata::{
     ConfiguredDefinition, IndexDefinition, IndexPaths, SourceRecord, VersionManifest, read_object,
 };
-use lakeseek_storage::{Location, Storage, StorageError};
+use lakeseek_storage::{Location, RejectionKind, Storage, StorageError};
 use lakeseek_table::catalog::{CatalogConfig, CatalogError};
 use lakeseek_table::{
     DiffOptions, FileTracker, TableError, TableReader, TableState, check_file_access,
@@ -167,7 +167,10 @@ fn classify_error(error: TableError) -> CheckError {
         _ => return CheckError::UnreadableSnapshot(error.into()),
     };
     match storage_error {
-        StorageError::Rejected { .. } => {
+        StorageError::Rejected {
+            kind: RejectionKind::Denied | RejectionKind::Archived,
+            ..
+        } => {
             CheckError::Misconfigured(anyhow!(error).context(
                 "the store refuses the credentials, or they may not read the table's files",
             ))

@@ -1,7 +1,7 @@
 //! Writes a job's lease, and checks that the table's store can support one.
 
 use lakeseek_runtime::RetryPolicy;
-use lakeseek_storage::{PutCondition, PutOutcome, Storage, StorageError};
+use lakeseek_storage::{PutCondition, PutOutcome, RejectionKind, Storage, StorageError};
 use lakeseek_types::StoredFormat;
 
 use super::records::{JobLease, read_record};
@@ -50,7 +50,7 @@ pub(super) async fn check_conditional_writes(
     let is_transient = |error: &_| !is_unsupported(error);
     match RetryPolicy::TRANSIENT.run(write, is_transient).await {
         Ok(PutOutcome::Conflict) => Ok(()),
-        Err(error) if is_transient(&error) || matches!(error, StorageError::Rejected { .. }) => {
+        Err(error) if error.get_rejection() != Some(RejectionKind::Unsupported) => {
             Err(error.into())
         }
         _ => Err(LayoutError::ConditionsNotEnforced { url: url.into() }),
@@ -59,9 +59,8 @@ pub(super) async fn check_conditional_writes(
 
 /// Returns whether the store lacks an operation, or never permits it to this process.
 pub(super) fn is_unsupported(error: &StorageError) -> bool {
-    // `object_store` exposes the status of these responses only as text.
-    let text = error.to_string();
-    matches!(error, StorageError::Rejected { .. })
-        || text.contains("405 Method Not Allowed")
-        || text.contains("501 Not Implemented")
+    matches!(
+        error.get_rejection(),
+        Some(RejectionKind::Denied | RejectionKind::Unsupported)
+    )
 }

@@ -8,7 +8,9 @@
 //! - It does not retry the temporary errors that S3 sends with status 400 or 403, and it ignores
 //!   `Retry-After` and clock skew.
 //! - It renews the sessions of S3 Express inside requests, so it is not told of them.
-//! - Its errors hide the status, which an [`ErrorObserver`] reports.
+//! - Its errors hide the status, and quote the body, which can repeat a session token. So it gets
+//!   no body, and a rejection reaches it as an error whose cause is the [`ErrorResponse`].
+//! - It does not repeat a stalled request within a listing or an upload.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -19,13 +21,14 @@ use object_store::ClientOptions;
 use object_store::aws::AwsCredentialProvider;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
-    ReqwestConnector,
 };
 
 use super::BoxedError;
+use super::connections::{Connections, PoolGeneration};
 use super::retry_after::RetryTimes;
 use super::signature::{EXPRESS_SERVICE, SigningScope, replace_signature};
 use crate::error_response::{ErrorHeaders, ErrorResponse};
+use crate::stall::retry_if_stalled;
 use crate::{ReadUsage, signing_clock};
 
 /// The delays before a refused request is repeated. GCS and R2 require a second between
@@ -56,11 +59,16 @@ pub(crate) fn decode_listed_key(encoded_key: &str) -> Option<String> {
 #[derive(Clone, Default)]
 pub(crate) struct ErrorObserver(pub Arc<OnceLock<ErrorResponse>>);
 
+/// A request extension that marks an unconditional upload, whose PUTs may be repeated.
+#[derive(Clone)]
+pub(crate) struct Upload;
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct AdapterConnector {
     /// The credentials and the scope of signed S3 requests.
     signer: Option<(AwsCredentialProvider, SigningScope)>,
     retry_times: Arc<RetryTimes>,
+    pool_generation: PoolGeneration,
 }
 
 impl AdapterConnector {
@@ -79,7 +87,7 @@ impl AdapterConnector {
 impl HttpConnector for AdapterConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         Ok(HttpClient::new(Adapter {
-            client: ReqwestConnector::default().connect(options)?,
+            connections: Connections::new(options, self.pool_generation.clone())?,
             connector: self.clone(),
         }))
     }
@@ -87,7 +95,7 @@ impl HttpConnector for AdapterConnector {
 
 #[derive(Debug)]
 struct Adapter {
-    client: HttpClient,
+    connections: Connections,
     connector: AdapterConnector,
 }
 
@@ -129,8 +137,8 @@ impl Adapter {
         let usage = request.extensions().get::<ReadUsage>().cloned();
         usage.iter().for_each(|usage| usage.requests.inc());
         let has_body = request.method() != Method::HEAD;
-        let (head, body) = self.client.execute(request).await?.into_parts();
-        if head.status.as_u16() < 400 {
+        let (head, body) = self.receive_response(request).await?.into_parts();
+        if head.status.is_success() || head.status == StatusCode::NOT_MODIFIED {
             if let Some(usage) = usage.filter(|_| has_body && head.status.is_success()) {
                 let length = head.headers.get(CONTENT_LENGTH);
                 let length = length.and_then(|value| value.to_str().ok()?.parse().ok());
@@ -145,7 +153,23 @@ impl Adapter {
         if let Some(delay) = error.retry_after {
             retry_times.record_delay(target, delay);
         }
-        Ok((HttpResponse::from_parts(head, body.into()), Some(error)))
+        let body = error.to_string().into();
+        Ok((HttpResponse::from_parts(head, body), Some(error)))
+    }
+
+    async fn receive_response(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let is_upload = request.method() == Method::PUT
+            && (request.extensions().get::<Upload>().is_some()
+                || has_parameter(&request, &["partNumber=", "blockid="]));
+        if !is_upload && !has_parameter(&request, &["list-type=2", "comp=list"]) {
+            return self.connections.send_request(request).await;
+        }
+        let send_once = || async {
+            let response = self.connections.send_request(request.clone()).await?;
+            let (head, body) = response.into_parts();
+            Ok(HttpResponse::from_parts(head, body.bytes().await?.into()))
+        };
+        retry_if_stalled(request.body().content_length() as u64, send_once).await
     }
 }
 
@@ -170,19 +194,18 @@ impl HttpService for Adapter {
             tokio::time::sleep(delay).await;
             (response, error) = self.send_request(request.clone(), true).await?;
         }
-        if error.as_ref().is_some_and(ErrorResponse::is_archived) {
-            // Azure's status is 409, which `object_store` reports as an existing object.
-            *response.status_mut() = StatusCode::FORBIDDEN;
+        let is_write_conflict =
+            !request.method().is_safe() && matches!(response.status().as_u16(), 409 | 412);
+        match error {
+            Some(error) if error.is_temporary_refusal() => {
+                return Err(HttpError::new(HttpErrorKind::Interrupted, error));
+            }
+            Some(error) if error.get_rejection().is_some() && !is_write_conflict => {
+                return Err(HttpError::new(HttpErrorKind::Unknown, error));
+            }
+            _ => {}
         }
-        if let Some(error) = error.filter(ErrorResponse::is_temporary_refusal) {
-            // With status 403, `object_store` would report missing permissions.
-            return Err(convert_error(
-                HttpErrorKind::Interrupted,
-                error.describe().into(),
-            ));
-        }
-        let query = request.uri().query().unwrap_or_default();
-        if !response.status().is_success() || !query.contains("list-type=2") {
+        if !response.status().is_success() || !has_parameter(&request, &["list-type=2"]) {
             return Ok(response);
         }
         let (head, body) = response.into_parts();
@@ -190,6 +213,11 @@ impl HttpService for Adapter {
             .map_err(|error| convert_error(HttpErrorKind::Interrupted, error))?;
         Ok(HttpResponse::from_parts(head, page.into()))
     }
+}
+
+fn has_parameter(request: &HttpRequest, prefixes: &[&str]) -> bool {
+    let mut parameters = request.uri().query().unwrap_or_default().split('&');
+    parameters.any(|parameter| prefixes.iter().any(|prefix| parameter.starts_with(prefix)))
 }
 
 fn convert_error(kind: HttpErrorKind, error: BoxedError) -> HttpError {

@@ -57,16 +57,23 @@ impl AzureClients {
         let endpoint = parse_optional_endpoint(endpoint.or(get_value(AzureConfigKey::Endpoint)))?;
         let default_account = config.account_name.clone();
         let default_account = default_account.or(get_value(AzureConfigKey::AccountName));
-        let has_credentials = [
+        let is_set = |key| get_value(key).is_some();
+        // Without the other values, a client id selects one of the machine's managed identities.
+        let has_principal = is_set(AzureConfigKey::ClientId)
+            && is_set(AzureConfigKey::AuthorityId)
+            && (is_set(AzureConfigKey::ClientSecret) || is_set(AzureConfigKey::FederatedTokenFile));
+        let has_key = [
             AzureConfigKey::AccessKey,
             AzureConfigKey::SasKey,
             AzureConfigKey::Token,
-            AzureConfigKey::ClientId,
-            AzureConfigKey::CredentialType,
         ]
         .into_iter()
-        .any(|key| get_value(key).is_some());
-        if !has_credentials && !is_cloud_endpoint(endpoint.as_ref(), &AZURE_DOMAINS) {
+        .any(is_set);
+        let uses_managed_identity = match get_value(AzureConfigKey::CredentialType).as_deref() {
+            None | Some("auto") => !has_key && !has_principal,
+            Some(name) => name == "managed_identity",
+        };
+        if uses_managed_identity && !is_cloud_endpoint(endpoint.as_ref(), &AZURE_DOMAINS) {
             builder = builder.with_skip_signature(true);
         }
         let timeout_key = AzureConfigKey::Client(ClientConfigKey::Timeout);

@@ -2,6 +2,7 @@
 
 mod adapter;
 mod azure;
+mod connections;
 mod direct;
 mod gcs;
 mod retry_after;
@@ -19,7 +20,7 @@ use tokio::runtime;
 use url::Url;
 
 use self::adapter::AdapterConnector;
-pub(crate) use self::adapter::{ErrorObserver, decode_listed_key, escape_key};
+pub(crate) use self::adapter::{ErrorObserver, Upload, decode_listed_key, escape_key};
 use self::azure::AzureClients;
 use self::direct::DirectClient;
 use self::gcs::GcsClients;

@@ -99,16 +99,14 @@ fn select_base_credentials(
     if is_option_set(builder, &AmazonS3ConfigKey::SkipSignature) {
         return Ok(None);
     }
-    let environment_sources = [
-        AmazonS3ConfigKey::AccessKeyId,
-        AmazonS3ConfigKey::WebIdentityTokenFile,
-        AmazonS3ConfigKey::ContainerCredentialsRelativeUri,
-        AmazonS3ConfigKey::ContainerAuthorizationTokenFile,
-    ];
-    if !environment_sources
-        .iter()
-        .any(|key| is_option_set(builder, key))
-    {
+    // With half of a pair, `object_store` would use the instance role.
+    let is_set = |key| is_option_set(builder, &key);
+    let has_environment_source = is_set(AmazonS3ConfigKey::AccessKeyId)
+        || is_set(AmazonS3ConfigKey::WebIdentityTokenFile) && is_set(AmazonS3ConfigKey::RoleArn)
+        || is_set(AmazonS3ConfigKey::ContainerCredentialsRelativeUri)
+        || is_set(AmazonS3ConfigKey::ContainerAuthorizationTokenFile)
+            && is_set(AmazonS3ConfigKey::ContainerCredentialsFullUri);
+    if !has_environment_source {
         if let Some(url) = builder.get_config_value(&AmazonS3ConfigKey::ContainerCredentialsFullUri)
         {
             let token = std::env::var("AWS_CONTAINER_AUTHORIZATION_TOKEN").ok();

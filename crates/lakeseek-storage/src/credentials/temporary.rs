@@ -168,7 +168,7 @@ pub(super) async fn fetch_body(request: HttpRequest) -> Result<Bytes, BoxedError
             .map(|(name, value)| (name.as_str(), value.as_bytes()));
         let error =
             ErrorResponse::parse(head.status.as_u16(), &body, &ErrorHeaders::collect(headers));
-        return Err(error.describe().into());
+        return Err(error.to_string().into());
     }
     Ok(body)
 }

@@ -8,23 +8,26 @@
 //! Handshakes cost the CPU and the network that an overloaded node lacks, so those in progress are
 //! bounded, and slow connections are replaced only while they are few.
 //!
+//! All pools of a process share a quarter of its open-file limit.
+//!
 //! Dropping a request closes its connection.
 
 use std::collections::VecDeque;
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, LazyLock, Weak};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use lakeseek_runtime::exit_on_panic;
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::connector::{Connector, Stream};
 use super::response::{BodyTarget, Response, read_response};
+use crate::descriptors::get_descriptor_share;
 
 const MAX_ACTIVE_CONNECTIONS: usize = 8192;
 /// Further requests wait for a connection that opens or is released.
@@ -47,8 +50,16 @@ const DNS_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 /// The reserve is kept for this long after the last range read.
 const WARM_PERIOD: Duration = Duration::from_secs(600);
 
+/// Bounds the requests in flight of all pools.
+static REQUEST_PERMITS: LazyLock<Semaphore> =
+    LazyLock::new(|| Semaphore::new(get_descriptor_share(8)));
+/// Bounds the idle connections of all pools.
+static IDLE_PERMITS: LazyLock<Semaphore> =
+    LazyLock::new(|| Semaphore::new(get_descriptor_share(8)));
+
 struct Connection {
     stream: Stream,
+    idle_permit: Option<SemaphorePermit<'static>>,
     idle_since: Instant,
     expires_at: Instant,
     /// Whether the server may have closed it unnoticed.
@@ -100,11 +111,13 @@ impl ConnectionPool {
         mut on_first_byte: impl FnMut(),
     ) -> io::Result<Response> {
         let _permit = self.permits.acquire().await.map_err(io::Error::other)?;
+        let _shared_permit = REQUEST_PERMITS.acquire().await;
         let started_at = Instant::now();
         let mut connection = match self.take_connection(started_at) {
             Some(connection) => connection,
             None => Box::pin(self.wait_for_connection()).await?,
         };
+        connection.idle_permit = None;
         loop {
             let mut may_be_stale = connection.has_been_idle;
             let exchange = async {
@@ -181,6 +194,10 @@ impl ConnectionPool {
     }
 
     fn add_connection(&self, mut connection: Connection, now: Instant) {
+        let Ok(permit) = IDLE_PERMITS.try_acquire() else {
+            return;
+        };
+        connection.idle_permit = Some(permit);
         connection.idle_since = now;
         connection.has_been_idle = true;
         self.idle_connections.lock().push_back(connection);
@@ -207,6 +224,7 @@ impl ConnectionPool {
     fn count_missing_connections(&self) -> usize {
         (MIN_RESERVE_CONNECTIONS + self.count_active_requests() / 2)
             .saturating_sub(self.idle_connections.lock().len())
+            .min(IDLE_PERMITS.available_permits() / 2)
     }
 
     /// Prefers the most recently used connection, whose socket state is still in the CPU cache.
@@ -231,6 +249,7 @@ impl ConnectionPool {
             let lifetime = Duration::from_secs(lakeseek_runtime::random_range(LIFETIME_SECONDS));
             Ok(Connection {
                 stream,
+                idle_permit: None,
                 idle_since: now,
                 expires_at: now + lifetime,
                 has_been_idle: false,
@@ -341,6 +360,7 @@ mod tests {
             let now = Instant::now();
             let released = Connection {
                 stream: Either::Left(socket.unwrap()),
+                idle_permit: None,
                 idle_since: now,
                 expires_at: now,
                 has_been_idle: false,

@@ -6,7 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use lakeseek_emulator::{Fault, FaultRule};
-use lakeseek_storage::{PutCondition, PutOutcome, RangeReader, ReaderConfig, Storage, join_url};
+use lakeseek_storage::{
+    PutCondition, PutOutcome, RangeReader, ReaderConfig, Storage, StorageConfig, join_url,
+};
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use tempfile::TempDir;
@@ -276,4 +278,20 @@ async fn read_limit_is_shared_by_clones() {
     join_all((0..12).map(async |_| storage.clone().get(url).await.unwrap())).await;
     // The clock is simulated, so it counts the rounds of reads exactly.
     assert_eq!(start.elapsed(), 4 * delay);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn local_conditional_writes_stay_atomic_while_a_paused_writer_holds_the_lock() {
+    let directory = tempfile::tempdir().unwrap();
+    let paused_writer = std::fs::File::open(directory.path()).unwrap();
+    paused_writer.lock().unwrap();
+    let staged_paths = ["counter.commit#1", ".tmpAb12cD#0"].map(|name| directory.path().join(name));
+    for path in &staged_paths {
+        std::fs::write(path, "0").unwrap();
+    }
+    let storage = Storage::new(StorageConfig::with_placeholder_keys("http://127.0.0.1:1")).unwrap();
+    let url = format!("{}/counter", directory.path().display());
+    join_all((0..8).map(|_| increment_counter(&storage, &url))).await;
+    assert_eq!(storage.get(&url).await.unwrap()[..], [8]);
+    assert!(!staged_paths.iter().any(|path| path.exists()));
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use lakeseek_storage::{
     PutCondition, PutOutcome, RangeReader, ReadOptions, ReadPurpose, ReadUsage, ReaderConfig,
-    Result, Storage, StorageConfig, StorageError,
+    RejectionKind, Result, Storage, StorageConfig, StorageError,
 };
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
@@ -302,4 +302,41 @@ async fn stalled_body_is_continued_on_every_service() {
         assert!(store.requests.lock()[1].1.contains("bytes=2-3"), "{url}");
     }))
     .await;
+}
+
+#[tokio::test]
+async fn both_paths_classify_a_response_alike_and_omit_its_body() {
+    use RejectionKind::{Denied, Other, OutOfRange, Unsupported};
+    let cases = [
+        (301, Some(Other)),
+        (400, Some(Other)),
+        (403, Some(Denied)),
+        (405, Some(Unsupported)),
+        (412, Some(Other)),
+        (416, Some(OutOfRange)),
+        (500, None),
+    ];
+    let body = "<Error><Code>Any</Code><Token-0>session-token</Token-0></Error>";
+    let paths = URLS.into_iter().flat_map(|url| [(url, true), (url, false)]);
+    futures::future::join_all(paths.map(async |(url, is_lookup)| {
+        for (status, expected) in cases {
+            let store = ScriptedStore::start(vec![Some((status, "", body.into())); 100]).await;
+            let result = store.read_object(url, is_lookup, "kinds").await;
+            let error = result.unwrap_err();
+            assert_eq!(error.get_rejection(), expected, "{error}");
+            assert!(!format!("{error} {error:?}").contains("session-token"));
+        }
+    }))
+    .await;
+}
+
+#[tokio::test]
+async fn a_location_covers_its_own_directory() {
+    let default_store = ScriptedStore::start(vec![build_error(403, "AccessDenied", "")]).await;
+    let mut config = default_store.config;
+    let section = ScriptedStore::start(Vec::new()).await.config;
+    config.locations.insert(URLS[0].into(), section);
+    let storage = Storage::new(config).unwrap();
+    assert_eq!(storage.get(URLS[0]).await.unwrap(), CONTENT);
+    assert!(storage.get("s3://bucket/ab").await.is_err());
 }

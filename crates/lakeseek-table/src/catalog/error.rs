@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use lakeseek_storage::StorageError;
+use lakeseek_storage::{RejectionKind, StorageError};
 
 use super::unsupported::OtherFormat;
 
@@ -152,9 +152,7 @@ impl CatalogError {
             Self::Sql(error) => (error.as_database_error().and_then(|error| error.code()))
                 .is_some_and(|code| DENIED_SQL_STATES.contains(&&*code)),
             Self::SqliteFile { source, .. } => source.kind() == ErrorKind::PermissionDenied,
-            Self::Storage(error) => {
-                matches!(error, StorageError::Rejected { .. }) && !error.is_archived()
-            }
+            Self::Storage(error) => error.get_rejection() == Some(RejectionKind::Denied),
             _ => false,
         }
     }

@@ -1,0 +1,87 @@
+//! The connections of one `object_store` client.
+//!
+//! When a firewall or a load balancer loses its state, all open connections go silent at once. So
+//! after one request has stalled, every pool of the same `[storage]` section is replaced.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use object_store::ClientOptions;
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
+    ReqwestConnector,
+};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+
+use crate::descriptors::get_descriptor_share;
+
+/// A request has stalled if it ends without a response after this long.
+const MIN_STALL_DURATION: Duration = Duration::from_millis(3500);
+
+/// Increases with every stall of a connection that was opened after the last increase.
+pub(super) type PoolGeneration = Arc<AtomicU64>;
+
+#[derive(Debug)]
+pub(super) struct Connections {
+    options: ClientOptions,
+    generation: PoolGeneration,
+    /// With the generation in which it was created.
+    pool: Mutex<(u64, HttpClient)>,
+    request_permits: Semaphore,
+}
+
+/// Detects the stall of a request that fails or is cancelled.
+struct StallGuard<'a> {
+    connections: &'a Connections,
+    generation: u64,
+    waiting_since: Option<Instant>,
+}
+
+impl Drop for StallGuard<'_> {
+    fn drop(&mut self) {
+        if (self.waiting_since).is_some_and(|time| time.elapsed() >= MIN_STALL_DURATION) {
+            (self.connections.generation).fetch_max(self.generation + 1, Relaxed);
+        }
+    }
+}
+
+impl Connections {
+    pub fn new(options: &ClientOptions, generation: PoolGeneration) -> object_store::Result<Self> {
+        let options = (options.clone()).with_pool_max_idle_per_host(get_descriptor_share(16));
+        let client = ReqwestConnector::default().connect(&options)?;
+        Ok(Self {
+            options,
+            pool: Mutex::new((generation.load(Relaxed), client)),
+            generation,
+            request_permits: Semaphore::new(get_descriptor_share(8)),
+        })
+    }
+
+    pub async fn send_request(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let _permit = self.request_permits.acquire().await;
+        let (generation, client) =
+            (self.get_pool()).map_err(|error| HttpError::new(HttpErrorKind::Connect, error))?;
+        let mut guard = StallGuard {
+            connections: self,
+            generation,
+            waiting_since: Some(Instant::now()),
+        };
+        let response = client.execute(request).await?;
+        guard.waiting_since.take();
+        Ok(response)
+    }
+
+    fn get_pool(&self) -> object_store::Result<(u64, HttpClient)> {
+        let (mut pool, generation) = (self.pool.lock(), self.generation.load(Relaxed));
+        if pool.0 != generation {
+            *pool = (
+                generation,
+                ReqwestConnector::default().connect(&self.options)?,
+            );
+        }
+        Ok(pool.clone())
+    }
+}

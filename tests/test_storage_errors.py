@@ -1,0 +1,146 @@
+"""Rejected requests, silent connections, the open-file limit, and what a store may be sent."""
+
+import os
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+import tomli_w
+from harness.cluster import Node
+from harness.gateways import forward_request
+from harness.lake import assert_table_is_served, generate_history
+from harness.mock_server import MockServer
+from harness.processes import BINARY, run_command, wait_until
+from harness.table_files import add_field_ids, commit_files, write_equality_deletes, write_file
+
+
+def write_files(table, file_count):
+    """Each has one row of listener 0."""
+    rows = add_field_ids(table, generate_history(1, row_count=1, listener_count=1))
+    with ThreadPoolExecutor(4) as pool:
+        return list(pool.map(lambda _: write_file(table, rows), range(file_count)))
+
+
+def build_proxied_config(lake, store):
+    return lake.build_config() | {"storage": lake.storage_config | {"endpoint": store.url}}
+
+
+@pytest.mark.long
+def test_rejected_file_neither_stops_indexing_nor_shows_the_response(
+    emulator, lake, history_table, start_cluster, tmp_path
+):
+    [file] = write_files(history_table, 1)
+    body = b"<Error><Code>KMS.DisabledException</Code><Token-0>session-token</Token-0></Error>"
+
+    def reject_file(request):
+        if f"s3:/{request.path}" == file.file_path:
+            return 400, body, {}
+        return forward_request(request, emulator.url)
+
+    with MockServer(reject_file) as store:
+        cluster = start_cluster(build_proxied_config(lake, store))
+        [node] = cluster.nodes
+        commit_files(history_table, [file])
+        commit_files(history_table, [write_equality_deletes(history_table, [{"listener_id": 7}])])
+        cluster.wait_for_snapshot(history_table)
+        assert node.get_rows(7)["rows"] == []
+        refusal = node.send_get("/v1/indexes/history/rows", key=0)
+        assert (refusal.status_code, "status 400" in refusal.text) == (422, True)
+        status = node.send_get("/v1/status").text
+        node.stop()
+    assert "session-token" not in refusal.text + status + node.read_log()
+    manifests = list((tmp_path / "s3/index").rglob("versions/*"))
+    assert manifests and not any(b"session-token" in path.read_bytes() for path in manifests)
+
+
+def test_no_connection_is_used_after_another_has_stalled(emulator, lake, start_cluster):
+    table, has_ended = lake.create_table(), threading.Event()
+    connections, silent_connections, stalled_paths = set(), set(), []
+
+    def forward_unless_silent(request):
+        if request.path.startswith("/lake/"):
+            connections.add(request)
+        if request in silent_connections:
+            stalled_paths.append(request.path)
+            has_ended.wait()
+        return forward_request(request, emulator.url)
+
+    commit_files(table, write_files(table, 40))
+    emulator.add_fault({"type": "delay_reply", "delay_ms": 300}, suffix=".parquet")
+    with MockServer(forward_unless_silent) as store:
+        cluster = start_cluster(build_proxied_config(lake, store))
+        emulator.clear_faults()
+        try:
+            silent_connections.update(connections)
+            wait_until(lambda: stalled_paths, "a stalled request")
+            commit_files(table, write_files(table, 40))
+            cluster.wait_for_snapshot(table)
+        finally:
+            has_ended.set()
+    assert not [path for path in stalled_paths if path.endswith(".parquet")]
+
+
+def test_connections_stay_within_the_open_file_limit(emulator, lake, start_cluster):
+    table = lake.create_table()
+    commit_files(table, write_files(table, 600))
+    cluster = start_cluster(lake.build_config() | {"latency_target": "1s"}, node_count=0)
+    emulator.add_fault({"type": "delay_reply", "delay_ms": 50}, suffix=".parquet")
+    arguments = ["serve", "--config", cluster.config_path, "--data-dir", cluster.directory / "node"]
+    program = ("prlimit", "--nofile=384:384", BINARY)
+    cluster.nodes.append(Node(arguments, cluster.directory / "node.log", program=program))
+    [node] = cluster.nodes
+    cluster.wait_until_ready()
+    wait_until(lambda: node.send_get("/v1/indexes/history/rows", key=0).ok, "an answer")
+    assert len(os.listdir(f"/proc/{node.process.pid}/fd")) < 256
+    assert "Too many open files" not in node.read_log()
+
+
+def test_only_staged_files_of_nodes_are_deleted(local_lake, start_cluster, tmp_path):
+    table = local_lake.create_table()
+    table.append(generate_history(1))
+    cluster = start_cluster(local_lake.build_config() | {"purge_deadline": "8s"})
+    directory = tmp_path / "index/store/indexes"
+    user_paths = [directory / name for name in ("report#1", "history/report#1", "a/b/head#1")]
+    for staged_name in ("history/head#1", "history/head.commit#2", "history/.tmpAb12cD#0"):
+        staged_path = directory / staged_name
+        for path in [*user_paths, staged_path]:
+            path.parent.mkdir(parents=True, exist_ok=True)
+            with path.open("w") as file:
+                os.utime(file.fileno(), (0, 0))
+        wait_until(lambda path=staged_path: not path.exists(), f"the deletion of {staged_name}")
+        assert all(path.exists() for path in user_paths)
+    assert_table_is_served(cluster.nodes, table)
+
+
+@pytest.mark.parametrize(
+    ("index_store", "variable"),
+    [
+        ("abfss://index@account.dfs.core.windows.net/store", "AZURE_CLIENT_ID"),
+        ("s3://index/store", "AWS_WEB_IDENTITY_TOKEN_FILE"),
+    ],
+)
+def test_machine_identity_is_not_requested_for_another_endpoint(
+    local_lake, tmp_path, monkeypatch, index_store, variable
+):
+    local_lake.create_table()
+    identity_requests, authorizations = [], []
+
+    def record_authorization(request):
+        authorizations.append(request.headers["Authorization"])
+        return 403, b"", {}
+
+    with (
+        MockServer(lambda request: identity_requests.append(request) or (403, b"", {})) as identity,
+        MockServer(record_authorization) as store,
+    ):
+        for name in ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"):
+            monkeypatch.delenv(name)
+        for name in ("IDENTITY_ENDPOINT", "AZURE_MSI_ENDPOINT", "AWS_METADATA_ENDPOINT"):
+            monkeypatch.setenv(name, identity.url)
+        monkeypatch.setenv("AWS_SHARED_CREDENTIALS_FILE", str(tmp_path / "absent"))
+        monkeypatch.setenv(variable, "dummy")
+        storage = {"endpoint": store.url, "azure": {"endpoint": store.url}}
+        config = local_lake.build_config() | {"index_store": index_store, "storage": storage}
+        (tmp_path / "lakeseek.toml").write_text(tomli_w.dumps(config))
+        run_command("check", "--config", tmp_path / "lakeseek.toml", check=False)
+    assert (identity_requests, set(authorizations)) == ([], {None})
