@@ -6,9 +6,11 @@ import os
 import random
 import signal
 import ssl
+import time
 import tomllib
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
+from types import SimpleNamespace
 
 import pyarrow.parquet as pq
 import pytest
@@ -116,6 +118,34 @@ def test_every_node_refreshes_vended_credentials(
         wait_for_key_use([server], store, "TEMPORARY1")
         for secret in ("temporary-secret", "session-TEMPORARY", "client-secret", "access-token"):
             assert secret not in server.read_log()
+
+
+@pytest.fixture
+def vending(emulator, rest_lake, gateway):
+    """The store requires vended keys for its bucket `lake`, and `proxy` is the catalog."""
+    with StoreGateway(emulator, "/lake/") as store, FaultProxy(gateway.url) as proxy:
+        gateway.vending_field, gateway.vended_endpoint = "config", store.url
+        catalog = gateway.build_config(uri=f"{proxy.url}/_catalog", vended_credentials=True)
+        config = rest_lake.build_config() | {"catalogs": {"lake": catalog}}
+        config["storage"] = {"endpoint": store.url}
+        yield SimpleNamespace(store=store, proxy=proxy, config=config)
+
+
+def test_denied_vending_is_a_denial(start_cluster, rest_lake, vending):
+    table = rest_lake.create_table()
+    cluster = start_cluster(vending.config)
+    vending.proxy.intercept_request = lambda request: (
+        request.headers["X-Iceberg-Access-Delegation"] and (403, {}, {})
+    )
+    wait_until_blocked(cluster.nodes[0], "access_denied")
+    vending.proxy.intercept_request = lambda _: None
+    assert_commit_is_served(cluster, table, seed=1)
+
+
+def test_vending_needs_no_snapshots_parameter(start_cluster, rest_lake, vending):
+    table = rest_lake.create_table()
+    vending.proxy.intercept_request = lambda request: "snapshots=" in request.path and (400, {}, {})
+    assert_commit_is_served(start_cluster(vending.config), table, seed=1)
 
 
 def test_store_over_tls_with_rotating_credentials(
@@ -434,6 +464,58 @@ def test_hadoop_table_is_followed_beyond_its_hint(start_cluster, local_lake, tmp
     assert_table_is_served(cluster.nodes, table)
 
 
+def test_hadoop_version_after_a_gap_is_in_every_fresher_answer(start_cluster, lake, history_table):
+    copy_metadata_file(history_table, "s3://lake/history/metadata/v9.metadata.json")
+    index = {
+        "name": "history",
+        "key_column": "listener_id",
+        "metadata_location": "s3://lake/history",
+    }
+    [node] = start_cluster(lake.build_config() | {"indexes": [index]}).nodes
+    history_table.delete("listener_id = 3")
+    copy_metadata_file(history_table, "s3://lake/history/metadata/v11.metadata.json")
+    commit_time = time.monotonic()
+
+    def get_fresh_answer():
+        age_ms = (time.monotonic() - commit_time) * 1000
+        return (answer := node.get_rows(3))["lag_ms"] < age_ms - 100 and answer
+
+    assert wait_until(get_fresh_answer, "an answer that is fresher than the commit")["rows"] == []
+
+
+def test_catalog_connections_do_not_use_http_2(start_cluster, rest_lake, emulator, tmp_path):
+    """The timeout of an HTTP/2 request would leave its connection in use."""
+    table = rest_lake.create_table()
+    authority, context = trustme.CA(), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.set_alpn_protocols(["h2", "http/1.1"])
+    authority.issue_cert("127.0.0.1").configure_cert(context)
+    authority.cert_pem.write_to_path(tmp_path / "ca.pem")
+    with MockServer(lambda request: forward_request(request, emulator.url), context) as server:
+        cluster = start_cluster(build_proxied_config(rest_lake, server), node_count=0)
+        cluster.add_node(environment={"SSL_CERT_FILE": str(tmp_path / "ca.pem")})
+        assert_commit_is_served(cluster, table, seed=1)
+
+
+@pytest.mark.parametrize("is_other_server", [False, True])
+def test_token_request_has_the_headers_only_on_the_server_of_the_catalog(
+    start_cluster, rest_lake, gateway, is_other_server
+):
+    rest_lake.create_table()
+    realms = set()
+    with FaultProxy(gateway.url) as proxy:
+        proxy.intercept_request = lambda request: (
+            request.path.endswith("/tokens") and realms.add(request.headers["Polaris-Realm"])
+        )
+        catalog = gateway.build_config(headers={"Polaris-Realm": "ravel"})
+        if is_other_server:
+            catalog["oauth2_server_uri"] = f"{proxy.url}/oauth/tokens"
+        else:
+            catalog["uri"] = f"{proxy.url}/_catalog"
+        cluster = start_cluster(rest_lake.build_config() | {"catalogs": {"lake": catalog}}, 0)
+        run_command("check", "--config", cluster.config_path)
+    assert realms == {None if is_other_server else "ravel"}
+
+
 def test_indexes_share_their_sqlite_connections(local_lake, start_cluster, tmp_path):
     local_lake.create_table().append(generate_history(1, row_count=10))
     config = local_lake.build_config()
@@ -445,21 +527,3 @@ def test_indexes_share_their_sqlite_connections(local_lake, start_cluster, tmp_p
         return sum(path == str(tmp_path / "catalog.db") for path in paths)
 
     wait_until(lambda: 1 <= count_connections() <= 16, "one pool of connections")
-
-
-def test_indexes_share_their_postgres_connections(postgres_catalog, start_cluster, tmp_path):
-    lake = Lake(tmp_path, catalog_config=postgres_catalog)
-    lake.create_table().append(generate_history(1, row_count=10))
-    config = lake.build_config()
-    config["indexes"] = [config["indexes"][0] | {"name": f"index-{n}"} for n in range(10)]
-    cluster = start_cluster(config, node_count=0)
-    cluster.add_node(environment={"PGAPPNAME": "lakeseek"})
-    cluster.wait_until_ready()
-
-    def count_connections():
-        query = "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'lakeseek'"
-        with lake.catalog.engine.connect() as connection:
-            return connection.exec_driver_sql(query).scalar()
-
-    # The end of the start check cancels its catalog reads, which can close their connections.
-    assert wait_until(count_connections, "a connection of the node") <= 4

@@ -18,6 +18,7 @@ import pytest
 
 from harness.processes import reserve_port
 
+TCP_ESTABLISHED = b"\1"
 READY_FOR_QUERY = b"Z\0\0\0\5I"
 
 # Takes a function that sends the commit and returns the reply. Returns the reply for the client,
@@ -57,6 +58,7 @@ class ProxyConnection(socketserver.BaseRequestHandler):
     server: "PostgresProxy"
 
     def handle(self) -> None:
+        self.server.client_sockets.append(self.request)
         self.upstream = socket.create_connection(("127.0.0.1", self.server.upstream_port))
         self.server.upstream_sockets.append(self.upstream)
         while True:
@@ -95,11 +97,20 @@ class PostgresProxy(socketserver.ThreadingTCPServer):
         self.upstream_port = urlsplit(catalog_config["uri"]).port or 0
         # They outlive the client's connection, so that a delayed commit can still be sent.
         self.upstream_sockets: list[socket.socket] = []
+        self.client_sockets: list[socket.socket] = []
         self.commit_faults: list[CommitFault] = []
         self.edit_reply: Callable[[bytes], bytes] = lambda reply: reply
         uri = f"postgresql://lake@127.0.0.1:{self.server_address[1]}/postgres?sslmode=disable"
         self.catalog_config = {"type": "sql", "uri": uri}
         threading.Thread(target=self.serve_forever, args=[0.05], daemon=True).start()
+
+    def count_open_connections(self) -> int:
+        """Ask the kernel, which learns of a closed connection before its thread does."""
+        count = 0
+        for client in list(self.client_sockets):
+            with contextlib.suppress(OSError):
+                count += client.getsockopt(socket.SOL_TCP, socket.TCP_INFO, 1) == TCP_ESTABLISHED
+        return count
 
     def __exit__(self, *_: object) -> None:
         self.shutdown()

@@ -42,7 +42,7 @@ pub use reader::{
     AttemptOutcome, AttemptTrace, PendingReads, RangeReader, ReadOptions, ReadPlan, ReadRequest,
     ReadTrace, ReaderConfig, list_merged_lengths,
 };
-pub use routes::DelegatedAccess;
+pub use routes::{DelegatedAccess, DelegationOwner};
 pub use service_signer::ServiceSigner;
 pub use storage::{ETag, ObjectInfo, PutCondition, PutOutcome, Storage};
 pub use usage::{ReadPurpose, ReadUsage};

@@ -2,22 +2,55 @@
 //!
 //! Prefixes come from `[storage.locations]`, and from catalogs that vend a table's credentials.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use arc_swap::ArcSwap;
-use object_store::aws::AwsCredentialProvider;
+use object_store::CredentialProvider;
+use object_store::aws::AwsCredential;
+use parking_lot::Mutex;
 
 use crate::clients::StoreClients;
 use crate::object_url::{ObjectUrl, RemoteObject, Service};
 use crate::{Result, Storage, StorageConfig, StorageError};
 
 /// How to reach the objects below one S3 prefix. Unset values are those of the configuration.
+#[derive(Clone, PartialEq)]
 pub struct DelegatedAccess {
     pub endpoint: Option<String>,
     pub region: Option<String>,
     pub virtual_hosted_style: Option<bool>,
-    /// It is called for every request, so it must cache.
-    pub credentials: AwsCredentialProvider,
+}
+
+/// One source of delegated credentials. Each default value is unique.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct DelegationOwner(u64);
+
+impl Default for DelegationOwner {
+    fn default() -> Self {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+        Self(NEXT_ID.fetch_add(1, Ordering::Relaxed))
+    }
+}
+
+#[derive(Clone)]
+struct Delegation {
+    owners: BTreeSet<DelegationOwner>,
+    access: DelegatedAccess,
+    credential: Arc<CurrentCredential>,
+}
+
+#[derive(Debug)]
+struct CurrentCredential(ArcSwap<AwsCredential>);
+
+#[async_trait::async_trait]
+impl CredentialProvider for CurrentCredential {
+    type Credential = AwsCredential;
+
+    async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
+        Ok(self.0.load_full())
+    }
 }
 
 #[derive(Clone)]
@@ -25,11 +58,14 @@ struct Route {
     /// Its key is empty, or ends with a slash.
     prefix: RemoteObject,
     clients: Arc<StoreClients>,
+    /// `None` for a route of the configuration.
+    delegation: Option<Delegation>,
 }
 
 pub(crate) struct Routes {
     pub default_clients: Arc<StoreClients>,
     routes: ArcSwap<Vec<Route>>,
+    update_lock: Mutex<()>,
 }
 
 impl Routes {
@@ -49,18 +85,37 @@ impl Routes {
                 return Err(reject("is another spelling of an earlier location"));
             }
             let clients = Arc::new(StoreClients::new(section.clone(), None)?);
-            routes.push(Route { prefix, clients });
+            routes.push(Route {
+                prefix,
+                clients,
+                delegation: None,
+            });
         }
         Ok(Self {
             default_clients: Arc::new(StoreClients::new(config.clone(), None)?),
             routes: ArcSwap::from_pointee(routes),
+            update_lock: Mutex::default(),
         })
     }
 
     pub fn find_clients(&self, object: &RemoteObject) -> Arc<StoreClients> {
-        self.routes
-            .load()
-            .iter()
+        self.select_clients(self.routes.load().iter(), object)
+    }
+
+    fn update_routes<T>(&self, change: impl FnOnce(&mut Vec<Route>) -> T) -> T {
+        let _guard = self.update_lock.lock();
+        let mut routes = Vec::clone(&self.routes.load());
+        let output = change(&mut routes);
+        self.routes.store(routes.into());
+        output
+    }
+
+    fn select_clients<'a>(
+        &self,
+        routes: impl Iterator<Item = &'a Route>,
+        object: &RemoteObject,
+    ) -> Arc<StoreClients> {
+        routes
             .filter(|Route { prefix, .. }| {
                 (prefix.service, &prefix.bucket) == (object.service, &object.bucket)
                     && (object.key.starts_with(&prefix.key)
@@ -73,34 +128,107 @@ impl Routes {
 }
 
 impl Storage {
-    /// Returns whether `directory_url` is on S3 and has no settings of its own yet.
+    /// Returns the origin of the requests for `url`, or `None` for a local file.
+    pub fn describe_endpoint(&self, url: &str) -> Option<String> {
+        let ObjectUrl::Remote(object) = self.resolve_url(url).ok()? else {
+            return None;
+        };
+        let clients = self.get_routes().map(|routes| routes.find_clients(&object));
+        Some(
+            match clients
+                .as_ref()
+                .and_then(|it| it.get_endpoint(object.service))
+            {
+                Some(endpoint) => endpoint.origin().ascii_serialization(),
+                None => "the standard endpoint".into(),
+            },
+        )
+    }
+
+    /// Returns whether `directory_url` is on S3 and has no `[storage.locations]` section of its own.
     pub fn can_delegate(&self, directory_url: &str) -> bool {
         self.resolve_s3_prefix(directory_url).is_some_and(|prefix| {
-            let has_prefix = |route: &Route| route.prefix == prefix;
+            let is_configured =
+                |route: &Route| route.prefix == prefix && route.delegation.is_none();
             let routes = self.get_routes();
-            !routes.is_some_and(|routes| routes.routes.load().iter().any(has_prefix))
+            !routes.is_some_and(|routes| routes.routes.load().iter().any(is_configured))
         })
     }
 
-    /// Makes this handle, its clones and their range readers use `access` below `directory_url`.
-    pub fn delegate_access(&self, directory_url: &str, access: DelegatedAccess) -> Result<()> {
+    /// Makes this handle, its clones and their range readers use `credential` below `directory_url`,
+    /// in place of any earlier one. The route lasts until all of its owners have revoked it.
+    pub fn delegate_access(
+        &self,
+        owner: DelegationOwner,
+        directory_url: &str,
+        access: DelegatedAccess,
+        credential: Arc<AwsCredential>,
+    ) -> Result<()> {
         let (Some(prefix), Some(routes)) =
             (self.resolve_s3_prefix(directory_url), self.get_routes())
         else {
             return Ok(());
         };
-        let mut config = routes.find_clients(&prefix).config.clone();
-        config.endpoint = access.endpoint.or(config.endpoint);
-        config.region = access.region.or(config.region);
-        config.virtual_hosted_style = access
-            .virtual_hosted_style
-            .unwrap_or(config.virtual_hosted_style);
-        let clients = Arc::new(StoreClients::new(config, Some(access.credentials))?);
-        let route = Route { prefix, clients };
-        routes
-            .routes
-            .rcu(|existing| [&existing[..], std::slice::from_ref(&route)].concat());
-        Ok(())
+        routes.update_routes(|list| {
+            let existing = list.iter_mut().find(|route| route.prefix == prefix);
+            let mut owners = BTreeSet::from([owner]);
+            match existing.map(|route| &mut route.delegation) {
+                Some(None) => return Ok(()),
+                Some(Some(delegation)) if delegation.access == access => {
+                    delegation.credential.0.store(credential);
+                    delegation.owners.insert(owner);
+                    return Ok(());
+                }
+                Some(Some(delegation)) => owners.extend(&delegation.owners),
+                None => {}
+            }
+            let configured = list.iter().filter(|route| route.delegation.is_none());
+            let mut config = routes.select_clients(configured, &prefix).config.clone();
+            config.endpoint = access.endpoint.clone().or(config.endpoint);
+            config.region = access.region.clone().or(config.region);
+            config.virtual_hosted_style = access
+                .virtual_hosted_style
+                .unwrap_or(config.virtual_hosted_style);
+            let credential = Arc::new(CurrentCredential(credential.into()));
+            let clients = Arc::new(StoreClients::new(config, Some(credential.clone()))?);
+            let delegation = Some(Delegation {
+                owners,
+                access,
+                credential,
+            });
+            list.retain(|route| route.prefix != prefix);
+            list.push(Route {
+                prefix,
+                clients,
+                delegation,
+            });
+            Ok(())
+        })
+    }
+
+    /// Leaves `directory_url` to its other owners. Returns false if it has none.
+    pub fn release_shared_access(&self, owner: DelegationOwner, directory_url: &str) -> bool {
+        let prefix = self.resolve_s3_prefix(directory_url);
+        let release = |list: &mut Vec<Route>| {
+            let route = list
+                .iter_mut()
+                .find(|it| Some(&it.prefix) == prefix.as_ref())?;
+            let owners = &mut route.delegation.as_mut()?.owners;
+            (owners.iter().any(|other| *other != owner)).then(|| owners.remove(&owner))
+        };
+        (self.get_routes()).is_some_and(|routes| routes.update_routes(release).is_some())
+    }
+
+    pub fn revoke_access(&self, owner: DelegationOwner) {
+        let is_kept = |route: &mut Route| {
+            route.delegation.as_mut().is_none_or(|delegation| {
+                delegation.owners.remove(&owner);
+                !delegation.owners.is_empty()
+            })
+        };
+        if let Some(routes) = self.get_routes() {
+            routes.update_routes(|list| list.retain_mut(is_kept));
+        }
     }
 
     fn resolve_s3_prefix(&self, directory_url: &str) -> Option<RemoteObject> {

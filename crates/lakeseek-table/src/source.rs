@@ -59,6 +59,39 @@ impl TableSource {
         }
     }
 
+    /// Returns where the last load found the table, or `None` before the first one. Equal settings
+    /// give different addresses in different working directories, regions or accounts.
+    pub fn get_resolved_address(&self, index_store: &str) -> Option<String> {
+        let last_loaded = self.last_loaded.lock();
+        let loaded = &last_loaded.as_ref()?.table;
+        Some(match &self.locator {
+            Locator::Catalog(_) => loaded.catalog_address.clone(),
+            Locator::Path(table) => table.resolve_address(index_store),
+        })
+    }
+
+    /// Identifies the directories for which the catalog has vended credentials, if it has.
+    pub fn get_vended_hash(&self) -> Option<u64> {
+        match &self.locator {
+            Locator::Catalog(catalog) => catalog.get_vended_hash(&self.name),
+            Locator::Path(_) => None,
+        }
+    }
+
+    /// Renews any vended credentials. After a failure or cancellation, a task repeats that.
+    pub async fn renew_vended_credentials(&self) {
+        if let Locator::Catalog(catalog) = &self.locator {
+            catalog.renew_vended_credentials(&self.name).await;
+        }
+    }
+
+    /// Ends the use of this source's vended credentials, which otherwise outlast it.
+    pub fn stop_vending(&self) {
+        if let Locator::Catalog(catalog) = &self.locator {
+            catalog.stop_vending();
+        }
+    }
+
     /// Returns false if this source's catalog says that it has no table `name`.
     pub async fn has_table(&self, name: &str) -> Result<bool, TableError> {
         let Locator::Catalog(catalog) = &self.locator else {

@@ -90,12 +90,16 @@ impl StoreClients {
 
     /// Returns whether a response of `service` can be corrupted without notice.
     pub fn needs_comparison(&self, service: Service) -> bool {
-        let endpoint = match service {
-            Service::S3 => &self.s3.endpoint,
-            Service::Gcs => &self.gcs.endpoint,
-            Service::Azure => &self.azure.endpoint,
-        };
-        !self.config.trust_http_transport && is_plain_http(endpoint.as_ref())
+        !self.config.trust_http_transport && is_plain_http(self.get_endpoint(service))
+    }
+
+    /// Returns `None` for the cloud's standard endpoints.
+    pub fn get_endpoint(&self, service: Service) -> Option<&Url> {
+        match service {
+            Service::S3 => self.s3.endpoint.as_ref(),
+            Service::Gcs => self.gcs.endpoint.as_ref(),
+            Service::Azure => self.azure.endpoint.as_ref(),
+        }
     }
 
     /// Returns `None` if the minimal HTTP client cannot read `object`.

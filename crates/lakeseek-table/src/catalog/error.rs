@@ -148,7 +148,10 @@ impl CatalogError {
             // RFC 6749 rejects a client or a grant with 400 or 401.
             Self::OAuth2 { status } => matches!(status, 400 | 401 | 403),
             Self::Glue { code, .. } if DENIED_GLUE_CODES.contains(&code.as_str()) => true,
-            Self::Status { status, .. } | Self::Glue { status, .. } => matches!(status, 401 | 403),
+            Self::Status { status, .. } | Self::Glue { status, .. } => {
+                matches!(status, 401 | 403 | 419)
+            }
+            Self::NoVendedCredentials(_) => true,
             Self::Sql(error) => (error.as_database_error().and_then(|error| error.code()))
                 .is_some_and(|code| DENIED_SQL_STATES.contains(&&*code)),
             Self::SqliteFile { source, .. } => source.kind() == ErrorKind::PermissionDenied,

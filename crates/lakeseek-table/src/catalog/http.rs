@@ -42,6 +42,10 @@ impl HttpClient {
         let builder = Client::builder()
             .user_agent(concat!("lakeseek/", env!("CARGO_PKG_VERSION")))
             .redirect(redirect::Policy::none())
+            // With HTTP/2, a timeout would end only the request, and leave its connection in use.
+            .http1_only()
+            // The connections that were idle when a request began to hang are suspect too.
+            .pool_idle_timeout(REQUEST_TIMEOUT / 2)
             .connect_timeout(CONNECT_TIMEOUT)
             .timeout(REQUEST_TIMEOUT);
         Ok(Self {

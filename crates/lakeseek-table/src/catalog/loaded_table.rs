@@ -22,6 +22,10 @@ pub struct LoadedTable {
     pub metadata_location: String,
     /// Uncompressed table metadata JSON.
     pub metadata: Bytes,
+    /// The catalog that answered a load, with what the environment, the credentials and the server
+    /// add to its settings. It has no secret. It is empty for a table without a catalog, and in the
+    /// outcome of a commit.
+    pub catalog_address: String,
     /// The validator for a conditional load.
     pub(super) etag: Option<String>,
     /// What a REST reply with `snapshots=refs` must match, if the server sends no ETag.
@@ -36,6 +40,7 @@ impl LoadedTable {
         Self {
             metadata_location,
             metadata,
+            catalog_address: String::new(),
             etag,
             refs_hash: None,
             received_at: Instant::now(),

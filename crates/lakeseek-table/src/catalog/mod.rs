@@ -13,8 +13,10 @@ mod loaded_table;
 mod metadata_files;
 mod metadata_json;
 mod path_table;
+mod postgres_uri;
 mod rest;
 mod sql;
+mod sql_pool;
 mod sql_uri;
 mod unsupported;
 mod verification;
@@ -148,22 +150,42 @@ impl Catalog {
             self.last_loaded.lock().remove(table);
         }
         let loaded = result?;
-        if cached.is_none_or(|cached| !cached.has_same_bytes(&loaded)) {
-            match &*self.backend {
-                Backend::Rest(catalog) => {
-                    catalog
-                        .install_vended_credentials(name, &loaded, &self.storage)
-                        .await?;
-                }
-                // A SQL catalog keeps views among its tables.
-                _ if MetadataHeader::parse(&loaded).view_uuid.is_some() => {
-                    return Err(CatalogError::IsView(table.to_owned()));
-                }
-                _ => {}
+        let has_changed = cached.is_none_or(|cached| !cached.has_same_bytes(&loaded));
+        match &*self.backend {
+            Backend::Rest(catalog) => {
+                (catalog.check_vended_credentials(name, &loaded, has_changed)).await?;
             }
+            // A SQL catalog keeps views among its tables.
+            _ if has_changed && MetadataHeader::parse(&loaded).view_uuid.is_some() => {
+                return Err(CatalogError::IsView(table.to_owned()));
+            }
+            _ => {}
         }
         self.cache_table(table, &loaded);
         Ok(loaded)
+    }
+
+    /// Identifies the directories of `table` for which this handle has vended credentials.
+    pub(crate) fn get_vended_hash(&self, table: &str) -> Option<u64> {
+        match &*self.backend {
+            Backend::Rest(catalog) => catalog.get_vended_hash(table),
+            _ => None,
+        }
+    }
+
+    /// A renewal that fails or is cancelled is repeated in the background.
+    pub(crate) async fn renew_vended_credentials(&self, table: &str) {
+        if let (Backend::Rest(catalog), Ok(name)) = (&*self.backend, TableName::parse(table))
+            && catalog.request_refresh(name)
+        {
+            let _ = catalog.refresh_credentials(name).await;
+        }
+    }
+
+    pub(crate) fn stop_vending(&self) {
+        if let Backend::Rest(catalog) = &*self.backend {
+            catalog.stop_vending();
+        }
     }
 
     /// Creates `namespace` unless it exists. For a SQL catalog, also creates the SQLite file and

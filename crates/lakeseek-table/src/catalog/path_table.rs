@@ -1,29 +1,27 @@
 //! Tables without a catalog: one metadata file, or the directory of a Hadoop table.
 //!
 //! A Hadoop table commits by creating `metadata/vN.metadata.json`. It updates `version-hint.text`
-//! afterwards, if at all, so the hint is only where the search for the newest version starts.
+//! afterwards, if at all, and any older version can be deleted. So only a listing shows the newest
+//! version, and every load makes one.
 
+use std::path::Path;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use lakeseek_storage::{Storage, StorageError};
-use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use lakeseek_storage::{Storage, StorageError, strip_file_scheme};
+use tokio::time::timeout;
 
 use super::metadata_files::read_changed_metadata;
 use super::{CatalogError, LoadedTable, OtherFormat};
 
 const HINT_NAME: &str = "version-hint.text";
 const FILE_SUFFIXES: [&str; 3] = [".metadata.json", ".gz.metadata.json", ".metadata.json.gz"];
-/// A listing finds the versions after a deleted one that the hint does not name.
-const LISTING_INTERVAL: Duration = Duration::from_mins(2);
 /// Bounds the listing of a directory, which only improves an error message.
 const IDENTIFICATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct PathTable {
     storage: Storage,
     location: String,
-    listed_at: Mutex<Option<Instant>>,
 }
 
 impl PathTable {
@@ -31,7 +29,26 @@ impl PathTable {
         Self {
             storage: storage.with_verified_reads(),
             location: location.trim_end_matches('/').to_owned(),
-            listed_at: Mutex::default(),
+        }
+    }
+
+    fn is_file(&self) -> bool {
+        self.location.ends_with(".json") || self.location.ends_with(".json.gz")
+    }
+
+    /// Returns the directory that this process reads. It names no endpoint that also has
+    /// `index_store`, because all nodes then reach one store, by whichever address.
+    pub fn resolve_address(&self, index_store: &str) -> String {
+        let url = self.storage.config().map_url(&self.location);
+        let directory = match url.rsplit_once('/') {
+            _ if !self.is_file() => &*url,
+            Some((directory, _)) => directory,
+            None => ".",
+        };
+        match self.storage.describe_endpoint(&self.location) {
+            None => format_absolute_path(Path::new(strip_file_scheme(directory))),
+            endpoint if endpoint == self.storage.describe_endpoint(index_store) => directory.into(),
+            Some(endpoint) => format!("{directory} at {endpoint}"),
         }
     }
 
@@ -48,7 +65,7 @@ impl PathTable {
             .as_ref()
             .is_some_and(|cached| cached.metadata_location != *location);
         if !is_directory {
-            let is_file = location.ends_with(".json") || location.ends_with(".json.gz");
+            let is_file = self.is_file();
             match read_changed_metadata(&self.storage, location, cached.clone()).await {
                 Err(CatalogError::Storage(StorageError::NotFound { .. })) if !is_file => {}
                 // Some stores present a directory as an empty object.
@@ -82,33 +99,18 @@ impl PathTable {
         let cached_version = cached
             .as_ref()
             .and_then(|cached| parse_version(directory, &cached.metadata_location));
+        let listing = async { Ok(self.storage.list_from(directory, Some("v")).await?) };
+        let (objects, hint) = tokio::try_join!(listing, self.read_hint(directory))?;
+        let listed = (objects.iter()).filter_map(|object| parse_version(directory, &object.url));
+        // A corrupted name in the listing must not hide the versions that exist.
+        let mut versions = Vec::from_iter(listed.chain(hint).chain(cached_version));
+        versions.sort_unstable();
         let mut newest = None;
-        if self
-            .listed_at
-            .lock()
-            .is_some_and(|time| time.elapsed() < LISTING_INTERVAL)
-            && let Some(version) = self.read_hint(directory).await?.max(cached_version)
-        {
+        while let (None, Some(version)) = (&newest, versions.pop()) {
             newest = self.find_version(directory, version).await?;
-        }
-        if newest.is_none() {
-            let objects = self.storage.list(directory).await?.into_iter();
-            let versions = objects.filter_map(|object| parse_version(directory, &object.url));
-            // A corrupted name in the listing must not hide the versions that exist.
-            let mut versions = Vec::from_iter(versions.chain(self.read_hint(directory).await?));
-            versions.sort_unstable();
-            while let (None, Some(version)) = (&newest, versions.pop()) {
-                newest = self.find_version(directory, version).await?;
-            }
         }
         let (mut version, mut location) =
             newest.ok_or_else(|| CatalogError::NoMetadataFile(self.location.clone()))?;
-        {
-            let listed_at = &mut *self.listed_at.lock();
-            if listed_at.is_none_or(|time| time.elapsed() >= LISTING_INTERVAL) {
-                *listed_at = Some(Instant::now());
-            }
-        }
         while let Some(next) = self.find_version(directory, version + 1).await? {
             (version, location) = next;
         }
@@ -145,6 +147,12 @@ impl PathTable {
         });
         Ok(try_join_all(probes).await?.into_iter().flatten().next())
     }
+}
+
+/// An absolute `path` keeps its symbolic links, so that the target of one may be replaced.
+pub(super) fn format_absolute_path(path: &Path) -> String {
+    let resolved = path.is_relative().then(|| path.canonicalize().ok());
+    (resolved.flatten().as_deref().unwrap_or(path).display()).to_string()
 }
 
 fn parse_version(directory: &str, url: &str) -> Option<u64> {

@@ -1,37 +1,17 @@
 //! The SQL catalog: one row per table, committed by compare-and-swap on its metadata location.
 
-use std::collections::BTreeMap;
-use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
-use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::sync::{Arc, LazyLock};
 
-use futures::future::BoxFuture;
 use lakeseek_storage::Storage;
-use parking_lot::Mutex;
-use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use sqlx::any::{AnyArguments, AnyPoolOptions};
-use sqlx::{AnyConnection, AnyPool};
+use sqlx::any::AnyArguments;
 
 use super::metadata_files::{commit_metadata_file, read_changed_metadata};
+use super::sql_pool::SqlPool;
 use super::sql_uri::{Database, parse_database_uri};
 use super::verification::read_verified;
 use super::{
     CatalogError, CommitOutcome, LoadedTable, MetadataCommit, SqlCatalogConfig, TableName,
 };
-
-const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
-
-const MAX_SERVER_CONNECTION_COUNT: u32 = 4;
-/// With fewer, the polls of hundreds of indexes wait for seconds on a saturated core.
-const MAX_SQLITE_CONNECTION_COUNT: u32 = 16;
-
-/// A URL, and for SQLite the file's inode, because a connection keeps reading a replaced file.
-type PoolKey = (String, Option<u64>);
-
-/// A node can have hundreds of indexes. A server takes about 100 connections, and each connection
-/// to SQLite has a thread.
-static SHARED_POOLS: Mutex<BTreeMap<PoolKey, Weak<AnyPool>>> = Mutex::new(BTreeMap::new());
 
 const CREATE_CATALOG_TABLES: [&str; 2] = [
     "CREATE TABLE IF NOT EXISTS iceberg_tables (
@@ -54,9 +34,20 @@ const INSERT_NAMESPACE: &str = "INSERT INTO iceberg_namespace_properties
     VALUES ($1, $2, 'exists', 'true') ON CONFLICT DO NOTHING";
 
 // No statement names `iceberg_type`, which older catalogs lack. A null there means a table.
-const SELECT_TABLE: &str = "SELECT catalog_name, metadata_location FROM iceberg_tables
+const SELECTED_ROW: &str = "FROM iceberg_tables
     WHERE table_namespace = $1 AND table_name = $2 AND metadata_location IS NOT NULL
     ORDER BY catalog_name = $3 DESC LIMIT 1";
+/// The database and the schema that the user and the search path select.
+const SCHEMA_EXPRESSION: &str = "(SELECT '/' || current_database() || ', schema ' || nspname
+    FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace
+    WHERE pg_class.oid = 'iceberg_tables'::regclass)::text";
+static SELECT_SERVER_TABLE: LazyLock<String> = LazyLock::new(|| {
+    format!(
+        "SELECT catalog_name::text, metadata_location::text, {SCHEMA_EXPRESSION} {SELECTED_ROW}"
+    )
+});
+static SELECT_SQLITE_TABLE: LazyLock<String> =
+    LazyLock::new(|| format!("SELECT catalog_name, metadata_location, '' {SELECTED_ROW}"));
 const INSERT_TABLE: &str = "INSERT INTO iceberg_tables
     (catalog_name, table_namespace, table_name, metadata_location)
     VALUES ($1, $2, $3, $4) ON CONFLICT DO NOTHING";
@@ -71,33 +62,8 @@ type Statement = sqlx::query::Query<'static, sqlx::Any, AnyArguments<'static>>;
 
 pub(super) struct SqlCatalog {
     name: String,
-    pool: Arc<AnyPool>,
-    sqlite_path: Option<PathBuf>,
+    pool: Arc<SqlPool>,
     storage: Storage,
-}
-
-fn create_pool(url: &str) -> Result<Arc<AnyPool>, CatalogError> {
-    let is_sqlite = url.starts_with("sqlite:");
-    let max_count = match is_sqlite {
-        true => MAX_SQLITE_CONNECTION_COUNT,
-        false => MAX_SERVER_CONNECTION_COUNT,
-    };
-    let options = AnyPoolOptions::new()
-        .max_connections(max_count)
-        .test_before_acquire(!is_sqlite)
-        .acquire_timeout(QUERY_TIMEOUT / 2);
-    Ok(Arc::new(options.connect_lazy(url)?))
-}
-
-fn get_shared_pool(key: PoolKey) -> Result<Arc<AnyPool>, CatalogError> {
-    let mut pools = SHARED_POOLS.lock();
-    pools.retain(|_, pool| pool.strong_count() > 0);
-    if let Some(pool) = pools.get(&key).and_then(Weak::upgrade) {
-        return Ok(pool);
-    }
-    let pool = create_pool(&key.0)?;
-    pools.insert(key, Arc::downgrade(&pool));
-    Ok(pool)
 }
 
 impl SqlCatalog {
@@ -106,26 +72,11 @@ impl SqlCatalog {
         config: &SqlCatalogConfig,
         storage: Storage,
     ) -> Result<Self, CatalogError> {
-        sqlx::any::install_default_drivers();
-        let (pool, sqlite_path) = match parse_database_uri(&config.uri)? {
-            Database::Postgres(url) => (get_shared_pool((url, None))?, None),
-            Database::Sqlite(path) => {
-                let url = format!(
-                    "sqlite:{}",
-                    utf8_percent_encode(&path.to_string_lossy(), NON_ALPHANUMERIC)
-                );
-                let pool = match std::fs::metadata(&path) {
-                    Ok(metadata) => get_shared_pool((url, Some(metadata.ino())))?,
-                    Err(_) => create_pool(&url)?,
-                };
-                (pool, Some(path))
-            }
-        };
+        let pool = SqlPool::get_shared(parse_database_uri(&config.uri)?);
         let name = config.name.as_deref().unwrap_or(name).to_owned();
         Ok(Self {
             name,
             pool,
-            sqlite_path,
             storage,
         })
     }
@@ -135,30 +86,35 @@ impl SqlCatalog {
         name: TableName<'_>,
         cached: Option<LoadedTable>,
     ) -> Result<LoadedTable, CatalogError> {
-        let location = self.get_metadata_location(name).await?;
-        read_changed_metadata(&self.storage, &location, cached).await
+        let (location, schema) = self.select_table(name).await?;
+        let mut table = read_changed_metadata(&self.storage, &location, cached).await?;
+        let database = self.pool.database.format_address();
+        table.catalog_address = format!("{database}{schema}, name {}", self.name);
+        Ok(table)
     }
 
-    async fn get_metadata_location(&self, name: TableName<'_>) -> Result<String, CatalogError> {
-        // SQLite's own error for a missing file does not name the path.
-        if let Some(path) = &self.sqlite_path {
-            std::fs::metadata(path).map_err(|source| CatalogError::SqliteFile {
-                path: path.clone(),
-                source,
-            })?;
-        }
+    /// Returns the metadata location, and the result of [`SCHEMA_EXPRESSION`].
+    async fn select_table(&self, name: TableName<'_>) -> Result<(String, String), CatalogError> {
+        let is_server = matches!(self.pool.database, Database::Postgres(_));
+        let statement = match is_server {
+            true => &*SELECT_SERVER_TABLE,
+            false => &*SELECT_SQLITE_TABLE,
+        };
         let select_rows = || {
-            let query = sqlx::query_as::<_, (String, String)>(SELECT_TABLE)
+            let query = sqlx::query_as::<_, (String, String, String)>(statement)
                 .bind(name.namespace.to_owned())
                 .bind(name.table.to_owned())
                 .bind(self.name.clone());
-            self.run_query(|connection| Box::pin(query.fetch_all(connection)))
+            self.pool
+                .run_query(|connection| Box::pin(query.fetch_all(connection)))
         };
         // The driver does not tell whether a connection uses TLS, and the query is cheap.
-        let mut rows = read_verified(self.sqlite_path.is_none(), select_rows).await?;
+        let mut rows = read_verified(is_server, select_rows).await?;
         match rows.pop() {
-            Some((catalog_name, location)) if catalog_name == self.name => Ok(location),
-            Some((actual, _)) => Err(CatalogError::CatalogNameMismatch {
+            Some((catalog_name, location, schema)) if catalog_name == self.name => {
+                Ok((location, schema))
+            }
+            Some((actual, ..)) => Err(CatalogError::CatalogNameMismatch {
                 table: name.to_string(),
                 configured: self.name.clone(),
                 actual,
@@ -170,7 +126,7 @@ impl SqlCatalog {
     pub async fn create_namespace(&self, namespace: &str) -> Result<(), CatalogError> {
         // An empty file is a valid database. An existing file must not be opened here, because
         // closing it would release the POSIX locks of this process's SQLite connections.
-        if let Some(path) = &self.sqlite_path
+        if let Database::Sqlite(path) = &self.pool.database
             && let Err(source) = std::fs::File::create_new(path)
             && source.kind() != std::io::ErrorKind::AlreadyExists
         {
@@ -224,29 +180,16 @@ impl SqlCatalog {
                 .bind(base_location.to_owned());
             Ok(self.execute_statement(swap).await? > 0)
         };
-        let get_location = self.get_metadata_location(name);
+        let get_location = async { Ok(self.select_table(name).await?.0) };
         commit_metadata_file(&self.storage, commit, swap_location, get_location).await
     }
 
     /// Returns the number of affected rows.
     async fn execute_statement(&self, statement: Statement) -> Result<u64, CatalogError> {
-        let execution = self.run_query(|connection| Box::pin(statement.execute(connection)));
+        let execution = self
+            .pool
+            .run_query(|connection| Box::pin(statement.execute(connection)));
         Ok(execution.await?.rows_affected())
-    }
-
-    /// Closes the connection after a timeout, because the pool would wait for the lost reply.
-    async fn run_query<T>(
-        &self,
-        start_query: impl FnOnce(&mut AnyConnection) -> BoxFuture<'_, sqlx::Result<T>>,
-    ) -> Result<T, CatalogError> {
-        let mut connection = self.pool.acquire().await?;
-        match tokio::time::timeout(QUERY_TIMEOUT, start_query(&mut connection)).await {
-            Ok(result) => Ok(result?),
-            Err(elapsed) => {
-                drop(connection.detach());
-                Err(sqlx::Error::Io(elapsed.into()).into())
-            }
-        }
     }
 
     /// Binds `$1` to `$3` of `statement` to the primary key of the table's row.

@@ -2,13 +2,24 @@
 
 use std::path::{Path, PathBuf};
 
+use super::path_table::format_absolute_path;
+use super::postgres_uri::{PostgresServer, parse_postgres_uri};
 use super::{CatalogError, describe_unsupported_catalog};
 
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Database {
     Sqlite(PathBuf),
-    /// A `postgres://` URL.
-    Postgres(String),
+    Postgres(PostgresServer),
+}
+
+impl Database {
+    /// Returns the file or the server, without credentials.
+    pub fn format_address(&self) -> String {
+        match self {
+            Self::Sqlite(path) => format_absolute_path(path),
+            Self::Postgres(server) => server.address.clone(),
+        }
+    }
 }
 
 pub(super) fn parse_database_uri(uri: &str) -> Result<Database, CatalogError> {
@@ -17,7 +28,7 @@ pub(super) fn parse_database_uri(uri: &str) -> Result<Database, CatalogError> {
     // SQLAlchemy appends the Python driver, as in `postgresql+psycopg2`.
     match scheme.split('+').next() {
         Some("sqlite") => parse_sqlite_path(remainder).map(Database::Sqlite),
-        Some("postgres" | "postgresql") => Ok(Database::Postgres(format!("postgres:{remainder}"))),
+        Some("postgres" | "postgresql") => parse_postgres_uri(remainder).map(Database::Postgres),
         name => Err(CatalogError::InvalidConfig(
             name.and_then(describe_unsupported_catalog)
                 .unwrap_or_else(|| {
@@ -104,9 +115,8 @@ mod tests {
             "jdbc:postgresql",
         ] {
             let database = parse_database_uri(&format!("{scheme}://host/lake?user=a")).unwrap();
-            assert_eq!(
-                database,
-                Database::Postgres("postgres://host/lake?user=a".to_owned())
+            assert!(
+                matches!(database, Database::Postgres(server) if server.url == "postgres://host/lake?user=a")
             );
         }
     }

@@ -71,7 +71,16 @@ impl GlueCatalog {
             let restriction = "Lake Formation (see bypass_lake_formation)".to_owned();
             return Err(name.to_restriction_error(restriction));
         }
-        read_changed_metadata(&self.storage, &location, cached).await
+        let mut loaded = read_changed_metadata(&self.storage, &location, cached).await?;
+        // All endpoints of one region, such as those in a VPC, have the same catalogs.
+        let service = match self.endpoint.origin().ascii_serialization() {
+            origin if origin.contains(".amazonaws.com") => "glue".into(),
+            origin => origin,
+        };
+        let catalog_id = table["CatalogId"].as_str().or(self.catalog_id.as_deref());
+        let (region, catalog_id) = (&self.signer.region, catalog_id.unwrap_or("unknown"));
+        loaded.catalog_address = format!("{service}, region {region}, catalog_id {catalog_id}");
+        Ok(loaded)
     }
 
     pub async fn create_namespace(&self, namespace: &str) -> Result<(), CatalogError> {

@@ -3,11 +3,14 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use reqwest::{Client, RequestBuilder};
+use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap};
+use reqwest::{RequestBuilder, Url};
 use serde::Deserialize;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
+use super::requests::is_same_server;
+use crate::catalog::http::HttpClient;
 use crate::catalog::{CatalogError, RestCatalogConfig};
 
 /// The share of a token's lifetime after which it is replaced.
@@ -18,28 +21,33 @@ pub(super) enum Authenticator {
     Anonymous,
     Bearer(String),
     TokenFile(PathBuf),
-    OAuth2(ClientCredentials),
+    OAuth2(Box<ClientCredentials>),
 }
 
 impl Authenticator {
-    pub fn new(config: &RestCatalogConfig, api_url: &str) -> Result<Self, CatalogError> {
+    pub fn new(
+        config: &RestCatalogConfig,
+        api_url: &str,
+        headers: &HeaderMap,
+    ) -> Result<Self, CatalogError> {
         let token = resolve_secret("token", &config.token, &config.token_env)?;
         let credential = resolve_secret("credential", &config.credential, &config.credential_env)?;
+        let token_url =
+            (config.oauth2_server_uri.clone()).unwrap_or_else(|| format!("{api_url}/oauth/tokens"));
         match (token, &config.token_file, credential) {
             (None, None, None) => Ok(Self::Anonymous),
             (Some(token), None, None) => Ok(Self::Bearer(token)),
             (None, Some(path), None) => Ok(Self::TokenFile(path.clone())),
-            (None, None, Some(credential)) => Ok(Self::OAuth2(ClientCredentials {
-                token_url: config
-                    .oauth2_server_uri
-                    .clone()
-                    .unwrap_or_else(|| format!("{api_url}/oauth/tokens")),
+            (None, None, Some(credential)) => Ok(Self::OAuth2(Box::new(ClientCredentials {
+                http: HttpClient::new()?,
+                headers: select_token_headers(headers, api_url, &token_url),
+                token_url,
                 credential,
                 scope: config.scope.as_deref().unwrap_or("catalog").to_owned(),
                 audience: config.audience.clone(),
                 resource: config.resource.clone(),
                 token: Mutex::default(),
-            })),
+            }))),
             _ => Err(CatalogError::InvalidConfig(
                 "set only one of token, token_file and credential".to_owned(),
             )),
@@ -49,7 +57,6 @@ impl Authenticator {
     /// Adds credentials to an otherwise complete request.
     pub async fn authenticate(
         &self,
-        client: &Client,
         request: RequestBuilder,
     ) -> Result<RequestBuilder, CatalogError> {
         Ok(match self {
@@ -61,7 +68,7 @@ impl Authenticator {
                 })?;
                 request.bearer_auth(token.trim())
             }
-            Self::OAuth2(credentials) => request.bearer_auth(credentials.get_token(client).await?),
+            Self::OAuth2(credentials) => request.bearer_auth(credentials.get_token().await?),
         })
     }
 
@@ -73,6 +80,17 @@ impl Authenticator {
         *credentials.token.lock().await = None;
         true
     }
+}
+
+/// Another server gets none of `headers`, which can hold secrets.
+fn select_token_headers(headers: &HeaderMap, api_url: &str, token_url: &str) -> HeaderMap {
+    let mut headers = match (Url::parse(api_url), Url::parse(token_url)) {
+        (Ok(api_url), Ok(token_url)) if is_same_server(&api_url, &token_url) => headers.clone(),
+        _ => HeaderMap::new(),
+    };
+    headers.remove(AUTHORIZATION);
+    headers.remove(CONTENT_TYPE);
+    headers
 }
 
 fn resolve_secret(
@@ -93,7 +111,10 @@ fn resolve_secret(
 
 /// The OAuth2 client credentials grant.
 pub(super) struct ClientCredentials {
+    /// Its own, because the token endpoint has its own `Retry-After`.
+    http: HttpClient,
     token_url: String,
+    headers: HeaderMap,
     credential: String,
     scope: String,
     audience: Option<String>,
@@ -116,13 +137,13 @@ struct TokenResponse {
 }
 
 impl ClientCredentials {
-    async fn get_token(&self, client: &Client) -> Result<String, CatalogError> {
+    async fn get_token(&self) -> Result<String, CatalogError> {
         let mut cached = self.token.lock().await;
         let now = Instant::now();
         if let Some(token) = cached.as_ref().filter(|token| now < token.refresh_time) {
             return Ok(token.value.clone());
         }
-        let response = match (self.request_token(client).await, &*cached) {
+        let response = match (self.request_token().await, &*cached) {
             (Ok(response), _) => response,
             (Err(error), Some(token)) if Instant::now() < token.expiry_time => {
                 tracing::warn!(%error, "cannot renew the catalog's token; keeping the previous one");
@@ -148,7 +169,7 @@ impl ClientCredentials {
         Ok(response.access_token)
     }
 
-    async fn request_token(&self, client: &Client) -> Result<TokenResponse, CatalogError> {
+    async fn request_token(&self) -> Result<TokenResponse, CatalogError> {
         let mut form = vec![("grant_type", "client_credentials"), ("scope", &self.scope)];
         match self.credential.split_once(':') {
             Some((id, secret)) => form.extend([("client_id", id), ("client_secret", secret)]),
@@ -157,12 +178,14 @@ impl ClientCredentials {
         form.extend(self.audience.as_deref().map(|value| ("audience", value)));
         form.extend(self.resource.as_deref().map(|value| ("resource", value)));
         // The body of an error is discarded because it can repeat the secret.
-        let response = client.post(&self.token_url).form(&form).send().await?;
-        if !response.status().is_success() {
+        let request = self.http.client.post(&self.token_url);
+        let request = request.headers(self.headers.clone()).form(&form).build()?;
+        let reply = self.http.send_request(request, None).await?;
+        if !reply.status.is_success() {
             return Err(CatalogError::OAuth2 {
-                status: response.status().as_u16(),
+                status: reply.status.as_u16(),
             });
         }
-        Ok(response.json().await?)
+        reply.parse_json()
     }
 }

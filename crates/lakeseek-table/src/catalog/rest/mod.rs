@@ -4,6 +4,7 @@ mod auth;
 mod requests;
 mod table_reply;
 mod vending;
+mod vending_reply;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -26,12 +27,15 @@ use super::{
 use auth::Authenticator;
 use requests::{check_status, is_downgrade, is_token_rejected};
 use table_reply::{PLANNING_MODE_PROPERTY, TableReply, compute_refs_hash};
+use vending::Vending;
 
 /// The server's configuration is read again after this long, because it can restrict reads.
 const SERVER_CONFIG_LIFETIME: Duration = Duration::from_secs(10);
 /// Smaller metadata is cheaper to transfer on every poll than to request twice after each commit.
 const MIN_REFS_POLLING_BYTES: usize = 256 << 10;
 const DEFAULT_NAMESPACE_SEPARATOR: &str = "%1F";
+/// The headers with which Polaris and Lakekeeper select a catalog. Others can hold secrets.
+const TENANT_HEADERS: [&str; 3] = ["polaris-realm", "realm", "x-project-id"];
 const RESERVED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'~');
 
 pub(super) struct RestCatalog {
@@ -46,11 +50,13 @@ pub(super) struct RestCatalog {
     server_config: Mutex<Option<(Arc<ServerConfig>, Instant)>>,
     /// By table, the `token` in the configuration of its last load.
     table_tokens: Mutex<HashMap<String, Option<String>>>,
+    vending: Vending,
 }
 
 /// What the server's configuration endpoint prescribes.
 #[derive(PartialEq)]
 struct ServerConfig {
+    prefix: String,
     namespaces_url: String,
     namespace_separator: String,
     planning_mode: Option<String>,
@@ -96,7 +102,7 @@ impl RestCatalog {
         Ok(Self {
             name: name.to_owned(),
             config: config.clone(),
-            authenticator: Authenticator::new(config, &api_url)?,
+            authenticator: Authenticator::new(config, &api_url, &headers)?,
             uri,
             http: HttpClient::new()?,
             signer,
@@ -104,6 +110,7 @@ impl RestCatalog {
             storage: storage.clone(),
             server_config: Mutex::default(),
             table_tokens: Mutex::default(),
+            vending: Vending::default(),
         })
     }
 
@@ -135,7 +142,23 @@ impl RestCatalog {
             }
             Ok(table)
         };
-        load_verified(cached, server.compares_reads, fetch_table).await
+        let mut table = load_verified(cached, server.compares_reads, fetch_table).await?;
+        table.catalog_address = self.format_address(server);
+        Ok(table)
+    }
+
+    fn format_address(&self, server: &ServerConfig) -> String {
+        let get_header = |name| self.headers.get(name)?.to_str().ok();
+        let selectors = [
+            ("warehouse", self.config.warehouse.as_deref()),
+            ("prefix", Some(&*server.prefix).filter(|it| !it.is_empty())),
+        ];
+        let selectors = (selectors.into_iter())
+            .chain(TENANT_HEADERS.map(|name| (name, get_header(name))))
+            .filter_map(|(name, value)| Some(format!(", {name} {}", value?)));
+        self.uri.origin().ascii_serialization()
+            + self.uri.path().trim_end_matches('/')
+            + &String::from_iter(selectors)
     }
 
     /// Replaces a conditional load where no ETag can be used. The reply omits the ancestors of the
@@ -153,12 +176,7 @@ impl RestCatalog {
         let request = request.query(&[("snapshots", "refs")]);
         match self.fetch_table(server, name, request).await {
             Ok(table) => Ok(table.as_ref().and_then(compute_refs_hash) == Some(refs_hash)),
-            // Some servers fail on the parameter, or omit the metadata location with it.
-            Err(CatalogError::Status {
-                status: 400 | 500 | 501,
-                ..
-            }) => Ok(false),
-            Err(error) if error.is_parse_error() => Ok(false),
+            Err(error) if may_reject_refs(&error) => Ok(false),
             Err(error) => Err(error),
         }
     }
@@ -330,6 +348,7 @@ impl RestCatalog {
         let api_url = format_api_url(uri.as_str());
         let prefix = get_property("prefix", self.config.prefix.as_deref()).unwrap_or_default();
         Ok(ServerConfig {
+            prefix: prefix.trim_matches('/').to_owned(),
             namespaces_url: match prefix.trim_matches('/') {
                 "" => format!("{api_url}/namespaces"),
                 prefix => format!("{api_url}/{prefix}/namespaces"),
@@ -341,6 +360,17 @@ impl RestCatalog {
             compares_reads: needs_comparison(&uri, &self.storage),
         })
     }
+}
+
+/// Some servers fail on `snapshots=refs`, or omit the metadata location with it.
+fn may_reject_refs(error: &CatalogError) -> bool {
+    matches!(
+        error,
+        CatalogError::Status {
+            status: 400 | 500 | 501,
+            ..
+        }
+    ) || error.is_parse_error()
 }
 
 fn format_api_url(uri: &str) -> String {

@@ -43,7 +43,7 @@ impl RestCatalog {
             let mut builder = RequestBuilder::from_parts(client.clone(), copy_request(request))
                 .headers(self.headers.clone());
             if uses_catalog_token {
-                builder = self.authenticator.authenticate(client, builder).await?;
+                builder = self.authenticator.authenticate(builder).await?;
             }
             (self
                 .http
@@ -85,7 +85,7 @@ pub(super) fn is_downgrade(from: &Url, to: &Url) -> bool {
 }
 
 /// An upgrade to HTTPS on the same host and the default ports counts as the same server.
-fn is_same_server(from: &Url, to: &Url) -> bool {
+pub(super) fn is_same_server(from: &Url, to: &Url) -> bool {
     from.host() == to.host() && from.port() == to.port() && !is_downgrade(from, to)
 }
 

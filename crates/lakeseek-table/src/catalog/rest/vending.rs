@@ -1,35 +1,32 @@
-//! Storage credentials that a REST catalog vends for one table.
+//! Storage credentials that a REST catalog vends for its tables.
 //!
 //! They are requested apart from ordinary loads, because a catalog typically calls AWS STS for each
-//! such request. One task per table replaces them at half of their lifetime, for as long as a
-//! `Storage` uses them, so no read waits for the catalog.
+//! such request. One task per table replaces them at half of their lifetime, and soon after a commit,
+//! which can come with a new prefix. So no read waits for the catalog. Once the catalog denies them,
+//! every load requests them, and fails with that denial.
 
-use std::collections::{BTreeSet, HashMap};
-use std::sync::{Arc, LazyLock, Weak};
+use std::collections::HashMap;
+use std::hash::BuildHasher;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use lakeseek_storage::{DelegatedAccess, Storage};
-use object_store::CredentialProvider;
-use object_store::aws::AwsCredential;
-use parking_lot::RwLock;
+use lakeseek_runtime::{exit_on_panic, random_range};
+use lakeseek_storage::DelegationOwner;
+use parking_lot::Mutex;
 use prometheus::{IntGaugeVec, register_int_gauge_vec};
-use serde::Deserialize;
-use serde_json::Value;
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use xxhash_rust::xxh3::Xxh3DefaultBuilder;
 
-use super::{RestCatalog, check_status};
+use super::vending_reply::{Destinations, TableLocations, VendingResponse};
+use super::{RestCatalog, check_status, may_reject_refs};
 use crate::catalog::verification::read_until_equal;
 use crate::catalog::{CatalogError, LoadedTable, TableName};
 
 const MIN_REFRESH_DELAY: Duration = Duration::from_secs(1);
 const MAX_REFRESH_DELAY: Duration = Duration::from_mins(5);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
-const PATH_STYLE_PROPERTY: &str = "s3.path-style-access";
-const LOCATION_PROPERTIES: [&str; 4] = [
-    "write.data.path",
-    "write.metadata.path",
-    "write.object-storage.path",
-    "write.folder-storage.path",
-];
 
 static REFRESH_FAILING: LazyLock<IntGaugeVec> = LazyLock::new(|| {
     register_int_gauge_vec!(
@@ -40,197 +37,111 @@ static REFRESH_FAILING: LazyLock<IntGaugeVec> = LazyLock::new(|| {
     .expect("the metric name is unique")
 });
 
-type Properties = HashMap<String, Value>;
-
-/// The parts of a `loadTable` response that hold credentials.
-#[derive(Deserialize)]
-#[serde(rename_all = "kebab-case")]
-struct VendingResponse {
-    config: Option<Properties>,
-    storage_credentials: Option<Vec<PrefixCredential>>,
+#[derive(Default)]
+pub(super) struct Vending {
+    owner: DelegationOwner,
+    tables: Mutex<HashMap<String, VendedTable>>,
+    stopped: CancellationToken,
 }
 
-#[derive(Deserialize)]
-struct PrefixCredential {
-    prefix: String,
-    config: Properties,
-}
-
-impl VendingResponse {
-    /// Returns the properties for `directory`, in the protocol's order of precedence.
-    fn list_properties(&self, directory: &str) -> impl Iterator<Item = &Properties> {
-        let longest_match = self
-            .storage_credentials
-            .iter()
-            .flatten()
-            .filter(|credential| directory.starts_with(&credential.prefix))
-            .max_by_key(|credential| credential.prefix.len());
-        longest_match
-            .map(|credential| &credential.config)
-            .into_iter()
-            .chain(&self.config)
-    }
-
-    fn find_property(&self, directory: &str, name: &str) -> Option<String> {
-        self.list_properties(directory)
-            .find_map(|properties| get_text(properties, name))
-    }
-
-    fn find_credential(&self, directory: &str) -> Result<Arc<AwsCredential>, CatalogError> {
-        let credential = self.list_properties(directory).find_map(|properties| {
-            Some(Arc::new(AwsCredential {
-                key_id: get_text(properties, "s3.access-key-id")?,
-                secret_key: get_text(properties, "s3.secret-access-key")?,
-                token: get_text(properties, "s3.session-token"),
-            }))
-        });
-        credential.ok_or_else(|| CatalogError::NoVendedCredentials(directory.to_owned()))
-    }
-
-    /// Returns what decides where requests go. Unlike the keys, it is the same in every reply.
-    fn list_destinations(&self) -> BTreeSet<(&str, [Option<String>; 4])> {
-        let prefixed = self
-            .storage_credentials
-            .iter()
-            .flatten()
-            .map(|credential| (credential.prefix.as_str(), &credential.config));
-        let names = [
-            "s3.endpoint",
-            "client.region",
-            "s3.region",
-            PATH_STYLE_PROPERTY,
-        ];
-        prefixed
-            .chain(self.config.iter().map(|config| ("", config)))
-            .map(|(prefix, config)| (prefix, names.map(|name| get_text(config, name))))
-            .collect()
-    }
-
-    fn compute_refresh_delay(&self, directory: &str) -> Duration {
-        let expiry = self.find_property(directory, "s3.session-token-expires-at-ms");
-        let expiry_ms = expiry
-            .and_then(|text| text.parse().ok())
-            .unwrap_or(u64::MAX);
-        let lifetime_ms =
-            expiry_ms.saturating_sub(lakeseek_runtime::get_wall_time().timestamp_millis() as u64);
-        Duration::from_millis(lifetime_ms / 2).clamp(MIN_REFRESH_DELAY, MAX_REFRESH_DELAY)
-    }
-}
-
-/// An IP address has no subdomains, and AWS also takes the paths that the faster client sends.
-fn needs_virtual_hosts(endpoint: Option<String>) -> bool {
-    let url = endpoint.and_then(|endpoint| reqwest::Url::parse(&endpoint).ok());
-    url.is_some_and(|url| {
-        url.domain()
-            .is_some_and(|domain| !domain.contains(".amazonaws.com"))
-    })
-}
-
-fn get_text(properties: &Properties, name: &str) -> Option<String> {
-    properties.get(name)?.as_str().map(str::to_owned)
-}
-
-#[derive(Debug)]
-struct VendedProvider {
-    directory: String,
-    credential: RwLock<Arc<AwsCredential>>,
-}
-
-#[async_trait::async_trait]
-impl CredentialProvider for VendedProvider {
-    type Credential = AwsCredential;
-
-    async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
-        Ok(self.credential.read().clone())
-    }
+#[derive(Default)]
+struct VendedTable {
+    /// Those of the last reply.
+    destinations: Destinations,
+    /// Those of earlier replies only. The table can still have files there.
+    former_destinations: Destinations,
+    is_denied: bool,
+    /// `None` until the table has a refresh task.
+    refresh_requested: Option<Arc<Notify>>,
 }
 
 impl RestCatalog {
-    /// Gives `storage` credentials for those directories of `table` for which it has none yet.
-    pub async fn install_vended_credentials(
+    /// Fails unless the storage has credentials for `table`, which was just loaded.
+    pub async fn check_vended_credentials(
         self: &Arc<Self>,
         name: TableName<'_>,
         table: &LoadedTable,
-        storage: &Storage,
+        has_changed: bool,
     ) -> Result<(), CatalogError> {
         if !self.config.vended_credentials {
             return Ok(());
         }
-        let mut directories = list_directories(table)?;
-        if !directories
-            .iter()
-            .any(|directory| storage.can_delegate(directory))
-        {
-            return Ok(());
+        let mut directories = Vec::new();
+        if has_changed {
+            let locations: TableLocations =
+                serde_json::from_slice(&table.metadata).map_err(|error| {
+                    CatalogError::from_metadata_error(&table.metadata_location, error)
+                })?;
+            directories.extend(locations.list_directories());
+            directories.retain(|directory| self.storage.can_delegate(directory));
+            self.request_refresh(name);
         }
-        let request_credentials = || self.request_credentials(name);
-        let response = if self.get_server_config().await?.compares_reads {
-            read_until_equal(None, request_credentials, |left, right| {
-                left.list_destinations() == right.list_destinations()
-            })
-            .await?
-        } else {
-            request_credentials().await?
+        let has_credentials = match self.vending.tables.lock().get(&name.to_string()) {
+            Some(vended) => {
+                !vended.is_denied
+                    && (directories.iter()).all(|it| vended.destinations.contains_key(it))
+            }
+            None => directories.is_empty(),
         };
-        // A prefix above the table, such as its bucket, may also hold other tables or the index store.
-        let location = directories[0].clone();
-        directories.extend(
-            response
-                .storage_credentials
-                .iter()
-                .flatten()
-                .filter(|credential| !location.starts_with(&credential.prefix))
-                .map(|credential| format_directory(&credential.prefix)),
-        );
-        let (mut providers, mut delay) = (Vec::new(), MAX_REFRESH_DELAY);
-        for directory in directories
-            .into_iter()
-            .filter(|url| storage.can_delegate(url))
-        {
-            // A catalog may name only the table's location for keys that cover all its directories.
-            let vended_for = match response.find_credential(&directory) {
-                Ok(_) => &directory,
-                Err(_) => &location,
-            };
-            let provider = Arc::new(VendedProvider {
-                directory: vended_for.clone(),
-                credential: RwLock::new(response.find_credential(vended_for)?),
-            });
-            providers.push(Arc::downgrade(&provider));
-            delay = delay.min(response.compute_refresh_delay(vended_for));
-            let find_property = |name| response.find_property(vended_for, name);
-            let access = DelegatedAccess {
-                endpoint: find_property("s3.endpoint"),
-                region: find_property("client.region").or_else(|| find_property("s3.region")),
-                virtual_hosted_style: find_property(PATH_STYLE_PROPERTY).map(|value| {
-                    value.eq_ignore_ascii_case("false")
-                        && needs_virtual_hosts(find_property("s3.endpoint"))
-                }),
-                credentials: provider,
-            };
-            storage.delegate_access(&directory, access)?;
+        if !has_credentials {
+            let delay = self.refresh_credentials(name).await?;
+            self.start_refreshes(name, delay);
         }
-        tokio::spawn(
-            self.clone()
-                .run_refreshes(name.to_string(), providers, delay),
-        );
         Ok(())
+    }
+
+    /// Identifies the directories of the last reply for `table`.
+    pub fn get_vended_hash(&self, table: &str) -> Option<u64> {
+        let tables = self.vending.tables.lock();
+        let directories = Vec::from_iter(tables.get(table)?.destinations.keys());
+        Some(Xxh3DefaultBuilder.hash_one(directories))
+    }
+
+    /// Ends the refreshes, and removes the credentials that no other handle of a catalog renews.
+    pub fn stop_vending(&self) {
+        let tables = self.vending.tables.lock();
+        self.vending.stopped.cancel();
+        self.storage.revoke_access(self.vending.owner);
+        for table in tables.keys() {
+            REFRESH_FAILING.with_label_values(&[table]).set(0);
+        }
+    }
+
+    /// Makes the table's task refresh within [`RETRY_DELAY`]. Returns false if it has none.
+    pub fn request_refresh(&self, name: TableName<'_>) -> bool {
+        let tables = self.vending.tables.lock();
+        let requested =
+            (tables.get(&name.to_string())).and_then(|it| it.refresh_requested.as_ref());
+        requested
+            .inspect(|requested| requested.notify_one())
+            .is_some()
+    }
+
+    fn start_refreshes(self: &Arc<Self>, name: TableName<'_>, delay: Duration) {
+        if let Some(vended) = self.vending.tables.lock().get_mut(&name.to_string())
+            && vended.refresh_requested.is_none()
+        {
+            let requested = vended.refresh_requested.insert(Arc::default()).clone();
+            let task = self
+                .clone()
+                .run_refreshes(name.to_string(), requested, delay);
+            let stopped = self.vending.stopped.clone();
+            tokio::spawn(exit_on_panic(stopped.run_until_cancelled_owned(task)));
+        }
     }
 
     async fn run_refreshes(
         self: Arc<Self>,
         table: String,
-        providers: Vec<Weak<VendedProvider>>,
+        requested: Arc<Notify>,
         mut delay: Duration,
     ) {
+        let name = TableName::parse(&table).expect("the table has been loaded by this name");
         let is_failing = REFRESH_FAILING.with_label_values(&[&table]);
         loop {
-            tokio::time::sleep(delay.mul_f64(lakeseek_runtime::random_range(0.8..1.0))).await;
-            let providers: Vec<_> = providers.iter().filter_map(Weak::upgrade).collect();
-            if providers.is_empty() {
-                return;
-            }
-            let result = self.refresh_credentials(&table, &providers).await;
+            let request = async { tokio::join!(requested.notified(), sleep(RETRY_DELAY)) };
+            let _ = timeout(delay.mul_f64(random_range(0.8..1.0)), request).await;
+            let result = self.refresh_credentials(name).await;
             if let (Err(error), 0) = (&result, is_failing.get()) {
                 tracing::warn!(table, %error, "cannot refresh vended credentials");
             }
@@ -240,71 +151,76 @@ impl RestCatalog {
     }
 
     /// Returns the delay until the next refresh.
-    async fn refresh_credentials(
-        &self,
-        table: &str,
-        providers: &[Arc<VendedProvider>],
-    ) -> Result<Duration, CatalogError> {
-        let response = self.request_credentials(TableName::parse(table)?).await?;
-        let mut delay = MAX_REFRESH_DELAY;
-        for provider in providers {
-            *provider.credential.write() = response.find_credential(&provider.directory)?;
-            delay = delay.min(response.compute_refresh_delay(&provider.directory));
+    pub async fn refresh_credentials(&self, name: TableName<'_>) -> Result<Duration, CatalogError> {
+        let response = self.request_verified_credentials(name).await;
+        let mut tables = self.vending.tables.lock();
+        if self.vending.stopped.is_cancelled() {
+            return response.map(|_| MAX_REFRESH_DELAY);
         }
-        Ok(delay)
+        let vended = tables.entry(name.to_string()).or_default();
+        let result = response.and_then(|response| self.install_credentials(vended, &response));
+        vended.is_denied =
+            (result.as_ref()).is_err_and(|error| vended.is_denied || error.is_access_denied());
+        result
+    }
+
+    fn install_credentials(
+        &self,
+        vended: &mut VendedTable,
+        response: &VendingResponse,
+    ) -> Result<Duration, CatalogError> {
+        let (storage, owner) = (&self.storage, self.vending.owner);
+        let destinations = response.list_destinations();
+        let former = &mut vended.former_destinations;
+        former.extend(vended.destinations.clone());
+        former.retain(|directory, _| {
+            !destinations.contains_key(directory)
+                && !storage.release_shared_access(owner, directory)
+        });
+        let mut delay = MAX_REFRESH_DELAY;
+        for (directory, access) in destinations.iter().chain(&*former) {
+            if storage.can_delegate(directory) {
+                let credential = response.find_credential(directory)?;
+                storage.delegate_access(owner, directory, access.clone(), credential)?;
+                delay = delay.min(response.compute_lifetime(directory) / 2);
+            }
+        }
+        vended.destinations = destinations;
+        Ok(delay.max(MIN_REFRESH_DELAY))
+    }
+
+    /// A reply with the previous destinations needs no second read.
+    async fn request_verified_credentials(
+        &self,
+        name: TableName<'_>,
+    ) -> Result<VendingResponse, CatalogError> {
+        let response = self.request_credentials(name).await?;
+        let is_unchanged = (self.vending.tables.lock().get(&name.to_string()))
+            .is_some_and(|vended| vended.destinations == response.list_destinations());
+        if is_unchanged || !self.get_server_config().await?.compares_reads {
+            return Ok(response);
+        }
+        let request_again = || self.request_credentials(name);
+        read_until_equal(Some(response), request_again, |left, right| {
+            left.list_destinations() == right.list_destinations()
+        })
+        .await
     }
 
     async fn request_credentials(
         &self,
         name: TableName<'_>,
     ) -> Result<VendingResponse, CatalogError> {
-        let url = self.get_server_config().await?.format_table_url(name);
-        let request = self
-            .http
-            .client
-            .get(url)
-            .query(&[("snapshots", "refs")])
-            .header("x-iceberg-access-delegation", "vended-credentials");
-        check_status(self.send_request(request).await?)?.parse_json()
-    }
-}
-
-/// Returns the table's location, then the other directories that its properties name.
-fn list_directories(table: &LoadedTable) -> Result<Vec<String>, CatalogError> {
-    #[derive(Deserialize)]
-    struct Metadata {
-        location: String,
-        #[serde(default)]
-        properties: Value,
-    }
-    let metadata: Metadata = serde_json::from_slice(&table.metadata)
-        .map_err(|error| CatalogError::from_metadata_error(&table.metadata_location, error))?;
-    let others = LOCATION_PROPERTIES
-        .iter()
-        .filter_map(|name| metadata.properties[name].as_str());
-    Ok(std::iter::once(metadata.location.as_str())
-        .chain(others)
-        .map(format_directory)
-        .collect())
-}
-
-fn format_directory(url: &str) -> String {
-    format!("{}/", url.trim_end_matches('/'))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_other_stores_with_a_domain_need_virtual_hosts() {
-        assert!(needs_virtual_hosts(Some("https://store.invalid".into())));
-        for endpoint in [
-            None,
-            Some("http://127.0.0.1:9000"),
-            Some("https://s3.amazonaws.com"),
-        ] {
-            assert!(!needs_virtual_hosts(endpoint.map(String::from)));
+        let url = &self.get_server_config().await?.format_table_url(name);
+        let send_request = |snapshots: Option<&'static str>| async move {
+            let request = (self.http.client.get(url))
+                .query(&[("snapshots", snapshots)])
+                .header("x-iceberg-access-delegation", "vended-credentials");
+            check_status(self.send_request(request).await?)?.parse_json()
+        };
+        match send_request(Some("refs")).await {
+            Err(error) if may_reject_refs(&error) => send_request(None).await,
+            result => result,
         }
     }
 }
