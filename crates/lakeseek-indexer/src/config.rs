@@ -1,5 +1,6 @@
 //! An `[[indexes]]` section.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -20,6 +21,9 @@ pub struct IndexConfig {
     pub reference: Option<String>,
     pub key_column: String,
     pub order_column: Option<String>,
+    /// Which column `key_column` or `order_column` means, if several columns have had that name.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub field_ids: BTreeMap<String, i32>,
     /// Numeric columns that `summary` adds up.
     #[serde(default)]
     pub sum_columns: Vec<String>,

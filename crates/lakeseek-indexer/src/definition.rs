@@ -11,6 +11,7 @@ use lakeseek_types::{KeyColumn, OrderType, Sums};
 
 use crate::IndexConfig;
 use crate::error::{IndexingError, Result};
+use crate::sort_columns::{SortColumnResolver, find_value_column, is_dropped_column};
 
 /// Returns the source of the table of `index`, without contacting its catalog.
 pub async fn open_table_source(
@@ -39,30 +40,27 @@ pub async fn open_table_source(
     }
 }
 
-/// Finds the field ids of the `configured` columns in `table`, and checks their types.
+/// Finds the field ids of the `configured` columns, and checks their types.
 ///
-/// A name that `previous`, an earlier definition on the same table, has resolved keeps its field id
-/// for as long as the field exists, so an index follows a renamed column. Without `previous`, the
-/// table's earlier schemas do the same, so a lost index can be built again.
+/// A name that `resolver.previous`, an earlier definition on the same table, has resolved keeps its field id
+/// for as long as the field exists, so an index follows a renamed column. `resolver` finds the key
+/// and order columns.
 ///
 /// An order or sum column that the table or one of the `established` settings once had is no
 /// misspelling. If the table has lost it, it is omitted, because indexing must go on to apply
 /// deletes. So is any unknown included column, since the data files can answer in its place.
 /// If `established` is `None`, every column must exist.
-pub fn resolve_definition(
+pub(crate) fn resolve_definition(
     configured: &ConfiguredDefinition,
-    table: &TableState,
-    previous: Option<&IndexDefinition>,
+    resolver: &SortColumnResolver,
     established: Option<&[&ConfiguredDefinition]>,
 ) -> Result<IndexDefinition> {
+    let (table, previous) = (resolver.table, resolver.previous);
     let is_lost = |name: &String, has_column: &dyn Fn(&ConfiguredDefinition) -> bool| {
-        let field_id = table.field_ids_by_name.get(name);
-        let is_dropped = field_id.is_some_and(|id| table.schema.find_by_id(*id).is_none());
+        let is_dropped = is_dropped_column(table, name);
         established.is_some_and(|others| is_dropped || others.iter().copied().any(has_column))
     };
-    let key_id = previous
-        .filter(|previous| previous.configured.key_column == configured.key_column)
-        .map(|previous| previous.key_field_id);
+    let key_id = resolver.find_key_id(&configured.key_column)?;
     let check_key = |array| Ok(KeyColumn::new(&array).map(drop)?);
     let mut definition = IndexDefinition {
         key_field_id: resolve_column(
@@ -77,9 +75,7 @@ pub fn resolve_definition(
     };
     if let Some(name) = &configured.order_column {
         let has_column = |other: &ConfiguredDefinition| other.order_column.as_ref() == Some(name);
-        let known_id = previous
-            .filter(|previous| has_column(&previous.configured))
-            .and_then(|previous| previous.order_field_id);
+        let known_id = resolver.find_order_id(name)?;
         let check_order = |array: ArrayRef| Ok(OrderType::try_from(array.data_type()).map(drop)?);
         match resolve_column(table, "order_column", name, known_id, check_order) {
             Err(_) if is_lost(name, &has_column) => {}
@@ -117,14 +113,7 @@ fn resolve_included_columns(
     let configured = &definition.configured;
     let mut columns = Vec::new();
     for name in &configured.included_columns {
-        let known_id = previous.and_then(|previous| {
-            previous
-                .included_columns
-                .as_ref()?
-                .iter()
-                .find(|column| column.name == *name && column.field_id.is_some())?
-                .field_id
-        });
+        let known_id = previous.and_then(|previous| previous.find_included_id(name));
         let is_implied_name =
             *name == configured.key_column || Some(name) == configured.order_column.as_ref();
         let field_id = match resolve_column(table, "included_columns", name, known_id, |_| Ok(())) {
@@ -150,10 +139,7 @@ fn resolve_column(
     check_type: impl Fn(ArrayRef) -> anyhow::Result<()>,
 ) -> Result<i32> {
     let schema = &table.schema;
-    let field = (known_id.and_then(|id| schema.find_by_id(id)))
-        .or_else(|| schema.find_by_name(name))
-        .or_else(|| schema.find_by_id(*table.field_ids_by_name.get(name)?));
-    let Some(field) = field else {
+    let Some(field) = find_value_column(table, name, known_id) else {
         let mut names: Vec<_> = schema.fields.iter().map(|field| &field.name).collect();
         names.sort_by_cached_key(|candidate| strsim::damerau_levenshtein(candidate, name));
         names.truncate(3);

@@ -26,6 +26,8 @@ pub enum IndexingError {
     ServedRecordChanged,
     #[error("{0}")]
     InvalidDefinition(String),
+    #[error("{0}")]
+    AmbiguousColumn(String),
     #[error(transparent)]
     Source(#[from] SourceError),
     #[error(
@@ -63,8 +65,10 @@ impl From<StorageError> for IndexingError {
 impl IndexingError {
     /// Returns whether only a change to the table or the configuration can end the error.
     pub(crate) fn is_blocking(&self) -> bool {
-        matches!(self, Self::Rollback(_) | Self::InvalidDefinition(_))
-            || self.get_blocking_file().is_some()
+        matches!(
+            self,
+            Self::Rollback(_) | Self::InvalidDefinition(_) | Self::AmbiguousColumn(_)
+        ) || self.get_blocking_file().is_some()
             || self.is_read_restricted()
             || self.is_access_denied()
             || self.is_source_mismatch()
@@ -100,7 +104,7 @@ impl IndexingError {
         let file = self.get_blocking_file().map(String::from);
         let reason = match self {
             Self::Rollback(_) => ROLLBACK,
-            Self::InvalidDefinition(_) => "invalid_definition",
+            Self::InvalidDefinition(_) | Self::AmbiguousColumn(_) => "invalid_definition",
             _ if self.is_source_mismatch() => CONFIGURATION_MISMATCH,
             _ if self.is_access_denied() => ACCESS_DENIED,
             _ if self.is_read_restricted() => READ_RESTRICTED,

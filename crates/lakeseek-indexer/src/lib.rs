@@ -31,6 +31,7 @@ mod reindexing;
 mod removed_indexes;
 mod rollback;
 mod session;
+mod sort_columns;
 mod status;
 mod step;
 #[cfg(test)]
@@ -43,10 +44,11 @@ use std::sync::Arc;
 
 pub use config::{IndexConfig, MAX_SHARD_COUNT, RollbackPolicy};
 pub use context::{IndexerContext, SLOT_MEMORY_BYTES, Thresholds};
-pub use definition::{open_table_source, resolve_definition};
+pub use definition::open_table_source;
 pub use error::IndexingError;
 pub use node::Indexing;
 pub use rollback::PendingRollback;
+pub use sort_columns::resolve_column_names;
 pub use status::IndexingStatus;
 
 use lakeseek_metadata::{ConfiguredDefinition, SourceWatcher, VersionLog};

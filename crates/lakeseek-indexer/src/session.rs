@@ -25,6 +25,7 @@ use crate::error::{IndexingError, ROLLBACK, Result};
 use crate::garbage::{self, GarbageCollector};
 use crate::included::exclude_oversized_columns;
 use crate::publication::IndexWriter;
+use crate::sort_columns::SortColumnResolver;
 use crate::status::{StatusReport, get_unix_time_ms};
 use crate::tracker_store::TrackerCopies;
 use crate::verification::{handle_damage_report, load_or_restore_version, reconstruct_tracker};
@@ -424,7 +425,13 @@ impl Session {
             .chain(previous)
             .map(|definition| &definition.configured)
             .collect();
-        let mut definition = resolve_definition(configured, table, previous, Some(&established))?;
+        let resolver = SortColumnResolver {
+            table,
+            index: &self.writer.index.config,
+            previous,
+            record: self.writer.rollback_guard.find_record(table),
+        };
+        let mut definition = resolve_definition(configured, &resolver, Some(&established))?;
         let served = self.writer.served.as_deref();
         let served = served.filter(|served| served.table_uuid == table.table_uuid);
         let earlier = (previous.into_iter().chain(&self.oversized_definition))

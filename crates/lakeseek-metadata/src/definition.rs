@@ -93,6 +93,12 @@ impl IndexDefinition {
             .filter_map(|column| column.field_id)
     }
 
+    /// Returns the field id of the included column that is configured as `name`.
+    pub fn find_included_id(&self, name: &str) -> Option<i32> {
+        let mut columns = self.included_columns.iter().flatten();
+        columns.find_map(|column| column.field_id.filter(|_| column.name == name))
+    }
+
     /// Says which of the configured included columns the index does not store, and why.
     pub fn describe_omitted_columns(&self, schema: &TableSchema) -> Option<String> {
         let configured = &self.configured;
@@ -179,6 +185,16 @@ impl IndexDefinition {
             &self.sum_field_ids,
         ]
         .concat()
+    }
+
+    /// Iterates over the configured name and the field id of the key column and the order column.
+    pub fn iter_sort_columns(&self) -> impl Iterator<Item = (String, i32)> {
+        let order = self
+            .configured
+            .order_column
+            .clone()
+            .zip(self.order_field_id);
+        std::iter::once((self.configured.key_column.clone(), self.key_field_id)).chain(order)
     }
 
     /// Iterates over the configured name and the field id of each sum column in effect.

@@ -46,7 +46,9 @@ pub use paths::{
     GenerationPaths, IndexPaths, ObjectKind, build_indexes_url, find_read_usage, is_index_object,
 };
 pub use reindexing::{Audit, Gap, Reindexing, RepairPass};
-pub use served_copy::{load_local_records, maintain_local_records, read_watermark};
+pub use served_copy::{
+    load_local_records, load_peer_records, maintain_local_records, read_watermark,
+};
 pub use served_records::{Approval, ServedRecord, ServedRecords, TableRef};
 pub use shard_manifest::ShardManifest;
 pub use source_record::{SourceAddress, SourceMismatch, SourceRecord};

@@ -18,7 +18,15 @@ use crate::{
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
-/// Returns the newest copy of the records that this node has, or has received from a peer.
+/// Returns the copies of a few peers.
+pub async fn load_peer_records(head: &HeadWatcher) -> Vec<ServedRecords> {
+    let copies = head.load_served().await.into_iter();
+    Vec::from_iter(
+        copies.filter_map(|(_, bytes)| ServedRecords::decode("a peer's copy", &bytes).ok()),
+    )
+}
+
+/// Returns this node's copy of the records.
 pub async fn load_local_records(head: &HeadWatcher) -> ServedRecords {
     let copy = head.get_served().await;
     copy.and_then(|(_, bytes)| ServedRecords::decode("the local copy", &bytes).ok())

@@ -4,6 +4,7 @@
 //! keeps a copy on disk, and merges it back if the index store is lost or restored.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use lakeseek_storage::Storage;
 use lakeseek_types::Version;
@@ -40,6 +41,9 @@ pub struct ServedRecord {
     /// its descendants, so they too may follow the served snapshot.
     #[serde(default)]
     pub append_base: Option<Approval>,
+    /// The field ids of the key and order columns, by their configured names.
+    #[serde(default)]
+    pub field_ids: BTreeMap<String, i32>,
 }
 
 /// A state of the table that may follow the served snapshot, as may its descendants. The leader has
@@ -55,7 +59,10 @@ impl From<&VersionManifest> for ServedRecord {
             table_uuid: manifest.table_uuid.clone(),
             reference: manifest.definition.configured.reference.clone(),
         };
-        Self::new(table, manifest.version, manifest.snapshot)
+        Self {
+            field_ids: manifest.definition.iter_sort_columns().collect(),
+            ..Self::new(table, manifest.version, manifest.snapshot)
+        }
     }
 }
 
@@ -69,6 +76,7 @@ impl ServedRecord {
             hold_message: None,
             is_incomplete: false,
             append_base: None,
+            field_ids: BTreeMap::new(),
         }
     }
 
@@ -134,6 +142,9 @@ impl ServedRecords {
                 if (known.version, !known.is_incomplete)
                     >= (record.version, !record.is_incomplete) =>
             {
+                if known.version == record.version {
+                    known.field_ids.extend(record.field_ids);
+                }
                 return;
             }
             Some(known) => {
@@ -164,6 +175,7 @@ impl ServedRecords {
         for record in &other.records {
             let mut copy = ServedRecord::new(record.table.clone(), record.version, record.snapshot);
             (copy.is_incomplete, copy.append_base) = (record.is_incomplete, record.append_base);
+            copy.field_ids.clone_from(&record.field_ids);
             copy.approval = record
                 .approval
                 .filter(|approval| approval.snapshot.is_none());

@@ -6,12 +6,14 @@
 
 use std::collections::BTreeSet;
 use std::mem::discriminant;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
 use lakeseek_runtime::RetryPolicy;
+use lakeseek_storage::Storage;
 use lakeseek_types::{StoredFormat, Version};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -20,7 +22,7 @@ use super::protocol::Head;
 use super::start_check::{CheckedView, Evidence, Proof, is_regression};
 use super::watcher::{HeadTracker, HeadWatcher};
 use crate::rpc::{LAST_SEEN_METHOD, RpcError};
-use crate::store::Record;
+use crate::store::{IndexStore, Record};
 use crate::{BootTime, ClusterError, Store};
 
 const PEER_COUNT: usize = 4;
@@ -109,11 +111,11 @@ impl HeadWatcher {
         }
     }
 
-    /// Keeps `record` on this node's disk and for its peers, unless this or a higher version has one.
+    /// Keeps `record` on this node's disk and for its peers, unless a higher version has one.
     pub fn record_served(&self, version: Version, record: Bytes) {
-        self.0.record_last_seen(LastSeen {
-            heads: Vec::new(),
-            served: Some((version, record)),
+        self.0.last_seen.send_modify(|last_seen| {
+            last_seen.served.take_if(|(known, _)| *known <= version);
+            last_seen.served.get_or_insert((version, record));
         });
     }
 
@@ -123,12 +125,38 @@ impl HeadWatcher {
         self.0.last_seen.borrow().served.clone()
     }
 
-    /// Like [`Self::get_served`], after asking a few peers for theirs.
-    pub async fn load_served(&self) -> Option<(Version, Bytes)> {
-        self.0
-            .ask_peers(&self.0.select_peers(0), CALL_TIMEOUT)
-            .await;
-        self.get_served().await
+    /// Asks a few peers for the results of their [`Self::get_served`].
+    pub async fn load_served(&self) -> Vec<(Version, Bytes)> {
+        let peers = self.0.select_peers(0);
+        let replies = self.0.ask_peers(&peers, CALL_TIMEOUT).await.into_iter();
+        replies.filter_map(|reply| reply.last_seen.served).collect()
+    }
+
+    /// Reads the records of [`Self::record_served`] that `data_directory` has for indexes of this
+    /// name, whatever their index store.
+    pub async fn read_served_of_all_stores(
+        &self,
+        storage: &Storage,
+        data_directory: &Path,
+    ) -> Result<Vec<Bytes>, ClusterError> {
+        let root_url = format!("{}/heads", data_directory.display());
+        let objects = (storage.list(&root_url).await)
+            .map_err(|error| ClusterError::from_store(&root_url, error.to_string()))?;
+        let (path_start, mut records) = (root_url.len() + 1, Vec::new());
+        let disk: Arc<dyn Store> = Arc::new(IndexStore {
+            storage: storage.clone(),
+            root_url,
+        });
+        for object in objects {
+            if object.url.ends_with(&self.0.path) {
+                let copy = disk
+                    .read_record::<LastSeen>(&object.url[path_start..])
+                    .await?;
+                let served = copy.into_parts().0.and_then(|last_seen| last_seen.served);
+                records.extend(served.map(|(_, record)| record));
+            }
+        }
+        Ok(records)
     }
 
     pub(crate) async fn report_last_seen(&self) -> LastSeenReply {
@@ -164,7 +192,16 @@ impl HeadTracker {
         last_seen
     }
 
-    pub fn record_last_seen(&self, other: LastSeen) {
+    /// Takes a peer's heads. Its served record must not replace this node's, because a record with
+    /// a higher version can have been written without knowledge of a lower one.
+    pub fn record_last_seen(&self, LastSeen { heads, .. }: LastSeen) {
+        self.merge_last_seen(LastSeen {
+            heads,
+            served: None,
+        });
+    }
+
+    fn merge_last_seen(&self, other: LastSeen) {
         // Only a new served record needs a write of its own; heads follow the listed versions.
         self.last_seen.send_if_modified(|last_seen| {
             let previous = last_seen.served.clone();
@@ -173,8 +210,8 @@ impl HeadTracker {
         });
     }
 
-    /// Merges what `peers` last saw. Returns the head that each one that replied confirms.
-    async fn ask_peers(&self, peers: &BTreeSet<String>, timeout: Duration) -> Vec<Option<Head>> {
+    /// Merges what `peers` last saw. Returns their replies.
+    async fn ask_peers(&self, peers: &BTreeSet<String>, timeout: Duration) -> Vec<LastSeenReply> {
         let (rpc, index) = (&self.context.rpc, &self.index);
         let calls = peers
             .iter()
@@ -183,16 +220,11 @@ impl HeadTracker {
         let incompatible = (peers.iter().zip(&results))
             .find(|(_, result)| result.as_ref().is_err_and(RpcError::is_unknown_method));
         *self.incompatible_peer.lock() = incompatible.map(|(address, _)| address.clone());
-        let mut confirmed_heads = Vec::new();
-        for LastSeenReply {
-            last_seen,
-            confirmed,
-        } in results.into_iter().flatten()
-        {
-            self.record_last_seen(last_seen);
-            confirmed_heads.push(confirmed);
+        let replies: Vec<LastSeenReply> = results.into_iter().flatten().collect();
+        for reply in &replies {
+            self.record_last_seen(reply.last_seen.clone());
         }
-        confirmed_heads
+        replies
     }
 
     pub fn offer_proof(&self, proof: Proof) {
@@ -258,7 +290,7 @@ impl HeadTracker {
         {
             return;
         }
-        let confirmed_heads = replies.into_iter().flatten();
+        let confirmed_heads = replies.into_iter().filter_map(|reply| reply.confirmed);
         let proofs: Vec<_> = confirmed_heads
             .map(|head| Proof {
                 evidence: Evidence::Confirmed(head),
@@ -304,7 +336,7 @@ impl HeadTracker {
                 .await
                 .map(|copy| copy.into_parts())
             {
-                Ok((Some(last_seen), _)) => self.record_last_seen(last_seen),
+                Ok((Some(last_seen), _)) => self.merge_last_seen(last_seen),
                 Ok(_) => {}
                 Err(error) => tracing::warn!(%error, "cannot read the last-seen record"),
             }
@@ -334,7 +366,7 @@ impl HeadTracker {
         let (stored, etag) = disk.read_record(&self.path).await?.into_parts();
         // The read at the start may have failed, and what it missed must not be overwritten.
         if let Some(stored) = stored {
-            self.record_last_seen(stored);
+            self.merge_last_seen(stored);
         }
         let last_seen = self.get_last_seen();
         let written = disk.write_record(&self.path, &last_seen, etag).await?;

@@ -358,7 +358,7 @@ fn served_record_survives_a_full_disk_and_reaches_a_peer() {
         simulation.restart_node(SERVING_NODE);
         sleep(Duration::from_secs(3)).await;
         let served = open_head(simulation, leader).load_served().await;
-        assert_eq!(served, Some((7, "newer".into())));
+        assert_eq!(served, [(7, "newer".into())]);
     });
 }
 

@@ -6,10 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{anyhow, bail};
-use lakeseek_cluster::read_head;
-use lakeseek_metadata::{
-    ConfiguredDefinition, IndexDefinition, IndexPaths, SourceRecord, VersionManifest, read_object,
-};
+use lakeseek_metadata::{ConfiguredDefinition, IndexDefinition, SourceRecord, VersionManifest};
 use lakeseek_storage::{Location, RejectionKind, Storage, StorageError};
 use lakeseek_table::catalog::{CatalogConfig, CatalogError};
 use lakeseek_table::{
@@ -23,6 +20,7 @@ use crate::definition::{
 };
 use crate::error::IndexingError;
 use crate::included::{check_budget, exclude_oversized_columns};
+use crate::sort_columns::StoredColumns;
 
 /// The budget of included columns is estimated from a sample of this many files.
 const MAX_LISTED_FILE_COUNT: usize = 10_000;
@@ -53,22 +51,23 @@ impl TableCheck {
         self.check_locations(&table)
             .map_err(CheckError::Overlapping)?;
         let configured = &self.definition;
-        let latest = self.read_latest_manifest().await;
         let (index_store, name) = (&self.index_store, &self.index.name);
+        let stored = StoredColumns::read(storage, index_store, name).await;
+        let latest = &stored.latest;
         if let Ok(Some(record)) =
             SourceRecord::read(storage, index_store, name, latest.as_ref()).await
         {
             (record.check_configuration(configured, &table.table_uuid))
                 .map_err(|error| CheckError::OtherSource(error.into()))?;
         }
-        let previous = latest
-            .iter()
-            .find(|manifest| manifest.table_uuid == table.table_uuid)
-            .map(|manifest| &manifest.definition);
+        let resolver = stored.build_resolver(&self.index, &table);
         let established = (!self.is_strict).then_some(&[][..]);
-        let definition = resolve_definition(configured, &table, previous, established)
-            .map_err(|error| CheckError::Misconfigured(error.into()))?;
-        if let Some(manifest) = &latest {
+        let definition = match resolve_definition(configured, &resolver, established) {
+            // The leader decides, because a node's disk may have the field id.
+            Err(IndexingError::AmbiguousColumn(_)) if !self.is_strict => None,
+            result => Some(result.map_err(|error| CheckError::Misconfigured(error.into()))?),
+        };
+        if let Some(manifest) = latest {
             manifest
                 .definition
                 .check_settings(configured, &table.schema)
@@ -77,7 +76,7 @@ impl TableCheck {
         check_file_access(storage, &table)
             .await
             .map_err(classify_error)?;
-        if self.is_strict {
+        if let Some(definition) = definition.filter(|_| self.is_strict) {
             self.check_included_budget(&table, &definition, latest.as_ref())
                 .await?;
         }
@@ -129,19 +128,6 @@ impl TableCheck {
             &tasks,
         );
         check.await.map_err(convert_error)
-    }
-
-    async fn read_latest_manifest(&self) -> Option<VersionManifest> {
-        let head = read_head(&self.storage, &self.index_store, &self.index.name)
-            .await
-            .ok()??;
-        let paths = IndexPaths::new(&self.index_store, &self.index.name, head.incarnation);
-        read_object(
-            &self.storage,
-            &paths.manifest_url(head.pending.or(head.active)?),
-        )
-        .await
-        .ok()
     }
 
     /// The table, the index store and the data directory each have a cleanup that deletes unknown files.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use lakeseek_cluster::HeadWatcher;
 use lakeseek_metadata::{
     Approval, IndexPaths, ServedRecord, ServedRecords, SnapshotRef, TableRef, VersionManifest,
-    load_local_records,
+    load_local_records, load_peer_records,
 };
 use lakeseek_storage::Storage;
 use lakeseek_table::{Descent, TableState};
@@ -105,7 +105,7 @@ impl RollbackGuard {
             .as_ref()
             .is_none_or(|(last, _)| *last != table_ref);
         if is_other_table {
-            self.head.load_served().await;
+            self.merge_peer_records().await;
         }
         if is_held || is_other_table {
             let served_version = self.served_version;
@@ -216,7 +216,7 @@ impl RollbackGuard {
         record.approval = approval.or(record.approval);
         if manifest.parent.is_none() {
             // A node with a newer record may have started during the build.
-            self.head.load_served().await;
+            self.merge_peer_records().await;
         }
         if let Some(table) = &self.polled_table {
             let previous = self.records.find(&record.table);
@@ -241,6 +241,16 @@ impl RollbackGuard {
         self.checked = Some((record.table, Some(record.version)));
         (self.approval, self.saved_at) = (record.approval, Instant::now());
         Ok(())
+    }
+
+    pub fn find_record(&self, table: &TableState) -> Option<&ServedRecord> {
+        self.records.find(&self.check.build_table_ref(table))
+    }
+
+    async fn merge_peer_records(&mut self) {
+        for copy in load_peer_records(&self.head).await {
+            self.records.merge_copy(&copy);
+        }
     }
 
     /// Merges all known copies into the stored records, and applies `change` to them.

@@ -72,6 +72,8 @@ pub struct Optimizer {
     table: TableWriter,
     reader: TableReader,
     options: OptimizeOptions,
+    /// The columns that `options` named at the start. They can be renamed between passes.
+    columns: SortColumns,
     /// `options` has a lower budget once the process has come near this limit.
     memory_limit_bytes: u64,
     inspector: Inspector,
@@ -110,8 +112,9 @@ struct Pass {
 }
 
 impl Optimizer {
-    pub fn new(table: TableWriter, options: OptimizeOptions) -> Self {
-        Self {
+    pub fn new(table: TableWriter, options: OptimizeOptions) -> Result<Self> {
+        Ok(Self {
+            columns: SortColumns::find(&table.parse_state()?.schema, &options.clustering.writer)?,
             reader: TableReader::new(table.storage().with_verified_reads()),
             table: table.with_cache_bytes(options.clustering.memory_bytes / 16),
             memory_limit_bytes: options.clustering.memory_bytes.max(MIN_MEMORY_LIMIT_BYTES),
@@ -122,7 +125,7 @@ impl Optimizer {
             large_partitions: HashSet::new(),
             inspector: Inspector::default(),
             progress: Arc::default(),
-        }
+        })
     }
 
     /// The counters start from zero in each pass.
@@ -304,7 +307,7 @@ impl Optimizer {
     ) -> Result<Pass> {
         let change = self.plan_settings_change().await?;
         let state = self.table.parse_state()?;
-        let columns = SortColumns::find(&state.schema, &self.options.clustering.writer)?;
+        let columns = self.columns;
         let current = self.table.metadata();
         let target = change.as_ref().map_or(current, |change| &change.metadata);
         let mut clustering = self.options.clustering.apply_table_settings(target)?;

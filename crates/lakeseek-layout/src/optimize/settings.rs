@@ -6,10 +6,10 @@ use lakeseek_runtime::RetryPolicy;
 use lakeseek_table::{BoundColumns, LiveFile, TableReader, TableState};
 
 use super::review::{NewestEqualityDelete, Repartitioning};
-use super::{ChangeReview, Optimizer, SortColumns, choose_bucket_count, configure, repartition};
+use super::{ChangeReview, Optimizer, choose_bucket_count, configure, repartition};
 use crate::commit::CommitError;
 use crate::configuration::ShortPartitions;
-use crate::error::Result;
+use crate::error::{LayoutError, Result};
 
 #[derive(Default)]
 pub(super) struct TableSurvey {
@@ -68,12 +68,18 @@ impl Optimizer {
     /// Refreshes the table. Returns `None` if its settings are to stay.
     pub(super) async fn plan_settings_change(&mut self) -> Result<Option<SettingsChange>> {
         self.table.refresh().await?;
+        let (state, columns) = (self.table.parse_state()?, self.columns);
+        let writer = &mut self.options.clustering.writer;
+        let find_name = |id| Some(state.schema.find_by_id(id)?.name.clone());
+        writer.key_column = find_name(columns.key_field_id)
+            .ok_or_else(|| LayoutError::from_missing_column(&writer.key_column))?;
+        if let Some((name, id)) = writer.order_column.as_mut().zip(columns.order_field_id) {
+            *name = find_name(id).ok_or_else(|| LayoutError::from_missing_column(name))?;
+        }
         let spec_change = self.plan_spec_change().await?;
         let Some(configuration) = &self.options.configuration else {
             return Ok(spec_change);
         };
-        let state = self.table.parse_state()?;
-        let columns = SortColumns::find(&state.schema, &self.options.clustering.writer)?;
         let metadata = spec_change
             .as_ref()
             .map_or(self.table.metadata(), |change| &change.metadata);
@@ -95,7 +101,7 @@ impl Optimizer {
         }
         let state = self.table.parse_state()?;
         let writer_options = &self.options.clustering.writer;
-        let key_field_id = SortColumns::find(&state.schema, writer_options)?.key_field_id;
+        let key_field_id = self.columns.key_field_id;
         let survey = match &self.survey {
             Some(survey) => survey,
             None => self

@@ -3,8 +3,8 @@
 use anstream::println;
 use anyhow::ensure;
 use bytesize::ByteSize;
-use lakeseek_indexer::IndexConfig;
 use lakeseek_indexer::checks::check_index_store;
+use lakeseek_indexer::{IndexConfig, resolve_column_names};
 use lakeseek_server::Config;
 use lakeseek_server::checks::{build_table_check, check_access_control};
 use lakeseek_storage::Storage;
@@ -44,9 +44,12 @@ pub(super) async fn run_checks(config: &Config) -> anyhow::Result<()> {
     for index in &config.indexes {
         let mut check = build_table_check(config, index, &storage, None);
         check.is_strict = true;
-        let result = check.run().await;
-        let result = result.map(|table| describe_table(index, &table));
-        print_result(&format!("index {}", index.name), result.map_err(Into::into));
+        let describe_index = async {
+            let table = check.run().await?;
+            let index = resolve_column_names(&storage, &config.index_store, index, &table).await?;
+            Ok(describe_table(&index, &table))
+        };
+        print_result(&format!("index {}", index.name), describe_index.await);
     }
     ensure!(failure_count == 0, "{failure_count} of the checks failed");
     Ok(())

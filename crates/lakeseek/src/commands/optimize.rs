@@ -101,6 +101,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         target.options.layout = Some(Layout::Serving);
     }
     let table = target.open().await?;
+    target.resolve_columns(&table).await?;
     let commit_review = review_commits(&target.catalog_config, table.metadata());
     if !arguments.dry_run {
         commit_review.check_risks(arguments.confirmation.force)?;
@@ -127,7 +128,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         shard: arguments.shard,
         ..defaults
     };
-    let mut optimizer = Optimizer::new(table, options);
+    let mut optimizer = Optimizer::new(table, options)?;
     let is_json = arguments.writing.json;
     if arguments.dry_run {
         let mut plan = show_progress(optimizer.progress(), optimizer.plan()).await?;

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
-use lakeseek_indexer::IndexConfig;
+use lakeseek_indexer::{IndexConfig, resolve_column_names};
 use lakeseek_layout::commit::{CommitError, TableWriter};
 use lakeseek_layout::{ClusteringOptions, Layout};
 use lakeseek_server::Config;
@@ -66,6 +66,8 @@ pub struct TargetTable {
     pub branch: Option<String>,
     pub has_covering_rows: bool,
     pub options: ClusteringOptions,
+    index: IndexConfig,
+    index_store: String,
 }
 
 impl WritingArguments {
@@ -100,7 +102,6 @@ impl WritingArguments {
             );
         };
         let storage = Storage::new(config.storage.clone())?.with_verified_reads();
-        let options = ClusteringOptions::new(&index.key_column, index.order_column.as_deref());
         let catalog_config = config.catalogs[catalog_name].clone();
         Ok(TargetTable {
             catalog: Catalog::connect(catalog_name, &catalog_config, storage).await?,
@@ -108,7 +109,12 @@ impl WritingArguments {
             name: name.clone(),
             branch: index.reference.clone(),
             has_covering_rows: index.covering_rows_percent > 0.0,
-            options: self.apply_overrides(options)?,
+            options: self.apply_overrides(ClusteringOptions::new(
+                &index.key_column,
+                index.order_column.as_deref(),
+            ))?,
+            index: index.clone(),
+            index_store: config.index_store.clone(),
         })
     }
 
@@ -169,6 +175,15 @@ pub fn find_index<'a>(
 }
 
 impl TargetTable {
+    /// Gives `options` the names that the columns of the index now have in `table`.
+    pub async fn resolve_columns(&mut self, table: &TableWriter) -> anyhow::Result<()> {
+        let (storage, state) = (self.catalog.storage(), table.parse_state()?);
+        let index = resolve_column_names(storage, &self.index_store, &self.index, &state).await?;
+        self.options.writer.key_column = index.key_column;
+        self.options.writer.order_column = index.order_column;
+        Ok(())
+    }
+
     pub async fn open(&self) -> Result<TableWriter, CommitError> {
         let table = TableWriter::open(&self.catalog, &self.name).await?;
         match &self.branch {

@@ -35,7 +35,7 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let target = arguments.writing.find_table(Some(&arguments.index)).await?;
+    let mut target = arguments.writing.find_table(Some(&arguments.index)).await?;
     let storage = target.catalog.storage();
     let mut urls = Vec::new();
     for input in &arguments.inputs {
@@ -71,6 +71,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             table
         }
     };
+    target.resolve_columns(&table).await?;
     let mut append = ClusteredAppend::new(&mut table, &target.options)?;
     let progress = Progress::start(urls.len(), "input files checked");
     for url in &urls {

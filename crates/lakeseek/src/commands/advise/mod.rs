@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use bytesize::ByteSize;
-use lakeseek_indexer::{IndexConfig, open_table_source};
+use lakeseek_indexer::{IndexConfig, open_table_source, resolve_column_names};
 use lakeseek_layout::advise::{Advice, AdviseOptions, advise_table};
 use lakeseek_layout::writer::WriterOptions;
 use lakeseek_server::config::Config;
@@ -68,10 +68,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut options = build_options(&config, index, arguments.sample_size, arguments.timed_reads);
     options.shared_row_group_bytes = row_group_size.map(|size| size.as_u64() as usize);
     options.memory_bytes = arguments.memory.as_u64();
-    if !arguments.columns.is_empty() {
-        options.columns = arguments.columns;
-    }
-    let advice = load_advice(&config, index, &options).await?;
+    options.columns = arguments.columns;
+    let advice = load_advice(&config, index, &mut options).await?;
     let output = &mut io::stdout().lock();
     if arguments.json {
         return Ok(writeln!(output, "{}", serde_json::to_string(&advice)?)?);
@@ -90,8 +88,9 @@ pub async fn summarize_lookup_cost(config: &Config, config_path: &Path) -> Strin
     const TIMEOUT: Duration = Duration::from_secs(30);
     const TIMED_READ_COUNT: u32 = 300;
     let index = &config.indexes[0];
-    let options = build_options(config, index, ByteSize::mib(128), TIMED_READ_COUNT);
-    let reason = match tokio::time::timeout(TIMEOUT, load_advice(config, index, &options)).await {
+    let mut options = build_options(config, index, ByteSize::mib(128), TIMED_READ_COUNT);
+    let reason = match tokio::time::timeout(TIMEOUT, load_advice(config, index, &mut options)).await
+    {
         Ok(Ok(advice)) => {
             return Report {
                 advice: &advice,
@@ -125,7 +124,7 @@ fn build_options(
             .to_owned(),
         writer: WriterOptions::new(&index.key_column, index.order_column.as_deref()),
         shared_row_group_bytes: None,
-        columns: index.included_columns.clone(),
+        columns: Vec::new(),
         reader: ReaderConfig {
             latency_target: config.latency_target,
             ..ReaderConfig::default()
@@ -136,10 +135,11 @@ fn build_options(
     }
 }
 
+/// Also gives `options` the current names of the columns of `index`.
 async fn load_advice(
     config: &Config,
     index: &IndexConfig,
-    options: &AdviseOptions,
+    options: &mut AdviseOptions,
 ) -> anyhow::Result<Advice> {
     let usage = ReadUsage::new(&index.name, ReadPurpose::Indexing);
     let storage = Storage::new(config.storage.clone())?.with_usage(usage.clone());
@@ -149,7 +149,14 @@ async fn load_advice(
         byte_count => format!("sampling the table: read {}", format_size(byte_count)),
     });
     let source = open_table_source(&config.catalogs, index, storage.clone()).await?;
-    Ok(advise_table(&storage, &*source.load().await?, options).await?)
+    let table = source.load().await?;
+    let index = resolve_column_names(&storage, &config.index_store, index, &table).await?;
+    (options.writer.key_column, options.writer.order_column) =
+        (index.key_column, index.order_column);
+    if options.columns.is_empty() {
+        options.columns = index.included_columns;
+    }
+    Ok(advise_table(&storage, &table, options).await?)
 }
 
 /// Returns the name under which other engines open the catalog. A SQL catalog stores its name with

@@ -202,7 +202,9 @@ impl Verifier<'_> {
             error: result.as_ref().err().cloned(),
         });
         let salted_key = format!("{}:{key_text}", request.request_id);
-        let configured = &evidence.version.definition.configured;
+        let definition = &evidence.version.definition;
+        let configured = &definition.configured;
+        let key_field = evidence.version.schema.find_by_id(definition.key_field_id);
         let table_copies = evidence
             .table
             .as_ref()
@@ -213,7 +215,9 @@ impl Verifier<'_> {
             key_sha256: hex::encode(digest(&SHA256, salted_key.as_bytes())),
             index: self.index.name.clone(),
             table: configured.table.clone(),
-            key_column: configured.key_column.clone(),
+            key_column: key_field
+                .map_or(&configured.key_column, |field| &field.name)
+                .clone(),
             checked_at: humantime::format_rfc3339_seconds(evidence.checked_at).to_string(),
             snapshot_id: format_snapshot_id(&evidence.version),
             version: evidence.version.version,

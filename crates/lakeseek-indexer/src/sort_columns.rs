@@ -1,0 +1,178 @@
+//! Decides which columns `key_column` and `order_column` mean, for nodes and commands alike.
+//!
+//! A configuration may keep a column's old name, and another column may take that name later. So a
+//! name that several columns have had is resolved only by a known field id.
+
+use std::time::Duration;
+
+use lakeseek_cluster::read_head;
+use lakeseek_metadata::{
+    IndexDefinition, IndexPaths, ServedRecord, ServedRecords, TableRef, VersionManifest,
+    read_object,
+};
+use lakeseek_storage::Storage;
+use lakeseek_table::{Field, TableState};
+use tokio::time::timeout;
+
+use crate::IndexConfig;
+use crate::error::{IndexingError, Result};
+
+/// Commands that write to the table also run where the index store cannot be reached.
+const INDEX_STORE_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(crate) struct SortColumnResolver<'a> {
+    pub table: &'a TableState,
+    pub index: &'a IndexConfig,
+    /// An earlier definition of the index on `table`.
+    pub previous: Option<&'a IndexDefinition>,
+    /// Outlives the manifests, which have `previous`.
+    pub record: Option<&'a ServedRecord>,
+}
+
+impl SortColumnResolver<'_> {
+    pub fn find_key_id(&self, name: &str) -> Result<Option<i32>> {
+        let built = self
+            .previous
+            .and_then(|built| built.iter_sort_columns().next());
+        self.find_field_id("key_column", name, built)
+    }
+
+    pub fn find_order_id(&self, name: &str) -> Result<Option<i32>> {
+        let built = self
+            .previous
+            .and_then(|built| built.iter_sort_columns().nth(1));
+        self.find_field_id("order_column", name, built)
+    }
+
+    /// `built` is the name and id that `setting` had in `previous`. Returns `None` if no column of
+    /// the table has had `name`.
+    fn find_field_id(
+        &self,
+        setting: &str,
+        name: &str,
+        built: Option<(String, i32)>,
+    ) -> Result<Option<i32>> {
+        let schema = &self.table.schema;
+        let indexed = built
+            .and_then(|(built_name, id)| {
+                (schema.find_by_id(id)).filter(|field| built_name == name || field.name == name)
+            })
+            .or_else(|| schema.find_by_id(*self.record?.field_ids.get(name)?));
+        let candidates = match indexed {
+            Some(field) => vec![field],
+            None => list_columns_named(self.table, name),
+        };
+        let describe_field = |field: &&Field| format!("field {}, now {:?}", field.id, field.name);
+        let fields = Vec::from_iter(candidates.iter().map(describe_field)).join(", or ");
+        match (self.index.field_ids.get(name), &candidates[..]) {
+            (_, []) => Ok(None),
+            (None, [field]) => Ok(Some(field.id)),
+            (Some(id), _) if candidates.iter().any(|field| field.id == *id) => Ok(Some(*id)),
+            (Some(id), _) => Err(IndexingError::InvalidDefinition(format!(
+                "field_ids gives {name:?} the id {id}, but {setting} of this index is {fields}; \
+                 to index another column, add an index with a new name"
+            ))),
+            (None, _) => Err(IndexingError::AmbiguousColumn(format!(
+                "{setting} {name:?} is ambiguous, because several columns have had that name: it \
+                 can mean {fields}; add field_ids = {{ {name:?} = ID }} to index {}",
+                self.index.name
+            ))),
+        }
+    }
+}
+
+/// Lists the columns of `table` that have `name`, or had it in an earlier schema, oldest use first.
+pub(crate) fn list_columns_named<'a>(table: &'a TableState, name: &str) -> Vec<&'a Field> {
+    let ids = table.field_ids_by_name.get(name).into_iter();
+    ids.filter_map(|id| table.schema.find_by_id(*id)).collect()
+}
+
+pub(crate) fn is_dropped_column(table: &TableState, name: &str) -> bool {
+    table.field_ids_by_name.contains_key(name) && list_columns_named(table, name).is_empty()
+}
+
+/// What the index store says about the columns of an index. Unreadable objects count as absent.
+#[derive(Default)]
+pub(crate) struct StoredColumns {
+    pub latest: Option<VersionManifest>,
+    records: ServedRecords,
+}
+
+impl StoredColumns {
+    pub async fn read(storage: &Storage, index_store: &str, name: &str) -> Self {
+        let read_manifest = async {
+            let head = read_head(storage, index_store, name).await.ok()??;
+            let paths = IndexPaths::new(index_store, name, head.incarnation);
+            let url = paths.manifest_url(head.pending.or(head.active)?);
+            read_object(storage, &url).await.ok()
+        };
+        let records_url = IndexPaths::new(index_store, name, 0).served_records_url();
+        let (latest, records) = tokio::join!(read_manifest, read_object(storage, &records_url));
+        Self {
+            latest,
+            records: records.unwrap_or_default(),
+        }
+    }
+
+    pub fn build_resolver<'a>(
+        &'a self,
+        index: &'a IndexConfig,
+        table: &'a TableState,
+    ) -> SortColumnResolver<'a> {
+        let latest = (self.latest.as_ref()).filter(|latest| latest.table_uuid == table.table_uuid);
+        SortColumnResolver {
+            table,
+            index,
+            previous: latest.map(|latest| &latest.definition),
+            record: self.records.find(&TableRef {
+                table_uuid: table.table_uuid.clone(),
+                reference: table.reference.clone(),
+            }),
+        }
+    }
+}
+
+/// Returns `index` with the names that its key, order and included columns now have in `table`,
+/// and without a dropped order column. A name that the table has never had is left as it is.
+pub async fn resolve_column_names(
+    storage: &Storage,
+    index_store: &str,
+    index: &IndexConfig,
+    table: &TableState,
+) -> Result<IndexConfig> {
+    let read = StoredColumns::read(storage, index_store, &index.name);
+    let stored = timeout(INDEX_STORE_TIMEOUT, read).await.unwrap_or_default();
+    let resolver = stored.build_resolver(index, table);
+    let find_name = |id: Option<i32>| Some(table.schema.find_by_id(id?)?.name.clone());
+    let keep_unknown = |name: &String| (!is_dropped_column(table, name)).then(|| name.clone());
+    let mut resolved = index.clone();
+    if let Some(name) = find_name(resolver.find_key_id(&index.key_column)?) {
+        resolved.key_column = name;
+    }
+    if let Some(name) = &index.order_column {
+        resolved.order_column =
+            find_name(resolver.find_order_id(name)?).or_else(|| keep_unknown(name));
+    }
+    resolved.included_columns = Vec::from_iter(index.included_columns.iter().filter_map(|name| {
+        let known_id = resolver
+            .previous
+            .and_then(|built| built.find_included_id(name));
+        let field = find_value_column(table, name, known_id);
+        field
+            .map(|field| field.name.clone())
+            .or_else(|| keep_unknown(name))
+    }));
+    Ok(resolved)
+}
+
+/// Finds the field `known_id`, or else the column that had `name` last. That suffices for sum and
+/// included columns, because answers give each value the current name of its column.
+pub(crate) fn find_value_column<'a>(
+    table: &'a TableState,
+    name: &str,
+    known_id: Option<i32>,
+) -> Option<&'a Field> {
+    (known_id.and_then(|id| table.schema.find_by_id(id)))
+        .or_else(|| table.schema.find_by_name(name))
+        .or_else(|| list_columns_named(table, name).pop())
+}

@@ -1,0 +1,70 @@
+"""Nodes and commands agree on the key column after it is renamed and its name is reused."""
+
+import json
+import shutil
+import signal
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+from harness.lake import generate_history
+from harness.processes import run_command, wait_until
+from pyiceberg.types import LongType
+
+OTHER_ID = 900
+
+
+def create_table(lake):
+    table = lake.create_table()
+    table.append(generate_history(1))
+    return table
+
+
+def reuse_key_name(table):
+    table.update_schema().rename_column("listener_id", "legacy_id").commit()
+    table.update_schema().add_column("listener_id", LongType()).commit()
+    rows = generate_history(2).rename_columns({"listener_id": "legacy_id"})
+    table.append(rows.append_column("listener_id", pa.array([OTHER_ID] * len(rows))))
+
+
+def test_commands_follow_a_renamed_key_and_a_dropped_order_column(
+    tmp_path, local_lake, start_cluster
+):
+    table = create_table(local_lake)
+    config = ["--config", start_cluster(local_lake.build_config(), node_count=0).config_path]
+    table.update_schema().rename_column("listener_id", "user").delete_column("played_at").commit()
+    rows = generate_history(2).rename_columns({"listener_id": "user"}).drop_columns("played_at")
+    pq.write_table(rows, tmp_path / "input.parquet")
+    run_command("write", "history", tmp_path / "input.parquet", *config)
+    run_command("optimize", "--rewrite-all", *config)
+    run_command("advise", "--timed-reads", 100, *config)
+    assert len(table.refresh().scan().to_arrow()) == 4_000
+    for task in table.scan().plan_files():
+        keys = pq.read_table(task.file.file_path)["user"].to_pylist()
+        assert keys == sorted(keys)
+
+
+def test_a_reused_name_keeps_its_column_in_commands_and_after_a_lost_store(
+    tmp_path, local_lake, start_cluster
+):
+    table = create_table(local_lake)
+    cluster = start_cluster(local_lake.build_config())
+    [node], config = cluster.nodes, ["--config", cluster.config_path]
+    reuse_key_name(table)
+    cluster.wait_for_snapshot(table)
+    assert "key legacy_id" in run_command("check", *config).stdout
+    report = run_command("verify", "--key", OTHER_ID, "--json", *config, check=False).stdout
+    assert json.loads(report)["key_column"] == "legacy_id"
+    run_command("optimize", "--repartition", "--buckets", 2, "--yes", *config)
+    assert [field.source_id for field in table.refresh().spec().fields] == [1]
+
+    cluster.wait_for_snapshot(table)
+    expected = node.get_rows(3)["rows"]
+    [record_path] = cluster.directory.glob("node-0/heads/*/indexes/history/head")
+    wait_until(lambda: b"listener_id" in record_path.read_bytes(), "the field ids on the disk")
+    node.stop(signal.SIGTERM)
+    cluster.expect_error("the head was lost")
+    shutil.rmtree(tmp_path / "index")
+    node.start()
+    cluster.wait_until_ready()
+    assert expected
+    assert node.get_rows(3)["rows"] == expected
