@@ -20,8 +20,8 @@ from harness.advisor import (
     create_monthly_table,
     get_advice,
     get_report,
+    rewrite_with_pyiceberg,
     run_printed_command,
-    run_pyiceberg_recipe,
 )
 from harness.cluster import Cluster, StartCluster
 from harness.emulator import Emulator
@@ -47,7 +47,7 @@ def start_timed_cluster(lake: Lake, emulator: Emulator, start_cluster: StartClus
 
 
 @pytest.mark.parametrize(("listener_count", "is_one_row_group"), [(1_000, True), (30_000, False)])
-def test_pyiceberg_recipe_gives_the_predicted_reads(
+def test_an_ordinary_writer_gives_the_predicted_reads(
     lake: Lake,
     emulator: Emulator,
     start_cluster: StartCluster,
@@ -65,7 +65,7 @@ def test_pyiceberg_recipe_gives_the_predicted_reads(
     assert partial_advice["table"]["sampled_history_share"] < 0.5
     assert_predictions(cluster, table, advice["current"], partial_advice["current"])
 
-    run_pyiceberg_recipe(lake, advice)
+    rewrite_with_pyiceberg(lake, advice)
     assert table.refresh().scan().to_arrow().sort_by("played_at") == expected_rows
     new_advice = get_advice(cluster.config_path)
     assert_predictions(
@@ -92,7 +92,7 @@ def test_recipe_bounds_the_footers_of_a_wide_table(lake: Lake, tmp_path: Path) -
     )
     table = lake.create_table(schema=rows.schema)
     table.append(rows)
-    run_pyiceberg_recipe(lake, get_advice(write_config(lake, tmp_path)))
+    rewrite_with_pyiceberg(lake, get_advice(write_config(lake, tmp_path)))
     [file] = (task.file for task in table.refresh().scan().plan_files())
     footer = pq.read_metadata(io.BytesIO(read_object(table, file.file_path)))
     footer_share = footer.serialized_size / file.file_size_in_bytes
@@ -331,7 +331,6 @@ def test_recipes_use_the_stored_catalog_name_from_the_default_config_file(
     )
     monkeypatch.chdir(tmp_path)
     recipes = json.loads(run_command("advise", "--json", "--timed-reads", 100).stdout)["recipes"]
-    assert 'load_catalog("lake")' in recipes["pyiceberg"]
     assert "ALTER TABLE `lake`.`ravel`.`history`" in recipes["spark_sql"]
 
 
@@ -341,9 +340,26 @@ def test_recipes_quote_column_names(lake: Lake, tmp_path: Path) -> None:
     config_path = write_config(lake, tmp_path, **lake.build_config(key_column="Listener Id"))
     advice = get_advice(config_path)
     assert "ORDERED BY `Listener Id`, `played_at`;" in advice["recipes"]["spark_sql"]
-    run_pyiceberg_recipe(lake, advice)
-    keys = lake.catalog.load_table("ravel.history").scan().to_arrow()["Listener Id"].to_pylist()
-    assert keys == sorted(rows["Listener Id"].to_pylist())
+
+
+def test_no_script_overwrites_the_table_with_the_rows_that_pyiceberg_reads(
+    lake: Lake, tmp_path: Path
+) -> None:
+    """PyIceberg reads null lists of structs as empty, and misses some of DuckDB's deletes."""
+    lake.create_table().append(generate_history(1))
+    config_path = write_config(lake, tmp_path)
+    for output in (get_report(config_path), json.dumps(get_advice(config_path))):
+        assert "rewrite_data_files" in output and "overwrite" not in output
+
+
+def test_no_script_rewrites_main_for_an_index_of_a_branch(lake: Lake, tmp_path: Path) -> None:
+    table = lake.create_table()
+    table.append(generate_history(1))
+    table.manage_snapshots().create_branch(table.snapshots()[0].snapshot_id, "audit").commit()
+    config_path = write_config(lake, tmp_path, **lake.build_config(ref="audit"))
+    for output in (get_report(config_path), json.dumps(get_advice(config_path))):
+        assert "CALL " not in output and "ALTER TABLE" not in output
+        assert "the index follows audit" in output
 
 
 @pytest.mark.parametrize(

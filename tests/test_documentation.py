@@ -17,6 +17,7 @@ import tomllib
 import pytest
 from harness.clients import TYPESCRIPT_DIRECTORY
 from harness.processes import BINARY, REPOSITORY, ServerProcess, run_command, run_tool, wait_until
+from pyiceberg.catalog.sql import SqlCatalog
 
 DEFAULT_URL = "http://127.0.0.1:7480"
 TUTORIAL = REPOSITORY / "docs/tutorial.md"
@@ -130,7 +131,10 @@ def wait_for_printed_output(command, printed_output, directory):
     wait_until(has_expected_output, f"the tutorial's output of {command}")
 
 
-def test_tutorial(tmp_path, monkeypatch):
+@pytest.mark.parametrize("directory_name", ["projects", "My Projects é #1 50%20"])
+def test_tutorial(tmp_path, monkeypatch, directory_name):
+    tmp_path /= directory_name
+    tmp_path.mkdir()
     monkeypatch.chdir(tmp_path)
     config = tmp_path / "lakeseek.toml"
     pattern = re.compile(r"^```(python|toml|console)\n(.*?)^```", re.DOTALL | re.MULTILINE)
@@ -148,6 +152,29 @@ def test_tutorial(tmp_path, monkeypatch):
                 for command, output in re.findall(r"^\$ (.*)\n((?:(?!\$ ).*\n)*)", block, re.M):
                     wait_for_printed_output(command, output, tmp_path)
     assert ": erased" in output
+    assert list(tmp_path.parent.iterdir()) == [tmp_path]
+
+
+def test_tutorial_cleanup_keeps_the_live_files_of_all_tables(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    creation, deletion, cleanup = re.findall(r"```python\n(.*?)```", TUTORIAL.read_text(), re.S)
+    run_tool(tmp_path, sys.executable, "-c", creation)
+    [init_command] = re.findall(r"^\$ lakeseek (init .*)", TUTORIAL.read_text(), re.MULTILINE)
+    run_command(*init_command.split())
+    catalog = SqlCatalog("lake", uri="sqlite:///catalog.db")
+    table = catalog.load_table("shop.orders")
+    catalog.create_namespace("shop.archive")
+    copy = catalog.register_table("shop.archive.orders", table.metadata_location)
+    other_table = catalog.create_table("shop.refunds", table.schema())
+    other_table.append(table.scan(limit=5).to_arrow())
+    run_command("optimize", "--repartition", "--yes")
+    [erased_file] = table.refresh().scan("customer_id = 42").plan_files()
+
+    run_tool(tmp_path, sys.executable, "-c", deletion)
+    run_tool(tmp_path, sys.executable, "-c", cleanup)
+    row_counts = [len(item.refresh().scan().to_arrow()) for item in (table, copy, other_table)]
+    assert row_counts == [9_900, 10_000, 5]
+    assert not table.io.new_input(erased_file.file.file_path).exists()
 
 
 def list_anchors(path):

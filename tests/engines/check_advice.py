@@ -3,7 +3,6 @@
 import io
 import math
 
-import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from engines.clients import Spark, Trino
@@ -11,10 +10,8 @@ from harness.advisor import (
     assert_predictions,
     create_monthly_table,
     get_advice,
-    run_pyiceberg_recipe,
 )
 from harness.cluster import StartCluster
-from harness.lake import generate_history
 from harness.optimizer import OptimizedLake
 
 MONTH_QUERY = """SELECT listener_id, ms_played FROM lake.ravel.history
@@ -106,19 +103,6 @@ def test_spark_writes_three_pages_per_column(shared_lake: OptimizedLake, spark: 
     assert sum(chunk.total_compressed_size for chunk in chunks) == pytest.approx(112 << 10, rel=0.2)
     track_bytes = content[chunks[2].data_page_offset :][: chunks[2].total_compressed_size]
     assert track_bytes.count(ZSTD_MAGIC) == 3 and not chunks[2].has_dictionary_page
-
-
-def test_spark_scans_the_files_of_the_pyiceberg_recipe_in_few_tasks(
-    shared_lake: OptimizedLake, spark: Spark
-) -> None:
-    lake, rows = shared_lake, generate_history(1, 400_000)
-    rows = rows.append_column("is_skipped", pa.array([True, False] * 200_000))
-    lake.create_table(schema=rows.schema).append(rows)
-    run_pyiceberg_recipe(lake, get_advice(lake.config_path))
-    assert sum(len(file.split_offsets or []) for file in lake.list_live_files()) > 20
-    query = "SELECT listener_id FROM lake.ravel.history WHERE is_skipped"
-    assert len(spark.run_sql(query)) == 200_000
-    assert spark.count_scan_tasks(query) == 1
 
 
 def test_the_pyspark_script_merges_by_size(shared_lake: OptimizedLake, spark: Spark) -> None:

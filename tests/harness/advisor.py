@@ -1,17 +1,18 @@
 """Runs `lakeseek advise`, and compares its predictions with what a node reads."""
 
+import functools
 import json
-import os
+import re
 import shlex
 import statistics
-import subprocess
-import sys
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from pyiceberg.table import Table
 from pyiceberg.transforms import BucketTransform
@@ -69,16 +70,24 @@ def run_printed_command(report: str, option: str) -> None:
     run_command(*shlex.split(command)[1:], "--yes", "--threads", 2)
 
 
-def run_pyiceberg_recipe(lake: Lake, advice: Any) -> None:
-    environment = {
-        f"PYICEBERG_CATALOG__LAKE__{name.upper().replace('.', '__').replace('-', '_')}": value
-        for name, value in lake.catalog.properties.items()
-    }
-    subprocess.run(
-        [sys.executable, "-c", advice["recipes"]["pyiceberg"]],
-        env=os.environ | environment,
-        check=True,
+def rewrite_with_pyiceberg(lake: Lake, advice: Any) -> None:
+    """Write the shared layout as an ordinary writer, with the properties of the Spark script."""
+    properties = dict(re.findall(r"'(.*)' = '(.*)'", advice["recipes"]["spark_sql"]))
+    java_only_pattern = "row-group-size-bytes|row-group-check-|distribution-mode"
+    table = lake.catalog.load_table("ravel.history")
+    rows = (
+        table.scan().to_arrow().sort_by([("listener_id", "ascending"), ("played_at", "ascending")])
     )
+    writer = functools.partial(pq.ParquetWriter, data_page_version="1.0")
+    with mock.patch.object(pq, "ParquetWriter", writer), table.transaction() as transaction:
+        transaction.set_properties(
+            {
+                name: value
+                for name, value in properties.items()
+                if not re.search(java_only_pattern, name)
+            }
+        )
+        transaction.overwrite(rows)
 
 
 def assert_predictions(

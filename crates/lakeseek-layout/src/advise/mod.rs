@@ -24,7 +24,7 @@ use lakeseek_table::TableState;
 
 use self::layouts::LayoutModel;
 use self::lookups::LookupModel;
-pub use self::recipes::Recipes;
+pub use self::recipes::{Recipes, SparkAdvice, SparkRecipes};
 pub use self::report::{
     Advice, IncludedReport, LayoutReport, OneReadReport, Recommendation, RowGroupReport,
     StoreReport, TableReport, WindowReport,

@@ -1,4 +1,4 @@
-//! Scripts with which ordinary writers write the shared layout.
+//! Scripts with which Spark writes the shared layout.
 
 use lakeseek_table::{FieldType, TableState};
 use serde::Serialize;
@@ -9,18 +9,27 @@ use crate::configuration::{
 };
 use crate::optimize::MAX_RUN_COUNT;
 
-/// PyIceberg warns of these, and does not apply them.
-const JAVA_PROPERTIES: [&str; 3] = [
-    "row-group-size-bytes",
-    "row-group-check-",
-    "write.distribution-mode",
-];
-
 #[derive(Clone, Debug, Serialize)]
 pub struct Recipes {
     /// For `lakeseek optimize --repartition`.
     pub bucket_count: u32,
     pub row_group_rows: usize,
+    #[serde(flatten)]
+    pub spark: SparkAdvice,
+}
+
+#[derive(Clone, Debug, Serialize)]
+#[serde(untagged)]
+pub enum SparkAdvice {
+    Scripts(SparkRecipes),
+    /// Spark's scripts would harm the table.
+    Omitted {
+        spark_omission_reason: String,
+    },
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct SparkRecipes {
     /// Replaces partitions of a day or an hour with months. It precedes `spark_sql`.
     pub spark_monthly_sql: Option<String>,
     /// Configures the table, and rewrites it.
@@ -29,7 +38,6 @@ pub struct Recipes {
     pub spark_compaction_sql: String,
     /// Merges appends by size, as `lakeseek optimize` does. It needs a time column.
     pub pyspark_merge: Option<String>,
-    pub pyiceberg: String,
 }
 
 impl Recipes {
@@ -38,6 +46,33 @@ impl Recipes {
         table: &TableState,
         configuration: &TableConfiguration,
         bucket_count: u32,
+    ) -> Self {
+        let spark = match find_spark_risk(table) {
+            Some(spark_omission_reason) => SparkAdvice::Omitted {
+                spark_omission_reason,
+            },
+            None => SparkAdvice::Scripts(SparkRecipes::new(options, table, configuration)),
+        };
+        Self {
+            bucket_count,
+            row_group_rows: configuration.row_group.row_count,
+            spark,
+        }
+    }
+}
+
+fn find_spark_risk(table: &TableState) -> Option<String> {
+    let reference = &table.reference;
+    (reference != "main").then(|| {
+        format!("rewrite_data_files rewrites the branch main, and the index follows {reference}")
+    })
+}
+
+impl SparkRecipes {
+    fn new(
+        options: &AdviseOptions,
+        table: &TableState,
+        configuration: &TableConfiguration,
     ) -> Self {
         let script = SparkScript::new(options);
         let changes = configuration.plan_properties(&table.layout_properties);
@@ -58,8 +93,6 @@ impl Recipes {
             )
         });
         Self {
-            bucket_count,
-            row_group_rows: configuration.row_group.row_count,
             spark_monthly_sql: ShortPartitions::find(table)
                 .map(|partitions| script.format_monthly_spec(&partitions)),
             spark_sql: format!(
@@ -69,7 +102,6 @@ impl Recipes {
             ),
             spark_compaction_sql: script.format_rewrite(condition.as_deref()),
             pyspark_merge: time_column.map(|name| script.format_merge(table, name)),
-            pyiceberg: format_pyiceberg(options, &changes),
         }
     }
 }
@@ -213,34 +245,4 @@ for period, group in itertools.groupby(commits, lambda commit: commit.period):
             filter.unwrap_or_default()
         )
     }
-}
-
-fn format_pyiceberg(options: &AdviseOptions, changes: &PropertyChanges) -> String {
-    let catalog = quote_python_string(&options.catalog_name);
-    let table = quote_python_string(&options.table_name);
-    let format_sort_key = |name| format!("({}, \"ascending\")", quote_python_string(name));
-    let sort_keys =
-        Vec::from_iter(options.writer.list_sort_columns().map(format_sort_key)).join(", ");
-    let properties = changes.updates.iter();
-    let properties =
-        properties.filter(|(name, _)| !JAVA_PROPERTIES.iter().any(|part| name.contains(part)));
-    let properties =
-        Vec::from_iter(properties.map(|(name, value)| format!("        {name:?}: {value:?},")))
-            .join("\n");
-    format!(
-        r#"import functools
-import pyarrow.parquet as pq
-from pyiceberg.catalog import load_catalog
-
-# Spark's vectorized reader fails on the booleans of version 2 data pages.
-pq.ParquetWriter = functools.partial(pq.ParquetWriter, data_page_version="1.0")
-table = load_catalog({catalog}).load_table({table})
-# This holds the whole table in memory. Sort later appends the same way.
-rows = table.scan().to_arrow().sort_by([{sort_keys}])
-with table.transaction() as transaction:
-    transaction.set_properties({{
-{properties}
-    }})
-    transaction.overwrite(rows)"#
-    )
 }

@@ -5,7 +5,8 @@ use std::path::Path;
 
 use lakeseek_indexer::IndexConfig;
 use lakeseek_layout::advise::{
-    Advice, AdviseOptions, IncludedReport, LayoutReport, Recommendation, StoreReport, TableReport,
+    Advice, AdviseOptions, IncludedReport, LayoutReport, Recommendation, SparkAdvice, StoreReport,
+    TableReport,
 };
 
 use crate::commands::table_writing::format_size;
@@ -266,11 +267,16 @@ impl Report<'_> {
             "\nTrino plans as many splits for files from Spark or PyIceberg, and no table property prevents it.\n\
              Files from lakeseek have no split offsets, so let lakeseek compact a table that Trino reads."
         )?;
-        if let Some((partitions, script)) = table
-            .short_partitions
-            .as_ref()
-            .zip(recipes.spark_monthly_sql.as_ref())
-        {
+        let spark = match &recipes.spark {
+            SparkAdvice::Scripts(scripts) => Ok(scripts),
+            SparkAdvice::Omitted {
+                spark_omission_reason,
+            } => Err(spark_omission_reason),
+        };
+        let monthly_sql = spark
+            .ok()
+            .and_then(|scripts| scripts.spark_monthly_sql.as_ref());
+        if let Some((partitions, script)) = table.short_partitions.as_ref().zip(monthly_sql) {
             writeln!(
                 output,
                 "\n{}\n-- For months, first run this in Spark SQL\n{script}",
@@ -279,11 +285,16 @@ impl Report<'_> {
         }
         writeln!(
             output,
-            "\n# With lakeseek; add --dry-run to see the effects, or --interval 1h to merge later appends\n{}\n\n\
-             -- With Spark SQL\n{}\n\n\
-             {}\n\n\
-             # With PyIceberg\n{}",
+            "\n# With lakeseek; add --dry-run to see the effects, or --interval 1h to merge later appends\n{}\n",
             self.format_shared_command(),
+        )?;
+        let recipes = match spark {
+            Ok(scripts) => scripts,
+            Err(reason) => return writeln!(output, "There is no script for Spark: {reason}."),
+        };
+        writeln!(
+            output,
+            "-- With Spark SQL\n{}\n\n{}",
             recipes.spark_sql,
             match &recipes.pyspark_merge {
                 Some(script) => format!(
@@ -294,7 +305,6 @@ impl Report<'_> {
                     recipes.spark_compaction_sql
                 ),
             },
-            recipes.pyiceberg,
         )
     }
 
