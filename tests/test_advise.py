@@ -349,7 +349,7 @@ def test_no_script_overwrites_the_table_with_the_rows_that_pyiceberg_reads(
     lake.create_table().append(generate_history(1))
     config_path = write_config(lake, tmp_path)
     for output in (get_report(config_path), json.dumps(get_advice(config_path))):
-        assert "rewrite_data_files" in output and "overwrite" not in output
+        assert "rewrite_data_files" in output and "overwrite(" not in output
 
 
 def test_no_script_rewrites_main_for_an_index_of_a_branch(lake: Lake, tmp_path: Path) -> None:

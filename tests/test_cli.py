@@ -7,6 +7,7 @@ import re
 import signal
 import subprocess
 
+import pyarrow as pa
 import pytest
 import requests
 import tomli_w
@@ -59,6 +60,31 @@ def test_get_and_status(lake, table, start_cluster):
     print(status)
     assert url in status
     assert re.search(rf"history +ready +{snapshot_id}", status)
+
+
+def test_csv_keeps_text_as_text(local_lake, start_cluster):
+    fields_by_text = {
+        "=1+1": "'=1+1",
+        "+44": "'+44",
+        "-M-": "'-M-",
+        " @home": "' @home",
+        "'=1": "''=1",
+        "'quoted'": "'quoted'",
+        "a;=1": '"a;=1"',
+        'a "b",\nc': '"a ""b"",\nc"',
+        "": '""',
+        None: "",
+    }
+    numbers = range(-len(fields_by_text), 0)
+    rows = pa.table(
+        {"listener_id": [5] * len(numbers), "played_at": numbers, "=name": list(fields_by_text)}
+    )
+    local_lake.create_table(schema=rows.schema).append(rows)
+    [node] = start_cluster(local_lake.build_config()).nodes
+    lines = map("5,{},{}\n".format, numbers, fields_by_text.values())
+    assert run_get(node.url, "--format=csv").stdout == "listener_id,played_at,'=name\n" + "".join(
+        lines
+    )
 
 
 def test_local_cluster_survives_a_killed_node_and_stops_the_rest(lake, table, tmp_path):

@@ -8,9 +8,10 @@ from email.utils import formatdate
 
 import lakeseek
 import pytest
-from harness.clients import NO_HEDGING
-from harness.processes import REPOSITORY, wait_until
+from harness.clients import NO_HEDGING, TIMEOUT_MS
+from harness.processes import REPOSITORY, reserve_port, wait_until
 from harness.scripted_cluster import ScriptedCluster, build_refusal
+from lakeseek._node import IDENTITY_LIFETIME_SECONDS
 
 VECTORS = json.loads((REPOSITORY / "clients/routing-vectors.json").read_text())
 KEY_TYPES = {case["key_type"]["type"]: case["key_type"] for case in VECTORS["keys"]}
@@ -231,3 +232,65 @@ def test_a_client_withholds_lookups_from_a_shedding_node_until_it_recovers(clust
     time.sleep(1.5)
     cluster.answer_lookup = hold_lookups(len(keys))
     assert len(client.call_method("get_rows_concurrently", "long", keys)) == len(keys)
+
+
+def test_an_answer_from_another_node_at_a_discovered_address_is_discarded(cluster, create_client):
+    client = discover_nodes(cluster, create_client(cluster.urls[0], **NO_HEDGING))
+    for node in cluster.nodes[1:]:
+        node.node_id += 100
+    assert {look_up_key(client, key) for key in range(100)} == {cluster.urls[0]}
+
+
+def test_an_idle_client_sends_no_lookup_to_another_node_at_a_discovered_address(
+    cluster, create_client
+):
+    cluster.names_nodes = False
+    client = discover_nodes(cluster, create_client(cluster.urls[0], **NO_HEDGING))
+    time.sleep(IDENTITY_LIFETIME_SECONDS + 1)  # Idleness is the trigger.
+    for node in cluster.nodes[1:]:
+        node.node_id += 100
+    client.call_method("get_rows_concurrently", "long", list(range(40)))
+    assert {lookup.node_index for lookup in cluster.lookups} == {0}
+
+
+def test_lag_refusals_leave_the_budget_for_failover(cluster, create_client):
+    client = create_client(cluster.urls[:4], routing=False, max_attempts=4, **NO_HEDGING)
+    cluster.answer_lookup = lambda _: build_refusal(503, "lag_exceeded")
+    for key in range(500):
+        with pytest.raises(lakeseek.RefusedError, match="lag_exceeded"):
+            look_up_key(client, key)
+    cluster.answer_lookup = lambda lookup: UNAVAILABLE if lookup.node_index < 3 else None
+    assert {look_up_key(client, key) for key in range(50)} == {cluster.urls[3]}
+
+
+def test_hedges_stay_within_the_budget_if_all_lookups_are_slow(cluster, create_client):
+    # The client's timeout caps the hedge delay at 50 ms, a tenth of the latency.
+    client = create_client(cluster.urls[:4], routing=False, timeout_ms=500)
+    cluster.answer_lookup = lambda _: time.sleep(0.5)
+    keys, round_count = list(range(40)), 3
+    client.call_method("get_rows_concurrently", "long", keys, timeout_ms=TIMEOUT_MS)
+    cluster.lookups.clear()
+    for _ in range(round_count):
+        client.call_method("get_rows_concurrently", "long", keys, timeout_ms=TIMEOUT_MS)
+    extra_count = len(cluster.lookups) - round_count * len(keys)
+    assert extra_count <= 20 + (round_count + 1) * len(keys) / 10
+
+
+def test_paging_does_not_depend_on_a_status(cluster, create_client):
+    client = create_client(cluster.urls[0], routing=False, **NO_HEDGING)
+    cluster.topology["order_column"] = None  # The status of a node that is not ready.
+    too_large = build_refusal(422, "response_too_large")
+    cluster.answer_lookup = lambda lookup: too_large if lookup is cluster.lookups[0] else None
+    assert look_up_key(client, 1) == cluster.urls[0]
+
+
+def test_errors_omit_the_password_of_a_url(cluster, create_client):
+    cluster.answer_lookup = lambda _: (502, b"Bad Gateway", {})
+    with reserve_port() as closed_port:
+        for port in (closed_port, cluster.nodes[0].server_port):
+            client = create_client(
+                f"http://user:secret@127.0.0.1:{port}", routing=False, max_attempts=1
+            )
+            with pytest.raises(lakeseek.LakeseekError, match=f"@127.0.0.1:{port}") as error:
+                look_up_key(client, 1)
+            assert "secret" not in str(error.value)

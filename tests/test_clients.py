@@ -167,6 +167,34 @@ def test_invalid_arguments_are_errors(cluster, create_client):
 
 
 @dynamic_languages
+def test_options_that_cannot_be_applied_are_errors(cluster, create_client):
+    client = create_client(cluster.url)
+    with pytest.raises(TypeError, match="limit"):
+        client.call_method("get_batch", "history", KEYS, limit=2)
+    with pytest.raises(TypeError, match="limit"):
+        client.call_method("get_rows", "history", KEY, limit=2)
+    if isinstance(client, TypeScriptDriver):
+        for name in ("group_by", "order_by", "min_version", "max_lag_ms", "timeout_ms"):
+            with pytest.raises(TypeError, match=name):
+                client.send_call(["getAggregate", "history", "1", {name: 1}])
+
+
+@all_formats
+def test_a_batch_without_its_last_keys_is_an_error(cluster, create_client):
+    def remove_last_key(_, status, body, headers):
+        if "json" in headers["content-type"]:
+            answer = json.loads(body)
+            return status, answer | {"results": answer["results"][:-1]}, headers
+        messages = list(pa.ipc.MessageReader.open_stream(body))
+        return status, b"".join(message.serialize() for message in messages[:-1]), headers
+
+    with LoadBalancer(cluster.nodes, remove_last_key) as balancer:
+        client = create_client(balancer.url, routing=False)
+        with pytest.raises(lakeseek.InvalidResponseError, match="expected 2 "):
+            client.call_method("get_batch", "history", [KEY, 1])
+
+
+@dynamic_languages
 def test_key_hashes_match_pyiceberg(create_client):
     client = create_client("http://unused.invalid")
     decimals = ["0.00", "1.27", "1.28", "-1.28", "-1.29", "-0.50", "9" * 26 + ".01"]
@@ -245,9 +273,8 @@ def test_a_replica_that_joins_or_returns_gets_lookups_gradually(cluster, create_
         return status, topology, headers
 
     def fail_first_check(request, status, body, headers):
-        if request.path != "/health":
-            return list_two_replicas(request, status, body, headers)
-        if start_times:
+        status, body, headers = list_two_replicas(request, status, body, headers)
+        if start_times or request.path != "/health":
             return status, body, headers | {"lakeseek-node-id": "7"}
         start_times.append(time.monotonic())
         return status, body, headers | {"lakeseek-node-id": "8"}
@@ -433,6 +460,9 @@ def test_plaintext_nodes_behind_a_tls_proxy_get_no_lookups(tmp_path, cluster, cr
     with LoadBalancer(cluster.nodes, ssl_context=context) as balancer:
         client = create_client(balancer.url, ca_file=tmp_path / "ca.pem")
         assert set(look_up_keys(client, KEYS * 2)) == {balancer.url}
+        if isinstance(client, PythonDriver):  # The others refuse this spelling.
+            client = create_client(balancer.url.upper(), ca_file=tmp_path / "ca.pem")
+            assert set(look_up_keys(client, KEYS * 2)) == {balancer.url}
 
 
 def test_async_client_with_python_values_and_a_token_function(cluster):

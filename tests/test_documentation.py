@@ -161,7 +161,7 @@ def test_tutorial_cleanup_keeps_the_live_files_of_all_tables(tmp_path, monkeypat
     run_tool(tmp_path, sys.executable, "-c", creation)
     [init_command] = re.findall(r"^\$ lakeseek (init .*)", TUTORIAL.read_text(), re.MULTILINE)
     run_command(*init_command.split())
-    catalog = SqlCatalog("lake", uri="sqlite:///catalog.db")
+    catalog = SqlCatalog("lake", uri="sqlite:///catalog.db", warehouse=f"{tmp_path}/lake")
     table = catalog.load_table("shop.orders")
     catalog.create_namespace("shop.archive")
     copy = catalog.register_table("shop.archive.orders", table.metadata_location)

@@ -114,6 +114,33 @@ def test_int96_keeps_its_precision_and_its_range(
     run_command("verify", "--config", cluster.config_path)
 
 
+def test_bounds_beyond_the_range_of_nanoseconds_are_exact(
+    local_lake: Lake, serve_table: ServeTable
+) -> None:
+    table = create_mapped_table(local_lake, KEY_FIELD, NestedField(2, "precise", TimestampType()))
+    precise = pa.array([-(2**63), 0, 2**63 - 1, None], pa.timestamp("ns"))
+    commit_files(table, [write_file(table, pa.table({"id": [1] * 4, "precise": precise}))])
+    metadata = json.loads(read_object(table, table.metadata_location)) | {"format-version": 3}
+    metadata["schemas"][0]["fields"][1]["type"] = "timestamp_ns"
+    write_object(table, table.metadata_location, json.dumps(metadata).encode())
+    [node] = serve_table(table, order_column="precise").nodes
+    early, late = "0001-01-01", "9999-12-31"
+    expected_counts = {
+        (None, late): 3,
+        (early, None): 3,
+        ("2000-01-01", late): 1,
+        (late, None): 0,
+        (late, late): 0,
+        (None, early): 0,
+    }
+    for (start, end), expected in expected_counts.items():
+        for operation in ("rows", "summary"):
+            answer = node.get_json(
+                f"/v1/indexes/history/{operation}", key=1, to=end, **{"from": start}
+            )
+            assert answer["row_count"] == expected, (operation, start, end)
+
+
 def test_deletes_apply_in_avro_and_past_a_wrong_record_count(
     local_lake: Lake, serve_table: ServeTable
 ) -> None:

@@ -4,6 +4,7 @@ import json
 from collections import Counter
 
 import mcp
+import pyarrow as pa
 import pytest
 from harness.lake import HISTORY_INDEX, Lake, generate_history
 from harness.processes import BINARY, run_command
@@ -130,3 +131,15 @@ async def test_fixed_key_excludes_other_keys_and_indexes(node):
             assert "limited to one key" in await get_error(client, tool, key="8")
             assert "expected one of" in await get_error(client, tool, index="unordered")
     assert "--index" in run_command("mcp", "--url", node.url, "--key", 7, check=False).stderr
+
+
+async def test_a_map_may_have_the_key_that_the_json_library_reserves(local_lake, start_cluster):
+    maps = [{"$serde_json::private::RawValue": text} for text in ("[1, 2]", "not JSON")]
+    tags = pa.array(maps, pa.map_(pa.string(), pa.string()))
+    rows = pa.table({"listener_id": [7, 7], "played_at": [1, 2], "tags": tags})
+    local_lake.create_table(schema=rows.schema).append(rows)
+    [node] = start_cluster(local_lake.build_config()).nodes
+    output = run_command("get", "history", 7, "--url", node.url, "--format=json").stdout
+    async with create_client(node) as client:
+        for answer in (json.loads(output), await get_result(client, "get_rows", key="7")):
+            assert [row["tags"] for row in answer["rows"]] == maps

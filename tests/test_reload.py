@@ -160,6 +160,34 @@ def test_tokens_and_limits_are_reloaded(local_lake: Lake, start_cluster: StartCl
     assert node.get_rows(7)["rows"]
 
 
+def test_answers_are_complete_while_the_response_limit_changes(
+    local_lake: Lake, start_cluster: StartCluster
+) -> None:
+    row_count, has_ended = 30_000, threading.Event()
+    local_lake.create_table().append(generate_history(1, row_count, listener_count=1))
+    config = local_lake.build_config()
+    cluster = start_cluster(config | {"limits": {"max_response_size": "2MiB"}})
+    [node], outcomes = cluster.nodes, []
+
+    def look_up_repeatedly() -> None:
+        while not has_ended.is_set():
+            parameters = {"key": 0, "explain": "true", "timeout_ms": 60_000}
+            answer = node.send_get("/v1/indexes/history/rows", **parameters).json()
+            outcomes.append(answer["error"]["code"] if "error" in answer else len(answer["rows"]))
+
+    with ThreadPoolExecutor(3) as executor:
+        futures = [executor.submit(look_up_repeatedly) for _ in range(3)]
+        try:
+            for size, expected in [("2MiB", "response_too_large"), ("16MiB", row_count)] * 8:
+                cluster.write_config(config | {"limits": {"max_response_size": size}})
+                send_reload(node)
+                wait_until(lambda expected=expected: outcomes[-1:] == [expected], size)
+        finally:
+            has_ended.set()
+    assert [future.exception() for future in futures] == [None] * 3
+    assert {outcome for outcome in outcomes if isinstance(outcome, int)} == {row_count}
+
+
 def test_memory_limit_is_reloaded(local_lake: Lake, start_cluster: StartCluster) -> None:
     table = local_lake.create_table()
     values = [f"{index:08}" * 12_500 for index in range(1_500)]

@@ -5,8 +5,10 @@ import json
 import socket
 import ssl
 import time
+from uuid import uuid4
 
 import jwt
+import pyarrow.parquet as pq
 import pytest
 import requests
 import tomli_w
@@ -20,6 +22,7 @@ ROWS = "/v1/indexes/history/rows"
 SUMMARY = "/v1/indexes/history/summary"
 HISTORY_TOKEN = "history-0123456789abcdef"
 MONITOR_TOKEN = "monitor-0123456789abcdef"
+LIMITED_RATE = 10
 EMPTY_DIGEST = hashlib.sha256().hexdigest()
 TOKENS = [
     {"name": "application", "token": HISTORY_TOKEN, "indexes": ["history"]},
@@ -63,7 +66,7 @@ def node(tmp_path_factory, issuer):
     jwt_sections = [
         issuer.build_config(clock_skew="0s"),
         issuer.build_config(audience="backend", all_keys=True, required_scope="history:read"),
-        issuer.build_config(audience="limited", max_lookups_per_second=1),
+        issuer.build_config(audience="limited", max_lookups_per_second=LIMITED_RATE),
     ]
     auth = {"tokens": TOKENS, "jwt": jwt_sections}
     cluster = Cluster(directory, create_config(directory) | {"auth": auth})
@@ -191,13 +194,35 @@ def test_service_jwt_needs_its_scope(node, issuer):
 
 
 def test_rate_limit_counts_batch_keys_for_each_subject(node, issuer):
-    token = issuer.create_token(aud="limited")
-    body = {"keys": [7] * 900, "from": "2030-01-01"}
-    assert node.send_request("POST", f"{ROWS}:batch", token, json=body).ok
-    response = node.send_get(ROWS, token=issuer.create_token(aud="limited", jti="new"), key=7)
-    assert_refused(response, 429, "rate_limited")
-    assert response.headers["Retry-After"]
-    assert node.get_rows(8, token=issuer.create_token(aud="limited", sub="8"))["rows"]
+    def send_batch(key_count, subject):
+        token = issuer.create_token(aud="limited", sub=subject, jti=str(uuid4()))
+        body = {"keys": [subject] * key_count, "from": "2030-01-01"}
+        return node.send_request("POST", f"{ROWS}:batch", token, json=body)
+
+    assert_refused(send_batch(LIMITED_RATE + 1, "7"), 429, "rate_limited")
+    start_time = time.monotonic()
+    responses = [send_batch(LIMITED_RATE, "7".zfill(width)) for width in range(1, 41)]
+    elapsed_seconds = time.monotonic() - start_time
+    assert responses[0].ok
+    assert sum(response.ok for response in responses) <= 1 + elapsed_seconds
+    refusal = next(response for response in responses if not response.ok)
+    assert_refused(refusal, 429, "rate_limited")
+    assert refusal.headers["Retry-After"]
+    assert all(send_batch(LIMITED_RATE, str(key)).ok for key in range(8, 12))
+
+
+def test_each_token_of_a_file_has_its_own_rate_limit(start_cluster, config, tmp_path):
+    tokens, path = [f"{HISTORY_TOKEN}{number}" for number in range(10)], tmp_path / "tokens"
+    path.write_text("\n".join(tokens))
+    section = {
+        "name": "file",
+        "token_file": str(path),
+        "indexes": ["*"],
+        "max_lookups_per_second": 1,
+    }
+    [node] = start_cluster(config | {"auth": {"tokens": [section]}}).nodes
+    assert all(node.send_get(ROWS, token=token, key=7).ok for token in tokens)
+    wait_until(lambda: node.send_get(ROWS, token=tokens[0], key=7).status_code == 429, "the limit")
 
 
 def test_keys_rows_and_tokens_stay_out_of_logs_errors_and_metrics(node, issuer):
@@ -292,6 +317,28 @@ def test_end_user_is_not_told_the_cause_of_a_failure(start_cluster, config, issu
         assert (data_file.name in response.text) == shows_path
 
 
+def test_unreadable_file_shows_no_partition_value_and_no_path_to_an_end_user(
+    start_cluster, local_lake, issuer, tmp_path
+):
+    directory = tmp_path / "imported/house hold=Rashida Khan/user+id=Khan"
+    directory.mkdir(parents=True)
+    path = directory / "rows.parquet"
+    pq.write_table(generate_history(1), path)
+    local_lake.create_table().add_files([f"file://{path}"])
+    path.write_bytes(bytes(path.stat().st_size))
+    auth = {"tokens": TOKENS, "jwt": [issuer.build_config()]}
+    cluster = start_cluster(local_lake.build_config() | {"auth": auth})
+    cluster.expect_error(path.name)
+    [node] = cluster.nodes
+    for token, shows_path in ((HISTORY_TOKEN, True), (issuer.create_token(), False)):
+        for endpoint in (ROWS, SUMMARY):
+            response = node.send_get(endpoint, token=token, key=7)
+            assert_refused(response, 422, "unreadable_file")
+            assert (path.name in response.text) == shows_path
+            assert "Khan" not in response.text
+    assert "Khan" not in node.read_log()
+
+
 def test_connection_past_the_limit_replaces_an_idle_one(start_cluster, config):
     [node] = start_cluster(config | {"limits": {"max_connections": 1}}, wait=False).nodes
     with socket.create_connection(node.get_address(), timeout=30) as idle_connection:
@@ -326,6 +373,7 @@ def test_token_is_valid_only_while_its_file_lists_it(start_cluster, config, tmp_
         return node.send_get(ROWS, token=bearer, key=7).status_code
 
     invalid_lines = [f"#{token}", f"//{token}", "${APPLICATION_TOKEN}", "short"]
+    invalid_lines += ["=" * 20, "x" * 20, "recommendations:", '"<application-token>"']
     content = "\n".join([f"# {token}", *invalid_lines, HISTORY_TOKEN])
     for revoke_token in (path.unlink, lambda: path.write_text(content)):
         path.write_text(f"\ufeff{token}\n")
@@ -333,7 +381,7 @@ def test_token_is_valid_only_while_its_file_lists_it(start_cluster, config, tmp_
         revoke_token()
         wait_until(lambda: get_status_code(token) == 401, "revocation")
     wait_until(lambda: get_status_code(HISTORY_TOKEN) == 200, "the remaining token")
-    assert [get_status_code(line) for line in invalid_lines] == [401] * 4
+    assert [get_status_code(line) for line in invalid_lines] == [401] * 8
 
 
 def test_keys_of_an_unreachable_issuer_expire(start_cluster, config):

@@ -192,6 +192,10 @@ def test_page_shows_refusals_and_why_an_index_is_not_ready(start_cluster, emulat
     expect(page.locator("#indexes .notice")).to_contain_text(
         re.compile("refused 3 lookups in the last minute.*storage_unavailable")
     )
+    emulator.clear_faults()
+    assert node.get_rows(7)["rows"]
+    expect(page.locator("#indexes strong")).to_have_text("fresh")
+    assert "in the last minute" in page.locator("#indexes").inner_text()
 
 
 def test_narrow_page_offers_the_next_rows_and_cuts_nothing_off(start_cluster, lake, page):
@@ -258,6 +262,73 @@ def test_next_page_keeps_the_position_shows_progress_and_can_be_retried(start_cl
     expect(page.locator("#rows")).to_contain_text(expected[-1]["played_at"])
     expect(button).to_be_focused()
     assert page.evaluate("scrollY") == position
+
+
+def test_an_edit_withdraws_the_buttons_of_the_earlier_request(start_cluster, lake, page):
+    lake.create_table().append(generate_history(1))
+    [node] = start_cluster(lake.build_config()).nodes
+    page.goto(node.url)
+    page.get_by_label("Limit").fill("5")
+    submit_lookup(page, "7")
+    button, request = page.locator("#next-page"), page.locator("#lookup-request")
+    button.click()
+    expect(page.locator("#lookup-summary")).to_contain_text("Showing rows 6 to 10")
+    page.get_by_label("Key").fill("8")
+    expect(button).to_be_hidden()
+    expect(request).to_have_text('Result for index "history", key "7", limit "5"')
+
+    held_routes = []
+    page.route("**/rows", lambda route: held_routes.append(route))
+    for output_id, finish_request in [
+        ("#lookup-error", lambda route: route.fulfill(status=503)),
+        ("#lookup-summary", lambda route: route.continue_()),
+    ]:
+        page.get_by_label("Filter").clear()
+        submit_lookup(page, "8")
+        expect(page.locator("#lookup-progress")).to_contain_text(re.compile("answer: [1-9]"))
+        page.get_by_label("Filter").fill("ms_played > 0")
+        finish_request(held_routes.pop())
+        expect(page.locator(output_id)).not_to_be_empty()
+        expect(button).to_be_hidden()
+        expect(request).to_have_text('Result for index "history", key "8", limit "5"')
+
+
+def test_latency_of_a_restarted_node_starts_from_zero(start_cluster, lake, page):
+    lake.create_table().append(generate_history(1))
+    cluster = start_cluster(lake.build_config())
+    [node] = cluster.nodes
+    for key in range(3):
+        node.get_rows(key)
+    page.goto(node.url)
+    expect(page.locator("#latency p")).to_contain_text("3 answered lookups")
+    page.route("**/metrics", lambda route: route.abort())
+    node.stop()
+    node.start()
+    cluster.wait_until_ready()
+    for key in range(5):
+        node.get_rows(key)
+    page.unroute_all(behavior="wait")
+    expect(page.locator("#latency p")).to_contain_text("answered lookups")
+    expect(page.locator("#latency p")).not_to_contain_text("3 answered lookups")
+    assert page.locator("#latency p").inner_text().startswith("5 answered lookups")
+
+
+def test_page_names_a_denial_and_does_not_vouch_for_other_nodes(
+    start_cluster, emulator, lake, page
+):
+    lake.create_table().append(generate_history(1))
+    cluster = start_cluster(lake.build_config(), node_count=2)
+    node, other_node = cluster.nodes
+    page.goto(node.url)
+    other_row = page.locator("#nodes tr", has=page.get_by_text(other_node.url, exact=True))
+    expect(other_row).to_contain_text("serve")
+    cluster.expect_error("403")
+    emulator.add_fault({"type": "error", "status": 403}, prefix="index/")
+    other_node.stop()
+    expect(page.locator("#indexes strong")).to_have_text("store unavailable")
+    expect(page.locator("#indexes")).to_contain_text("403")
+    expect(page.locator("#indexes")).not_to_contain_text("does not answer")
+    expect(other_row).to_contain_text("unknown")
 
 
 def test_each_token_sees_its_own_indexes(start_cluster, lake, page):

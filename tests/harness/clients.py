@@ -52,7 +52,8 @@ class PythonDriver:
         if method == "get_rows_concurrently":
             index, keys = arguments
             with ThreadPoolExecutor(len(keys)) as executor:
-                return list(executor.map(partial(self.call_method, "get_rows", index), keys))
+                get_rows = partial(self.call_method, "get_rows", index, **options)
+                return list(executor.map(get_rows, keys))
         return self.convert_result(getattr(self.client, method)(*arguments, **options))
 
     def convert_result(self, result):

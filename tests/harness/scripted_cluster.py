@@ -45,6 +45,8 @@ class ScriptedNode(MockServer):
         self.is_running = threading.Event()
         self.is_running.set()
         self.health_check_count = 0
+        # Another id than `node_index` simulates another cluster's node at this address.
+        self.node_id = node_index
         super().__init__(self.answer_request)
 
     def handle_error(self, request, client_address):
@@ -53,6 +55,12 @@ class ScriptedNode(MockServer):
             super().handle_error(request, client_address)
 
     def answer_request(self, request):
+        status, body, headers = self.build_response(request)
+        if self.cluster.names_nodes or request.path == "/health":
+            headers = headers | {"lakeseek-node-id": str(self.node_id)}
+        return status, body, headers
+
+    def build_response(self, request):
         if request.command == "POST":
             key = json.loads(request.body)["key"]
             lookup = Lookup(self.node_index, key, request.client_address[1], time.monotonic())
@@ -62,7 +70,7 @@ class ScriptedNode(MockServer):
         self.is_running.wait()
         if request.path == "/health":
             self.health_check_count += 1
-            return 200, b"ok\n", {"lakeseek-node-id": str(self.node_index)}
+            return 200, b"ok\n", {}
         return 200, self.cluster.topology, {}
 
 
@@ -71,6 +79,8 @@ class ScriptedCluster:
 
     def __init__(self, node_count, replicas, key_types=None, index_only_nodes=()):
         self.lookups = []
+        # Nodes of release 0.2 send their id only with /health.
+        self.names_nodes = True
         self.answer_lookup = lambda _: None
         self.nodes = [ScriptedNode(self, node_index) for node_index in range(node_count)]
         self.urls = [node.url for node in self.nodes]

@@ -12,11 +12,13 @@ import type { AttemptKind } from "./budget.js";
 import type { Dispatcher } from "./dispatch.js";
 import { type LakeseekError, RefusedError, UnavailableError } from "./errors.js";
 import type { Node } from "./node.js";
+import { maskCredentials } from "./settings.js";
 import type { Request, Response } from "./transport.js";
 
 // crates/lakeseek-client/src/attempts.rs explains these constants.
 const TIMER_SCHEDULE = [1, 1.3, 2, 6, 18, 54];
 const [HEALTH_CHECK_STAGE, UNRESPONSIVE_STAGE, BUDGETED_HEDGE_STAGE] = [0, 1, 2];
+const OUTLIER_LATENCY_RATIO = 8;
 const MAX_PENDING_PER_LOAD_BALANCER = 3;
 const IMMEDIATE_ATTEMPT_COUNT = 4;
 const DEFAULT_RETRY_AFTER_MS = 1_000;
@@ -57,7 +59,7 @@ export class AttemptGroup {
     signal?.throwIfAborted();
     const node = this.#selectNode();
     if (this.request.body !== undefined && node.isWindowFull()) {
-      const message = `${node.url} is shedding load, so the request was not sent`;
+      const message = `${maskCredentials(node.url)} is shedding load, so the request was not sent`;
       throw new RefusedError(503, "overloaded", message, DEFAULT_RETRY_AFTER_MS);
     }
     this.#failOver(node);
@@ -101,7 +103,9 @@ export class AttemptGroup {
   #runStage(): void {
     const [stage, node] = [this.#stage++, this.#triedNodes.at(-1)];
     if (stage >= BUDGETED_HEDGE_STAGE || !node) {
-      const isOptional = stage === BUDGETED_HEDGE_STAGE && node?.isAvailable === true;
+      const elapsedMs = performance.now() - this.#scheduleStartMs;
+      const isUsual = elapsedMs < OUTLIER_LATENCY_RATIO * this.dispatcher.meanLatencyMs;
+      const isOptional = (stage === BUDGETED_HEDGE_STAGE || isUsual) && node?.isAvailable === true;
       this.#startAttempt(this.#selectNode(), isOptional ? "optional" : "failover");
       return;
     }
@@ -130,9 +134,10 @@ export class AttemptGroup {
     const delayMs = error.retryAfterMs ?? (isRateLimit ? DEFAULT_RETRY_AFTER_MS : 0);
     const earlierTimeMs = this.#retryTimesMs.get(node) ?? 0;
     this.#retryTimesMs.set(node, Math.max(performance.now() + delayMs, earlierTimeMs));
+    const isOptional = ["overloaded", "lag_exceeded"].includes(error.code);
     // A rate limit applies on each node, so a move to another node would multiply it.
     if (isRateLimit) this.#failOver(node);
-    else this.#failOver(this.#selectNode(), error.code === "overloaded" ? "optional" : "failover");
+    else this.#failOver(this.#selectNode(), isOptional ? "optional" : "failover");
   }
 
   #selectNode(): Node {

@@ -16,7 +16,7 @@ import {
 import { Dispatcher } from "./dispatch.js";
 import { InvalidResponseError, RefusedError } from "./errors.js";
 import { formatValue } from "./keys.js";
-import { buildSettings } from "./settings.js";
+import { buildSettings, refuseOptions } from "./settings.js";
 import { parseJson } from "./transport.js";
 import type {
   AggregateOptions,
@@ -40,6 +40,7 @@ const FALLBACK_PAGE_SIZE = 32_768;
 const MAX_PAGING_RESTARTS = 5;
 /** Added to `timeoutMs`, so that the service's refusal arrives before the client gives up. */
 const TIMEOUT_MARGIN_MS = 250;
+const RENAMED_PARAMETERS = ["group_by", "order_by", "min_version", "max_lag_ms", "timeout_ms"];
 
 /** A client for one cluster. Create one and share it. */
 export class Client {
@@ -133,10 +134,12 @@ export class Client {
     key: Key,
     { pageSize, ...options }: AllRowsOptions,
   ): Promise<{ pages: Result[]; lastPage: Result }> {
+    refuseOptions(options, ["limit", "cursor"], "use pageSize, or getPage for one page");
     const selection = { key: formatValue(key) };
     let pages: Result[] = [];
     let limit = pageSize;
     let restartCount = 0;
+    let sizeError: RefusedError | undefined;
     for (;;) {
       try {
         const pageOptions = { ...options, limit, cursor: pages.at(-1)?.nextCursor };
@@ -144,14 +147,17 @@ export class Client {
         pages.push(lastPage);
         if (lastPage.nextCursor === null) return { pages, lastPage };
       } catch (error) {
-        const code = error instanceof RefusedError ? error.code : undefined;
+        if (!(error instanceof RefusedError)) throw error;
+        const { code } = error;
         if (code === "history_changed" && restartCount < MAX_PAGING_RESTARTS) {
           restartCount += 1;
           pages = [];
           continue;
         }
+        // An index without an order column cannot be paged.
+        if (sizeError && code === "bad_request" && pages.length === 0) throw sizeError;
         if (code !== "response_too_large" || limit === 1) throw error;
-        if (!(await this.getIndexStatus(index)).order_column) throw error;
+        sizeError = error;
         limit = limit ? Math.ceil(limit / 8) : FALLBACK_PAGE_SIZE;
       }
     }
@@ -163,6 +169,7 @@ export class Client {
     keys: readonly Key[],
     options: RowOptions,
   ): Promise<Result[]> {
+    refuseOptions(options, ["limit"], "a batch has no cursors, so use getPage");
     if (keys.length === 0) return [];
     const selection = { keys: keys.map(formatValue) };
     const results = await this.#postLookup(operation, index, selection, options);
@@ -183,6 +190,8 @@ export class Client {
     selection: { key?: string; keys?: string[] },
     options: PageOptions & AggregateOptions,
   ): Promise<Result> {
+    refuseOptions(options, RENAMED_PARAMETERS, "spell it in camel case");
+    refuseOptions(options, ["key", "keys"], "pass it as an argument");
     const { router, settings } = this.#dispatcher;
     const {
       from,

@@ -16,7 +16,7 @@ export class Dispatcher {
   readonly budget = new RetryBudget();
   readonly #transport: Transport;
   #nextRefreshTimeMs = 0;
-  #meanLatencyMs = 0;
+  meanLatencyMs = 0;
   #isClosed = false;
 
   constructor(readonly settings: Settings) {
@@ -44,13 +44,13 @@ export class Dispatcher {
     if (delayMs > 0) await sleep(Math.ceil(delayMs), undefined, { signal });
     const response = await node.sendRequest(request, signal);
     if (response.status !== 200) throw parseRefusal(response);
-    this.#meanLatencyMs += (performance.now() - sendTimeMs - this.#meanLatencyMs) / 16;
+    this.meanLatencyMs += (performance.now() - sendTimeMs - this.meanLatencyMs) / 16;
     this.budget.recordAnswer();
     return response;
   }
 
   getHedgeDelayMs(): number {
-    const adaptiveDelayMs = Math.min(1.5 * this.#meanLatencyMs, this.settings.timeoutMs / 10);
+    const adaptiveDelayMs = Math.min(1.5 * this.meanLatencyMs, this.settings.timeoutMs / 10);
     return Math.max(adaptiveDelayMs, this.settings.minHedgeDelayMs);
   }
 
@@ -62,7 +62,9 @@ export class Dispatcher {
   async #refreshTopology(): Promise<void> {
     try {
       const request = { path: "/v1/topology", timeoutMs: TOPOLOGY_REFRESH_MS };
-      this.router.applyTopology(parseJson<Topology>(await this.sendRequest(request)));
+      // The configured URLs define the cluster.
+      const response = await this.sendRequest(request, this.router.listSeedNodes());
+      this.router.applyTopology(parseJson<Topology>(response));
     } catch {
       // The previous topology stays in use.
     }

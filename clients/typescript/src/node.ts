@@ -8,6 +8,9 @@ import { SendWindow } from "./window.js";
 const HEALTH_CHECK_MS = 1_000;
 /** A node that joins or returns has to load the versions that it missed, and to open connections. */
 const SLOW_START_MS = 6_000;
+/** After this long without a response, another process may have a discovered node's address. */
+const IDENTITY_LIFETIME_MS = 5_000;
+const HEALTH_REQUEST = { path: HEALTH_PATH, timeoutMs: HEALTH_CHECK_MS };
 
 export class Node {
   isAvailable: boolean;
@@ -15,7 +18,9 @@ export class Node {
   responseCount = 0;
   utilizationPercent = 0;
   #nextCheckTimeMs = 0;
+  #lastResponseTimeMs = -Infinity;
   #slowStartTimeMs = -Infinity;
+  #identityCheck?: Promise<Response>;
   readonly #window = new SendWindow();
 
   /** `expectedId` is undefined for a configured URL, which may be a load balancer. */
@@ -32,7 +37,18 @@ export class Node {
   async sendRequest(request: Request, signal: AbortSignal): Promise<Response> {
     this.inFlightCount += 1;
     try {
-      const response = await this.transport.sendRequest(this.url, request, signal);
+      const isIdle = performance.now() - this.#lastResponseTimeMs > IDENTITY_LIFETIME_MS;
+      if (isIdle && this.expectedId !== undefined && request !== HEALTH_REQUEST) {
+        // One check serves all waiting requests, because health checks have no connection limit.
+        const checkSignal = AbortSignal.timeout(request.timeoutMs);
+        this.#identityCheck ??= this.#sendToExpectedNode(HEALTH_REQUEST, checkSignal).finally(
+          () => {
+            this.#identityCheck = undefined;
+          },
+        );
+        await this.#identityCheck;
+      }
+      const response = await this.#sendToExpectedNode(request, signal);
       this.responseCount += 1;
       if (response.status === 200) {
         this.#window.recordAnswer();
@@ -48,6 +64,18 @@ export class Node {
     } finally {
       this.inFlightCount -= 1;
     }
+  }
+
+  /** Fails if another node answers. Nodes of release 0.2 name themselves only in /health. */
+  async #sendToExpectedNode(request: Request, signal: AbortSignal): Promise<Response> {
+    const response = await this.transport.sendRequest(this.url, request, signal);
+    const nodeId = response.headers["lakeseek-node-id"];
+    const needsId = nodeId !== undefined || request === HEALTH_REQUEST;
+    if (this.expectedId !== undefined && needsId && nodeId !== String(this.expectedId)) {
+      throw new UnavailableError(`${this.url} does not lead to node ${this.expectedId}`);
+    }
+    this.#lastResponseTimeMs = performance.now();
+    return response;
   }
 
   /** Returns whether the node has shed a request of this client in the last second. */
@@ -82,15 +110,9 @@ export class Node {
   async checkHealth(): Promise<void> {
     if (performance.now() < this.#nextCheckTimeMs) return;
     this.#nextCheckTimeMs = performance.now() + HEALTH_CHECK_MS;
-    const request = { path: HEALTH_PATH, timeoutMs: HEALTH_CHECK_MS };
-    const signal = AbortSignal.timeout(request.timeoutMs);
-    const response = await this.sendRequest(request, signal).catch(() => undefined);
-    if (response) {
-      this.isAvailable =
-        this.expectedId === undefined
-          ? response.status < 500
-          : response.headers["lakeseek-node-id"] === String(this.expectedId);
-    }
+    const signal = AbortSignal.timeout(HEALTH_CHECK_MS);
+    const response = await this.sendRequest(HEALTH_REQUEST, signal).catch(() => undefined);
+    if (response) this.isAvailable = response.status < 500;
     if (response && this.isAvailable) {
       this.#nextCheckTimeMs = 0;
     } else {

@@ -95,13 +95,18 @@ export class Router {
   selectNode(preferredNodes: Node[], triedNodes: Node[]): Node {
     const preferred = preferredNodes.find((n) => !triedNodes.includes(n) && n.checkAvailability());
     if (preferred) return preferred;
-    const [others, seeds] = [this.#sampleAvailableNodes(), rotateArray(this.#seeds)];
+    const [others, seeds] = [this.#sampleAvailableNodes(), this.listSeedNodes()];
     // After several failures, the route to all advertised addresses may be down.
     const candidates = triedNodes.length < 2 ? [...others, ...seeds] : [...seeds, ...others];
     const getPenalty = (node: Node) =>
       triedNodes.filter((tried) => tried === node).length +
       Number(!node.checkAvailability() || node.isWindowFull());
     return candidates.reduce((best, node) => (getPenalty(node) < getPenalty(best) ? node : best));
+  }
+
+  /** Returns the nodes of the configured URLs, starting with a random one. */
+  listSeedNodes(): Node[] {
+    return rotateArray(this.#seeds);
   }
 
   #sampleAvailableNodes(): Node[] {

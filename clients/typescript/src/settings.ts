@@ -23,10 +23,23 @@ export function buildSettings(urls: string | readonly string[], options: ClientO
   return { ...options, ...limits, routing, urls: urlList.map(normalizeUrl) };
 }
 
+export function maskCredentials(text: string): string {
+  return text.replace(/(:\/\/(?:[^/:@]*:)?).*@/, "$1***@");
+}
+
+/** `names` are options that would otherwise be ignored. */
+export function refuseOptions(options: object, names: readonly string[], advice: string): void {
+  for (const [name, value] of Object.entries(options)) {
+    if (value !== undefined && names.includes(name)) {
+      throw new TypeError(`${name} is not an option here; ${advice}`);
+    }
+  }
+}
+
 function normalizeUrl(text: string): string {
   const url = text.trim().replace(/\/$/, "");
   if (!/^https?:\/\//.test(url) || !URL.canParse(url)) {
-    throw new TypeError(`"${url}" is not an http:// or https:// URL`);
+    throw new TypeError(`"${maskCredentials(url)}" is not an http:// or https:// URL`);
   }
   return url;
 }

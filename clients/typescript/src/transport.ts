@@ -3,7 +3,7 @@
 import { Agent } from "undici";
 
 import { RefusedError, UnavailableError } from "./errors.js";
-import type { Settings } from "./settings.js";
+import { maskCredentials, type Settings } from "./settings.js";
 
 export const ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream";
 export const JSON_CONTENT_TYPE = "application/json";
@@ -45,7 +45,8 @@ export class Transport {
   }
 
   /** Returns a complete response of any status. */
-  async sendRequest(nodeUrl: string, request: Request, signal: AbortSignal): Promise<Response> {
+  async sendRequest(url: string, request: Request, signal: AbortSignal): Promise<Response> {
+    const nodeUrl = maskCredentials(url);
     const headers: Record<string, string> = {
       accept: request.accept ?? JSON_CONTENT_TYPE,
       "content-type": JSON_CONTENT_TYPE,
@@ -55,7 +56,7 @@ export class Transport {
       headers.authorization = `Bearer ${token.trim()}`;
     }
     try {
-      const { origin, pathname: path } = new URL(nodeUrl + request.path);
+      const { origin, pathname: path } = new URL(url + request.path);
       const { body } = request;
       const method = body ? "POST" : "GET";
       const agent = request.path === HEALTH_PATH ? this.#healthAgent : this.#agent;

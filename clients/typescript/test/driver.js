@@ -24,8 +24,8 @@ async function runCall([method, ...parameters]) {
   try {
     if (method === "hashKey") return { result: hashKey(...parameters) ?? null };
     if (method === "getRowsConcurrently") {
-      const [index, keys] = parameters;
-      return { result: await Promise.all(keys.map((key) => client.getRows(index, key))) };
+      const [index, keys, options] = parameters;
+      return { result: await Promise.all(keys.map((key) => client.getRows(index, key, options))) };
     }
     return { result: (await client[method](...parameters)) ?? null };
   } catch ({ name, message, status, code }) {

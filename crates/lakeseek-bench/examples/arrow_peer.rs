@@ -237,10 +237,7 @@ async fn answer_request(
         })
         .transpose()
     };
-    let range = OrderRange {
-        from: parse_bound(request.from)?,
-        to: parse_bound(request.to)?,
-    };
+    let range = OrderRange::from_wide_bounds(parse_bound(request.from)?, parse_bound(request.to)?);
     let files = &buckets[Key::from_i64(listener_id).bucket_hash() as usize % buckets.len()];
     let schema = files[0].metadata.schema();
     let columns: Vec<_> = match &request.columns {

@@ -70,6 +70,7 @@ async fn run_call(
             let get_rows = async |key: &KeyText| {
                 let request = LookupRequest {
                     key: Some(key.clone()),
+                    timeout_ms: request.timeout_ms,
                     ..LookupRequest::default()
                 };
                 let rows = client.get_rows(&index, &request).await?;

@@ -25,12 +25,13 @@ use crate::routing::NodeList;
 use crate::transport::ApiRequest;
 use crate::{ClientError, Result};
 
-/// The time of each stage since the last failover, in hedge delays. The stages after the named
-/// ones count as failovers: few requests can take 9 times the mean latency.
+/// The time of each stage since the last failover, in hedge delays.
 const TIMER_SCHEDULE: [f64; 6] = [1.0, 1.3, 2.0, 6.0, 18.0, 54.0];
 const HEALTH_CHECK_STAGE: usize = 0;
 const UNRESPONSIVE_STAGE: usize = 1;
 const BUDGETED_HEDGE_STAGE: usize = 2;
+/// Few requests can take this many times the mean latency, so their later hedges count as failovers.
+const OUTLIER_LATENCY_RATIO: u32 = 8;
 /// Each request through a load balancer may reach another node.
 const MAX_PENDING_PER_LOAD_BALANCER: usize = 3;
 /// Later attempts back off.
@@ -137,7 +138,10 @@ impl<'a> AttemptGroup<'a> {
         self.stage += 1;
         let node = self.tried_nodes.last().expect("an attempt is pending");
         if stage >= BUDGETED_HEDGE_STAGE {
-            let kind = match stage == BUDGETED_HEDGE_STAGE && node.is_available.load(Relaxed) {
+            let outlier_latency = self.dispatcher.get_mean_latency() * OUTLIER_LATENCY_RATIO;
+            let is_outlier =
+                stage > BUDGETED_HEDGE_STAGE && self.schedule_start.elapsed() >= outlier_latency;
+            let kind = match !is_outlier && node.is_available.load(Relaxed) {
                 true => AttemptKind::Optional,
                 false => AttemptKind::Failover,
             };
@@ -183,7 +187,7 @@ impl<'a> AttemptGroup<'a> {
         };
         let kind = match error.code().filter(|_| !is_rate_limit) {
             None => AttemptKind::Free,
-            Some("overloaded") => AttemptKind::Optional,
+            Some("overloaded" | "lag_exceeded") => AttemptKind::Optional,
             Some(_) => AttemptKind::Failover,
         };
         self.fail_over(next_node, kind);

@@ -17,7 +17,7 @@ pub(crate) enum AttemptKind {
     /// One after a failure or a long silence. It costs one token, and can overdraw the budget. So a
     /// broken node costs no answer, and a cluster that answers nothing gets no retries.
     Failover,
-    /// One that load can cause. These are limited to a tenth of the answers.
+    /// One that load or lag can cause, on all nodes at once. These are limited to a tenth of the answers.
     Optional,
 }
 

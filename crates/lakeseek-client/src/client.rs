@@ -6,6 +6,7 @@ use std::time::Duration;
 use arrow::datatypes::SchemaRef;
 use arrow::record_batch::RecordBatch;
 use http::Uri;
+use lakeseek_types::redaction::redact_secrets;
 use lakeseek_types::wire::{
     AcceptSourceRequest, AcceptSourceResponse, BatchResponse, ClusterStatus, IndexStatus,
     RowsResponse, SummaryResponse,
@@ -63,7 +64,8 @@ impl Client {
             let has_scheme = url.starts_with("http://") || url.starts_with("https://");
             if !has_scheme || url.parse::<Uri>().is_err() {
                 return Err(ClientError::invalid_argument(format!(
-                    "{url:?} is not an http:// or https:// URL"
+                    "{:?} is not an http:// or https:// URL",
+                    redact_secrets(url)
                 )));
             }
         }
@@ -136,10 +138,11 @@ impl Client {
         request: &LookupRequest,
         format: Format,
     ) -> Result<RawResponse> {
-        RawResponse::parse(
-            self.post_lookup(index, "/rows:batch", request, format)
-                .await?,
-        )
+        let response = self.post_lookup(index, "/rows:batch", request, format);
+        Ok(RawResponse {
+            key_count: request.keys.as_ref().map(Vec::len),
+            ..RawResponse::parse(response.await?)?
+        })
     }
 
     pub async fn get_json_batch(

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use futures::future::join_all;
+use rand::seq::SliceRandom;
 use tokio::time::Instant;
 
 use crate::attempts::{AttemptGroup, NodeResponse};
@@ -82,7 +83,11 @@ impl Dispatcher {
 
     async fn refresh_topology(&self) -> Result<Arc<RoutingTable>> {
         let request = ApiRequest::get("/v1/topology", self.config.timeout);
-        let topology = decode_json(self.send_request(&request).await?.body())?;
+        // The configured URLs define the cluster.
+        let mut seed_nodes = self.routing_table.load().seed_nodes.clone();
+        seed_nodes.shuffle(&mut rand::rng());
+        let response = AttemptGroup::run_attempts(self, &request, &seed_nodes).await?;
+        let topology = decode_json(response.body())?;
         let previous_table = self.routing_table.load();
         let table = Arc::new(previous_table.apply_topology(topology, &self.transport));
         self.routing_table.store(table.clone());
@@ -90,8 +95,12 @@ impl Dispatcher {
         Ok(table)
     }
 
+    pub fn get_mean_latency(&self) -> Duration {
+        Duration::from_micros(self.mean_latency_us.load(Relaxed))
+    }
+
     pub fn get_hedge_delay(&self) -> Duration {
-        Duration::from_micros(self.mean_latency_us.load(Relaxed) * 3 / 2)
+        (self.get_mean_latency() * 3 / 2)
             .min(self.config.timeout / 10)
             .max(self.config.min_hedge_delay)
     }

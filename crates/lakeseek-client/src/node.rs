@@ -8,21 +8,25 @@ use std::time::Duration;
 use bytes::Bytes;
 use http::Response;
 use lakeseek_types::NodeId;
+use lakeseek_types::redaction::redact_secrets;
 use lakeseek_types::wire::headers;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
-use crate::Result;
 use crate::response::parse_header;
 use crate::transport::{ApiRequest, ConnectionPool, HEALTH_PATH, Transport};
 use crate::window::SendWindow;
+use crate::{ClientError, Result};
 
 /// The timeout of a health check, and the least interval after one that failed.
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A node that joins or returns has to load the versions that it missed, and to open its connections.
 const SLOW_START_DURATION: Duration = Duration::from_secs(6);
+/// After this long without a response, another process may have a discovered node's address.
+const IDENTITY_LIFETIME: Duration = Duration::from_secs(5);
 
 pub(crate) struct Node {
+    /// Without credentials, which this client does not send.
     pub url: Arc<str>,
     /// The id that the topology lists at `url`. `None` for a configured URL, which may be a load
     /// balancer.
@@ -32,6 +36,7 @@ pub(crate) struct Node {
     pub response_count: AtomicU64,
     pub utilization_percent: AtomicU8,
     next_check_time: Mutex<Instant>,
+    last_response_time: Mutex<Instant>,
     slow_start_time: Mutex<Option<Instant>>,
     window: SendWindow,
     pool: ConnectionPool,
@@ -50,13 +55,14 @@ impl Node {
     /// A discovered address may belong to another cluster, so it starts as unavailable.
     pub fn new(url: &str, expected_id: Option<NodeId>, transport: &Arc<Transport>) -> Arc<Self> {
         Arc::new(Self {
-            url: url.trim_end_matches('/').into(),
+            url: redact_secrets(url.trim_end_matches('/')).into(),
             expected_id,
             is_available: expected_id.is_none().into(),
             in_flight_count: 0.into(),
             response_count: 0.into(),
             utilization_percent: 0.into(),
             next_check_time: Instant::now().into(),
+            last_response_time: Instant::now().into(),
             slow_start_time: None.into(),
             window: SendWindow::default(),
             pool: ConnectionPool::new(transport.clone()),
@@ -68,8 +74,12 @@ impl Node {
         self.in_flight_count.fetch_add(1, Relaxed);
         let _guard = InFlightGuard(self);
         let _permit = self.pool.acquire_permit(&self.url, request).await?;
-        let result = self.pool.send_request(&self.url, request).await;
-        let response = result.inspect_err(|_| self.is_available.store(false, Relaxed))?;
+        let is_idle = self.last_response_time.lock().elapsed() > IDENTITY_LIFETIME;
+        if is_idle && self.expected_id.is_some() && request.path != HEALTH_PATH {
+            let health_request = ApiRequest::get(HEALTH_PATH, request.timeout);
+            Box::pin(self.send_to_expected_node(&health_request)).await?;
+        }
+        let response = self.send_to_expected_node(request).await?;
         self.response_count.fetch_add(1, Relaxed);
         if response.status().is_success() {
             self.window.record_answer();
@@ -80,6 +90,25 @@ impl Node {
         if let Ok(Some(percent)) = parse_header(response.headers(), headers::UTILIZATION) {
             self.utilization_percent.store(percent, Relaxed);
         }
+        Ok(response)
+    }
+
+    /// Fails if another node answers. Nodes of release 0.2 name themselves only in `/health`.
+    async fn send_to_expected_node(&self, request: &ApiRequest) -> Result<Response<Bytes>> {
+        let result = self.pool.send_request(&self.url, request).await;
+        let response = result.inspect_err(|_| self.is_available.store(false, Relaxed))?;
+        let node_id = parse_header::<NodeId>(response.headers(), headers::NODE_ID).unwrap_or(None);
+        if let Some(expected_id) = self.expected_id
+            && node_id != Some(expected_id)
+            && (node_id.is_some() || request.path == HEALTH_PATH)
+        {
+            self.is_available.store(false, Relaxed);
+            return Err(ClientError::Unreachable {
+                url: self.url.to_string(),
+                reason: format!("the address does not lead to node {expected_id}"),
+            });
+        }
+        *self.last_response_time.lock() = Instant::now();
         Ok(response)
     }
 
@@ -127,10 +156,7 @@ impl Node {
     pub async fn check_health(self: Arc<Self>) {
         let request = ApiRequest::get(HEALTH_PATH, HEALTH_CHECK_INTERVAL);
         if let Ok(Ok(response)) = timeout(request.timeout, self.send_request(&request)).await {
-            let is_healthy = match self.expected_id {
-                Some(id) => response.headers().get(headers::NODE_ID) == Some(&id.into()),
-                None => !response.status().is_server_error(),
-            };
+            let is_healthy = !response.status().is_server_error();
             self.is_available.store(is_healthy, Relaxed);
             if is_healthy {
                 *self.next_check_time.lock() = Instant::now();

@@ -35,6 +35,8 @@ pub struct RawResponse {
     pub node_url: Arc<str>,
     pub headers: HeaderMap,
     pub body: Bytes,
+    /// Set for a batch lookup, which has one record batch per key.
+    pub(crate) key_count: Option<usize>,
 }
 
 impl RawResponse {
@@ -59,6 +61,7 @@ impl RawResponse {
             node_url,
             headers: map,
             body,
+            key_count: None,
         })
     }
 
@@ -75,6 +78,12 @@ impl RawResponse {
             );
         }
         decoder.finish().map_err(ClientError::invalid_response)?;
+        if let Some(key_count) = self.key_count.filter(|count| *count != batches.len()) {
+            return Err(ClientError::invalid_response(format!(
+                "expected {key_count} record batches, found {}",
+                batches.len()
+            )));
+        }
         let row_count: u64 = batches.iter().map(|batch| batch.num_rows() as u64).sum();
         match decoder.schema() {
             Some(schema) if row_count == self.row_count => Ok((schema, batches)),

@@ -70,7 +70,7 @@ impl KeyFrequencies {
 /// An immutable view of the cluster.
 #[derive(Default)]
 pub(crate) struct RoutingTable {
-    seed_nodes: Vec<Arc<Node>>,
+    pub seed_nodes: Vec<Arc<Node>>,
     /// In the topology's order; `None` for a node that must not get lookups.
     topology_nodes: Vec<Option<Arc<Node>>>,
     pub serving_nodes: Vec<Arc<Node>>,

@@ -16,11 +16,8 @@ pub enum ClusterError {
     )]
     Held { index: String },
     /// Refuse the lookup; no head has been read for several seconds.
-    #[error(
-        "the index store does not answer, so this node cannot confirm the active version of index \
-         {index}"
-    )]
-    StoreUnavailable { index: String },
+    #[error("this node cannot confirm the active version of index {index}: {cause}")]
+    StoreUnavailable { index: String, cause: String },
     /// Refuse the lookup; run the same release on all nodes.
     #[error("release {release} cannot work with this cluster: {cause}", release = env!("CARGO_PKG_VERSION"))]
     Incompatible { cause: String },

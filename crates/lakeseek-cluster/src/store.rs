@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use lakeseek_storage::{ETag, PutCondition, PutOutcome, Storage, join_url};
+use lakeseek_storage::{ETag, PutCondition, PutOutcome, Storage, StorageError, join_url};
 use lakeseek_types::StoredFormat;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
@@ -57,7 +57,10 @@ impl Store for IndexStore {
             .storage
             .get_tagged(&join_url(&self.root_url, path))
             .await;
-        result.map_err(|error| error.to_string())
+        result.map_err(|error| match error {
+            StorageError::Rejected { .. } => error.to_string(),
+            _ => format!("it does not answer: {error}"),
+        })
     }
 
     async fn write_if(
@@ -175,7 +178,7 @@ async fn run_request<T>(
 ) -> Result<T, ClusterError> {
     tokio::time::timeout(REQUEST_TIMEOUT, request)
         .await
-        .unwrap_or_else(|_| Err(format!("no reply within {REQUEST_TIMEOUT:?}")))
+        .unwrap_or_else(|_| Err(format!("it does not answer within {REQUEST_TIMEOUT:?}")))
         .map_err(|cause| ClusterError::from_store(path, cause))
 }
 

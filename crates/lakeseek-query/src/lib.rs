@@ -46,7 +46,7 @@ pub use binding::IndexBinding;
 pub use engine::{QueryEngine, QuerySettings};
 pub use error::{ErrorCode, LookupError};
 pub use executor::IndexService;
-pub use limits::{QueryLimits, RequestLimits};
+pub use limits::{QueryLimits, RequestLimits, check_response_size};
 pub use memory::build_shortage_error;
 pub use query::{Operation, Query};
 pub use result::{

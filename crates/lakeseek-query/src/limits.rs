@@ -88,14 +88,19 @@ impl QueryLimits {
     }
 
     pub fn check_response_size(&self, byte_count: usize) -> Result<()> {
-        let limit = &self.max_response_size;
-        if byte_count as u64 <= limit.as_u64() {
-            return Ok(());
-        }
-        Err(ErrorCode::ResponseTooLarge.with_message(format_args!(
-            "the answer exceeds limits.max_response_size ({limit}); use limit, from, to or columns"
-        )))
+        check_response_size(byte_count, self.max_response_size.as_u64() as usize)
     }
+}
+
+/// `max_bytes` is a value that `max_response_size` had during the lookup.
+pub fn check_response_size(byte_count: usize, max_bytes: usize) -> Result<()> {
+    if byte_count <= max_bytes {
+        return Ok(());
+    }
+    let limit = ByteSize(max_bytes as u64);
+    Err(ErrorCode::ResponseTooLarge.with_message(format_args!(
+        "the answer exceeds limits.max_response_size ({limit}); use limit, from, to or columns"
+    )))
 }
 
 fn count_permits(byte_count: u64) -> u32 {

@@ -214,23 +214,14 @@ fn parse_page_request(
     if request.order.is_some() || limit.is_some() || cursor.is_some() {
         get_order_type("order, limit or cursor")?;
     }
-    let range = OrderRange {
-        from: request
-            .from
-            .as_ref()
-            .map(|text| parse_bound("from", text))
-            .transpose()?,
-        to: request
-            .to
-            .as_ref()
-            .map(|text| parse_bound("to", text))
-            .transpose()?,
-    };
-    if range.from.zip(range.to).is_some_and(|(from, to)| from > to) {
+    let from = request.from.as_ref().map(|text| parse_bound("from", text));
+    let to = request.to.as_ref().map(|text| parse_bound("to", text));
+    let (from, to) = (from.transpose()?, to.transpose()?);
+    if from.zip(to).is_some_and(|(from, to)| from > to) {
         return Err(ErrorCode::BadRequest.with_message("from is later than to"));
     }
     Ok(PageRequest {
-        range,
+        range: OrderRange::from_wide_bounds(from, to),
         order: request.order.unwrap_or_default(),
         after: cursor.map(|cursor| cursor.last_value),
         limit,

@@ -7,6 +7,7 @@ mod decimal;
 mod entry;
 mod envelope;
 pub mod field_packing;
+mod json_rows;
 mod key;
 mod location;
 mod order;

@@ -98,6 +98,18 @@ impl OrderRange {
         to: None,
     };
 
+    /// Returns the column values within bounds that may exceed their type.
+    pub fn from_wide_bounds(from: Option<i128>, to: Option<i128>) -> Self {
+        let narrow_bound = |bound: i128| i64::try_from(bound.max(i64::MIN.into())).ok();
+        let (from, to) = match (from.map(narrow_bound), to.map(narrow_bound)) {
+            (Some(None), _) => (Some(i64::MAX), Some(i64::MAX)),
+            // A bound remains, because any bound excludes null values.
+            (from, Some(None)) => (from.flatten().or(Some(i64::MIN)), None),
+            (from, to) => (from.flatten(), to.flatten()),
+        };
+        Self { from, to }
+    }
+
     #[inline]
     pub fn contains(&self, value: Option<i64>) -> bool {
         match value {
@@ -186,9 +198,9 @@ impl TryFrom<&DataType> for OrderType {
 
 impl OrderType {
     /// Parses `from` or `to`. A bound between two column values rounds up, which is exact for both.
-    pub fn parse_bound(self, text: &str) -> Result<i64, InvalidOrderBound> {
+    pub fn parse_bound(self, text: &str) -> Result<i128, InvalidOrderBound> {
         let (floor, is_exact) = self.parse_floor(text)?;
-        Ok((floor + i128::from(!is_exact)).clamp(i64::MIN.into(), i64::MAX.into()) as i64)
+        Ok(floor + i128::from(!is_exact))
     }
 
     /// Returns the value of `text` in the column's unit, rounded down, and whether that is exact.

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::sync::LazyLock;
 
-use regex::Regex;
+use regex::{Captures, Regex};
 
 static SERDE_VALUE: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r#"(?s)(invalid type: [a-z ]+) ["`].*(, expected )"#).expect("the pattern is valid")
@@ -20,7 +20,16 @@ static SECRETS: LazyLock<[Regex; 4]> = LazyLock::new(|| {
     .map(|pattern| Regex::new(pattern).expect("the pattern is valid"))
 });
 static PARTITION_VALUE: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r#"(/[\w.%-]+(?:=|%3D))[^\s/"\\]+"#).expect("the pattern is valid")
+    Regex::new(r#"(/[^\s/="\\?&;]+?(?:=|%3[Dd]))[^\s/"\\]+"#).expect("the pattern is valid")
+});
+/// Hive does not escape spaces, so only the next slash ends a value. The exclusions keep this from
+/// spanning the fields of a log line.
+static PARTITION_DIRECTORIES: LazyLock<Regex> = LazyLock::new(|| {
+    let value = r#"(?:[^/="\n:]|:[^\s/="])*"#;
+    Regex::new(&format!(
+        r#"(?:/[^\s/=":?]+={value}|/[^/="\n:?]+={value}[^\s/=":])+/"#
+    ))
+    .expect("the pattern is valid")
 });
 
 /// Removes the value that serde quotes when it has the wrong type.
@@ -29,7 +38,7 @@ pub fn redact_serde_message(message: &str) -> Cow<'_, str> {
 }
 
 /// Masks the credentials and the secret query parameters of every URL in `text`.
-fn redact_secrets(text: &str) -> String {
+pub fn redact_secrets(text: &str) -> String {
     SECRETS.iter().fold(text.to_owned(), |text, pattern| {
         pattern.replace_all(&text, "${1}***${2}").into_owned()
     })
@@ -42,9 +51,14 @@ pub fn redact_urls(text: &str) -> String {
     if !text.contains(['/', '=']) {
         return text.to_owned();
     }
-    PARTITION_VALUE
-        .replace_all(&redact_secrets(text), "${1}***")
-        .into_owned()
+    let text = redact_secrets(text);
+    let text = PARTITION_DIRECTORIES.replace_all(&text, |directories: &Captures| {
+        let pairs = directories[0]
+            .split('/')
+            .filter_map(|name| name.split_once('='));
+        pairs.fold("/".to_owned(), |path, (name, _)| path + name + "=***/")
+    });
+    PARTITION_VALUE.replace_all(&text, "${1}***").into_owned()
 }
 
 #[cfg(test)]
@@ -87,9 +101,18 @@ mod tests {
                 "index=history url=http://host:80/a",
                 "index=history url=http://host:80/a",
             ),
+            (
+                "read s3://a/name=Rashida Khan/user id=A B/at=2020-01-01 10:00/0_0: error",
+                "read s3://a/name=***/user id=***/at=***/0_0: error",
+            ),
+            ("/a/user+id=Khan/é(1)=Khan/b", "/a/user+id=***/é(1)=***/b"),
+            ("/a/id=S2hhbg%3D%3D/b", "/a/id=***/b"),
+            ("/a/id%3DS2hhbg%3D%3D/b", "/a/id%3D***/b"),
         ];
         for (text, expected) in cases {
             assert_eq!(redact_urls(text), expected);
         }
+        let line = "path=/a/b error=cannot read /c url=s3://d index=history directory=/e";
+        assert_eq!(redact_urls(line), line);
     }
 }

@@ -9,6 +9,7 @@ use utoipa::openapi::schema::SchemaType;
 use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
 use utoipa::{PartialSchema, ToSchema};
 
+use crate::json_rows::deserialize_rows;
 use crate::{KeyType, NodeId, NodeInfo, Version};
 
 pub const ARROW_CONTENT_TYPE: &str = "application/vnd.apache.arrow.stream";
@@ -35,7 +36,7 @@ pub mod headers {
     /// On an `overloaded` refusal whose cause is the rate of all lookups, not the size of this one.
     pub const SHEDDING: &str = "lakeseek-shedding";
     pub const NEXT_CURSOR: &str = "lakeseek-next-cursor";
-    /// On `/health`, so that a client can verify that an advertised address leads to that node.
+    /// On every response, so that a client can verify that an advertised address leads to that node.
     pub const NODE_ID: &str = "lakeseek-node-id";
     /// On every response: the trace id of the request's `traceparent`, or else a random id.
     pub const REQUEST_ID: &str = "lakeseek-request-id";
@@ -215,6 +216,7 @@ pub struct RowsResponse {
     pub row_count: u64,
     pub next_cursor: Option<String>,
     #[schema(value_type = Vec<BTreeMap<String, Value>>)]
+    #[serde(deserialize_with = "deserialize_rows")]
     pub rows: Vec<JsonRow>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub explain: Option<Explain>,
@@ -239,6 +241,7 @@ pub struct BatchResult {
     /// Continues this key through `rows`.
     pub next_cursor: Option<String>,
     #[schema(value_type = Vec<BTreeMap<String, Value>>)]
+    #[serde(deserialize_with = "deserialize_rows")]
     pub rows: Vec<JsonRow>,
 }
 
@@ -450,6 +453,9 @@ pub struct IndexStatus {
 /// The number of refusals, and the cause of a recent one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct RecentRefusals {
+    /// Whether the refusals have ended.
+    #[serde(default)]
+    pub recovered: bool,
     pub count: u64,
     pub code: String,
     pub message: String,

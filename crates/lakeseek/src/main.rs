@@ -1,6 +1,7 @@
 //! The `lakeseek` command: process setup and dispatch to a subcommand.
 
 mod commands;
+mod csv;
 mod evidence;
 mod logging;
 mod memory;

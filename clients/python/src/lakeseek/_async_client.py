@@ -88,6 +88,8 @@ class AsyncClient:
         """Return the rows of each of `keys`, in their order, all from one snapshot."""
         if isinstance(keys, str | bytes):
             raise TypeError(f"keys must be a collection of keys, not {type(keys).__name__}")
+        if "limit" in options:
+            raise TypeError("get_batch takes no limit, because it returns no cursors; use get_page")
         texts = [format_value(key) for key in keys]
         response = await self._post_lookup(index, "rows:batch", {**options, "keys": texts})
         return decode_batch(response, len(texts))
@@ -115,14 +117,17 @@ class AsyncClient:
     ) -> Rows:
         tables: list[pa.Table] = []
         cursor = None
+        size_error: RefusedError | None = None
         while True:
             try:
                 page = await self.get_page(index, key, limit=limit, cursor=cursor, **options)
             except RefusedError as error:
+                # An index without an order column cannot be paged.
+                if size_error and error.code == "bad_request" and cursor is None:
+                    raise size_error from None
                 if error.code != "response_too_large" or limit == 1:
                     raise
-                if not (await self.get_index_status(index))["order_column"]:
-                    raise
+                size_error = error
                 limit = max(limit // 8, 1) if limit else FALLBACK_PAGE_SIZE
                 continue
             if (cursor := page.next_cursor) is None:

@@ -26,6 +26,7 @@ from ._transport import Request, Response, Transport, parse_refusal
 TOPOLOGY_REFRESH_SECONDS = 3.0
 TIMER_SCHEDULE = [1.0, 1.3, 2.0, 6.0, 18.0, 54.0, math.inf]
 HEALTH_CHECK_STAGE, UNRESPONSIVE_STAGE, BUDGETED_HEDGE_STAGE = range(3)
+OUTLIER_LATENCY_RATIO = 8
 MAX_PENDING_PER_LOAD_BALANCER = 3
 IMMEDIATE_ATTEMPT_COUNT = 4
 DEFAULT_RETRY_AFTER_SECONDS = 1.0
@@ -39,7 +40,7 @@ class Dispatcher:
         self._transport = Transport(settings)
         self.router = Router(self._transport)
         self._next_refresh_time = 0.0
-        self._mean_latency_ms = 0.0
+        self.mean_latency_ms = 0.0
         self.budget = RetryBudget()
 
     async def send_request(
@@ -64,12 +65,12 @@ class Dispatcher:
         if response.status != 200:
             return parse_refusal(response)
         latency_ms = (time.monotonic() - send_time) * 1000
-        self._mean_latency_ms += (latency_ms - self._mean_latency_ms) / 16
+        self.mean_latency_ms += (latency_ms - self.mean_latency_ms) / 16
         self.budget.record_answer()
         return response
 
     def get_hedge_delay_seconds(self) -> float:
-        adaptive_delay_ms = min(1.5 * self._mean_latency_ms, self.settings.timeout_ms / 10)
+        adaptive_delay_ms = min(1.5 * self.mean_latency_ms, self.settings.timeout_ms / 10)
         return max(adaptive_delay_ms, self.settings.min_hedge_delay_ms) / 1000
 
     async def close(self) -> None:
@@ -78,7 +79,9 @@ class Dispatcher:
     async def _refresh_topology(self) -> None:
         # After a failure, the previous topology stays in use.
         with suppress(LakeseekError):
-            response = await self.send_request(Request("/v1/topology", TOPOLOGY_REFRESH_SECONDS))
+            request = Request("/v1/topology", TOPOLOGY_REFRESH_SECONDS)
+            # The configured URLs define the cluster.
+            response = await self.send_request(request, self.router.list_seed_nodes())
             with convert_decoding_errors(response):
                 self.router.apply_topology(decode_json(response))
 
@@ -138,7 +141,9 @@ class AttemptGroup:
         stage, node = self._stage, self._tried_nodes[-1]
         self._stage += 1
         if stage >= BUDGETED_HEDGE_STAGE:
-            is_optional = stage == BUDGETED_HEDGE_STAGE and node.is_available
+            elapsed_ms = (time.monotonic() - self._schedule_start) * 1000
+            is_usual = elapsed_ms < OUTLIER_LATENCY_RATIO * self._dispatcher.mean_latency_ms
+            is_optional = (stage == BUDGETED_HEDGE_STAGE or is_usual) and node.is_available
             self._start_attempt(self._select_node(), "optional" if is_optional else "failover")
             return
         if stage == HEALTH_CHECK_STAGE:
@@ -165,7 +170,7 @@ class AttemptGroup:
         if is_rate_limit:
             self._fail_over(node)
         else:
-            is_optional = error.code == "overloaded"
+            is_optional = error.code in ("overloaded", "lag_exceeded")
             self._fail_over(self._select_node(), "optional" if is_optional else "failover")
 
     def _select_node(self) -> Node:

@@ -8,6 +8,7 @@ from contextlib import suppress
 from typing import Any
 
 from ._errors import UnavailableError
+from ._options import mask_credentials
 from ._transport import Request, Response, Transport
 from ._window import SendWindow
 
@@ -15,13 +16,17 @@ from ._window import SendWindow
 HEALTH_CHECK_SECONDS = 1.0
 # A node that joins or returns has to load the versions that it missed, and to open its connections.
 SLOW_START_SECONDS = 6.0
+# After this long without a response, another process may have a discovered node's address.
+IDENTITY_LIFETIME_SECONDS = 5.0
+HEALTH_REQUEST = Request("/health", HEALTH_CHECK_SECONDS, needs_token=False)
 
 
 class Node:
     """`expected_id` is None for a configured URL, which may be a load balancer."""
 
     def __init__(self, url: str, expected_id: int | None, transport: Transport) -> None:
-        self.url = url
+        self.url = mask_credentials(url)
+        self._request_url = url
         self.expected_id = expected_id
         # A discovered address may belong to another cluster.
         self.is_available = expected_id is None
@@ -31,14 +36,18 @@ class Node:
         # Health checks take no permit, so that they do not wait behind slow requests.
         self.connection_permits = asyncio.Semaphore(transport.settings.max_connections_per_node)
         self._next_check_time = 0.0
+        self._last_response_time = -math.inf
         self._slow_start_time = -math.inf
         self._transport = transport
         self._window = SendWindow()
 
     async def send_request(self, request: Request) -> Response:
         """Return a complete response of any status."""
+        is_idle = time.monotonic() - self._last_response_time > IDENTITY_LIFETIME_SECONDS
         try:
-            response = await self._transport.send_request(self.url, request)
+            if is_idle and self.expected_id is not None and request is not HEALTH_REQUEST:
+                await self._send_to_expected_node(HEALTH_REQUEST)
+            response = await self._send_to_expected_node(request)
         except UnavailableError:
             self.is_available = False
             raise
@@ -49,6 +58,16 @@ class Node:
             self._window.record_refusal(self.in_flight_count)
         with suppress(KeyError, ValueError):
             self.utilization_percent = int(response.headers["lakeseek-utilization"])
+        return response
+
+    async def _send_to_expected_node(self, request: Request) -> Response:
+        """Fail if another node answers. Nodes of release 0.2 name themselves only in /health."""
+        response = await self._transport.send_request(self._request_url, request)
+        node_id = response.headers.get("lakeseek-node-id")
+        needs_id = node_id is not None or request is HEALTH_REQUEST
+        if self.expected_id is not None and needs_id and node_id != str(self.expected_id):
+            raise UnavailableError(f"{self.url} does not lead to node {self.expected_id}")
+        self._last_response_time = time.monotonic()
         return response
 
     def is_shedding(self) -> bool:
@@ -91,15 +110,10 @@ class Node:
             self._transport.start_task(self._check_health())
 
     async def _check_health(self) -> None:
-        request = Request("/health", HEALTH_CHECK_SECONDS, needs_token=False)
         with suppress(UnavailableError, TimeoutError):
-            async with asyncio.timeout(request.timeout_seconds):
-                response = await self.send_request(request)
-            if self.expected_id is None:
-                self.is_available = response.status < 500
-            else:
-                node_id = response.headers.get("lakeseek-node-id")
-                self.is_available = node_id == str(self.expected_id)
+            async with asyncio.timeout(HEALTH_CHECK_SECONDS):
+                response = await self.send_request(HEALTH_REQUEST)
+            self.is_available = response.status < 500
             if self.is_available:
                 self._next_check_time = 0.0
                 return

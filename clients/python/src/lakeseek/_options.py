@@ -1,6 +1,7 @@
 """Keyword arguments of the clients and their methods."""
 
 import os
+import re
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any, Literal, TypedDict, Unpack
@@ -73,17 +74,25 @@ class Settings:
 
 def build_settings(urls: str | Sequence[str], **options: Unpack[ClientOptions]) -> Settings:
     url_list = urls.split(",") if isinstance(urls, str) else urls
-    settings = Settings([url.strip().rstrip("/") for url in url_list], **options)
+    settings = Settings([_normalize_url(url) for url in url_list], **options)
     if not settings.urls:
         raise ValueError("urls must not be empty")
-    for url in settings.urls:
-        parts = urlsplit(url)
-        if parts.scheme not in ("http", "https") or not parts.hostname:
-            raise ValueError(f"{url!r} is not an http:// or https:// URL")
     for name in ("timeout_ms", "min_hedge_delay_ms", "max_attempts", "max_connections_per_node"):
         if (value := getattr(settings, name)) < 1:
             raise ValueError(f"{name} is {value}; expected at least 1")
     return settings
+
+
+def _normalize_url(url: str) -> str:
+    """Return `url` with its scheme in lower case, and without a final slash."""
+    parts = urlsplit(url.strip().rstrip("/"))
+    if parts.scheme not in ("http", "https") or not parts.hostname:
+        raise ValueError(f"{mask_credentials(url)!r} is not an http:// or https:// URL")
+    return parts.geturl()
+
+
+def mask_credentials(text: str) -> str:
+    return re.sub(r"(://(?:[^/:@]*:)?).*@", r"\1***@", text)
 
 
 def build_parameters(options: Mapping[str, Any]) -> dict[str, Any]:

@@ -4,15 +4,14 @@ import json
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, field
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, datetime
 from typing import Any, NotRequired, TypedDict
 
 import pyarrow as pa
 
 from ._errors import InvalidResponseError
 from ._transport import Response
-
-EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
+from ._values import convert_column
 
 
 @dataclass(frozen=True, slots=True)
@@ -44,7 +43,7 @@ class Rows:
     def to_dicts(self) -> list[dict[str, Any]]:
         """Return the rows with Python values, such as int, datetime and Decimal."""
         names = self.table.column_names
-        columns = map(_convert_column, self.table.columns)
+        columns = map(convert_column, self.table.columns)
         return [dict(zip(names, row, strict=True)) for row in zip(*columns, strict=True)]
 
 
@@ -157,14 +156,6 @@ def decode_summary(response: Response) -> Summary:
         body = json.loads(response.body)
         snapshot = _parse_snapshot(response.headers)
         return Summary(snapshot, body["row_count"], body["min"], body["max"], body["sums"])
-
-
-def _convert_column(column: "pa.ChunkedArray[Any]") -> list[Any]:
-    if column.type != pa.timestamp("us", "UTC"):
-        return column.to_pylist()
-    # PyArrow takes about 6 microseconds for each value with a time zone.
-    offsets_us = column.cast(pa.int64()).to_pylist()
-    return [None if offset is None else EPOCH + timedelta(0, 0, offset) for offset in offsets_us]
 
 
 def _check_row_count(response: Response, row_count: int) -> None:

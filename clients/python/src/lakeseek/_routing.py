@@ -103,7 +103,7 @@ class Router:
             if node not in tried_nodes and node.check_availability():
                 return node
         others = self._sample_available_nodes()
-        seeds = _rotate_list(self._seeds, random.getrandbits(32))
+        seeds = self.list_seed_nodes()
         # After several failures, the route to all advertised addresses may be down.
         return min(
             others + seeds if len(tried_nodes) < 2 else seeds + others,
@@ -111,6 +111,10 @@ class Router:
                 tried_nodes.count(node) + (not node.check_availability() or node.is_window_full())
             ),
         )
+
+    def list_seed_nodes(self) -> list[Node]:
+        """Return the nodes of the configured URLs, starting with a random one."""
+        return _rotate_list(self._seeds, random.getrandbits(32))
 
     def _sample_available_nodes(self) -> list[Node]:
         sample = _rotate_list(self.serving_nodes, random.getrandbits(32))[:SAMPLE_SIZE]

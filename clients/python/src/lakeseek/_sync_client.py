@@ -5,6 +5,7 @@ import os
 import threading
 import weakref
 from collections.abc import Callable, Coroutine, Sequence
+from contextvars import ContextVar
 from typing import Any, Concatenate, ParamSpec, Self, Unpack
 
 from ._async_client import AsyncClient
@@ -14,6 +15,9 @@ from ._options import ClientOptions, build_settings
 Parameters = ParamSpec("Parameters")
 Session = tuple[AsyncClient, SharedEventLoop]
 
+# What the token function returned in the thread for which a task runs.
+CALLER_TOKEN: ContextVar[str] = ContextVar("caller_token")
+
 
 def _make_blocking(
     method: Callable[Concatenate[AsyncClient, Parameters], Coroutine[Any, Any, Result]],
@@ -22,7 +26,13 @@ def _make_blocking(
         self: "Client", /, *arguments: Parameters.args, **options: Parameters.kwargs
     ) -> Result:
         client, loop = self._get_session()
-        return loop.run_coroutine(method(client, *arguments, **options))
+        token = self._get_token() if self._get_token else ""
+
+        async def run_method() -> Result:
+            CALLER_TOKEN.set(token)
+            return await method(client, *arguments, **options)
+
+        return loop.run_coroutine(run_method)
 
     functools.update_wrapper(call_method, method)
     return call_method
@@ -31,11 +41,16 @@ def _make_blocking(
 class Client:
     """A blocking client for one cluster. Threads and forked processes may share it.
 
-    `urls` are the base URLs of some nodes, or of a load balancer.
+    `urls` are the base URLs of some nodes, or of a load balancer. A `token` function runs once for
+    each call, in the calling thread.
     """
 
     def __init__(self, urls: str | Sequence[str], **options: Unpack[ClientOptions]) -> None:
         self._urls = build_settings(urls, **options).urls
+        token = options.get("token")
+        self._get_token = token if callable(token) else None
+        if self._get_token:
+            options["token"] = CALLER_TOKEN.get
         self._options = options
         # By process id, because threads and held locks do not survive a fork.
         self._sessions: dict[int, Session] = {}

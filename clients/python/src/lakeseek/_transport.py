@@ -12,7 +12,7 @@ from typing import Any
 import aiohttp
 
 from ._errors import RefusedError, UnavailableError
-from ._options import Settings
+from ._options import Settings, mask_credentials
 
 ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream"
 JSON_CONTENT_TYPE = "application/json"
@@ -62,8 +62,10 @@ class Transport:
             ) as response:
                 body = await response.read()
         except (aiohttp.ClientError, OSError) as error:
-            raise UnavailableError(f"cannot reach {node_url}: {error}") from error
-        return Response(node_url, response.status, response.headers, body)
+            reason = mask_credentials(str(error))
+            message = f"cannot reach {mask_credentials(node_url)}: {reason}"
+            raise UnavailableError(message) from (error if reason == str(error) else None)
+        return Response(mask_credentials(node_url), response.status, response.headers, body)
 
     def start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         """Run `coroutine` in the background, until it ends or the transport is closed."""

@@ -196,10 +196,12 @@ impl HeadWatcher {
         if !is_unconfirmed {
             return self.0.get_held_view().map(|_| self.build_held_error());
         }
-        let read_error = self.0.read_error.lock().clone();
-        let incompatibility =
-            read_error.filter(|it| matches!(it, ClusterError::Incompatible { .. }));
-        Some(incompatibility.unwrap_or(ClusterError::StoreUnavailable { index }))
+        let cause = match self.0.read_error.lock().clone() {
+            Some(error @ ClusterError::Incompatible { .. }) => return Some(error),
+            Some(error) => error.to_string(),
+            None => "the index store does not answer".into(),
+        };
+        Some(ClusterError::StoreUnavailable { index, cause })
     }
 
     fn build_held_error(&self) -> ClusterError {

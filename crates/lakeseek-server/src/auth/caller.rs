@@ -4,9 +4,11 @@ use std::num::NonZeroU32;
 use std::sync::{Arc, LazyLock};
 
 use lakeseek_query::{ErrorCode, LookupError};
+use lakeseek_types::KeyType;
 use prometheus::{IntCounter, IntCounterVec, register_int_counter_vec};
 
-use super::rate_limiter::RateLimiter;
+use super::rate_limiter::SubjectLimiters;
+use super::{TokenDigest, compute_digest};
 use crate::config::ALL_INDEXES;
 
 static REQUESTED_KEYS: LazyLock<IntCounterVec> = LazyLock::new(|| {
@@ -27,7 +29,9 @@ pub struct Caller {
     pub is_admin: bool,
     /// The text form of the only key that the caller may read.
     pub permitted_key: Option<Arc<str>>,
-    pub(super) rate_limiter: Option<Arc<RateLimiter>>,
+    /// Selects the caller's limit among `rate_limiters`.
+    pub(super) subject: TokenDigest,
+    rate_limiters: Option<Arc<SubjectLimiters>>,
     requested_keys: IntCounter,
 }
 
@@ -43,7 +47,8 @@ impl Caller {
             can_monitor,
             is_admin: false,
             permitted_key: None,
-            rate_limiter: rate.map(|rate| Arc::new(RateLimiter::new(rate))),
+            subject: TokenDigest::default(),
+            rate_limiters: rate.map(|rate| Arc::new(SubjectLimiters::new(rate))),
             requested_keys: REQUESTED_KEYS.with_label_values(&[name]),
         }
     }
@@ -71,18 +76,33 @@ impl Caller {
         self.permitted_key.is_some()
     }
 
-    /// Counts `key_count` lookups against the caller's rate limit.
-    pub fn charge_lookups(&self, key_count: usize) -> Result<(), LookupError> {
+    /// Counts `key_count` lookups against the caller's rate limit. All spellings of a claimed key
+    /// in the index's key type share one limit.
+    pub fn charge_lookups(
+        &self,
+        key_count: usize,
+        get_key_type: impl FnOnce() -> Option<KeyType>,
+    ) -> Result<(), LookupError> {
         self.requested_keys.inc_by(key_count as u64);
-        let Some(limiter) = &self.rate_limiter else {
+        let Some(limiters) = &self.rate_limiters else {
             return Ok(());
         };
-        limiter
-            .try_acquire(key_count.max(1) as u64)
+        let rate = limiters.rate_per_second;
+        if key_count > rate.get() as usize {
+            return Err(ErrorCode::RateLimited.with_message(format_args!(
+                "a batch of {key_count} keys exceeds max_lookups_per_second ({rate}); split it"
+            )));
+        }
+        let canonical_key = self.permitted_key.as_ref().and_then(|text| {
+            let key_type = get_key_type()?;
+            key_type.format_key(&key_type.parse_key(text).ok()?)
+        });
+        let subject = canonical_key.map_or(self.subject, |text| compute_digest(&text));
+        limiters
+            .try_acquire(&subject, key_count.max(1) as u64)
             .map_err(|wait| {
                 let mut error = ErrorCode::RateLimited.with_message(format_args!(
-                    "the caller exceeds max_lookups_per_second ({})",
-                    limiter.rate_per_second
+                    "the caller exceeds max_lookups_per_second ({rate})"
                 ));
                 error.retry_after = Some(wait);
                 error

@@ -13,7 +13,6 @@ use quick_cache::sync::Cache;
 use serde_json::Value;
 
 use super::jwks::{KeySet, KeySource};
-use super::rate_limiter::RateLimiter;
 use super::{Caller, TokenDigest, compute_digest};
 use crate::config::JwtConfig;
 
@@ -32,9 +31,6 @@ struct Issuer {
     key_source: Arc<KeySource>,
     /// The permissions that all of the issuer's tokens share.
     base_caller: Caller,
-    rate: Option<NonZeroU32>,
-    /// By the digest of the subject, so that a new token does not reset its limit.
-    rate_limiters: Cache<TokenDigest, Arc<RateLimiter>>,
 }
 
 #[derive(Clone)]
@@ -62,12 +58,11 @@ impl JwtVerifier {
                         .await
                         .with_context(|| format!("JWT issuer {:?}", config.issuer))?,
                 };
+            let rate = config.max_lookups_per_second.or(default_rate);
             issuers.push(Issuer {
                 config: config.clone(),
                 key_source,
-                base_caller: Caller::new(&config.issuer, &config.indexes, config.monitor, None),
-                rate: config.max_lookups_per_second.or(default_rate),
-                rate_limiters: Cache::new(CACHE_CAPACITY),
+                base_caller: Caller::new(&config.issuer, &config.indexes, config.monitor, rate),
             });
         }
         Ok(Self {
@@ -187,14 +182,8 @@ impl Issuer {
         let subject = key.clone().or_else(|| get_claim_text(claims, "sub"));
         let mut caller = self.base_caller.clone();
         caller.permitted_key = key.map(Arc::from);
-        if let Some(rate) = self.rate {
-            let digest = compute_digest(&subject.unwrap_or_default());
-            let create_limiter = || Ok::<_, LookupError>(Arc::new(RateLimiter::new(rate)));
-            caller.rate_limiter = Some(
-                self.rate_limiters
-                    .get_or_insert_with(&digest, create_limiter)?,
-            );
-        }
+        // A new token of the same subject does not reset its limit.
+        caller.subject = compute_digest(&subject.unwrap_or_default());
         Ok(caller)
     }
 }

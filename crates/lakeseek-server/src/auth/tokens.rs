@@ -17,15 +17,20 @@ use crate::config::TokenConfig;
 use crate::reload::spawn_reloads;
 
 pub(super) const MIN_TOKEN_LENGTH: usize = 16;
+/// A shorter end of a random token could resemble a variable.
+const MIN_PLACEHOLDER_LENGTH: usize = 6;
 const COMMENT_PREFIXES: [&str; 4] = ["#", "//", "--", ";"];
 const ADVICE: &str = "`openssl rand -hex 32` generates one";
 
-/// Unexpanded variables, references to secret stores, and the stand-ins of examples.
+/// Unexpanded variables, references to secret stores, the stand-ins of examples, headings,
+/// assignments without a value, and masked secrets.
 static PLACEHOLDER: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(
         r"(?x)
         \$\{.*\} | \$\(.*\) | \{\{.*\}\} | ^(<.*>|\[.*\]|\{.*\}|%.*%|__.*__)$ | ^[a-z]+://
         | ^\$(?i:env:)?[A-Za-z_]+[0-9]*$ | ^[A-Z]+(_[A-Z]+)+$
+        | ^[A-Za-z][\w.-]*:$ | ^[A-Za-z]+(_[A-Z]+|[_-][a-z]+)+=$ | ^[=*~+_-]{3,}.*[=*~+_-]{3}$
+        | \*{4} | \.{3} | (?i:x{8})
         | (?i:change.?me|replace.?(me|this|with)|placeholder|your.?(\w+.)?(token|secret)|token.?here)",
     )
     .expect("the pattern is valid")
@@ -33,7 +38,8 @@ static PLACEHOLDER: LazyLock<Regex> = LazyLock::new(|| {
 
 #[derive(Default)]
 pub struct TokenTable {
-    callers: ArcSwap<HashMap<TokenDigest, Arc<Caller>>>,
+    /// Each with the index of its `[[auth.tokens]]` section.
+    callers: ArcSwap<HashMap<TokenDigest, (usize, Arc<Caller>)>>,
     update_lock: Mutex<()>,
     reload_tasks: Mutex<Vec<AbortOnDropHandle<()>>>,
 }
@@ -44,15 +50,16 @@ impl TokenTable {
         default_rate: Option<NonZeroU32>,
     ) -> anyhow::Result<Arc<Self>> {
         let table = Arc::new(Self::default());
-        for config in configs {
+        for (section_index, config) in configs.iter().enumerate() {
             let rate = config.max_lookups_per_second.or(default_rate);
             let mut caller = Caller::new(&config.name, &config.indexes, config.monitor, rate);
             caller.is_admin = config.admin;
-            let caller = Arc::new(caller);
             let load_tokens = {
                 let (table, config) = (Arc::downgrade(&table), config.clone());
                 move || match table.upgrade() {
-                    Some(table) => table.replace_tokens(&caller, load_digests(&config)),
+                    Some(table) => {
+                        table.replace_tokens(section_index, &caller, load_digests(&config))
+                    }
                     None => Ok(()),
                 }
             };
@@ -66,24 +73,29 @@ impl TokenTable {
     }
 
     pub(super) fn find_caller(&self, digest: &TokenDigest) -> Option<Arc<Caller>> {
-        self.callers.load().get(digest).cloned()
+        Some(self.callers.load().get(digest)?.1.clone())
     }
 
     /// Gives `caller` exactly the valid ones of `digests`, and then returns the first error.
     fn replace_tokens(
         &self,
-        caller: &Arc<Caller>,
+        section_index: usize,
+        caller: &Caller,
         digests: Vec<anyhow::Result<TokenDigest>>,
     ) -> anyhow::Result<()> {
         let _guard = self.update_lock.lock();
         let mut callers = HashMap::clone(&self.callers.load());
-        callers.retain(|_, other| !Arc::ptr_eq(other, caller));
+        callers.retain(|_, (owner_index, _)| *owner_index != section_index);
         let mut result = Ok(());
         for digest in digests {
             result = result.and(digest.and_then(|digest| {
-                let owner = callers.entry(digest).or_insert_with(|| caller.clone());
+                let mut caller = caller.clone();
+                caller.subject = digest;
+                let (owner_index, _) = callers
+                    .entry(digest)
+                    .or_insert((section_index, caller.into()));
                 ensure!(
-                    Arc::ptr_eq(owner, caller),
+                    *owner_index == section_index,
                     "another [[auth.tokens]] section has the same token"
                 );
                 Ok(())
@@ -150,10 +162,25 @@ fn hash_valid_token(token: &str) -> anyhow::Result<TokenDigest> {
          {ADVICE}"
     );
     ensure!(
-        !token.starts_with('#') && !PLACEHOLDER.is_match(token),
-        "the token is a placeholder or a comment, not a secret; {ADVICE}"
+        !is_placeholder(token),
+        "the token is a placeholder, a separator or a comment, not a secret; {ADVICE}"
     );
     Ok(compute_digest(token))
+}
+
+fn is_placeholder(token: &str) -> bool {
+    let mut counts = [0; 256];
+    token
+        .bytes()
+        .for_each(|byte| counts[usize::from(byte)] += 1);
+    let is_separator = counts.iter().any(|count| 2 * count > token.len())
+        || !token.contains(|character: char| character.is_ascii_alphanumeric());
+    let assigned_value = token.split_once(['=', ':']).map(|(_, value)| value);
+    let assigned_value = assigned_value.filter(|value| value.len() >= MIN_PLACEHOLDER_LENGTH);
+    let mut texts = assigned_value.into_iter().chain([token]);
+    is_separator
+        || token.starts_with('#')
+        || texts.any(|text| PLACEHOLDER.is_match(text.trim_matches(['"', '\'', '`', ',', ';'])))
 }
 
 #[cfg(test)]
@@ -177,6 +204,18 @@ mod tests {
             "please-change-me-0123",
             "your-api-token-goes-in",
             "#0123456789abcdef0123",
+            "====================",
+            "-=-=-=-=-=-=-=-=-=-=",
+            "xxxxxxxxxxxxxxxxxxxx",
+            "00000000-0000-0000-0000-000000000000",
+            "===recommendations===",
+            "recommendations:",
+            "APPLICATION_TOKEN=",
+            "APPLICATION_TOKEN=\"\"",
+            "\"$APPLICATION_TOKEN\"",
+            "'<application-token>',",
+            "TOKEN=$APPLICATION_TOKEN",
+            "5f1c************c4a1",
         ] {
             assert!(hash_valid_token(text).is_err(), "{text}");
         }

@@ -15,6 +15,7 @@ use arrow::datatypes::{
 };
 use arrow::error::ArrowError;
 use base64::prelude::{BASE64_STANDARD, Engine};
+use lakeseek_query::{LookupError, check_response_size};
 use serde::Serialize;
 use serde_json::Value;
 use uuid::Uuid;
@@ -26,18 +27,16 @@ use super::temporal::{
 /// Appends the JSON value of a row of one array.
 type Encoder<'a> = Box<dyn Fn(usize, &mut Vec<u8>) + 'a>;
 
-/// Appends `batch` as a list of objects. It omits the remaining rows once `output` exceeds `max_bytes`.
+/// Appends `batch` as a list of objects. Fails as soon as `output` exceeds `max_bytes`.
 pub(super) fn write_rows(
     batch: &RecordBatch,
     output: &mut Vec<u8>,
     max_bytes: usize,
-) -> Result<(), ArrowError> {
+) -> Result<(), LookupError> {
     let encoder = build_object_encoder(batch.schema_ref().fields(), batch.columns())?;
     output.push(b'[');
     for row in 0..batch.num_rows() {
-        if output.len() > max_bytes {
-            break;
-        }
+        check_response_size(output.len(), max_bytes)?;
         output.extend((row > 0).then_some(b','));
         encoder(row, output);
     }
@@ -333,5 +332,23 @@ mod tests {
             {"long": null, "a\"b": "é", "float": "-Infinity", "decimal": "14.20", "binary": "", "list": [], "map": null},
         ]);
         assert_eq!(serde_json::from_slice::<Value>(&text).unwrap(), expected);
+    }
+
+    #[test]
+    fn rows_are_complete_or_refused_under_every_limit() {
+        let column: ArrayRef = Arc::new(BinaryArray::from_vec(vec![b"value"; 20]));
+        let batch = RecordBatch::try_from_iter([("column", column)]).unwrap();
+        for max_bytes in 0..1_000 {
+            let mut text = Vec::new();
+            match write_rows(&batch, &mut text, max_bytes) {
+                Ok(()) => assert_eq!(
+                    serde_json::from_slice::<Vec<Value>>(&text).unwrap().len(),
+                    20
+                ),
+                Err(error) => {
+                    assert!(max_bytes < 500 && error.to_string().contains("max_response_size"))
+                }
+            }
+        }
     }
 }

@@ -5,7 +5,6 @@ mod json;
 mod summary;
 mod temporal;
 
-use arrow::error::ArrowError;
 use bytes::Bytes;
 use lakeseek_query::{Content, KeyPage, LookupError};
 use lakeseek_types::wire::KeyText;
@@ -31,7 +30,7 @@ pub struct Output {
 }
 
 /// `batch_keys` are the keys of a batch lookup, as the request spelled them. A summary is JSON.
-/// A body that exceeds `max_bytes` may be incomplete, and must be refused.
+/// JSON encoding fails early at `max_bytes`. The caller checks the size of a complete body.
 pub fn encode_content(
     content: Content,
     format: Format,
@@ -71,7 +70,7 @@ fn write_page_members(
     page: &KeyPage,
     body: &mut Vec<u8>,
     max_bytes: usize,
-) -> Result<(), ArrowError> {
+) -> Result<(), LookupError> {
     body.extend(br#""next_cursor":"#);
     write_serialized(&page.next_cursor, body);
     body.extend(br#","rows":"#);
@@ -83,7 +82,7 @@ fn write_batch_members(
     pages: &[KeyPage],
     body: &mut Vec<u8>,
     max_bytes: usize,
-) -> Result<(), ArrowError> {
+) -> Result<(), LookupError> {
     body.extend(br#""results":["#);
     for (index, (key, page)) in keys.iter().zip(pages).enumerate() {
         body.extend((index > 0).then_some(b','));

@@ -20,6 +20,7 @@ use prometheus::{HistogramVec, IntCounterVec, register_histogram_vec, register_i
 use super::Api;
 use super::request_id::RequestId;
 use super::response::{EncodedAnswer, HttpResponse, build_answer, get_status};
+use super::status::get_key_type;
 use crate::auth::Caller;
 use crate::config::Limits;
 use crate::encode::{Format, encode_content};
@@ -49,6 +50,11 @@ static DURATION: LazyLock<HistogramVec> = LazyLock::new(|| {
     .expect("the metric name is unique")
 });
 
+/// Omits answers from the result cache, which show nothing about the store.
+pub(super) fn count_answers(index: &str) -> u64 {
+    LOOKUPS.with_label_values(&[index, "ok"]).get()
+}
+
 pub(super) async fn handle_lookup(
     api: &Api,
     caller: &Caller,
@@ -70,7 +76,8 @@ pub(super) async fn handle_lookup(
         let mut query = Query::new(operation, request, &api.engine.settings)?;
         query.permitted_key = caller.permitted_key.clone();
         query.client_round_trip = round_trip;
-        caller.charge_lookups(query.keys.len())?;
+        let find_key_type = || get_key_type(&*service.versions.get_last_active()?);
+        caller.charge_lookups(query.keys.len(), find_key_type)?;
         let answer = answer_and_encode(api, index, service, &query, format).await?;
         DURATION
             .with_label_values(&[index])
@@ -99,8 +106,14 @@ pub(super) async fn handle_lookup(
                 .insert(name, api.utilization.get_percent().into());
             Ok(response)
         }
-        Err(mut error) if get_status(error.code).is_server_error() => {
+        Err(mut error)
+            if get_status(error.code).is_server_error()
+                || error.code == ErrorCode::UnreadableFile =>
+        {
             error.message = match caller.is_key_scoped() {
+                true if error.code == ErrorCode::UnreadableFile => {
+                    "a file that may hold the key's rows cannot be read".into()
+                }
                 true => "the lookup cannot be answered now; retry".into(),
                 false => redact_urls(&error.message),
             };
@@ -129,11 +142,7 @@ async fn answer_and_encode(
             let encode =
                 move |content| encode_content(content, format, batch_keys.as_deref(), max_bytes);
             let output = service.finish_lookup(query, result, encode).await?;
-            api.engine
-                .settings
-                .limits
-                .check_response_size(output.body.len())?;
-            if is_cacheable {
+            if is_cacheable && output.body.len() <= max_bytes {
                 api.results.record_miss(
                     answer.fingerprint,
                     format,
@@ -146,6 +155,7 @@ async fn answer_and_encode(
         }
     };
     drop(answer.keys);
+    (api.engine.settings.limits).check_response_size(output.body.len())?;
     output.body = query.reserve_response(output.body)?;
     if let Some(explain) = &mut answer.explain {
         explain.total_ms = query.arrival.elapsed().as_micros() as f64 / 1_000.0;

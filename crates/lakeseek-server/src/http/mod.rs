@@ -166,6 +166,10 @@ impl Api {
             const { HeaderName::from_static(headers::REQUEST_ID) },
             id_value,
         );
+        response.headers_mut().insert(
+            const { HeaderName::from_static(headers::NODE_ID) },
+            self.context.cluster.node().id.into(),
+        );
         if self.draining.is_cancelled() {
             // A connection that is closed while idle can race with the client's next request.
             response
@@ -240,7 +244,7 @@ impl Api {
             }
             Route::Page(asset) => Ok(asset.to_response()),
             Route::OpenApi => Ok(response::build_json(&*openapi::DOCUMENT)),
-            Route::Health => Ok(response::build_health(self.context.cluster.node().id)),
+            Route::Health => Ok(response::build_text("ok\n")),
             Route::Ready => match status::check_readiness(self).await {
                 Ok(()) => Ok(response::build_text("ready\n")),
                 Err(error) if caller.is_ok_and(|caller| caller.can_monitor) => Err(error),

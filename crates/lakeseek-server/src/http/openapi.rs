@@ -69,6 +69,7 @@ const ANSWER_HEADERS: &[(&str, &str, bool)] = &[
     (headers::SNAPSHOT_ID, "string", false),
     (headers::SNAPSHOT_TIMESTAMP_MS, "integer", false),
     (headers::REQUEST_ID, "string", true),
+    (headers::NODE_ID, "integer", true),
     (headers::SCHEMA_ID, "integer", true),
     (headers::VERSION, "integer", true),
     (headers::STALE, "boolean", true),

@@ -9,12 +9,15 @@ use lakeseek_types::wire::RecentRefusals;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::lookups::count_answers;
 use super::request_id::RequestId;
 use super::response::get_status;
 
 const WINDOW: Duration = Duration::from_mins(1);
 /// One refusal of each interval is logged as a warning. The metrics count all of them.
 const INTERVAL: Duration = Duration::from_secs(1);
+/// Refusals that are mixed with answers count as ongoing for this long.
+const RECOVERY_DELAY: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct RefusalLog {
@@ -26,6 +29,8 @@ struct Interval {
     start: Instant,
     count: u64,
     first_error: LookupError,
+    /// The index's answers until `start`.
+    answer_count: u64,
 }
 
 impl RefusalLog {
@@ -57,6 +62,7 @@ impl RefusalLog {
             start: now,
             count: 1,
             first_error: error.clone(),
+            answer_count: count_answers(index),
         });
         true
     }
@@ -65,9 +71,17 @@ impl RefusalLog {
         let mut indexes = self.intervals.lock();
         let intervals = indexes.get_mut(index)?;
         intervals.retain(|interval| interval.start.elapsed() < WINDOW);
-        let error = &intervals.back()?.first_error;
+        let last_interval = intervals.back()?;
+        let error = &last_interval.first_error;
+        // The status itself shows whether the index is still not ready.
+        let has_ended = count_answers(index) > last_interval.answer_count
+            || matches!(
+                error.code,
+                ErrorCode::NotReady | ErrorCode::VersionUnavailable
+            );
         Some(RecentRefusals {
             count: intervals.iter().map(|interval| interval.count).sum(),
+            recovered: has_ended && last_interval.start.elapsed() > RECOVERY_DELAY,
             code: <&str>::from(error.code).into(),
             message: redact_urls(&error.message),
         })

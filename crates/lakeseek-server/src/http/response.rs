@@ -75,14 +75,6 @@ pub(super) fn build_text(text: impl Into<Bytes>) -> HttpResponse {
     build_response("text/plain; charset=utf-8", text)
 }
 
-pub(super) fn build_health(node_id: lakeseek_types::NodeId) -> HttpResponse {
-    let mut response = build_text("ok\n");
-    response
-        .headers_mut()
-        .insert(headers::NODE_ID, node_id.into());
-    response
-}
-
 pub(super) fn build_json(value: &impl Serialize) -> HttpResponse {
     build_response(JSON_CONTENT_TYPE, serialize_json(value))
 }

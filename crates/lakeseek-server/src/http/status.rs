@@ -14,12 +14,12 @@ use lakeseek_indexer::IndexingStatus;
 use lakeseek_metadata::{VersionManifest, VersionState};
 use lakeseek_query::{ErrorCode, IndexService, LookupError};
 use lakeseek_replica::Prober;
-use lakeseek_types::NodeInfo;
 use lakeseek_types::redaction::redact_urls;
 use lakeseek_types::wire::{
     BlockedStatus, ClusterStatus, ColumnInfo, IndexRouting, IndexStatus, LayoutStatus, LostNode,
     Topology, UnreadableFileStatus,
 };
+use lakeseek_types::{KeyType, NodeInfo};
 
 use super::Api;
 use crate::auth::Caller;
@@ -305,16 +305,18 @@ pub(super) async fn describe_topology(api: &Api, caller: &Caller) -> Result<Topo
         .map_err(|error| ErrorCode::NotReady.with_message(error))
 }
 
+pub(super) fn get_key_type(manifest: &VersionManifest) -> Option<KeyType> {
+    let field = manifest.schema.find_by_id(manifest.definition.key_field_id);
+    field?.key_type()
+}
+
 fn build_routing(
     prober: &Prober,
     manifest: &VersionManifest,
     nodes: &Arc<Vec<NodeInfo>>,
 ) -> Option<IndexRouting> {
     Some(IndexRouting {
-        key_type: manifest
-            .schema
-            .find_by_id(manifest.definition.key_field_id)?
-            .key_type()?,
+        key_type: get_key_type(manifest)?,
         shard_bits: manifest.shard_bits,
         replicas: prober
             .list_replicas(manifest.shard_bits, nodes)

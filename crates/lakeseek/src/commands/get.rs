@@ -10,6 +10,7 @@ use lakeseek_types::wire::{Explain, ExplainRead, RowsResponse};
 use serde_json::Value;
 
 use super::connection::ConnectionArguments;
+use crate::csv::write_csv_record;
 use crate::text_table::write_table;
 
 const TIMELINE_WIDTH: usize = 30;
@@ -52,7 +53,7 @@ pub struct Arguments {
     /// Continue after an earlier page.
     #[arg(long, allow_hyphen_values = true)]
     cursor: Option<String>,
-    /// The output format.
+    /// The output format. In csv, null is an empty field, an empty string is "", and text that a spreadsheet would evaluate starts with an added apostrophe. json has every value unchanged.
     #[arg(long, default_value = "table")]
     format: OutputFormat,
     /// Show the probe, each read and hedge, and their timing.
@@ -151,27 +152,20 @@ fn write_rows(
     column_names: &[String],
     response: &RowsResponse,
 ) -> io::Result<()> {
-    let null_text = if format == OutputFormat::Csv {
-        ""
-    } else {
-        "null"
-    };
     let rows = response.rows.iter().map(|row| {
-        column_names.iter().map(|name| match row.get(name) {
-            None | Some(Value::Null) => null_text.to_string(),
-            Some(Value::String(text)) => text.clone(),
-            Some(value) => value.to_string(),
+        column_names.iter().map(|name| match row.get(name)? {
+            Value::Null => None,
+            Value::String(text) => Some(text.clone()),
+            value => Some(value.to_string()),
         })
     });
     if format == OutputFormat::Csv {
-        let mut writer = csv::Writer::from_writer(Vec::new());
-        writer.write_record(column_names)?;
+        write_csv_record(output, column_names.iter().cloned().map(Some))?;
         for row in rows {
-            writer.write_record(row)?;
+            write_csv_record(output, row)?;
         }
-        writer.flush()?;
-        output.write_all(writer.get_ref())?;
     } else {
+        let rows = rows.map(|row| row.map(|cell| cell.unwrap_or_else(|| "null".into())));
         write_table(output, column_names, rows)?;
     }
     output.flush()

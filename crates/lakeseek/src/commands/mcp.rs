@@ -196,20 +196,13 @@ impl LookupTools {
             ..request
         };
         let page = match self.client.get_page(&index, &request, Format::Json).await {
-            Err(error)
-                if error.code() == Some("bad_request")
-                    && self
-                        .client
-                        .get_index_status(&index)
-                        .await?
-                        .order_column
-                        .is_none() =>
-            {
+            // Any other cause than a missing order column refuses that request too.
+            Err(error) if error.code() == Some("bad_request") => {
                 return self.fetch_unordered_rows(&index, request).await;
             }
             result => result?,
         };
-        Ok(page.decode_json()?)
+        Ok(json!(page.decode_json::<RowsResponse>()?))
     }
 
     /// An index without an order column has no pages, so a key is returned whole or not at all.
@@ -226,7 +219,7 @@ impl LookupTools {
             page.row_count,
             self.max_rows
         );
-        Ok(page.decode_json()?)
+        Ok(json!(page.decode_json::<RowsResponse>()?))
     }
 
     async fn fetch_groups(&self, parameters: AggregateParameters) -> anyhow::Result<Value> {

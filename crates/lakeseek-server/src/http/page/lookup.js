@@ -65,14 +65,14 @@ function createRowTable(rows) {
   return createTable(Object.keys(rows[0] ?? {}), cells);
 }
 
-function describeAnswer({ row_count, snapshot_id, stale_reason, next_cursor, explain }, start, end) {
+function describeAnswer({ row_count, snapshot_id, stale_reason, next_cursor, explain }, start, end, rowOffset) {
   const countReads = (...kinds) => explain.reads.filter((read) => kinds.includes(read.kind)).length;
   return [
     `${formatCount(row_count, "row")} of snapshot ${snapshot_id ?? "none"}`,
     ` in ${formatDuration(explain.total_ms)}, with`,
     ` ${formatCount(countReads("primary", "shared"), "read")}`,
     ` and ${formatCount(countReads("hedge"), "hedge")}.`,
-    end - start < row_count ? ` Showing rows ${start + 1} to ${end}.` : "",
+    rowOffset || end - start < row_count ? ` Showing rows ${rowOffset + start + 1} to ${rowOffset + end}.` : "",
     next_cursor || end < row_count ? " More rows follow." : "",
     stale_reason ? ` The answer is stale (${stale_reason}).` : "",
     explain.reads.length > MAX_SHOWN_COUNT ? ` The timeline shows ${MAX_SHOWN_COUNT} requests.` : "",
@@ -84,24 +84,27 @@ const results = document.getElementById("lookup-results");
 /** What the Next page button does, or null after the last page. */
 let showNextPage = null;
 let pendingRequest = null;
+/** Whether the form has changed since the request whose result is shown. */
+let isFormEdited = false;
 
 /** An answer can exceed what the page shows, so the next page may need no request. */
-function showRows(index, body, answer, start) {
+function showRows(index, body, answer, start, rowOffset) {
   const end = Math.min(start + MAX_SHOWN_COUNT, answer.rows.length);
-  if (end < answer.rows.length) showNextPage = () => showRows(index, body, answer, end);
-  else showNextPage = answer.next_cursor && (() => requestPage(index, { ...body, cursor: answer.next_cursor }));
-  setContent("lookup-summary", describeAnswer(answer, start, end));
+  const cursor = answer.next_cursor;
+  if (end < answer.rows.length) showNextPage = () => showRows(index, body, answer, end, rowOffset);
+  else showNextPage = cursor && (() => requestPage(index, { ...body, cursor }, rowOffset + end));
+  setContent("lookup-summary", describeAnswer(answer, start, end, rowOffset));
   setContent("timeline", createTimeline(answer.explain));
   setContent("rows", createRowTable(answer.rows.slice(start, end)));
   document.getElementById("rows").scrollTop = 0;
   // The button stays after the last page, because hiding or disabling it would drop the focus.
-  nextPageButton.hidden &&= !showNextPage;
+  nextPageButton.hidden &&= !showNextPage || isFormEdited;
   nextPageButton.ariaDisabled = !showNextPage;
   nextPageButton.textContent = "Next page";
 }
 
 /** The previous page stays until the new one arrives, and a failed request can be repeated. */
-async function requestPage(index, body) {
+async function requestPage(index, body, rowOffset = 0) {
   pendingRequest?.abort();
   const request = (pendingRequest = new AbortController());
   const startMs = performance.now();
@@ -114,9 +117,9 @@ async function requestPage(index, body) {
   try {
     const path = `v1/indexes/${encodeURIComponent(index)}/rows`;
     const answer = await (await callApi(path, body, undefined, request.signal)).json();
-    if (request === pendingRequest) showRows(index, body, answer, 0);
+    if (request === pendingRequest) showRows(index, body, answer, 0, rowOffset);
   } catch (error) {
-    if (request === pendingRequest) showError(error, () => requestPage(index, body));
+    if (request === pendingRequest) showError(error, () => requestPage(index, body, rowOffset));
   }
   clearInterval(timer);
   if (request !== pendingRequest) return;
@@ -127,7 +130,7 @@ async function requestPage(index, body) {
 function showError(error, repeatRequest) {
   setContent("lookup-error", error.message);
   const isTemporary = !(error.status < 500) || error.status === 429;
-  if (!isTemporary) return;
+  if (!isTemporary || isFormEdited) return;
   showNextPage = repeatRequest;
   nextPageButton.hidden = nextPageButton.ariaDisabled = false;
   nextPageButton.textContent = "Retry";
@@ -138,7 +141,7 @@ function clearResults() {
   pendingRequest = null;
   nextPageButton.hidden = true;
   results.style.minHeight = "";
-  for (const id of ["lookup-progress", "lookup-error", "lookup-summary", "timeline", "rows"]) setContent(id);
+  for (const id of ["lookup-progress", "lookup-error", "lookup-request", "lookup-summary", "timeline", "rows"]) setContent(id);
 }
 
 // Another token may not be allowed to see the rows.
@@ -150,10 +153,18 @@ nextPageButton.addEventListener("click", () => {
   showNextPage?.();
 });
 
+// Next page and Retry continue the earlier request, which the form no longer shows.
+document.getElementById("lookup-form").addEventListener("input", () => {
+  isFormEdited = nextPageButton.hidden = true;
+});
+
 document.getElementById("lookup-form").addEventListener("submit", (event) => {
   event.preventDefault();
   const fields = [...new FormData(event.target)].filter(([, value]) => value !== "");
   const { index, limit, ...parameters } = Object.fromEntries(fields);
   clearResults();
+  isFormEdited = false;
+  const descriptions = fields.map(([name, value]) => `${name} ${JSON.stringify(value)}`);
+  setContent("lookup-request", `Result for ${descriptions.join(", ")}`);
   requestPage(index, { ...parameters, limit: limit && Number(limit), explain: true, timeout_ms: 30_000 });
 });

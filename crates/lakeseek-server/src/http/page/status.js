@@ -25,7 +25,7 @@ function describeState(index) {
   if (index.held) return ["error", "held"];
   if (index.blocked) return ["error", "blocked"];
   if (!index.ready) return ["warning", index.not_ready_code === "building" && index.progress ? "building" : "not ready"];
-  if (index.recent_refusals) return ["error", "refusing lookups"];
+  if (index.recent_refusals && !index.recent_refusals.recovered) return ["error", "refusing lookups"];
   if (index.unreadable_file_count) return ["error", formatCount(index.unreadable_file_count, "unreadable file")];
   return index.stale ? ["warning", `stale (${index.stale_reason})`] : ["good", "fresh"];
 }
@@ -49,9 +49,9 @@ function listIndexCells(index) {
 function* createIndexNotes(index) {
   const { name, held, blocked, progress, unreadable_files: unreadableFiles } = index;
   if (index.recent_refusals) {
-    const { count, code, message } = index.recent_refusals;
+    const { count, code, message, recovered } = index.recent_refusals;
     const text = `${name}: this node refused ${formatCount(count, "lookup")} in the last minute`;
-    yield createElement("p", { className: "error notice" }, `${text}. The latest: ${code}: ${message}`);
+    yield createElement("p", { className: recovered ? "muted" : "error notice" }, `${text}. The latest: ${code}: ${message}`);
   }
   if (held) yield createElement("p", { className: "error" }, held);
   else if (index.not_ready_reason && !blocked) {
@@ -96,14 +96,17 @@ function renderIndexes(indexes) {
 }
 
 function renderNodes(status) {
+  // The list of members changes only through the index store.
+  const isListUnconfirmed = status.indexes.some((index) => index.not_ready_code === "store_unavailable");
   const rows = status.nodes.map(({ id, url, zone, roles }) => [
     id === status.node_id ? `${url} (this node)` : url,
     zone || "–",
-    [roles.serve && "serve", roles.index && "index", id === status.leader_id && "leader"]
-      .filter(Boolean)
-      .join(", "),
+    isListUnconfirmed && id !== status.node_id
+      ? "unknown"
+      : [roles.serve && "serve", roles.index && "index", id === status.leader_id && "leader"].filter(Boolean).join(", "),
   ]);
   const notices = status.leader_id === null ? ["No node leads, so commits are not indexed."] : [];
+  if (isListUnconfirmed) notices.push("Without the index store, this list can include nodes that have stopped.");
   for (const { url, lost_at: lostAt } of status.lost_nodes) {
     notices.push(`Lost ${url} at ${new Date(lostAt).toLocaleString()}.`);
   }
@@ -123,10 +126,14 @@ function parseBuckets(metrics) {
 }
 
 /** Shows the lookups of the last minute or, if there were none, all since the node started. */
-function renderLatency(totals) {
+function renderLatency(totals, processId) {
   const now = performance.now();
+  // A restarted node counts from zero, and a load balancer may lead to another node.
+  const isComparable = (sample) =>
+    sample.processId === processId && [...sample.totals].every(([bound, count]) => count <= (totals.get(bound) ?? 0));
+  if (!latencySamples.every(isComparable)) latencySamples = [];
   latencySamples = latencySamples.filter((sample) => now - sample.time <= LATENCY_WINDOW_MS);
-  latencySamples.push({ time: now, totals });
+  latencySamples.push({ time: now, totals, processId });
   const [oldest] = latencySamples;
   const recent = [...totals].map(([bound, count]) => [bound, count - (oldest.totals.get(bound) ?? 0)]);
   const [buckets, period] =
@@ -199,8 +206,12 @@ function renderStatusAge() {
 
 async function refreshLatency() {
   try {
-    renderLatency(parseBuckets(await (await callApi("metrics", undefined, POLL_TIMEOUT_MS)).text()));
+    const response = await callApi("metrics", undefined, POLL_TIMEOUT_MS);
+    const metrics = await response.text();
+    const startTime = metrics.match(/^process_start_time_seconds (\S+)$/m)?.[1];
+    renderLatency(parseBuckets(metrics), `${response.headers.get("lakeseek-node-id")} ${startTime}`);
   } catch (error) {
+    latencySamples = [];
     const message = error.status < 500 ? "Needs a token with monitor = true." : error.message;
     setContent("latency", createElement("p", { className: "muted" }, message));
   }
