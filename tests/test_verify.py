@@ -116,7 +116,11 @@ def test_only_the_buckets_of_the_selected_keys_are_scanned(
     table = lake.create_table()
     table.update_spec().add_field("listener_id", BucketTransform(6), "bucket").commit()
     table.append(generate_history(1, listener_count=100))
-    command = ["verify", "--config", start_cluster(lake.build_config()).config_path]
+    cluster = start_cluster(lake.build_config())
+    # The buckets of other writers prove nothing.
+    run_command("optimize", "--config", cluster.config_path, "--rewrite-all")
+    cluster.wait_for_snapshot(table)
+    command = ["verify", "--config", cluster.config_path]
     emulator.send_control("PUT", "requests")
     run_command(*command, "--sample=2")
     assert len(emulator.list_requested_urls(".parquet")) == 3

@@ -8,15 +8,18 @@ use lakeseek_cluster::rpc::methods::RUN_BATCH_METHOD;
 use lakeseek_index::SegmentRef;
 use lakeseek_metadata::{CoveredFiles, FileIdSet, GenerationPaths, IndexDefinition};
 use lakeseek_table::{FileScan, FileTask, TableSchema};
-use lakeseek_types::Version;
+use lakeseek_types::{FileId, Shard, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::covering::CoveringPlan;
 use crate::dispatch::WorkerRequest;
 use crate::failures::TaskFailure;
 
-/// The key of the node status that holds how many batches a worker runs at once, as one byte.
+/// The key of the node status that holds how many batches a worker runs at once, and its
+/// `WORKER_REVISION`, as one byte each.
 pub(crate) const SLOT_COUNT_STATUS: &str = "indexing/slots";
+/// A leader uses no worker with a lower revision. Release 0.2.0 announces none, and misreads some files.
+pub(crate) const WORKER_REVISION: u8 = 1;
 
 /// The fixed cost of a task, in bytes of Parquet that take as long to index.
 pub(crate) const TASK_OVERHEAD_BYTES: u64 = 256 << 10;
@@ -68,6 +71,9 @@ pub(crate) struct BatchOutput {
     pub covered_files: CoveredFiles,
     pub unclustered_files: FileIdSet,
     pub included: IncludedOutput,
+    /// The smallest shard with all keys of each indexed file. A leader of release 0.2.0 stops
+    /// decoding before this field.
+    pub key_shards: Vec<(FileId, Shard)>,
 }
 
 /// What some tasks found out about included values.

@@ -263,11 +263,9 @@ impl Build {
             writer,
             tracker: &self.tracker,
             table: &poll.table,
-            definition: &self.state.definition,
+            state: &self.state,
         };
-        let reindexing = planner
-            .plan_work(&self.state.reindexing, &mut retries)
-            .await?;
+        let reindexing = planner.plan_work(&mut retries).await?;
         let order_field_id = self.state.definition.order_field_id;
         let mut change = self
             .tracker
@@ -303,7 +301,6 @@ impl Build {
             return Ok(());
         }
         let plan = self.assemble_plan(writer, poll, change, &retries, version)?;
-        self.state.schema = poll.table.schema.clone();
         self.adopt_plan(writer, StepPlan { reindexing, ..plan })
             .await
     }

@@ -30,6 +30,7 @@ pub(crate) struct BuildState {
     /// `None` while the generation has no published version.
     pub parent: Option<Version>,
     pub table_uuid: String,
+    /// That of the last completed step.
     pub schema: Arc<TableSchema>,
     pub definition: IndexDefinition,
     pub deltas: Vec<SegmentRef>,
@@ -258,6 +259,10 @@ impl BuildState {
         self.removed_files.0 |= &plan.removed_file_ids.0;
         self.record_failures(plan, output.failures, tracker);
         plan.reindexing.apply_to(&mut self.reindexing);
+        let checked_files = &mut self.reindexing.checked_files.0;
+        *checked_files |= output.checked_files.0 | &plan.removed_file_ids.0;
+        checked_files.optimize();
+        self.schema = plan.context.schema.clone();
         self.step_versions.push(plan.context.version);
         self.plan = None;
     }

@@ -16,7 +16,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::batch::SLOT_COUNT_STATUS;
+use crate::batch::{SLOT_COUNT_STATUS, WORKER_REVISION};
 use crate::error::TaskError;
 
 const MAX_FAILED_ATTEMPTS: u32 = 4;
@@ -215,7 +215,11 @@ impl Dispatcher {
         let members = self.cluster.subscribe_members().borrow().clone();
         let mut previous = std::mem::take(&mut table.workers);
         for node in members.iter().filter(|node| node.roles.index) {
-            let reported = statuses.get(&node.id).and_then(|status| status.first());
+            let status = statuses.get(&node.id).map_or(&[][..], |status| status);
+            if status.get(1) < Some(&WORKER_REVISION) && node.id != self.cluster.node().id {
+                continue;
+            }
+            let reported = status.first();
             let known = previous.remove(&node.id);
             let worker = WorkerState {
                 node: node.clone(),

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 
 use crate::agreement::{Agreement, Departures, build_status_key};
 use crate::dispatch::Dispatcher;
+use crate::reindexing::run_local_audit;
 use crate::removed_indexes::collect_removed_indexes;
 use crate::session::lead_index;
 use crate::worker::Worker;
@@ -87,6 +88,7 @@ impl Indexing {
             definition,
             departures,
         ));
+        context.spawn_task(run_local_audit(context.clone(), index.clone()));
         if let Some(dispatcher) = self.dispatcher.clone() {
             context.spawn_task(lead_index(context.clone(), index, dispatcher, agreement));
         }

@@ -89,6 +89,9 @@ pub(crate) struct StepOutput {
     pub unclustered_files: FileIdSet,
     #[serde(default)]
     pub included: IncludedOutput,
+    /// See `Reindexing::checked_files`.
+    #[serde(default)]
+    pub checked_files: FileIdSet,
 }
 
 impl StoredFormat for StepOutput {
@@ -294,6 +297,14 @@ impl StepRun {
         self.output.covered_files.extend(output.covered_files);
         self.output.included += output.included;
         self.output.unclustered_files.0 |= output.unclustered_files.0;
+        for (file_id, shard) in output.key_shards {
+            let extent = self.plan.extents.get(&TaskId::DataFile(file_id));
+            if let Some(bucket) = extent.map(FileExtent::get_recorded_bucket)
+                && bucket.is_none_or(|bucket| bucket.encloses_shard(shard))
+            {
+                self.output.checked_files.0.insert(file_id);
+            }
+        }
         self.inline_segments.extend(output.inline_segment);
         self.counters.indexed_bytes.fetch_add(
             sum_added_bytes(self.plan.get_batch(batch_index)),

@@ -21,6 +21,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::reindexing::AuditFindings;
 use crate::{
     DamageReport, FileIdSet, GenerationPaths, IndexPaths, LiveFiles, StoredFormat, VersionError,
     VersionManifest, read_intact_object, read_object, write_object,
@@ -42,6 +43,7 @@ pub struct VersionState {
     /// Equal for versions with equal schemas and definitions.
     pub schema_fingerprint: u64,
     pub lineage: Arc<Lineage>,
+    pub(crate) audit_findings: watch::Receiver<Option<AuditFindings>>,
 }
 
 /// What a version shares with the ancestors that this node has loaded.
@@ -86,6 +88,8 @@ pub struct VersionLog {
     format_error: ArcSwapOption<VersionError>,
     /// Tells the leader's session that a replica has written a [`DamageReport`].
     pub damage_announced: Notify,
+    /// `None` until this node has inspected a version, or loaded one with a complete audit.
+    pub audit_findings: watch::Sender<Option<AuditFindings>>,
 }
 
 impl VersionLog {
@@ -112,6 +116,7 @@ impl VersionLog {
             last_active: ArcSwapOption::empty(),
             format_error: ArcSwapOption::empty(),
             damage_announced: Notify::new(),
+            audit_findings: watch::Sender::default(),
         });
         tokio::spawn(exit_on_panic(
             shutdown.run_until_cancelled_owned(log.clone().follow_head()),
@@ -334,6 +339,7 @@ impl VersionLog {
             lineage: self.find_or_create_lineage(&paths, &manifest),
             paths,
             schema_fingerprint: xxh3_64(&schema_bytes),
+            audit_findings: self.audit_findings.subscribe(),
             manifest,
         });
         self.cache_state(&state);

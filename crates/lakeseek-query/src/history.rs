@@ -127,15 +127,14 @@ impl KeyHistory {
         range: OrderRange,
         hits: &[ProbeHit],
     ) -> Result<()> {
-        if state.manifest.reindexing.audit.may_have_errors() {
-            return Err(ErrorCode::IndexUnavailable.with_message(
-                "an earlier release may have indexed files of this lookup wrongly; they are being \
-                 checked, which needs a node with the index role",
-            ));
-        }
         let mut unreadable_files = state.manifest.unreadable_files.iter();
         match unreadable_files.find(|file| file.affects_lookup(key, range, hits)) {
             Some(file) => Err(ErrorCode::UnreadableFile.with_message(&file.message)),
+            None if state.suspects_lookup(key, range) => Err(ErrorCode::IndexUnavailable
+                .with_message(
+                    "an earlier release may have indexed files of this lookup wrongly; they are \
+                 indexed again once the leader runs this release",
+                )),
             None => Ok(()),
         }
     }
@@ -185,6 +184,15 @@ impl IndexReader<'_> {
         keys: Vec<Key>,
     ) -> Result<Vec<KeyHistory>> {
         let state = request.state;
+        if state.lacks_audit_findings() {
+            let activity = "checking the files that an earlier release indexed";
+            let wait = async {
+                state.wait_for_audit_findings().await;
+                Result::<_>::Ok(())
+            };
+            Box::pin((self.query).limit_to_deadline(ErrorCode::IndexUnavailable, activity, wait))
+                .await?;
+        }
         let is_positional = state.manifest.definition.included_columns.is_some()
             && (request.cursor).is_some_and(|cursor| cursor.is_positional);
         let scope = ProbeScope {

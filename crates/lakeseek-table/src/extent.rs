@@ -1,19 +1,19 @@
 //! What a file's manifest entry proves about its keys and order values, without reading the file.
 
 use chrono::{Months, NaiveDate};
-use lakeseek_types::{Key, OrderBounds, OrderRange, Shard};
+use lakeseek_types::{Key, OrderBounds, OrderRange};
 use serde::{Deserialize, Serialize};
 
 use crate::manifest::FileBounds;
 use crate::schema::NANOSECONDS_PER_DAY;
-use crate::{DataFile, Field, FieldType, Partition, Scalar, TableState};
+use crate::{Field, FieldType, KeyBucket, Partition, Scalar, TableState};
 
 /// The default proves nothing.
 #[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FileExtent {
     /// Inclusive. Strings and binary values may be truncated.
     key_bounds: Option<(Scalar, Scalar)>,
-    /// The bucket count, and the bucket of every key.
+    /// The bucket count and the recorded bucket, which is no proof.
     key_bucket: Option<(u32, i64)>,
     /// Inclusive.
     order_bounds: Option<(i64, i64)>,
@@ -38,7 +38,8 @@ impl FileExtent {
         let order_field = order_field_id.and_then(|id| table.schema.find_by_id(id));
         let mut extent = Self {
             key_bounds: key_field.and_then(|field| bounds.get_reliable_bounds(field)),
-            key_bucket: None,
+            key_bucket: (table.find_recorded_bucket(partition_values, key_field_id))
+                .map(|bucket| (bucket.count.get(), bucket.index.into())),
             order_bounds: match order_field.and_then(|field| bounds.get_reliable_bounds(field)) {
                 Some((Scalar::Long(lower), Scalar::Long(upper))) => Some((lower, upper)),
                 _ => None,
@@ -54,24 +55,19 @@ impl FileExtent {
                     .order_bounds
                     .or_else(|| compute_partition_bounds(order_field, &field.transform, *value));
             }
-            if field.source_id == Some(key_field_id) {
-                extent.add_key_partition(&field.transform, item.value);
+            if item.identity_field_id == Some(key_field_id) && item.value != Scalar::Null {
+                (extent.key_bounds).get_or_insert((item.value.clone(), item.value));
             }
         }
         extent
     }
 
-    fn add_key_partition(&mut self, transform: &str, value: Scalar) {
-        let bucket_count = transform
-            .strip_prefix("bucket[")
-            .and_then(|count| count.strip_suffix(']')?.parse().ok())
-            .filter(|count| *count > 0);
-        match (bucket_count, value) {
-            (_, Scalar::Null) => {}
-            (Some(count), Scalar::Long(bucket)) => self.key_bucket = Some((count, bucket)),
-            (_, value) if transform == "identity" => self.key_bounds = Some((value.clone(), value)),
-            _ => {}
-        }
+    pub fn get_recorded_bucket(&self) -> Option<KeyBucket> {
+        let (count, index) = self.key_bucket?;
+        Some(KeyBucket {
+            count: count.try_into().ok()?,
+            index: index.try_into().ok()?,
+        })
     }
 
     /// Returns false only if the file has no row of `key` in `range`.
@@ -101,34 +97,11 @@ impl FileExtent {
             }
             _ => true,
         };
-        let is_in_bucket = |(count, bucket)| i64::from(key.bucket_hash() % count) == bucket;
-        // The writer compared and hashed the invalid bytes that U+FFFD replaces.
-        is_in_bounds && self.key_bucket.is_none_or(is_in_bucket)
+        // The writer compared the invalid bytes that U+FFFD replaces.
+        is_in_bounds
             || bytes
                 .windows(REPLACEMENT_CHARACTER.len())
                 .any(|part| part == REPLACEMENT_CHARACTER)
-    }
-}
-
-impl TableState {
-    /// Returns false only if the bucket of `file` has no key of `shards`. Only integer keys are
-    /// trusted: writers hash UUIDs differently, and invalid UTF-8 before it is replaced.
-    pub fn may_have_keys(&self, file: &DataFile, key_field_id: i32, shards: &[Shard]) -> bool {
-        let (bounds, partition) = (FileBounds::default(), &file.partition_values);
-        let extent = FileExtent::new(self, key_field_id, None, &bounds, partition);
-        let is_integer =
-            |field: &Field| matches!(field.field_type, FieldType::Int | FieldType::Long);
-        let has_integer_key = self.schema.find_by_id(key_field_id).is_some_and(is_integer);
-        extent
-            .key_bucket
-            .filter(|_| has_integer_key)
-            .is_none_or(|(count, bucket)| {
-                shards.iter().any(|shard| {
-                    let common_bits = shard.bits.min(count.trailing_zeros() as u8);
-                    Shard::from_hash(bucket as u32, common_bits)
-                        == Shard::from_hash(shard.index, common_bits)
-                })
-            })
     }
 }
 
@@ -191,7 +164,7 @@ mod tests {
     }
 
     #[test]
-    fn keys_are_excluded_by_bounds_and_by_bucket() {
+    fn keys_are_excluded_by_bounds_and_not_by_bucket() {
         let mut extent = FileExtent {
             key_bounds: Some((Scalar::Bytes("b".into()), Scalar::Bytes("ice".into()))),
             ..FileExtent::default()
@@ -209,9 +182,7 @@ mod tests {
             assert_eq!(may_contain(&extent, text), expected, "{text}");
         }
         // The specification gives 1210000089 as the hash of "iceberg".
-        for (bucket, expected) in [(89, true), (88, false)] {
-            extent.add_key_partition("bucket[100]", Scalar::Long(bucket));
-            assert_eq!(may_contain(&extent, "iceberg"), expected);
-        }
+        extent.key_bucket = Some((100, 88));
+        assert!(may_contain(&extent, "iceberg"));
     }
 }

@@ -1,8 +1,10 @@
 //! Iceberg catalogs, snapshot diffs, deletes and projection for lakeseek.
 
+mod bucket;
 pub mod catalog;
 mod error;
 mod extent;
+mod file_name;
 mod files;
 mod inventory;
 pub mod manifest;
@@ -13,8 +15,10 @@ mod schema;
 mod source;
 mod tracker;
 
+pub use bucket::KeyBucket;
 pub use error::{SchemaError, TableError};
 pub use extent::FileExtent;
+pub use file_name::{format_file_name, parse_file_name};
 pub use files::{DataFile, DeleteFile, DeleteKind, FileScan, FileTask, NewDeletes, TaskId};
 pub use inventory::{FileRole, Inventory, InventoryFile};
 pub use manifest::check_file_access;
@@ -24,7 +28,8 @@ pub use reader::{KeySet, TableReader, estimate_delete_memory};
 pub use schema::{Field, FieldIds, FieldType, Projection, TableSchema};
 pub use source::TableSource;
 pub use tracker::{
-    Ancestry, BoundColumns, Descent, DiffOptions, FileTracker, History, IndexedFiles, LiveFile,
-    Restoration, RestorationOptions, RestoredFile, Retries, SnapshotPosition, TableChange,
-    TableTotals, TrackerChange, compare_history,
+    Ancestry, BoundColumns, Descent, DiffOptions, FileTracker, History, IndexedFiles,
+    InspectedFile, Inspection, InspectionCause, LiveFile, Restoration, RestorationOptions,
+    RestoredFile, Retries, SnapshotPosition, TableChange, TableTotals, TrackerChange,
+    compare_history,
 };

@@ -89,12 +89,35 @@ pub(crate) enum ManifestSource {
 
 /// One field of a partition spec.
 #[derive(Clone, Debug, Deserialize)]
-#[serde(rename_all = "kebab-case")]
+#[serde(from = "PartitionFieldJson")]
 pub struct PartitionField {
     /// `None` for a transform with several arguments.
     pub source_id: Option<i32>,
     pub field_id: Option<i32>,
     pub transform: String,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+struct PartitionFieldJson {
+    source_id: Option<i32>,
+    source_ids: Option<Vec<i32>>,
+    field_id: Option<i32>,
+    transform: String,
+}
+
+impl From<PartitionFieldJson> for PartitionField {
+    fn from(json: PartitionFieldJson) -> Self {
+        Self {
+            source_id: match json.source_ids.as_deref() {
+                None | Some([]) => json.source_id,
+                Some(&[source_id]) => Some(source_id),
+                Some(_) => None,
+            },
+            field_id: json.field_id,
+            transform: json.transform,
+        }
+    }
 }
 
 #[derive(Deserialize)]

@@ -3,6 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::Field;
+
 const FORMAT_VERSION: u8 = 1;
 
 /// A primitive value, in a form that type promotion does not change.
@@ -61,6 +63,14 @@ impl Partition {
     /// Returns `None` if `bytes` did not come from `encode`.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         postcard::from_bytes(bytes.strip_prefix(&[FORMAT_VERSION])?).ok()
+    }
+
+    /// Returns whether a member of the struct `field`, at any depth, has a non-null identity value.
+    pub(crate) fn has_member_value(&self, field: &Field) -> bool {
+        field.children().iter().any(|member| {
+            (self.find_identity_value(member.id)).is_some_and(|value| *value != Scalar::Null)
+                || self.has_member_value(member)
+        })
     }
 
     /// Returns the value that column `field_id` has in every row of the partition.

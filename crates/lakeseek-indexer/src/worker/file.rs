@@ -10,12 +10,13 @@ use lakeseek_index::included::EncodedRows;
 use lakeseek_metadata::IndexDefinition;
 use lakeseek_parquet::{Batches, FileScanner, ScannedRowGroup};
 use lakeseek_table::{DataFile, Projection, SchemaError};
-use lakeseek_types::{Entry, FileId, FileRecord, KeyColumn, Location};
+use lakeseek_types::{Entry, FileId, FileRecord, KeyColumn, Location, Shard};
 use roaring::RoaringTreemap;
 use tokio::task::yield_now;
 
 use super::clustering::KeyOrderSample;
 use super::grouping::RowGrouper;
+use super::key_shard::widen_shard;
 use super::run_buffer::BufferedRowGroup;
 use super::run_sorter::RunSorter;
 use super::sink::RecordSink;
@@ -48,6 +49,7 @@ pub(super) async fn write_entries(
         plan: load_plan(scanner, sink).map_err(|error| TaskError::in_file(path, error))?,
         grouper: RowGrouper::new(definition.order_field_id.is_some(), deleted),
         key_order: KeyOrderSample::start(scanner),
+        key_shard: None,
         covering_writer: CoveringWriter::open(sink.context, &record, file.size_bytes, scanner)
             .await,
         record,
@@ -98,6 +100,7 @@ pub(super) async fn write_entries(
     {
         sink.unclustered_files.lock().0.insert(file_id);
     }
+    (sink.key_shards.lock()).extend(indexer.key_shard.map(|shard| (file_id, shard)));
     sink.record_covering_bytes(file_id, indexer.covering_writer.written_bytes);
     Ok(())
 }
@@ -107,6 +110,7 @@ struct FileIndexer<'a> {
     record: Arc<FileRecord>,
     grouper: RowGrouper<'a>,
     key_order: Option<KeyOrderSample>,
+    key_shard: Option<Shard>,
     covering_writer: CoveringWriter,
     /// The included values of the rows that have not been drained.
     included_rows: Option<EncodedRows>,
@@ -229,6 +233,8 @@ impl FileIndexer<'_> {
                 .add_keys(batch.column(0))
                 .map_err(|error| TaskError::in_file(path, error))?;
         }
+        widen_shard(&mut self.key_shard, batch.column(0))
+            .map_err(|error| TaskError::in_file(path, error))?;
         self.grouper
             .add_batch(sorter, &batch)
             .map_err(|error| TaskError::in_file(path, error))?;
@@ -236,7 +242,7 @@ impl FileIndexer<'_> {
     }
 }
 
-/// Returns whether `keys` are in each of 64 shards. No partition of such a file rules out a shard,
+/// Returns whether `keys` are in each of 64 shards. No proven bucket of such a file excludes a shard,
 /// so the repair of any shard indexes it again, with its shared directories.
 fn has_keys_of_all_shards(keys: &ArrayRef) -> bool {
     let Ok(column) = KeyColumn::new(keys) else {

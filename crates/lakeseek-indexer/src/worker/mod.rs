@@ -5,6 +5,7 @@
 mod clustering;
 mod file;
 mod grouping;
+mod key_shard;
 mod merge;
 mod removal;
 mod run_buffer;
@@ -32,7 +33,9 @@ use tokio_util::task::AbortOnDropHandle;
 
 use self::sink::RecordSink;
 pub(crate) use self::sink::store_delta;
-use crate::batch::{BatchOutput, BatchRequest, SLOT_COUNT_STATUS, estimate_cost_bytes};
+use crate::batch::{
+    BatchOutput, BatchRequest, SLOT_COUNT_STATUS, WORKER_REVISION, estimate_cost_bytes,
+};
 use crate::covering::CoveringPlan;
 use crate::dispatch::WorkerRequest;
 use crate::error::TaskError;
@@ -132,7 +135,7 @@ impl Worker {
         let mut slots = self.slots.lock();
         if slots.count != count {
             *slots = Slots::new(count);
-            (self.cluster).set_status(SLOT_COUNT_STATUS, Bytes::from(vec![count]));
+            (self.cluster).set_status(SLOT_COUNT_STATUS, Bytes::from(vec![count, WORKER_REVISION]));
         }
     }
 

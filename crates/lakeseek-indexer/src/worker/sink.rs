@@ -13,7 +13,7 @@ use lakeseek_metadata::{CoveredFiles, FileIdSet, GenerationPaths};
 use lakeseek_replica::VALUE_OBJECT_BYTES;
 use lakeseek_storage::{Storage, StorageError};
 use lakeseek_table::TableError;
-use lakeseek_types::FileId;
+use lakeseek_types::{FileId, Shard};
 use parking_lot::Mutex;
 
 use super::file::ScanPlan;
@@ -73,6 +73,7 @@ pub(super) struct RecordSink<'a> {
     pub scan_plan: Mutex<Option<Arc<ScanPlan>>>,
     pub included: Mutex<IncludedOutput>,
     pub unclustered_files: Mutex<FileIdSet>,
+    pub key_shards: Mutex<Vec<(FileId, Shard)>>,
     storage: &'a Storage,
     builder: Mutex<SegmentBuilder>,
     deltas: Mutex<Vec<SegmentRef>>,
@@ -94,6 +95,7 @@ impl<'a> RecordSink<'a> {
             deltas: Mutex::default(),
             covered_files: Mutex::default(),
             unclustered_files: Mutex::default(),
+            key_shards: Mutex::default(),
         }
     }
 
@@ -213,6 +215,7 @@ impl<'a> RecordSink<'a> {
             covered_files: self.covered_files.into_inner(),
             included: self.included.into_inner(),
             unclustered_files: self.unclustered_files.into_inner(),
+            key_shards: self.key_shards.into_inner(),
             failures: Vec::new(),
         })
     }

@@ -26,6 +26,8 @@ use arrow::datatypes::{DataType, Field as ArrowField, Schema, SchemaRef};
 use futures::TryStreamExt;
 use futures::future::try_join_all;
 use futures::stream::BoxStream;
+use lakeseek_table::format_file_name;
+pub(crate) use lakeseek_table::parse_file_name;
 use lakeseek_table::{FieldType, TableSchema};
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 use tokio::sync::Semaphore;
@@ -260,25 +262,8 @@ pub(crate) fn select_stored_fields(schema: &TableSchema) -> TableSchema {
     schema
 }
 
-const FILE_NAME_PREFIX: &str = "lakeseek-";
-
-fn format_file_name(run_id: uuid::Uuid, file_index: usize) -> String {
-    format!("{FILE_NAME_PREFIX}{}-{file_index}.parquet", run_id.simple())
-}
-
 pub(crate) fn parse_run_id(path: &str) -> Option<&str> {
     parse_file_name(path).map(|(run_id, _)| run_id)
-}
-
-/// Returns the run id and the index in the name of a file that this module wrote. The files of a
-/// run have disjoint key ranges, which ascend with the index.
-pub(crate) fn parse_file_name(path: &str) -> Option<(&str, usize)> {
-    // Object storage locations can put the last bits of their hash before the name.
-    let name = path.rsplit('/').next()?.trim_start_matches(['0', '1', '-']);
-    let name = name.strip_prefix(FILE_NAME_PREFIX)?;
-    let (run_id, index) = name.strip_suffix(".parquet")?.split_once('-')?;
-    uuid::Uuid::try_parse(run_id).ok()?;
-    Some((run_id, index.parse().ok()?))
 }
 
 /// Runs `tasks` in parallel and concatenates their results. An error aborts the other tasks.

@@ -85,16 +85,7 @@ impl FileBounds {
 
     /// Returns the bounds of a column, if they are safe to compare with its values.
     pub fn get_reliable_bounds(&self, field: &Field) -> Option<(Scalar, Scalar)> {
-        let decode_bound = |bound: &Option<Vec<u8>>| match &field.field_type {
-            FieldType::String | FieldType::Binary | FieldType::Fixed { .. } => {
-                bound.clone().map(Scalar::Bytes)
-            }
-            field_type => decode_number(bound.as_ref()?, field_type),
-        };
-        let column = self.find_column(field.id)?;
-        decode_bound(&column.lower)
-            .zip(decode_bound(&column.upper))
-            .filter(|(lower, upper)| lower <= upper)
+        self.find_column(field.id)?.decode_bounds(&field.field_type)
     }
 
     /// Returns false only if the two files share no value, null included, in column `field_id`.
@@ -107,25 +98,50 @@ impl FileBounds {
         may_share_null || !(left.precedes(right, field_type) || right.precedes(left, field_type))
     }
 
+    /// Returns whether a column has a lower bound above its upper bound.
+    pub fn has_inverted_bounds(&self, field: &Field) -> bool {
+        self.find_column(field.id).is_some_and(|column| {
+            let bounds = [&column.lower, &column.upper];
+            column.decode_bounds(&field.field_type).is_none()
+                && (bounds.iter()).all(|bound| decode_bound(bound, &field.field_type).is_some())
+        })
+    }
+
     fn find_column(&self, field_id: i32) -> Option<&ColumnBounds> {
         self.0.iter().find(|column| column.field_id == field_id)
     }
 }
 
 impl ColumnBounds {
+    /// Returns `None` unless both bounds are present, comparable and in order.
+    fn decode_bounds(&self, field_type: &FieldType) -> Option<(Scalar, Scalar)> {
+        decode_bound(&self.lower, field_type)
+            .zip(decode_bound(&self.upper, field_type))
+            .filter(|(lower, upper)| lower <= upper)
+    }
+
     /// Returns whether every value of `self` is known to be less than every value of `other`.
     fn precedes(&self, other: &Self, field_type: &FieldType) -> bool {
-        let (Some(upper), Some(lower)) = (&self.upper, &other.lower) else {
-            return false;
-        };
-        if matches!(
-            field_type,
-            FieldType::String | FieldType::Binary | FieldType::Fixed { .. }
+        match (
+            self.decode_bounds(field_type),
+            other.decode_bounds(field_type),
         ) {
             // A prefix proves nothing if its writer truncated it without rounding up.
-            return upper < lower && !lower.starts_with(upper);
+            (Some((_, Scalar::Bytes(upper))), Some((Scalar::Bytes(lower), _))) => {
+                upper < lower && !lower.starts_with(&upper)
+            }
+            (Some((_, upper)), Some((lower, _))) => upper < lower,
+            _ => false,
         }
-        matches!((decode_number(upper, field_type), decode_number(lower, field_type)), (Some(upper), Some(lower)) if upper < lower)
+    }
+}
+
+fn decode_bound(bound: &Option<Vec<u8>>, field_type: &FieldType) -> Option<Scalar> {
+    match field_type {
+        FieldType::String | FieldType::Binary | FieldType::Fixed { .. } => {
+            bound.clone().map(Scalar::Bytes)
+        }
+        field_type => decode_number(bound.as_ref()?, field_type),
     }
 }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 
 use super::avro::{AvroFile, DecodeError, Decoder};
 use super::avro_schema::AvroType;
-use super::values::{convert_value, find_partition_type};
+use super::values::{convert_value, find_partition_type, normalize_value};
 use super::{FileBounds, ManifestFile};
 use crate::files::DELETED_PATH_FIELD_ID;
 use crate::{
@@ -45,6 +45,7 @@ pub struct ManifestEntry {
 struct RawEntry<'a> {
     status: Option<i64>,
     snapshot_id: Option<i64>,
+    has_sequence_column: bool,
     sequence_number: Option<i64>,
     file_sequence_number: Option<i64>,
     content: Option<i64>,
@@ -143,6 +144,7 @@ impl EntryReader<'_> {
                 "snapshot_id" => raw.snapshot_id = decoder.read_long(avro_type)?,
                 // Early versions of PyIceberg wrote the second name.
                 "sequence_number" | "data_sequence_number" => {
+                    raw.has_sequence_column = true;
                     raw.sequence_number = decoder.read_long(avro_type)?
                 }
                 "file_sequence_number" => {
@@ -226,7 +228,7 @@ impl EntryReader<'_> {
                 let (value, logical_type) = stored[index].clone();
                 match &self.partition_types[position] {
                     Some(field_type) => convert_value(value, logical_type, field_type),
-                    None => Some(value),
+                    None => normalize_value(value, logical_type),
                 }
             });
             let value = match value {
@@ -273,6 +275,10 @@ impl EntryReader<'_> {
         };
         let can_inherit = raw.status == Some(STATUS_ADDED) || self.manifest.sequence_number == 0;
         let inherited = can_inherit.then_some(self.manifest.sequence_number);
+        // As in format version 1.
+        let default_sequence_number = (!raw.has_sequence_column).then_some(0);
+        // Early imports recorded -1 for an unknown count.
+        let record_count = raw.record_count.map(|count| count.max(0));
         let bounded_path = raw
             .bounds
             .find_only_value(DELETED_PATH_FIELD_ID)
@@ -288,9 +294,11 @@ impl EntryReader<'_> {
             file: DataFile {
                 path: path.into(),
                 size_bytes: require_number(raw.size_bytes, "file_size_in_bytes")?,
-                record_count: require_number(raw.record_count, "record_count")?,
+                record_count: require_number(record_count, "record_count")?,
                 sequence_number: require_number(
-                    raw.sequence_number.or(inherited),
+                    raw.sequence_number
+                        .or(inherited)
+                        .or(default_sequence_number),
                     "sequence_number",
                 )?,
                 partition_values,

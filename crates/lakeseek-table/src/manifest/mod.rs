@@ -21,6 +21,7 @@ pub(crate) use bounds::FileBounds;
 pub(crate) use entry::ManifestEntry;
 pub use list::{ManifestFile, parse_manifest_list};
 pub(crate) use list::{load_manifest_list, parse_list_header};
+pub(crate) use values::find_partition_type;
 
 use crate::schema::SchemaJson;
 use crate::{PartitionField, TableError, TableSchema, TableState};

@@ -5,7 +5,7 @@ use crate::schema::parse_integer_text;
 use crate::{FieldType, PartitionField, Scalar, TableSchema};
 
 /// Returns the type of the values of `field`, or `None` if its transform or source is unknown.
-pub(super) fn find_partition_type(
+pub(crate) fn find_partition_type(
     field: &PartitionField,
     schema: &TableSchema,
 ) -> Option<FieldType> {
@@ -17,6 +17,23 @@ pub(super) fn find_partition_type(
         "day" => Some(FieldType::Date),
         "bucket" | "year" | "month" | "hour" => Some(FieldType::Int),
         _ => None,
+    }
+}
+
+/// Converts a partition value whose source column the table no longer lists. Manifests can differ
+/// in the width of a decimal, and in the unit of a time.
+pub(super) fn normalize_value(value: Scalar, logical_type: Option<LogicalType>) -> Option<Scalar> {
+    match (value, logical_type) {
+        (Scalar::Bytes(bytes), Some(LogicalType::Decimal { .. })) => {
+            Scalar::from_decimal_bytes(&bytes)
+        }
+        (
+            Scalar::Long(value),
+            Some(LogicalType::Temporal {
+                unit_nanoseconds: 1_000_000,
+            }),
+        ) => value.checked_mul(1_000).map(Scalar::Long),
+        (value, _) => Some(value),
     }
 }
 

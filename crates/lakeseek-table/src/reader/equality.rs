@@ -189,10 +189,12 @@ impl TableReader {
         deletes: &[&EqualityDeletes],
     ) -> Result<RoaringTreemap, TableError> {
         let parquet_file = ParquetFile::open_data(&self.storage, file).await?;
+        let leaves = parquet_file.find_stored_leaves(schema, paths)?;
         let excluded_starts = find_excluded_row_groups(&parquet_file.scanner, |group| {
-            deletes
-                .iter()
-                .any(|delete| delete.filters.iter().all(|filter| filter.may_match(group)))
+            deletes.iter().any(|delete| {
+                let mut filters = delete.filters.iter().zip(&leaves);
+                filters.all(|(filter, leaf_index)| filter.may_match(group, *leaf_index))
+            })
         })
         .await?;
         let mut batches = parquet_file.read_fields(schema, paths, FieldIds::Omit, |rows| {

@@ -42,6 +42,27 @@ impl ParquetFile {
         })
     }
 
+    /// Returns `Projection::find_stored_leaf` for each of `paths`.
+    pub fn find_stored_leaves(
+        &self,
+        schema: &TableSchema,
+        paths: &[Field],
+    ) -> Result<Vec<Option<usize>>, TableError> {
+        let projection = self.plan_projection(schema, paths, FieldIds::Omit)?;
+        let find_leaf = |column| projection.find_stored_leaf(column, &self.scanner.arrow_schema());
+        Ok((0..paths.len()).map(find_leaf).collect())
+    }
+
+    fn plan_projection(
+        &self,
+        schema: &TableSchema,
+        fields: &[Field],
+        field_ids: FieldIds,
+    ) -> Result<Projection, TableError> {
+        Projection::plan(schema, &self.scanner.arrow_schema(), fields, field_ids)
+            .map_err(|error| TableError::schema(self.scanner.path(), error))
+    }
+
     /// Starts reading `fields` from the row groups for whose positions `is_needed` returns true.
     pub fn read_fields(
         self,
@@ -50,8 +71,7 @@ impl ParquetFile {
         field_ids: FieldIds,
         is_needed: impl FnMut(Range<u64>) -> bool,
     ) -> Result<ProjectedBatches, TableError> {
-        let projection = Projection::plan(schema, &self.scanner.arrow_schema(), fields, field_ids)
-            .map_err(|error| TableError::schema(self.scanner.path(), error))?;
+        let projection = self.plan_projection(schema, fields, field_ids)?;
         Ok(ProjectedBatches {
             batches: self.scanner.read(projection.source_columns(), is_needed)?,
             projection,

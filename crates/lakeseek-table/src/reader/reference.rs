@@ -66,8 +66,9 @@ impl TableReader {
             (schema.clone(), file.clone(), self.reference_budget.clone());
         let results = self.run_on_thread(&file.path, move |file, send_result| {
             let plan = file.plan_columns(&schema, &[keys.field_id], &data_file.partition_values)?;
+            let leaf_index = file.find_key_leaf(&plan);
             let mut groups = file.list_row_groups();
-            groups.retain(|group| keys.row_group_filter.may_match(group.metadata));
+            groups.retain(|group| keys.row_group_filter.may_match(group.metadata, leaf_index));
             file.plan_reads(&groups, &plan.mask);
             let mut positions = HashMap::<Key, RoaringTreemap>::new();
             for group in &groups {

@@ -116,6 +116,11 @@ impl ReferenceFile {
         })
     }
 
+    /// Returns `Projection::find_stored_leaf` for the first column of `plan`.
+    pub fn find_key_leaf(&self, plan: &ColumnPlan) -> Option<usize> {
+        plan.projection.find_stored_leaf(0, self.metadata.schema())
+    }
+
     /// Limits reading ahead to the columns `mask` of `groups`.
     pub fn plan_reads(&self, groups: &[RowGroup], mask: &ProjectionMask) {
         let chunks = groups.iter().flat_map(|group| list_chunks(group, mask));

@@ -7,7 +7,7 @@ use arrow::array::{Array, AsArray};
 use lakeseek_parquet::FileScanner;
 use lakeseek_types::read_order_values;
 use parquet::basic::SortOrder;
-use parquet::file::metadata::{ParquetMetaDataReader, RowGroupMetaData};
+use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaDataReader, RowGroupMetaData};
 use parquet::file::statistics::Statistics;
 
 use crate::{Field, FieldType, Scalar, TableError};
@@ -39,7 +39,6 @@ pub(super) async fn find_excluded_row_groups(
 
 /// The values of one column that are deleted or searched for.
 pub(super) struct RowGroupFilter {
-    field_id: i32,
     has_null: bool,
     values: Values,
 }
@@ -59,7 +58,6 @@ impl RowGroupFilter {
             _ => Values::Unordered,
         };
         Self {
-            field_id: field.id,
             has_null: false,
             values,
         }
@@ -105,16 +103,14 @@ impl RowGroupFilter {
         }
     }
 
-    pub fn may_match(&self, group: &RowGroupMetaData) -> bool {
-        self.compare_statistics(group).unwrap_or(true)
+    /// `leaf_index` is from `Projection::find_stored_leaf`.
+    pub fn may_match(&self, group: &RowGroupMetaData, leaf_index: Option<usize>) -> bool {
+        let chunk = leaf_index.and_then(|index| group.columns().get(index));
+        (chunk.and_then(|chunk| self.compare_statistics(chunk))).unwrap_or(true)
     }
 
     /// Returns `None` if the statistics are missing or cannot be trusted.
-    fn compare_statistics(&self, group: &RowGroupMetaData) -> Option<bool> {
-        let chunk = group.columns().iter().find(|chunk| {
-            let column = chunk.column_descr().self_type().get_basic_info();
-            column.has_id() && column.id() == self.field_id
-        })?;
+    fn compare_statistics(&self, chunk: &ColumnChunkMetaData) -> Option<bool> {
         let statistics = chunk.statistics()?;
         if self.has_null && statistics.null_count_opt() != Some(0) {
             return Some(true);

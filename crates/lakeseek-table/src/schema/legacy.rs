@@ -8,11 +8,12 @@ use lakeseek_parquet::INT96_BYTES;
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 
 use super::matching::{ColumnMatch, ColumnMatcher};
+use super::stored_ids::StoredIds;
 use super::{Field, FieldType, MappedField, TableSchema};
 
 impl TableSchema {
     /// Returns whether those builds read other values from a data file with the raw `file_schema`.
-    pub fn has_legacy_columns(&self, file_schema: &Schema, sum_field_ids: &[i32]) -> bool {
+    pub(crate) fn has_legacy_columns(&self, file_schema: &Schema, sum_field_ids: &[i32]) -> bool {
         let is_sum = |field: &Field| is_sum_with_default(field, sum_field_ids);
         // An equality delete can compare a dropped column.
         [&self.fields, &self.dropped_leaf_paths]
@@ -21,7 +22,11 @@ impl TableSchema {
     }
 
     /// The same for a file of equality deletes. They took a column that it lacks to be null.
-    pub fn has_legacy_delete_columns(&self, file_schema: &Schema, field_ids: &[i32]) -> bool {
+    pub(crate) fn has_legacy_delete_columns(
+        &self,
+        file_schema: &Schema,
+        field_ids: &[i32],
+    ) -> bool {
         let paths = field_ids
             .iter()
             .filter_map(|id| self.find_leaf_path(*id).ok());
@@ -81,7 +86,8 @@ fn differs_in_struct(
     differs_if_absent: &dyn Fn(&Field) -> bool,
 ) -> bool {
     let get_id = |index: usize| parse_field_id(&stored[index]);
-    let matcher = ColumnMatcher::new(stored, mapping, 1);
+    let ids = StoredIds::from_repeated((0..stored.len()).filter_map(get_id));
+    let matcher = ColumnMatcher::new(stored, &ids, mapping, 1);
     fields.iter().any(|field| {
         let (names, child_mapping) = MappedField::find(mapping, field.id);
         let has_name =

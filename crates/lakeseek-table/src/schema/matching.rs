@@ -3,10 +3,11 @@
 //! A column with a field id is matched by that id alone. The others are matched by the name mapping,
 //! ignoring case unless a spelling matches exactly. Without a mapping, some engines go by position
 //! and others by name, so both must agree. Whatever remains in doubt is an error, never a null.
+//! The same holds for id and name in a file whose ids are foreign.
 
-use arrow::datatypes::{Field as ArrowField, Fields};
-use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
+use arrow::datatypes::Fields;
 
+use super::stored_ids::{StoredIds, get_field_id};
 use super::{Field, MappedField};
 
 pub(super) enum ColumnMatch {
@@ -19,25 +20,26 @@ pub(super) enum ColumnMatch {
 
 pub(super) struct ColumnMatcher<'a> {
     stored: &'a Fields,
+    /// `None` for each column that is matched by name.
     stored_ids: Vec<Option<i32>>,
+    file_ids: &'a StoredIds,
     mapping: &'a [MappedField],
     /// The id that the level's first field got when the table was created.
     first_field_id: i32,
 }
 
 impl<'a> ColumnMatcher<'a> {
-    pub fn new(stored: &'a Fields, mapping: &'a [MappedField], first_field_id: i32) -> Self {
-        let ids: Vec<_> = stored.iter().map(|field| get_field_id(field)).collect();
-        let mut sorted_ids = ids.clone();
-        sorted_ids.sort_unstable();
-        // Some writers give every column one placeholder.
-        let is_unique = |id: &i32| {
-            let start = sorted_ids.partition_point(|other| *other < Some(*id));
-            sorted_ids.get(start + 1) != Some(&Some(*id))
-        };
+    pub fn new(
+        stored: &'a Fields,
+        file_ids: &'a StoredIds,
+        mapping: &'a [MappedField],
+        first_field_id: i32,
+    ) -> Self {
+        let ids = stored.iter().map(|column| file_ids.get_id(column));
         Self {
             stored,
-            stored_ids: ids.iter().map(|id| id.filter(is_unique)).collect(),
+            stored_ids: ids.map(|id| id.filter(|_| !file_ids.is_foreign)).collect(),
+            file_ids,
             mapping,
             first_field_id,
         }
@@ -47,13 +49,37 @@ impl<'a> ColumnMatcher<'a> {
         if let Some(index) = self.stored_ids.iter().position(|id| *id == Some(field.id)) {
             return ColumnMatch::ById(index);
         }
-        if self
-            .stored
-            .iter()
-            .any(|column| get_field_id(column) == Some(field.id))
-        {
-            return ColumnMatch::Uncertain(format!("several columns have field id {}", field.id));
-        }
+        let has_id = |index: &usize| get_field_id(&self.stored[*index]) == Some(field.id);
+        let holders = Vec::from_iter((0..self.stored.len()).filter(has_id));
+        let index = match (self.find_by_name(field), &holders[..]) {
+            (_, [_, _, ..]) => {
+                let reason = format!("several columns have field id {}", field.id);
+                return ColumnMatch::Uncertain(reason);
+            }
+            (ColumnMatch::ByName(index), &[holder]) if index == holder => {
+                return ColumnMatch::ById(index);
+            }
+            (_, &[holder])
+                if self.mapping.is_empty() && *self.stored[holder].name() == field.name =>
+            {
+                return ColumnMatch::ById(holder);
+            }
+            (_, &[holder]) => holder,
+            (ColumnMatch::ByName(index), [])
+                if self.file_ids.get_id(&self.stored[index]).is_some() =>
+            {
+                index
+            }
+            (column, []) => return column,
+        };
+        ColumnMatch::Uncertain(format!(
+            "the file's field ids are not the table's: the id and the name of its column {:?} \
+             select different fields; write the file again without field ids",
+            self.stored[index].name()
+        ))
+    }
+
+    fn find_by_name(&self, field: &Field) -> ColumnMatch {
         if self.mapping.is_empty() && self.stored_ids.iter().all(Option::is_none) {
             return self.match_without_mapping(field);
         }
@@ -134,11 +160,6 @@ impl<'a> ColumnMatcher<'a> {
             .filter(|mapped| mapped.names.iter().any(|name| has_name(name)))
             .count()
     }
-}
-
-fn get_field_id(field: &ArrowField) -> Option<i32> {
-    let text = field.metadata().get(PARQUET_FIELD_ID_META_KEY)?;
-    text.parse().ok().filter(|id| *id >= 0)
 }
 
 pub(crate) fn is_same_name(left: &str, right: &str) -> bool {

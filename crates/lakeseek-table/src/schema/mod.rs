@@ -1,11 +1,13 @@
 //! The table schema of one index version, and the projection of data files onto it.
 
+mod changes;
 mod constants;
 mod json;
 mod legacy;
 mod matching;
 mod primitives;
 mod projection;
+mod stored_ids;
 mod types;
 mod variant;
 
@@ -55,6 +57,11 @@ impl MappedField {
             Some(mapped) => (&mapped.names, mapped.fields.as_deref().unwrap_or_default()),
             None => (&[], &[]),
         }
+    }
+
+    /// Ignores case.
+    fn has_name(&self, name: &str) -> bool {
+        self.names.iter().any(|mapped| is_same_name(mapped, name))
     }
 }
 
@@ -140,7 +147,8 @@ impl TableSchema {
     }
 
     /// Returns whether the values that were read from column `field_id` under
-    /// `previous` are still valid. If not, an index on that column must be rebuilt.
+    /// `previous` are still valid. If not, an index on that column must be rebuilt. The files in
+    /// which a rename selects another column are excepted: `FileTracker::inspect_files` finds them.
     pub fn preserves_values(&self, previous: &Self, field_id: i32) -> bool {
         let (Some(old), Some(new)) = (previous.find_by_id(field_id), self.find_by_id(field_id))
         else {
@@ -155,8 +163,7 @@ impl TableSchema {
             }
             (old, new) => old == new,
         };
-        // A rename adds the column's new name to the mapping. Any other change to the mapping can
-        // select another column of an existing file.
+        // Each rename adds a name to the mapping.
         let (old_names, old_children) = MappedField::find(&previous.name_mapping, field_id);
         let (new_names, new_children) = MappedField::find(&self.name_mapping, field_id);
         let has_same_source = if previous.name_mapping.is_empty() {
@@ -164,9 +171,7 @@ impl TableSchema {
             new_names.iter().any(|name| is_same_name(name, &old.name)) || new_names.is_empty()
         } else {
             old_names.iter().all(|name| new_names.contains(name))
-                && new_names
-                    .iter()
-                    .all(|name| old_names.contains(name) || *name == new.name && *name != old.name)
+                && (new.name != old.name || new_names.iter().all(|name| old_names.contains(name)))
         };
         is_compatible
             && has_same_source

@@ -13,11 +13,12 @@ use arrow::array::{
     Array, ArrayRef, AsArray, ListArray, MapArray, RecordBatch, RecordBatchOptions, StructArray,
     new_null_array,
 };
-use arrow::datatypes::{DataType, Fields, Schema, SchemaRef};
+use arrow::datatypes::{DataType, FieldRef, Fields, Schema, SchemaRef};
 
 use super::constants::{build_default, convert_scalar, repeat_constant};
 use super::matching::{ColumnMatch, ColumnMatcher};
 use super::primitives::{ConversionError, PrimitiveConversion};
+use super::stored_ids::{StoredIds, get_child_fields};
 use super::variant::convert_variants;
 use super::{Field, FieldIds, MappedField, TableSchema, build_arrow_schema};
 use crate::{Partition, SchemaError};
@@ -55,6 +56,8 @@ enum Source {
     },
     /// A one-row array.
     Constant(ArrayRef),
+    /// A struct that the file lacks, with its one-row default. Partition values can supply members.
+    AbsentStruct(ArrayRef, Field),
     /// Only a partition value can supply the field. Holds the reason.
     Unmatched(String),
 }
@@ -79,6 +82,7 @@ impl Projection {
         let output_schema = build_arrow_schema(fields, field_ids)?;
         let planner = Planner {
             is_exact: field_ids == FieldIds::Include,
+            stored_ids: StoredIds::new(schema, file_schema.fields()),
         };
         let mut columns = planner.plan_struct(
             fields,
@@ -92,7 +96,7 @@ impl Projection {
             .iter_mut()
             .filter_map(|column| match &mut column.source {
                 Source::Column { index, .. } => Some(index),
-                Source::Constant(_) | Source::Unmatched(_) => None,
+                _ => None,
             })
             .collect();
         let mut source_columns: Vec<usize> = indexes.iter().map(|index| **index).collect();
@@ -115,6 +119,29 @@ impl Projection {
 
     pub fn output_schema(&self) -> &SchemaRef {
         &self.output_schema
+    }
+
+    /// Returns the index of the Parquet leaf column that supplies output column `column`, which is a
+    /// primitive or a path to one. Returns `None` if its values can come from elsewhere.
+    pub(crate) fn find_stored_leaf(&self, column: usize, file_schema: &Schema) -> Option<usize> {
+        let (mut plan, mut stored) = (&self.columns[column], file_schema.fields().clone());
+        let (mut leaf_index, mut is_top_level) = (0, true);
+        while let (false, Source::Column { index, conversion }) =
+            (plan.prefers_partition, &plan.source)
+        {
+            let index = match std::mem::take(&mut is_top_level) {
+                true => self.source_columns[*index],
+                false => *index,
+            };
+            leaf_index += count_leaves(&stored[..index]);
+            match conversion {
+                Conversion::Nested(children) => plan = children.first()?,
+                Conversion::Unchanged | Conversion::Primitive(_) => return Some(leaf_index),
+                Conversion::AllNull | Conversion::VariantToJson => break,
+            }
+            stored = get_child_fields(stored[index].data_type());
+        }
+        None
     }
 
     /// Returns whether the result of `apply` can depend on `partition_values`.
@@ -142,6 +169,7 @@ impl Projection {
 
 struct Planner {
     is_exact: bool,
+    stored_ids: StoredIds,
 }
 
 impl Planner {
@@ -153,7 +181,7 @@ impl Planner {
         mapping: &[MappedField],
         first_field_id: i32,
     ) -> Result<Vec<FieldPlan>, SchemaError> {
-        let matcher = ColumnMatcher::new(stored, mapping, first_field_id);
+        let matcher = ColumnMatcher::new(stored, &self.stored_ids, mapping, first_field_id);
         let plans = fields.iter().zip(output).map(|(field, output)| {
             let column = matcher.find_column(field);
             self.plan_field(field, output.data_type(), column, stored, mapping)
@@ -189,11 +217,12 @@ impl Planner {
                 Source::Unmatched("it is required, and has no default".into())
             }
             ColumnMatch::Absent => {
-                Source::Constant(build_default(field, data_type).ok_or_else(|| {
-                    SchemaError::InvalidConstant {
-                        column: field.name.clone(),
-                    }
-                })?)
+                let default = build_default(field, data_type);
+                let default = default.ok_or_else(|| build_constant_error(&field.name))?;
+                match data_type {
+                    DataType::Struct(_) => Source::AbsentStruct(default, field.clone()),
+                    _ => Source::Constant(default),
+                }
             }
         };
         Ok(FieldPlan {
@@ -255,13 +284,43 @@ impl Planner {
     }
 }
 
-fn get_child_fields(data_type: &DataType) -> Fields {
-    match data_type {
-        DataType::Struct(fields) => fields.clone(),
-        DataType::List(element) => [element.clone()].into(),
-        DataType::Map(entry, _) => get_child_fields(entry.data_type()),
-        _ => Fields::empty(),
+fn count_leaves(columns: &[FieldRef]) -> usize {
+    let count_column = |column: &FieldRef| count_leaves(&get_child_fields(column.data_type()));
+    columns
+        .iter()
+        .map(|column| count_column(column).max(1))
+        .sum()
+}
+
+fn build_constant_error(column: &str) -> SchemaError {
+    let column = column.into();
+    SchemaError::InvalidConstant { column }
+}
+
+/// Returns the one-row `default` of `field`, with the members that `partition` has values for.
+fn apply_partition(field: &Field, default: &ArrayRef, partition: &Partition) -> Option<ArrayRef> {
+    if let Some(value) = partition.find_identity_value(field.id) {
+        return convert_scalar(value, default.data_type());
     }
+    let Some(parent) = default.as_struct_opt() else {
+        return Some(default.clone());
+    };
+    if parent.is_null(0) && !partition.has_member_value(field) {
+        return Some(default.clone());
+    }
+    let members = field.children().iter().zip(parent.columns());
+    let members = members.map(|(member, value)| match parent.is_null(0) {
+        true => apply_partition(
+            member,
+            &build_default(member, value.data_type())?,
+            partition,
+        ),
+        false => apply_partition(member, value, partition),
+    });
+    let (fields, members) = (parent.fields().clone(), members.collect::<Option<_>>()?);
+    Some(Arc::new(
+        StructArray::try_new_with_length(fields, members, None, 1).ok()?,
+    ))
 }
 
 fn build_columns(
@@ -289,21 +348,23 @@ impl FieldPlan {
         row_count: usize,
         partition: &LazyPartition,
     ) -> Result<ArrayRef, SchemaError> {
-        if self.prefers_partition {
-            let build_error = || SchemaError::InvalidConstant {
-                column: self.name.clone(),
-            };
-            if let Some(value) = partition
-                .as_ref()
-                .ok_or_else(build_error)?
-                .find_identity_value(self.field_id)
-            {
-                let constant = convert_scalar(value, &self.data_type).ok_or_else(build_error)?;
-                return Ok(repeat_constant(&constant, row_count)?);
-            }
+        let build_error = || build_constant_error(&self.name);
+        let get_partition = || partition.as_ref().ok_or_else(build_error);
+        if self.prefers_partition
+            && let Some(value) = get_partition()?.find_identity_value(self.field_id)
+        {
+            let constant = convert_scalar(value, &self.data_type).ok_or_else(build_error)?;
+            return Ok(repeat_constant(&constant, row_count)?);
         }
         let (array, conversion) = match &self.source {
             Source::Constant(constant) => return Ok(repeat_constant(constant, row_count)?),
+            Source::AbsentStruct(default, field) => {
+                let constant = apply_partition(field, default, get_partition()?);
+                return Ok(repeat_constant(
+                    &constant.ok_or_else(build_error)?,
+                    row_count,
+                )?);
+            }
             Source::Unmatched(reason) => {
                 return Err(SchemaError::UnmatchedColumn {
                     column: self.name.clone(),

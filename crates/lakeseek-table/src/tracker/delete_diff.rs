@@ -142,6 +142,8 @@ async fn track_delete(
         // Without this read, every older file of the partition would be a candidate.
         (_, None) => match reader.load_position_file(&file).await {
             Err(error) if error.get_unreadable_file().is_some() => Default::default(),
+            // No data file has this path, and no hash at all would mean unknown targets.
+            Ok(positions) if positions.is_empty() => [hash_path("")].into(),
             result => result?.keys().copied().collect(),
         },
     };

@@ -8,8 +8,8 @@
 //!
 //! The partition of a delete by position is not compared, because the path already implies it, and
 //! DuckDB records the table's default spec even for a data file of an earlier spec.
-//! If the names in a position delete file are unknown, only another partition of the same spec
-//! rules a data file out.
+//! If the names in a position delete file are unknown, it may apply to any data file that is
+//! not newer.
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use super::state::{DataManifest, TrackedDelete, hash_partition};
 use crate::files::hash_path;
 use crate::manifest::FileBounds;
 use crate::schema::get_leaf;
-use crate::{DataFile, DeleteFile, DeleteKind, FieldType, Partition, TableSchema};
+use crate::{DataFile, DeleteFile, DeleteKind, FieldType, TableSchema};
 
 #[derive(Default)]
 pub(super) struct DeleteIndex<'a> {
@@ -43,7 +43,7 @@ impl<'a> DeleteIndex<'a> {
                     .push(delete);
                 continue;
             }
-            if delete.target_hashes.is_empty() && delete.file.record_count > 0 {
+            if delete.target_hashes.is_empty() {
                 index.untargeted.push(delete);
             }
             for target_hash in &delete.target_hashes {
@@ -79,7 +79,7 @@ impl<'a> DeleteIndex<'a> {
         deletes.extend(
             self.untargeted
                 .iter()
-                .filter(|delete| may_name_file(&delete.file, file)),
+                .filter(|delete| file.sequence_number <= delete.file.sequence_number),
         );
         if deletes
             .iter()
@@ -141,13 +141,6 @@ impl<'a> DeleteIndex<'a> {
         let deletes = self.equality.get(&scope).into_iter().flatten().copied();
         deletes.take_while(move |delete| delete.file.sequence_number > sequence_number)
     }
-}
-
-fn may_name_file(delete: &DeleteFile, file: &DataFile) -> bool {
-    let get_spec_id = |values| Partition::decode(values).map(|partition| partition.spec_id);
-    file.sequence_number <= delete.sequence_number
-        && (delete.partition_values == file.partition_values
-            || get_spec_id(&delete.partition_values) != get_spec_id(&file.partition_values))
 }
 
 /// The types of the columns that live equality deletes compare.

@@ -7,10 +7,9 @@ use futures::TryStreamExt;
 use lakeseek_types::FileId;
 
 use super::FileTracker;
-use super::delete_index::DeleteIndex;
 use super::state::{FileIdentity, TrackedManifest};
-use crate::manifest::{ManifestEntry, load_manifest_list, stream_manifests};
-use crate::{DataFile, DeleteFile, TableError, TableReader, TableState};
+use crate::manifest::{ManifestEntry, find_partition_type, load_manifest_list, stream_manifests};
+use crate::{TableError, TableReader, TableSchema, TableState};
 
 impl FileTracker {
     /// Returns the `max_count` lowest tracked ids within `range`, ascending.
@@ -25,18 +24,6 @@ impl FileTracker {
         }
         file_ids.sort_unstable();
         file_ids
-    }
-
-    /// Returns a function that lists the tracked equality deletes that apply to a data file.
-    pub fn index_equality_deletes<'a>(&'a self) -> impl Fn(&DataFile) -> Vec<&'a DeleteFile> {
-        let manifests = self
-            .manifests
-            .values()
-            .filter_map(TrackedManifest::as_deletes);
-        let deletes = manifests.flat_map(|manifest| &manifest.deletes);
-        let index =
-            DeleteIndex::new(deletes.filter(|delete| delete.file.equality_field_ids().is_some()));
-        move |file| Vec::from_iter(index.find_deletes(file).iter().map(|delete| &*delete.file))
     }
 
     /// Returns the tracked manifests of `state` whose partition values now read differently, for
@@ -59,6 +46,16 @@ impl FileTracker {
             }
         }
         Ok(outdated_ids)
+    }
+}
+
+impl TableState {
+    /// Returns whether partition values, and so file identities, can be encoded differently than
+    /// under the `previous` schema.
+    pub fn changes_partition_types(&self, previous: &TableSchema) -> bool {
+        self.partition_specs.values().flatten().any(|field| {
+            find_partition_type(field, &self.schema) != find_partition_type(field, previous)
+        })
     }
 }
 

@@ -46,7 +46,7 @@ impl TrackedManifest {
 }
 
 /// A 128-bit hash that is the same in every manifest that carries one addition of a file.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(super) struct FileIdentity {
     /// The low half of `hash_path`, by which position deletes find their manifest.
     #[serde(with = "postcard::fixint::le")]

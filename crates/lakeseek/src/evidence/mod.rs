@@ -1,7 +1,6 @@
 //! The evidence that `lakeseek verify` collects: what a scan of the table finds, what the index
 //! store holds, and what each node holds.
 
-mod buckets;
 mod nodes;
 mod retention;
 mod store;

@@ -9,14 +9,13 @@ use futures::{StreamExt, TryStreamExt, stream};
 use lakeseek_metadata::VersionManifest;
 use lakeseek_storage::Storage;
 use lakeseek_table::{
-    BoundColumns, DataFile, FileRole, FileScan, InventoryFile, KeySet, LiveFile, Scalar,
+    BoundColumns, DataFile, FileRole, FileScan, InventoryFile, KeyBucket, KeySet, LiveFile, Scalar,
     TableError, TableReader, TableSchema, TableState,
 };
 use lakeseek_types::Key;
 use serde::Serialize;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::buckets::may_match_file;
 use super::retention::{Retention, find_retention, get_bucket_url};
 use super::table_scan::select_served_snapshot;
 use crate::progress::Progress;
@@ -72,7 +71,7 @@ struct RowCounts {
     live: u64,
 }
 
-/// Excludes files by their bucket and their key bounds.
+/// Excludes files by their proven bucket and their key bounds.
 struct FileFilter<'a> {
     table: &'a TableState,
     keys: &'a KeySet,
@@ -83,19 +82,20 @@ struct FileFilter<'a> {
 impl FileFilter<'_> {
     fn may_hold_key(&mut self, file: &DataFile, bounds: Option<&(Scalar, Scalar)>) -> bool {
         let keys = self.keys;
-        let may_match_bucket = |bucket, bucket_count| {
+        let may_match_bucket = |bucket: KeyBucket| {
             let list_buckets = || {
                 keys.iter()
-                    .map(|key| key.bucket_hash() % bucket_count)
+                    .map(|key| key.bucket_hash() % bucket.count)
                     .collect()
             };
             self.buckets
-                .entry(bucket_count)
+                .entry(bucket.count)
                 .or_insert_with(list_buckets)
-                .contains(&bucket)
+                .contains(&bucket.index)
         };
         bounds.is_none_or(|bounds| keys.may_be_between(bounds))
-            && may_match_file(self.table, keys.field_id, file, may_match_bucket)
+            && (self.table.find_proven_bucket(file, keys.field_id, false))
+                .is_none_or(may_match_bucket)
     }
 }
 

@@ -14,7 +14,6 @@ use lakeseek_table::{BoundColumns, FileScan, LiveFile, TableReader, TableSource,
 use lakeseek_types::{Key, KeyColumn, RowDigest, Shard};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::buckets::may_match_file;
 use crate::progress::Progress;
 
 type FileDigests = Vec<(Key, RowDigest)>;
@@ -114,13 +113,10 @@ impl TableScan {
         let Some(table) = select_served_snapshot(&*self.source.load().await?, version)? else {
             return Ok(Vec::new());
         };
-        let may_match_bucket = |bucket, bucket_count: NonZero<u32>| {
-            let common_bits = self.shard.bits.min(bucket_count.trailing_zeros() as u8);
-            Shard::from_hash(bucket, common_bits) == Shard::from_hash(self.shard.index, common_bits)
-        };
         let (key_field_id, mut scans) = (version.definition.key_field_id, Vec::new());
         let visit = |_: &str, LiveFile { scan, .. }| {
-            if may_match_file(&table, key_field_id, &scan.file, may_match_bucket) {
+            let bucket = table.find_proven_bucket(&scan.file, key_field_id, false);
+            if bucket.is_none_or(|bucket| bucket.overlaps_shard(self.shard)) {
                 scans.push(scan);
             }
         };

@@ -3,11 +3,17 @@
 //! A file that is indexed again gets a new id, in the version that removes its old one. So no copy
 //! of a shard, with or without a gap, can hold a row twice, and the work needs no pause in commits.
 
+mod audit;
+
 use std::ops::Range;
 
 use lakeseek_index::PositionRange;
-use lakeseek_types::FileId;
+use lakeseek_types::{FileId, Key};
 use serde::{Deserialize, Serialize};
+
+pub use self::audit::Audit;
+pub(crate) use self::audit::AuditFindings;
+use crate::FileIdSet;
 
 /// A shard drops a closed gap at its next commit. One that misses these passes gets another.
 const MAX_COMPLETE_PASS_COUNT: usize = 8;
@@ -37,42 +43,15 @@ impl RepairPass {
     }
 }
 
-/// The search for files that the first builds of 0.1.0 indexed wrongly. The default is that of a version whose
-/// writer did not know of the search.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Audit {
-    /// The files whose footers remain to be read. `None` until the table's manifests are checked.
-    pub file_ids: Option<Range<FileId>>,
-    /// Whether the generation is known to have entries of those builds.
-    pub is_legacy: bool,
-}
-
-impl Audit {
-    pub const COMPLETE: Self = Self {
-        file_ids: Some(0..0),
-        is_legacy: false,
-    };
-    pub const LEGACY: Self = Self {
-        file_ids: None,
-        is_legacy: true,
-    };
-
-    pub fn is_complete(&self) -> bool {
-        self.file_ids.as_ref().is_some_and(Range::is_empty)
-    }
-
-    /// Returns whether a file that has not been checked yet may be indexed wrongly. It can lack the
-    /// entries of any key, so every lookup is affected.
-    pub fn may_have_errors(&self) -> bool {
-        self.is_legacy && !self.is_complete()
-    }
-}
-
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Reindexing {
     pub audit: Audit,
     /// In the order in which they run.
     passes: Vec<RepairPass>,
+    /// The files that have no key outside the shards of their recorded bucket. Removed files and
+    /// those without a bucket are included, so that the ids form long runs.
+    #[serde(default)]
+    pub checked_files: FileIdSet,
 }
 
 impl Reindexing {
@@ -82,6 +61,17 @@ impl Reindexing {
 
     pub fn find_running_pass(&self) -> Option<&RepairPass> {
         self.passes.iter().find(|pass| !pass.file_ids.is_empty())
+    }
+
+    /// Returns whether a pass has examined the live file `file_id`, and left it as it was.
+    pub fn has_skipped_file(&self, file_id: FileId) -> bool {
+        (self.passes.iter()).any(|pass| file_id < pass.file_ids.start)
+    }
+
+    /// Returns false only if no gap has had `key`. The oldest passes are dropped from a full list.
+    pub(crate) fn may_have_repaired_key(&self, key: &Key) -> bool {
+        let mut ranges = self.passes.iter().flat_map(|pass| &pass.ranges);
+        self.passes.len() > MAX_COMPLETE_PASS_COUNT || ranges.any(|range| range.contains_key(key))
     }
 
     /// Returns whether no live file has records in `gap`.

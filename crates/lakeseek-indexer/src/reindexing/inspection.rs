@@ -1,0 +1,77 @@
+//! Inspects the files of an index in parts, for the leader's steps and for each node's own audit.
+
+use std::ops::Range;
+
+use lakeseek_metadata::{CoveringUsage, IndexDefinition, Reindexing};
+use lakeseek_table::{
+    FileTracker, InspectedFile, Inspection, InspectionCause, TableReader, TableSchema, TableState,
+};
+use lakeseek_types::FileId;
+
+use crate::error::Result;
+
+/// Bounds the manifest entries in memory, of about 400 bytes each.
+pub(crate) const MAX_INSPECTED_FILE_COUNT: usize = 50_000;
+
+pub(crate) struct FileInspector<'a> {
+    pub tracker: &'a FileTracker,
+    pub reader: &'a TableReader,
+    pub table: &'a TableState,
+    pub inspection: Inspection<'a>,
+}
+
+impl FileInspector<'_> {
+    /// Inspects up to `max_count` files, and removes their ids from the start of `range`.
+    pub async fn inspect_next_files(
+        &self,
+        range: &mut Range<FileId>,
+        max_count: usize,
+    ) -> Result<Vec<InspectedFile>> {
+        let (file_ids, end) = list_first_ids(self.tracker, range, max_count);
+        range.start = end;
+        let files =
+            (self.tracker).inspect_files(self.reader, self.table, &self.inspection, &file_ids);
+        Ok(Box::pin(files).await?)
+    }
+}
+
+/// Describes the records that an index with `definition` and `covering` holds under `schema`.
+pub(crate) fn build_inspection<'a>(
+    cause: InspectionCause<'a>,
+    definition: &'a IndexDefinition,
+    covering: &CoveringUsage,
+    schema: &TableSchema,
+) -> Inspection<'a> {
+    let mut stored_field_ids = definition.list_field_ids();
+    stored_field_ids.extend(definition.iter_included_ids());
+    if covering.sum_bytes() > 0 {
+        stored_field_ids = schema.field_ids();
+    }
+    Inspection {
+        cause,
+        key_field_id: definition.key_field_id,
+        order_field_id: definition.order_field_id,
+        sum_field_ids: &definition.sum_field_ids,
+        stored_field_ids,
+        first_footer_id: 0,
+    }
+}
+
+/// Returns the first tracked ids of `range`, ascending, and the end of the part that they fill.
+pub(crate) fn list_first_ids(
+    tracker: &FileTracker,
+    range: &Range<FileId>,
+    max_count: usize,
+) -> (Vec<FileId>, FileId) {
+    let mut file_ids = tracker.list_file_ids(range, max_count + 1);
+    let end = file_ids.get(max_count).copied().unwrap_or(range.end);
+    file_ids.truncate(max_count);
+    (file_ids, end)
+}
+
+/// Returns whether a repair by an earlier release has relied on an unproven bucket of `inspected`.
+pub(crate) fn is_skipped_without_proof(reindexing: &Reindexing, inspected: &InspectedFile) -> bool {
+    reindexing.has_skipped_file(inspected.file_id)
+        && !reindexing.checked_files.0.contains(inspected.file_id)
+        && !inspected.file.is_written_by_lakeseek()
+}

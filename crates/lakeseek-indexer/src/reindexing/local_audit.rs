@@ -1,0 +1,149 @@
+//! Finds the lookups that a node must refuse until the leader's audit is complete.
+//!
+//! A leader of an earlier release runs no such audit, and goes on misreading files. So the node
+//! inspects each version itself, and its findings only grow.
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use lakeseek_metadata::{VersionManifest, VersionState};
+use lakeseek_runtime::RetryPolicy;
+use lakeseek_table::{InspectionCause, TableReader, TableSource};
+use lakeseek_types::FileId;
+use tokio::time::{Instant, sleep};
+
+use super::inspection::{
+    FileInspector, MAX_INSPECTED_FILE_COUNT, build_inspection, is_skipped_without_proof,
+};
+use crate::tracker_store::TrackerStore;
+use crate::{IndexHandle, IndexerContext, open_table_source};
+
+/// The pause after a repeated inspection, as a multiple of its duration.
+const PAUSE_FACTOR: u32 = 4;
+
+struct LocalAudit {
+    context: Arc<IndexerContext>,
+    index: IndexHandle,
+    source: Option<TableSource>,
+    /// The last inspected version, and the id above those of its files.
+    inspected: Option<(Arc<VersionManifest>, FileId)>,
+}
+
+pub(crate) async fn run_local_audit(context: Arc<IndexerContext>, index: IndexHandle) {
+    let (versions, name) = (index.versions.clone(), index.config.name.clone());
+    let (mut listed, mut failure_count) = (versions.subscribe(), 0);
+    let mut audit = LocalAudit {
+        context,
+        index,
+        source: None,
+        inspected: None,
+    };
+    loop {
+        let current = listed.borrow_and_update().clone();
+        // The first findings must cover the active version.
+        let (is_repeated, started_at) =
+            (versions.audit_findings.borrow().is_some(), Instant::now());
+        if let Some(state) = current.pending.filter(|_| is_repeated).or(current.active) {
+            if let Err(error) = audit.inspect_version(&state).await {
+                if failure_count == 0 {
+                    tracing::warn!(index = name, %error, "cannot check the files that an earlier release indexed");
+                }
+                failure_count += 1;
+                sleep(RetryPolicy::BACKGROUND.get_delay(failure_count)).await;
+                continue;
+            }
+            failure_count = 0;
+            (versions.audit_findings).send_modify(|findings| _ = findings.get_or_insert_default());
+            if is_repeated {
+                sleep(started_at.elapsed() * PAUSE_FACTOR).await;
+            } else {
+                listed.mark_changed();
+            }
+        }
+        if listed.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+impl LocalAudit {
+    async fn inspect_version(&mut self, state: &VersionState) -> anyhow::Result<()> {
+        let (context, manifest) = (&self.context, &state.manifest);
+        let (audit, previous) = (&manifest.reindexing.audit, self.inspected.as_ref());
+        // A leader of this release adds no errors.
+        let is_unchanged = |(previous, _): &(Arc<VersionManifest>, _)| {
+            previous.version == manifest.version
+                || audit.get_remaining_ids().is_some()
+                    && previous.reindexing.audit.get_remaining_ids().is_some()
+        };
+        if audit.is_complete()
+            || manifest.totals.file_count == 0
+            || previous.is_some_and(is_unchanged)
+        {
+            return Ok(());
+        }
+        let storage = context.storage.with_verified_reads();
+        let source = match &self.source {
+            Some(source) => source,
+            None => {
+                let source =
+                    open_table_source(&context.catalogs, &self.index.config, storage.clone());
+                self.source.insert(source.await?)
+            }
+        };
+        let current_table = source.load().await?;
+        let store = TrackerStore {
+            storage: &storage,
+            paths: state.paths.clone(),
+            temporary_directory: &context.data_directory.join("merges"),
+        };
+        let tracker = store.load_tracker(&manifest.tracker_log).await?;
+        let mut table = (tracker.select_tracked_snapshot(&current_table))
+            .context("the table no longer lists the served snapshot")?;
+        table.schema = manifest.schema.clone();
+        let reader = TableReader::new(storage.clone());
+        let published = &self.index.versions.audit_findings;
+        let mut findings = published.borrow().clone().unwrap_or_default();
+        findings.affects_all_keys |=
+            !(tracker.find_outdated_manifests(&reader, &table).await?).is_empty();
+
+        let cause = InspectionCause::Upgrade {
+            includes_first_builds: audit.includes_first_builds(),
+        };
+        let mut inspection = build_inspection(
+            cause,
+            &manifest.definition,
+            &manifest.covering,
+            &table.schema,
+        );
+        if let Some((previous, file_id_limit)) = previous
+            && (previous.generation, &previous.schema) == (manifest.generation, &manifest.schema)
+        {
+            inspection.first_footer_id = *file_id_limit;
+        }
+        let inspector = FileInspector {
+            tracker: &tracker,
+            reader: &reader,
+            table: &table,
+            inspection,
+        };
+        let mut file_ids = audit.get_remaining_ids().cloned().unwrap_or(0..FileId::MAX);
+        let mut file_id_limit = 0;
+        while !file_ids.is_empty() && !findings.affects_all_keys {
+            for file in inspector
+                .inspect_next_files(&mut file_ids, MAX_INSPECTED_FILE_COUNT)
+                .await?
+            {
+                file_id_limit = file.file_id + 1;
+                findings.affects_repaired_keys |=
+                    is_skipped_without_proof(&manifest.reindexing, &file);
+                if let Some(extent) = file.suspect_extent {
+                    findings.add_suspect_file(file.file_id, extent);
+                }
+            }
+        }
+        published.send_replace(Some(findings));
+        self.inspected = Some((manifest.clone(), file_id_limit));
+        Ok(())
+    }
+}

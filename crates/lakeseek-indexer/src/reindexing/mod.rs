@@ -1,0 +1,221 @@
+//! Chooses the live files that a step indexes again, beside the table's own changes.
+//!
+//! They are the files that a change of the schema reads differently, those that an earlier release
+//! indexed wrongly, and those whose records a shard has lost. Of the last two kinds, each step takes
+//! only a few seconds of work, so commits and deletes continue.
+
+mod inspection;
+mod local_audit;
+
+use std::ops::Range;
+
+use lakeseek_metadata::{Audit, Reindexing, RepairPass};
+use lakeseek_table::{DataFile, FileTracker, InspectionCause, Retries, TableState};
+use lakeseek_types::FileId;
+use serde::{Deserialize, Serialize};
+
+use self::inspection::{
+    FileInspector, MAX_INSPECTED_FILE_COUNT, build_inspection, is_skipped_without_proof,
+    list_first_ids,
+};
+pub(crate) use self::local_audit::run_local_audit;
+use crate::batch::{TASK_OVERHEAD_BYTES, estimate_scan_cost_bytes};
+use crate::build_state::BuildState;
+use crate::error::Result;
+use crate::publication::IndexWriter;
+
+const MAX_FOOTER_COUNT: usize = 4096;
+
+/// What a step adds to [`Reindexing`].
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) enum ReindexingProgress {
+    #[default]
+    None,
+    Audit(Audit),
+    Repair {
+        next_file_id: FileId,
+    },
+}
+
+impl ReindexingProgress {
+    pub fn apply_to(&self, reindexing: &mut Reindexing) {
+        match self {
+            Self::None => {}
+            Self::Audit(audit) => reindexing.audit = audit.clone(),
+            Self::Repair { next_file_id } => reindexing.advance_pass(*next_file_id),
+        }
+    }
+}
+
+/// A file id, with its file unless the tracked snapshot has expired.
+type Candidate = (FileId, Option<DataFile>);
+
+pub(crate) struct ReindexingPlanner<'a> {
+    pub writer: &'a IndexWriter,
+    pub tracker: &'a FileTracker,
+    pub table: &'a TableState,
+    pub state: &'a BuildState,
+}
+
+impl ReindexingPlanner<'_> {
+    /// Adds the files that the table's schema affects, and the next part of the work of
+    /// [`Reindexing`], to `retries`.
+    pub async fn plan_work(&self, retries: &mut Retries) -> Result<ReindexingProgress> {
+        let (reindexing, previous) = (&self.state.reindexing, &self.state.schema);
+        let audit = &reindexing.audit;
+        let is_new_schema = *previous != self.table.schema;
+        if audit.get_remaining_ids().is_none()
+            || is_new_schema && self.table.changes_partition_types(previous)
+        {
+            let search =
+                (self.tracker).find_outdated_manifests(&self.writer.table_reader, self.table);
+            retries.outdated_manifest_ids = search.await?;
+        }
+        if is_new_schema {
+            self.select_remapped_files(retries).await?;
+        }
+        Ok(
+            match (audit.get_remaining_ids(), reindexing.find_running_pass()) {
+                (None, _) => ReindexingProgress::Audit(
+                    audit.with_remaining_ids(0..self.writer.get_next_file_id()),
+                ),
+                (Some(file_ids), _) if !file_ids.is_empty() => {
+                    let next_file_id = self.select_misread_files(file_ids, retries).await?;
+                    ReindexingProgress::Audit(audit.with_remaining_ids(next_file_id..file_ids.end))
+                }
+                (_, Some(pass)) => ReindexingProgress::Repair {
+                    next_file_id: self.select_lost_files(pass, retries).await?,
+                },
+                (_, None) => ReindexingProgress::None,
+            },
+        )
+    }
+
+    fn build_inspector<'a>(&'a self, cause: InspectionCause<'a>) -> FileInspector<'a> {
+        let BuildState {
+            definition,
+            covering,
+            schema,
+            ..
+        } = self.state;
+        FileInspector {
+            tracker: self.tracker,
+            reader: &self.writer.table_reader,
+            table: self.table,
+            inspection: build_inspection(cause, definition, covering, schema),
+        }
+    }
+
+    /// No version may have the new schema with the old records, so one step takes all such files.
+    async fn select_remapped_files(&self, retries: &mut Retries) -> Result<()> {
+        let previous = &self.state.schema;
+        let inspector = self.build_inspector(InspectionCause::MappingChange(previous));
+        let field_ids = &inspector.inspection.stored_field_ids;
+        if !(self.tracker).may_remap_files(&self.table.schema, previous, field_ids) {
+            return Ok(());
+        }
+        let mut file_ids = 0..FileId::MAX;
+        while !file_ids.is_empty() {
+            let files = inspector
+                .inspect_next_files(&mut file_ids, MAX_INSPECTED_FILE_COUNT)
+                .await?;
+            let suspects = files.iter().filter(|file| file.suspect_extent.is_some());
+            (retries.unindexed_files).extend(suspects.map(|file| file.file_id));
+        }
+        Ok(())
+    }
+
+    /// Returns the id at which the next step continues.
+    async fn select_misread_files(
+        &self,
+        file_ids: &Range<FileId>,
+        retries: &mut Retries,
+    ) -> Result<FileId> {
+        let (reindexing, mut file_ids) = (&self.state.reindexing, file_ids.clone());
+        let inspector = self.build_inspector(InspectionCause::Upgrade {
+            includes_first_builds: reindexing.audit.includes_first_builds(),
+        });
+        let mut files = inspector
+            .inspect_next_files(&mut file_ids, MAX_FOOTER_COUNT)
+            .await?;
+        files.retain(|file| {
+            file.suspect_extent.is_some() || is_skipped_without_proof(reindexing, file)
+        });
+        let suspects = files
+            .into_iter()
+            .map(|file| (file.file_id, Some(file.file)));
+        Ok((self.select_within_budget(suspects, retries)).unwrap_or(file_ids.start))
+    }
+
+    /// Returns the id at which the next step continues.
+    async fn select_lost_files(&self, pass: &RepairPass, retries: &mut Retries) -> Result<FileId> {
+        let max_count = self.writer.context.thresholds.max_step_file_count;
+        let (candidates, end) = self.list_candidates(&pass.file_ids, max_count).await?;
+        let shards = Vec::from_iter(pass.ranges.iter().map(|range| range.find_enclosing_shard()));
+        let key_field_id = self.state.definition.key_field_id;
+        let affected = candidates.into_iter().filter(|(file_id, file)| {
+            let is_checked = self.state.reindexing.checked_files.0.contains(*file_id);
+            let find_bucket = |file| {
+                self.table
+                    .find_proven_bucket(file, key_field_id, is_checked)
+            };
+            (file.as_ref().and_then(find_bucket))
+                .is_none_or(|bucket| shards.iter().any(|shard| bucket.overlaps_shard(*shard)))
+        });
+        Ok(self.select_within_budget(affected, retries).unwrap_or(end))
+    }
+
+    /// Returns the first files of `range`, ascending, and the end of the part that they fill.
+    async fn list_candidates(
+        &self,
+        range: &Range<FileId>,
+        max_count: usize,
+    ) -> Result<(Vec<Candidate>, FileId)> {
+        let (file_ids, end) = list_first_ids(self.tracker, range, max_count);
+        let reader = &self.writer.table_reader;
+        let mut candidates: Vec<_> = match self
+            .tracker
+            .find_files(reader, self.table, &file_ids)
+            .await?
+        {
+            Some(files) => files
+                .into_iter()
+                .map(|(file_id, file)| (file_id, Some(file)))
+                .collect(),
+            None => file_ids
+                .into_iter()
+                .map(|file_id| (file_id, None))
+                .collect(),
+        };
+        candidates.sort_unstable_by_key(|(file_id, _)| *file_id);
+        Ok((candidates, end))
+    }
+
+    /// Adds the first `candidates` to `retries`. Returns the id of the first one that is left.
+    fn select_within_budget(
+        &self,
+        candidates: impl Iterator<Item = Candidate>,
+        retries: &mut Retries,
+    ) -> Option<FileId> {
+        let totals = self.tracker.get_totals();
+        let file_count = totals.data_file_count.max(1);
+        let mean = (
+            totals.size_bytes / file_count,
+            totals.record_count / file_count,
+        );
+        let mut budget_bytes = self.writer.context.thresholds.reindexed_bytes_per_slot
+            * self.writer.dispatcher.count_slots().max(1) as u64;
+        for (file_id, file) in candidates {
+            if budget_bytes == 0 {
+                return Some(file_id);
+            }
+            let (size_bytes, row_count) =
+                file.map_or(mean, |file| (file.size_bytes, file.record_count));
+            let cost_bytes = estimate_scan_cost_bytes(size_bytes, row_count);
+            budget_bytes =
+                budget_bytes.saturating_sub(cost_bytes.saturating_add(TASK_OVERHEAD_BYTES));
+            retries.unindexed_files.insert(file_id);
+        }
+        None
+    }
+}

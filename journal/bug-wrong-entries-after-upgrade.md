@@ -1,0 +1,13 @@
+# Upgraded nodes served the wrong entries of earlier releases
+
+**Found by** an independent check of the known issues.
+
+**Symptom.** During a rolling upgrade, and until the audit reached the file, an upgraded node returned deleted rows or omitted rows.
+
+**Cause.** Only a new leader audited, and nodes refused only after it had found an error. The audit also knew none of the errors of 0.2.0.
+
+**Fix.** The audit has a revision, which an earlier leader drops. For a version without a complete audit, each node runs the leader's inspection itself before it answers, and refuses the lookups that its findings affect. Refusing every unaudited version was rejected, because it stops intact indexes for a whole rolling upgrade. A new leader uses only upgraded workers, so it need not wait for a format level. The inspection finds files in the current snapshot, so an expired one no longer makes every file suspect.
+
+**Test.** `tests/test_upgrade_audit.py`, with indexes that 0.2.0 writes.
+
+**Cost.** During an upgrade each node reads the file tracker and the manifests, and for some tables all footers, and needs the catalog to start answering. A file that an earlier leader misreads after a node's first inspection is found by the next one, which starts when the version is pending but may end after it is active.

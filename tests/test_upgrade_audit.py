@@ -1,0 +1,94 @@
+"""An upgraded node serves no entry that release 0.2.0 left wrong, and its leader corrects them."""
+
+import signal
+
+import pyarrow as pa
+import pytest
+from harness.cluster import Cluster, Node
+from harness.misleading_tables import (
+    BUCKETED_KEYS,
+    TABLE_CASES,
+    TAGGED_ROWS,
+    assert_first_answer_is_exact,
+    build_keyed_config,
+    count_bucketed_rows,
+    create_wrong_bucket,
+    import_rows,
+    read_case_values,
+    repair_first_shard,
+    start_table_case,
+    wait_for_table,
+)
+from harness.processes import wait_until
+from harness.table_files import commit_files, write_equality_deletes
+from history.previous_release import RELEASE_BINARIES
+
+PREVIOUS_BINARY = RELEASE_BINARIES["0.2.0"]
+
+pytestmark = [
+    pytest.mark.other_build,
+    pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason=f"{PREVIOUS_BINARY} is not built"),
+]
+
+
+def add_previous_node(cluster: Cluster) -> Node:
+    directory = cluster.directory / f"node-{len(cluster.nodes)}"
+    arguments = ["serve", "--config", cluster.config_path, "--data-dir", directory]
+    cluster.nodes.append(Node(arguments, directory.with_suffix(".log"), program=[PREVIOUS_BINARY]))
+    cluster.wait_until_ready()
+    return cluster.nodes[-1]
+
+
+def test_wrong_entries_are_refused_and_then_corrected(local_lake, start_cluster):
+    steps = [start_table_case(local_lake, name) for name in TABLE_CASES]
+    intact = local_lake.create_table(schema=TAGGED_ROWS.schema)
+    import_rows(intact, TAGGED_ROWS)
+    commit_files(intact, [write_equality_deletes(intact, [{"tag": "a"}])])
+    intact.update_schema().rename_column("tag", "label").commit()
+    cluster = start_cluster(build_keyed_config(local_lake, "history", *TABLE_CASES), node_count=0)
+    leader = add_previous_node(cluster)
+    for table in [table for case_steps in steps for table in case_steps]:
+        wait_for_table(leader, table)
+    for name, case in TABLE_CASES.items():
+        assert read_case_values(leader, name) not in (None, case.expected_values), name
+
+    node = cluster.add_node()
+    for name in TABLE_CASES:
+
+        def is_refused(name=name):
+            response = node.send_get(f"/v1/indexes/{name}/rows", key=1)
+            assert response.status_code == 503, name
+            return "an earlier release may have" in response.text
+
+        wait_until(is_refused, f"the findings of {name}")
+    # These are outside the bounds of every suspect file.
+    for name, key in [
+        ("history", 1),
+        ("lone_key", 9),
+        ("inverted_delete", 9),
+        ("renamed_value", 2),
+    ]:
+        path = f"/v1/indexes/{name}/rows"
+        wait_until(lambda path=path, key=key: node.send_get(path, key=key), f"an answer of {name}")
+
+    leader.stop(signal.SIGTERM)
+    for name in TABLE_CASES:
+        assert_first_answer_is_exact(node, name)
+    assert "building the index" not in node.read_log()
+
+
+def test_rows_that_a_repair_dropped_are_refused_and_then_restored(local_lake, start_cluster):
+    table, file = create_wrong_bucket(local_lake)
+    table.append(pa.table({"id": BUCKETED_KEYS}))
+    commit_files(table, [file])
+    cluster = start_cluster(build_keyed_config(local_lake, "history"), node_count=0)
+    leader = add_previous_node(cluster)
+    row_counts = repair_first_shard(local_lake, cluster)
+    assert set(row_counts) == {1, 2}
+
+    node = cluster.add_node()
+    path = "/v1/indexes/history/rows"
+    wait_until(lambda: node.send_get(path, key=row_counts.index(2)), "an answer of another shard")
+    assert "an earlier release may have" in node.send_get(path, key=row_counts.index(1)).text
+    leader.stop(signal.SIGTERM)
+    assert set(wait_until(lambda: count_bucketed_rows(node), "the audit")) == {2}
