@@ -41,8 +41,7 @@ async fn load_active_state(service: &IndexService) -> Result<Arc<VersionState>, 
 
 fn explain_audit(state: &VersionState) -> Option<LookupError> {
     let message = "the files that an earlier release indexed are being checked";
-    (state.manifest.reindexing.audit.may_have_errors())
-        .then(|| ErrorCode::NotReady.with_message(message))
+    (state.suspects_all_keys()).then(|| ErrorCode::NotReady.with_message(message))
 }
 
 async fn explain_mismatch(service: &IndexService) -> Option<LookupError> {
@@ -93,6 +92,7 @@ fn explain_exemption(name: &str, service: &IndexService) -> Option<LookupError> 
         Some(ClusterError::StoreUnavailable { .. }) => return None,
         _ if service.head.get_latest()?.active.is_some() => {
             let active = service.versions.subscribe().borrow().active.clone();
+            let active = active.filter(|active| !active.lacks_audit_findings());
             return (service.explain_hold()).or_else(|| explain_audit(&*active?));
         }
         _ => {}
