@@ -28,7 +28,6 @@ from harness.table_files import (
 from pyiceberg.manifest import DataFileContent
 
 COMMANDS = ["optimize", "write"]
-REWRITE = ("--rewrite-all", "--lease-duration", "1s")
 
 
 def build_arguments(lake: OptimizedLake, command: str) -> list[object]:
@@ -160,7 +159,7 @@ def test_a_wrong_field_id_from_the_catalog_changes_no_row(
 
 def kill_after_commit(lake: OptimizedLake) -> None:
     lake.emulator.add_fault({"type": "hold_reply"}, method="POST", prefix="_catalog/")
-    with lake.start_optimizer(*REWRITE):
+    with lake.start_optimizer("--rewrite-all"):
         wait_until(lambda: lake.emulator.send_control("GET", "held")["count"], "the commit")
     lake.release_replies()
     lake.emulator.clear_faults()
@@ -182,6 +181,7 @@ def test_a_damaged_record_deletes_nothing_and_blocks_no_other_job(
     kill_after_commit(lake)
 
     def recover_other_job() -> bool:
+        lake.expire_leases()
         result = run_command("optimize", "--config", lake.config_path)
         assert "the checksum does not match" in result.stderr
         return {path for path in list_records(lake) if path.name != "lease"} == damaged - {lease}
@@ -190,11 +190,12 @@ def test_a_damaged_record_deletes_nothing_and_blocks_no_other_job(
     lake.assert_rows(rows)
 
 
-@pytest.mark.parametrize("is_attempt_pending", [False, True])
+@pytest.mark.parametrize("attempt_state", [None, "unknown", "pending"])
 def test_json_records_delete_only_orphans_of_the_table(
-    optimized_lake: OptimizedLake, is_attempt_pending: bool
+    optimized_lake: OptimizedLake, attempt_state: str | None
 ) -> None:
-    """Release 0.1 wrote these. They have no checksum, so their values may be wrong."""
+    """Release 0.1 wrote these. They have no checksum, so their values may be wrong. Nor do
+    they name the catalog entry, so an attempt may have been applied to a registered copy."""
     lake = optimized_lake
     rows, table = generate_history(1, 50), lake.create_table()
     table.append(rows)
@@ -203,13 +204,14 @@ def test_json_records_delete_only_orphans_of_the_table(
     orphan, foreign = f"{table.location()}/data/orphan.parquet", "s3://lake/other/data/a.parquet"
     live_paths = list_snapshot_paths(table, table.snapshots())
     aliases = [path.replace("s3://", "s3a://") for path in live_paths]
+    parent = head if attempt_state == "pending" else first
     lease = {
         "table_uuid": str(table.metadata.table_uuid),
         "branch": "main",
         "start_sequence_number": 9,
         "expires_at": "2020-01-01T00:00:00Z",
         "is_revoked": False,
-        "last_attempt": {"parent_snapshot_id": (head if is_attempt_pending else first).snapshot_id},
+        "last_attempt": attempt_state and {"parent_snapshot_id": parent.snapshot_id},
     }
     intent = {"paths": [orphan, foreign, table.metadata_location, *live_paths, *aliases]}
     for name, record in {"lease": lease, "0" * 32: intent}.items():
@@ -218,8 +220,8 @@ def test_json_records_delete_only_orphans_of_the_table(
     for path in (orphan, foreign):
         write_object(table, path, b"")
     assert lake.run_json("optimize")["commit_count"] == 0
-    assert table.io.new_input(orphan).exists() == is_attempt_pending
-    assert bool(list_records(lake)) == is_attempt_pending
+    assert table.io.new_input(orphan).exists() == bool(attempt_state)
+    assert bool(list_records(lake)) == (attempt_state == "pending")
     for path in (foreign, table.metadata_location, *live_paths):
         assert table.io.new_input(path).exists()
 
@@ -253,7 +255,7 @@ def test_a_catalog_without_history_loses_only_files_that_were_never_offered(
     lake.create_table(properties={"gc.enabled": is_gc_enabled}).append(rows)
     kill_after_commit(lake)
     lake.load_table().overwrite(rows)
-    with lake.start_held_optimizer(*REWRITE):
+    with lake.start_held_optimizer("--rewrite-all"):
         pass
     lake.release_replies()
     lake.emulator.clear_faults()
@@ -262,6 +264,7 @@ def test_a_catalog_without_history_loses_only_files_that_were_never_offered(
     committed_paths = list_snapshot_paths(table, table.snapshots())
 
     def recover_jobs() -> bool:
+        lake.expire_leases()
         lake.run_json("optimize")
         return not any(path.endswith(".parquet") for path in lake.list_orphans())
 

@@ -17,7 +17,7 @@ from harness.gateways import Reply, forward_request
 from harness.glue import NO_LOCK_MANAGER
 from harness.lake import Lake, generate_history
 from harness.mock_server import MockServer, RequestHandler
-from harness.optimizer import count_rows, list_orphans
+from harness.optimizer import count_rows, expire_leases, list_orphans
 from harness.processes import BINARY, run_command, wait_until
 from harness.table_files import list_snapshot_paths
 from pyiceberg.table import Table
@@ -108,7 +108,7 @@ def test_a_kill_at_any_request_loses_no_row_and_leaves_no_orphan(
         table.append(BASE_ROWS)
         config_path = tmp_path / f"{name}.toml"
         config_path.write_text(tomli_w.dumps(lake.build_config(table=f"ravel.{name}")))
-        options = ["--config", config_path, "--threads", 1, "--lease-duration", "2s"]
+        options = ["--config", config_path, "--threads", 1]
         is_killed = proxy.run_until_request(request_count, arguments + options)
         is_committed = len(table.refresh().snapshots()) > 1
         expected = complete_rows if is_committed else BASE_ROWS
@@ -131,6 +131,7 @@ def test_a_kill_at_any_request_loses_no_row_and_leaves_no_orphan(
 
 def recover_table(directory: Path, table: Table, config_path: Path) -> None:
     def run_optimizer() -> bool:
+        expire_leases(directory, table)
         run_command("optimize", "--config", config_path, "--threads", 1)
         return not list_orphans(directory, table.refresh())
 

@@ -1,5 +1,6 @@
 """`lakeseek optimize` beside other writers, and killed or paused at any point."""
 
+import contextlib
 import itertools
 import random
 import signal
@@ -13,6 +14,7 @@ import duckdb
 import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
+from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import assert_table_is_served, generate_history
 from harness.optimizer import OptimizedLake, count_rows, read_report
 from harness.processes import wait_until
@@ -26,7 +28,6 @@ from harness.table_files import (
 from pyiceberg.exceptions import CommitFailedException, ValidationException
 
 ONE_GROUP = ("--repartition", "--yes", "--buckets", "1", "--tiers", "1")
-SHORT_LEASE = ("--lease-duration", "1s")
 REVOKED_FIELD = b"is_revoked\xc3"  # MessagePack encodes true as 0xc3.
 JANUARY_2019 = (2019 - 1970) * 12
 
@@ -159,6 +160,19 @@ def test_an_earlier_partition_value_recorded_as_a_bucket_is_repaired(
     lake.assert_rows(pa.concat_tables([rows, rows]))
 
 
+@mark_known_issue("DuckDB does not retry a commit after another one")
+def test_an_insert_of_duckdb_succeeds_beside_a_rewrite(optimized_lake: OptimizedLake) -> None:
+    lake = optimized_lake
+    rows = lake.create_monthly_table(row_count=50)
+    cursor = lake.duckdb.cursor().register("new_rows", rows)
+    cursor.execute("BEGIN; INSERT INTO lake.ravel.history FROM new_rows")
+    lake.run_json("optimize", "--rewrite-all")
+    with contextlib.suppress(duckdb.TransactionException):
+        cursor.execute("COMMIT")
+    with expect_known_issue():
+        assert len(lake.read_with_duckdb()) == 2 * len(rows)
+
+
 def retry_conflicts(commit: Callable[[], object]) -> None:
     def try_commit() -> bool:
         try:
@@ -211,13 +225,6 @@ def test_two_optimizers_race_with_writers_and_deleters(
     assert_table_is_served(cluster.nodes, table)
 
 
-def wait_for_cleanup(lake: OptimizedLake, *arguments: str) -> None:
-    """Run the optimizer until the leases have expired and no orphan is left."""
-    wait_until(
-        lambda: lake.run_json("optimize", *arguments) and not lake.list_orphans(), "the cleanup"
-    )
-
-
 @pytest.mark.long
 def test_kills_lose_nothing_and_leave_no_orphans(optimized_lake: OptimizedLake) -> None:
     lake = optimized_lake
@@ -235,7 +242,7 @@ def test_kills_lose_nothing_and_leave_no_orphans(optimized_lake: OptimizedLake) 
     # Each run is killed a few requests later than the last, until one is complete.
     for request_count in itertools.accumulate(iter(partial(rng.randint, 1, 12), 0)):
         lake.emulator.send_control("PUT", "requests")
-        with lake.start_optimizer(*arguments, *SHORT_LEASE) as optimizer:
+        with lake.start_optimizer(*arguments) as optimizer:
             while optimizer.poll() is None:
                 if len(lake.emulator.send_control("GET", "requests")) >= request_count:
                     optimizer.kill()
@@ -247,7 +254,7 @@ def test_kills_lose_nothing_and_leave_no_orphans(optimized_lake: OptimizedLake) 
     assert optimizer.returncode == 0
     assert leases, "no kill interrupted a job"
     lake.emulator.send_control("PUT", "profile", {})
-    wait_for_cleanup(lake)
+    lake.wait_for_cleanup()
     assert count_rows(lake.load_table().scan().to_arrow()) == expected
     assert not list(temporary_directory.iterdir())
 
@@ -255,11 +262,11 @@ def test_kills_lose_nothing_and_leave_no_orphans(optimized_lake: OptimizedLake) 
 def test_a_paused_optimizer_cannot_commit_deleted_files(optimized_lake: OptimizedLake) -> None:
     lake = optimized_lake
     rows = lake.create_monthly_table()
-    with lake.start_held_optimizer("--rewrite-all", *SHORT_LEASE) as optimizer:
+    with lake.start_held_optimizer("--rewrite-all") as optimizer:
         optimizer.send_signal(signal.SIGSTOP)
         lake.release_replies()
         assert lake.list_orphans()
-        wait_for_cleanup(lake)  # It commits nothing, so only the lease stops the first optimizer.
+        lake.wait_for_cleanup()  # It commits nothing, so only the lease stops the first optimizer.
         optimizer.send_signal(signal.SIGCONT)
         assert optimizer.wait(timeout=600) == 1
     assert len(lake.load_table().snapshots()) == 1
@@ -274,11 +281,11 @@ def test_files_of_an_unacknowledged_commit_are_kept(optimized_lake: OptimizedLak
     assert lake.run_json("optimize", "--rewrite-all")["removed_file_count"] == 12
 
     lake.emulator.add_fault({"type": "hold_reply"}, method="POST", prefix="_catalog/")
-    with lake.start_optimizer("--rewrite-all", *SHORT_LEASE):
+    with lake.start_optimizer("--rewrite-all"):
         wait_until(lambda: lake.emulator.send_control("GET", "held")["count"], "the commit")
     lake.release_replies()
     assert lake.list_orphans(), "the intents must remain"
-    wait_for_cleanup(lake)
+    lake.wait_for_cleanup()
     lake.assert_rows(rows)
 
 
@@ -286,11 +293,12 @@ def test_files_stay_while_their_commit_may_be_in_flight(optimized_lake: Optimize
     lake = optimized_lake
     rows = lake.create_monthly_table()
     lake.emulator.add_fault({"type": "hold_reply"}, method="PUT", suffix=".avro")
-    with lake.start_optimizer("--rewrite-all", *SHORT_LEASE) as optimizer:
+    with lake.start_optimizer("--rewrite-all") as optimizer:
         wait_until(lambda: lake.emulator.send_control("GET", "held")["count"], "a manifest")
         optimizer.send_signal(signal.SIGSTOP)
         lake.release_replies()
         [lease] = (lake.directory / "s3/lake").rglob("lease")
+        lake.expire_leases()
         wait_until(
             lambda: lake.run_json("optimize") and REVOKED_FIELD in lease.read_bytes(),
             "the revocation",

@@ -128,7 +128,7 @@ def test_killed_shards_lose_no_row_beside_appends_and_deletes(
     lake, days = optimized_lake, [generate_day(day) for day in range(12)]
     create_month(lake, days)
     expected, rng = pa.concat_tables(days), random.Random(0)
-    arguments = [*LIMITS, "--lease-duration", "1s", "--interval", "100ms", "--shard"]
+    arguments = [*LIMITS, "--interval", "100ms", "--shard"]
 
     def count_requests() -> int:
         return len(lake.emulator.send_control("GET", "requests"))
@@ -146,8 +146,7 @@ def test_killed_shards_lose_no_row_beside_appends_and_deletes(
         expected = pa.concat_tables([expected, generate_day(day)])
         expected = expected.filter(expected["ms_played"].to_numpy() % 100 != day)
 
-    final_arguments = ["optimize", *LIMITS, "--max-write-amplification", 1_000]
-    wait_until(lambda: lake.run_json(*final_arguments) and not lake.list_orphans(), "the cleanup")
+    lake.wait_for_cleanup(*LIMITS, "--max-write-amplification", 1_000)
     assert count_files_per_key(lake) < 1.01
     lake.assert_rows(expected)
 

@@ -4,7 +4,6 @@ import io
 import re
 from datetime import UTC, date, datetime, time
 from decimal import Decimal
-from pathlib import Path
 from subprocess import PIPE, STDOUT, Popen
 from typing import Any
 from uuid import UUID
@@ -23,20 +22,13 @@ from pyiceberg.table.sorting import NullOrder
 from pyiceberg.transforms import IdentityTransform
 
 
-def write_input(lake: OptimizedLake, rows: pa.Table, name: str = "rows") -> Path:
-    path = lake.directory / "input" / f"{name}.parquet"
-    path.parent.mkdir(exist_ok=True)
-    pq.write_table(rows, path)
-    return path
-
-
 def test_a_new_table_is_clustered_and_served(
     optimized_lake: OptimizedLake, start_cluster: Any
 ) -> None:
     lake = optimized_lake
     first, second = generate_history(1), generate_history(2)
-    write_input(lake, first, "first")
-    directory = write_input(lake, second.select([3, 1, 0, 2]), "second").parent
+    lake.write_input(first, "first")
+    directory = lake.write_input(second.select([3, 1, 0, 2]), "second").parent
     creation = ["--create", "s3://lake/history", "--buckets", 4]
     report = lake.run_json("write", "history", directory, *creation)
     assert (report["row_count"], report["added_file_count"]) == (4_000, 4)
@@ -73,7 +65,7 @@ def test_partition_values_match_pyiceberg(
         [-11, -10, -1, None, 0, 9, 10],
     ]
     rows = pa.table(columns, schema=HISTORY_SCHEMA)
-    lake.run_json("write", "history", write_input(lake, rows))
+    lake.run_json("write", "history", lake.write_input(rows))
     lake.assert_clustered()
     lake.run_json("optimize", "--rewrite-all")
     lake.assert_rows(rows)
@@ -99,7 +91,7 @@ def test_every_column_type_survives_a_write_and_a_rewrite(optimized_lake: Optimi
     }
     rows = pa.table(columns).take([0, None, 1])
     table = lake.create_table(schema=rows.schema)
-    path = write_input(lake, rows)
+    path = lake.write_input(rows)
     lake.write_config(key_column="uuid", order_column="date")
     lake.run_json("write", "history", path)
     assert lake.run_json("optimize", "--repartition", "--yes", "--force")["removed_file_count"] == 1
@@ -118,13 +110,13 @@ def test_input_that_does_not_fit_the_table_is_refused(optimized_lake: OptimizedL
         '"listener_id" has type Float64': {"listener_id": [1.5]},
     }
     for expected, columns in cases.items():
-        path = write_input(lake, pa.table(columns))
+        path = lake.write_input(pa.table(columns))
         assert expected in lake.run_failing("write", "history", path)
 
-    path = write_input(lake, pa.table({"listener_id": [1], "ms_played": [2**40]}))
+    path = lake.write_input(pa.table({"listener_id": [1], "ms_played": [2**40]}))
     with pytest.raises(AssertionError, match="holds a value that is not a valid Int32"):
         lake.run_json("write", "history", path)
-    path = write_input(lake, pa.table({"listener_id": [1], "ms_played": [2]}))
+    path = lake.write_input(pa.table({"listener_id": [1], "ms_played": [2]}))
     lake.run_json("write", "history", path)
     expected_row = {"listener_id": 1, "played_at": None, "track_id": None, "ms_played": 2}
     assert table.refresh().scan().to_arrow().to_pylist() == [expected_row]
@@ -135,7 +127,7 @@ def test_duckdb_finds_the_uuid_keys_of_a_new_table(optimized_lake: OptimizedLake
     lake, keys = optimized_lake, [UUID(int=number).bytes for number in range(4)]
     lake.write_config(key_column="id")
     rows = generate_history(1, len(keys)).append_column("id", pa.array(keys, pa.uuid()))
-    lake.run_json("write", "history", write_input(lake, rows), "--create", "s3://lake/history")
+    lake.run_json("write", "history", lake.write_input(rows), "--create", "s3://lake/history")
     assert str(lake.load_table().schema().find_type("id")) == "fixed[16]"
     for key in keys:
         query = f"SELECT id FROM lake.ravel.history WHERE id = unhex('{key.hex()}')"
@@ -164,7 +156,7 @@ def test_only_plain_and_dictionary_pages_are_written_by_default(
 ) -> None:
     lake = optimized_lake
     lake.create_table()
-    lake.run_json("write", "history", write_input(lake, generate_history(1)), *arguments)
+    lake.run_json("write", "history", lake.write_input(generate_history(1)), *arguments)
     [file] = lake.list_live_files()
     chunks = list_chunks(read_parquet_file(lake, file))
     encodings = {encoding for chunk in chunks for encoding in chunk.encodings}
@@ -178,7 +170,7 @@ def test_pages_have_checksums_and_the_codec_of_the_table(
 ) -> None:
     lake, rows = optimized_lake, generate_history(1, 500)
     lake.create_table(properties={"write.parquet.compression-codec": codec})
-    lake.run_json("write", "history", write_input(lake, rows))
+    lake.run_json("write", "history", lake.write_input(rows))
     lake.assert_rows(rows)
     [file] = lake.list_live_files()
     content = read_parquet_file(lake, file)
@@ -204,7 +196,7 @@ def test_files_end_before_their_footer_exceeds_the_limit_of_trino(
     rows = pa.table({"listener_id": np.zeros(row_count, np.int64)} | columns)
     lake.create_table(schema=rows.schema, properties={"write.target-file-size-bytes": str(2**30)})
     lake.write_config(order_column=f"{0:0200}")
-    lake.run_json("write", "history", write_input(lake, rows))
+    lake.run_json("write", "history", lake.write_input(rows))
     footers = [
         pq.read_metadata(io.BytesIO(read_parquet_file(lake, file)))
         for file in lake.list_live_files()
@@ -236,7 +228,7 @@ def test_manifests_follow_the_metrics_modes(
     properties = {f"write.metadata.metrics.{name}": mode for name, mode in modes.items()}
     schema = lake.create_table(schema=rows.schema, properties=properties).schema()
     lake.write_config(key_column="key", order_column="key")
-    for command in (["write", "history", write_input(lake, rows)], ["optimize", "--rewrite-all"]):
+    for command in (["write", "history", lake.write_input(rows)], ["optimize", "--rewrite-all"]):
         lake.run_json(*command)
         [file] = lake.list_live_files()
         counted_ids = {schema.find_field(name).field_id for name in counted.split()}
@@ -271,7 +263,7 @@ def test_files_follow_the_location_and_size_properties(
     table = lake.create_table(properties={f"write.{name}": properties[name] for name in properties})
     with table.update_spec() as spec:
         spec.add_field("listener_id", "bucket[1]", "listener_id_bucket_1")
-    lake.run_json("write", "history", write_input(lake, rows))
+    lake.run_json("write", "history", lake.write_input(rows))
     paths = [file.file_path for file in lake.list_live_files()]
     assert len(paths) > 3
     assert all(re.fullmatch(f"s3://lake/{pattern}lakeseek-[^/]+", path) for path in paths)
@@ -285,7 +277,7 @@ def test_files_follow_the_location_and_size_properties(
 def test_bloom_filters_follow_the_table_properties(optimized_lake: OptimizedLake) -> None:
     lake, rows = optimized_lake, generate_history(1, 10_000)
     lake.create_table(properties={"write.parquet.bloom-filter-enabled.column.ms_played": "true"})
-    lake.run_json("write", "history", write_input(lake, rows))
+    lake.run_json("write", "history", lake.write_input(rows))
     [file] = lake.list_live_files()
 
     def list_exclusions(column: str, value: int) -> list[bool]:
@@ -318,7 +310,7 @@ def test_files_have_the_sort_order_id_only_if_they_follow_it(
         for column, null_order in fields.items():
             update.asc(column, IdentityTransform(), NullOrder(null_order))
     rows = generate_history(1, 3).take([0, 1, None if has_null else 2])
-    lake.run_json("write", "history", write_input(lake, rows))
+    lake.run_json("write", "history", lake.write_input(rows))
     assert [file.sort_order_id for file in lake.list_live_files()] == [expected]
 
 

@@ -5,14 +5,17 @@ import json
 import re
 import subprocess
 import time
+import zlib
 from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
 import pyarrow.parquet as pq
+import requests
 import tomli_w
 from pyiceberg.manifest import DataFile, DataFileContent
 from pyiceberg.table import Table
@@ -23,7 +26,7 @@ from harness.gateways import Reply, forward_request
 from harness.lake import Lake, generate_history
 from harness.mock_server import MockServer, RequestHandler
 from harness.processes import BINARY, run_command, wait_until
-from harness.table_files import list_snapshot_paths, read_object
+from harness.table_files import list_snapshot_paths, read_object, write_object
 
 Report = dict[str, Any]
 Interceptor = Callable[[RequestHandler], Reply | None]
@@ -70,6 +73,23 @@ def list_orphans(directory: Path, table: Table) -> set[str]:
     return stored - list_snapshot_paths(table, table.snapshots())
 
 
+def expire_leases(directory: Path, table: Table) -> None:
+    """Make the table's intact leases look expired to other processes. A short `--lease-duration`
+    would also end a job that a busy machine stalls. `directory` is the emulator's."""
+    root = directory / "s3"
+    past_time = f"{datetime.now(UTC) - timedelta(minutes=1):%Y-%m-%dT%H:%M:%S}".encode()
+
+    def add_checksum(body: bytes) -> bytes:
+        return body + zlib.crc32(body).to_bytes(4, "little")
+
+    for path in (root / table.location().removeprefix("s3://")).rglob("_lakeseek-jobs/*/lease"):
+        content = path.read_bytes()
+        if content == add_checksum(content[:-4]):
+            body, count = re.subn(rb"\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d", past_time, content[:-4])
+            assert count == 1
+            write_object(table, f"s3://{path.relative_to(root)}", add_checksum(body))
+
+
 class OptimizedLake(Lake):
     """The table `ravel.history` in the emulator's REST catalog."""
 
@@ -86,7 +106,7 @@ class OptimizedLake(Lake):
         self.config_path.write_text(tomli_w.dumps(self.build_config(**index_settings)))
 
     @contextmanager
-    def intercept_requests(self, intercept: Interceptor) -> Iterator[None]:
+    def intercept_requests(self, intercept: Interceptor, **index_settings: Any) -> Iterator[None]:
         """Pass the commands' storage and catalog requests to `intercept`. It returns a reply, or
         else `None` to forward the request."""
 
@@ -94,7 +114,7 @@ class OptimizedLake(Lake):
             return intercept(request) or forward_request(request, self.emulator.url)
 
         with MockServer(handle_request) as proxy:
-            config = self.build_config()
+            config = self.build_config(**index_settings)
             config["storage"] = config["storage"] | {"endpoint": proxy.url}
             config["catalogs"] = {"lake": {"type": "rest", "uri": f"{proxy.url}/_catalog"}}
             self.config_path.write_text(tomli_w.dumps(config))
@@ -179,6 +199,31 @@ class OptimizedLake(Lake):
 
     def list_orphans(self) -> set[str]:
         return list_orphans(self.directory, self.load_table())
+
+    def expire_leases(self) -> None:
+        expire_leases(self.directory, self.load_table())
+
+    def wait_for_cleanup(self, *arguments: object) -> None:
+        """Run the optimizer until the files of stopped jobs are deleted."""
+
+        def recover_jobs() -> bool:
+            self.expire_leases()
+            self.run_json("optimize", *arguments)
+            return not self.list_orphans()
+
+        wait_until(recover_jobs, "the cleanup")
+
+    def write_input(self, rows: pa.Table, name: str = "rows") -> Path:
+        path = self.directory / "input" / f"{name}.parquet"
+        path.parent.mkdir(parents=True, exist_ok=True)
+        pq.write_table(rows, path)
+        return path
+
+    def update_table(self, *updates: dict[str, Any]) -> None:
+        """Commit the REST protocol's `updates`, for changes that PyIceberg lacks."""
+        url = f"{self.emulator.url}/_catalog/v1/namespaces/ravel/tables/history"
+        body = {"requirements": [], "updates": updates}
+        requests.post(url, json=body, timeout=120).raise_for_status()
 
     def assert_clustered(self) -> None:
         """Check with PyArrow that each file is sorted and that its manifest entry is true."""

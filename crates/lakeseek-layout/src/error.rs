@@ -32,6 +32,10 @@ pub enum LayoutError {
     RowGroupTooLarge { path: String, row_group_bytes: u64 },
     #[error("the lease {url} expired and another process revoked it; run the command again")]
     LeaseRevoked { url: String },
+    #[error(
+        "the job's lease was not renewed within --lease-duration ({0:?}), so its files may have been deleted; run the command again"
+    )]
+    LeaseExpired(std::time::Duration),
     #[error("every conditional write to the lease {url} conflicted")]
     LeaseConflict { url: String },
     #[error(

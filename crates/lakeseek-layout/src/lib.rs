@@ -9,6 +9,7 @@ pub mod commit;
 pub mod configuration;
 mod error;
 mod job;
+mod lineage;
 pub mod optimize;
 mod verification;
 pub mod writer;

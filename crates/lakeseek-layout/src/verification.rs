@@ -10,13 +10,15 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::DataType;
 use arrow::row::{RowConverter, SortField};
 use futures::TryStreamExt;
-use lakeseek_table::{DataFile, FileScan, Partition, TableReader, TableSchema};
+use iceberg::metadata_columns::row_id_field;
+use lakeseek_table::{DataFile, FileScan, Partition, TableReader, TableSchema, TableState};
 use tokio::task::JoinSet;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::clustering::{MemoryPool, estimate_footer_bytes, select_stored_fields};
+use crate::clustering::{MemoryPool, estimate_footer_bytes};
 use crate::commit::{NewFile, TableWriter};
 use crate::error::{LayoutError, Result};
+use crate::lineage::inherit_lineage;
 
 /// A reader's read-ahead and decoded rows, whatever the size of its row groups.
 const READER_BUFFER_BYTES: u64 = 16 << 20;
@@ -94,6 +96,13 @@ fn hash_values(values: &ArrayRef) -> Result<Vec<u64>> {
     Ok(hashes)
 }
 
+pub(crate) struct DigestInput {
+    pub scan: FileScan,
+    pub row_group_bytes: u64,
+    /// Set if the file's rows inherit their lineage.
+    pub first_row_id: Option<i64>,
+}
+
 pub(crate) struct Verifier {
     reader: TableReader,
     schema: TableSchema,
@@ -101,8 +110,13 @@ pub(crate) struct Verifier {
 }
 
 impl Verifier {
-    pub async fn open(table: &TableWriter, memory: &MemoryPool) -> Result<Arc<Self>> {
-        let schema = select_stored_fields(&table.reopen().await?.parse_state()?.schema);
+    /// Compares the columns that `select_fields` returns.
+    pub async fn open(
+        table: &TableWriter,
+        select_fields: fn(&TableState) -> TableSchema,
+        memory: &MemoryPool,
+    ) -> Result<Arc<Self>> {
+        let schema = select_fields(&table.reopen().await?.parse_state()?);
         Ok(Arc::new(Self {
             reader: TableReader::new(table.storage().with_verified_reads()),
             schema,
@@ -110,13 +124,13 @@ impl Verifier {
         }))
     }
 
-    /// Reads the live rows of files, each given with the size of its row groups.
-    pub async fn digest_files(self: &Arc<Self>, files: Vec<(FileScan, u64)>) -> Result<RowDigest> {
+    /// Reads the live rows of `files`.
+    pub async fn digest_files(self: &Arc<Self>, files: Vec<DigestInput>) -> Result<RowDigest> {
         let (mut tasks, mut total) = (JoinSet::new(), RowDigest::default());
-        for (scan, row_group_bytes) in files {
+        for input in files {
             // The reader holds a whole row group, which a verified read receives twice. It copies
             // the footer.
-            let file_bytes = scan.file.size_bytes;
+            let (file_bytes, row_group_bytes) = (input.scan.file.size_bytes, input.row_group_bytes);
             let footer_bytes =
                 2 * estimate_footer_bytes(file_bytes.saturating_sub(row_group_bytes));
             let reader_bytes = 3 * row_group_bytes + footer_bytes + READER_BUFFER_BYTES;
@@ -124,7 +138,7 @@ impl Verifier {
             let verifier = self.clone();
             tasks.spawn(async move {
                 let _permits = permits;
-                verifier.digest_file(&scan).await
+                verifier.digest_file(&input).await
             });
             while let Some(digest) = tasks.try_join_next() {
                 total += digest??;
@@ -136,14 +150,30 @@ impl Verifier {
         Ok(total)
     }
 
-    async fn digest_file(&self, scan: &FileScan) -> Result<RowDigest> {
+    async fn digest_file(&self, input: &DigestInput) -> Result<RowDigest> {
+        let scan = &input.scan;
+        let mut inherited_row_ids = None;
+        if let Some(first_row_id) = input.first_row_id
+            && self.schema.find_by_id(row_id_field().id).is_some()
+        {
+            let deleted = self
+                .reader
+                .load_deleted_positions(&self.schema, scan)
+                .await?;
+            let positions = (0..).filter(move |position| !deleted.contains(*position));
+            inherited_row_ids = Some(positions.map(move |position| first_row_id + position as i64));
+        }
         let mut batches = self
             .reader
             .scan_all_with_reference_reader(&self.schema, scan, &self.schema.field_ids())
             .await?;
         let mut digest = RowDigest::default();
         while let Some(batch) = batches.try_next().await? {
-            digest += RowDigest::from_columns(batch.columns())?;
+            let mut columns = batch.columns().to_vec();
+            if let Some(row_ids) = &mut inherited_row_ids {
+                inherit_lineage(&mut columns, row_ids, scan.file.sequence_number);
+            }
+            digest += RowDigest::from_columns(&columns)?;
             // Leases are renewed on the same threads.
             tokio::task::yield_now().await;
         }
@@ -166,7 +196,11 @@ impl Verifier {
             };
             let deletes = Vec::new();
             // Clustered files have small row groups.
-            (FileScan { file, deletes }, 0)
+            DigestInput {
+                scan: FileScan { file, deletes },
+                row_group_bytes: 0,
+                first_row_id: None,
+            }
         });
         let actual = self
             .digest_files(scans.collect())

@@ -15,6 +15,7 @@
 //! ```
 
 mod conversion;
+mod partition_directories;
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use arrow::array::RecordBatch;
 use futures::{Stream, StreamExt, TryFutureExt, stream};
 use lakeseek_parquet::{FileScanner, StorageSource};
 use lakeseek_storage::Storage;
+use lakeseek_table::TableState;
 use lakeseek_types::field_packing::has_packed_member;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -39,6 +41,8 @@ use crate::error::{LayoutError, Result};
 use crate::job::{Job, RunningJob, build_summary_properties, recover_expired_jobs};
 use crate::verification::{RowDigest, Verifier};
 use conversion::{InputConverter, check_int96_precision};
+use partition_directories::check_directory_columns;
+pub use partition_directories::check_new_table_columns;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct AppendReport {
@@ -61,13 +65,14 @@ pub async fn define_table(
         .await?
         .arrow_schema();
     let sort_indexes = options.find_sort_indexes(&schema)?;
-    let mut definition = TableDefinition::new(location, schema.clone());
-    // Other engines' compaction selects the files that are much smaller than this.
-    definition.properties.insert(
-        "write.target-file-size-bytes".to_owned(),
-        options.get_target_file_bytes().to_string(),
-    );
     Ok(TableDefinition {
+        // Other engines' compaction selects the files that are much smaller than this. Earlier
+        // metadata files are kept, because one of them may be current in a registered copy.
+        properties: [(
+            "write.target-file-size-bytes".to_owned(),
+            options.get_target_file_bytes().to_string(),
+        )]
+        .into(),
         partition_fields: vec![(
             options.writer.key_column.clone(),
             Transform::Bucket(bucket_count),
@@ -76,7 +81,7 @@ pub async fn define_table(
             .into_iter()
             .map(|index| schema.field(index).name().clone())
             .collect(),
-        ..definition
+        ..TableDefinition::new(location, schema.clone())
     })
 }
 
@@ -169,6 +174,7 @@ impl<'a> ClusteredAppend<'a> {
     pub async fn add_parquet_file(&mut self, url: &str) -> Result<()> {
         let storage = self.table.storage().with_verified_reads();
         let scanner = FileScanner::open(StorageSource::new(&storage, url), None).await?;
+        check_directory_columns(url, &scanner.arrow_schema(), &self.converter.file_schema)?;
         self.converter
             .convert_batch(&RecordBatch::new_empty(scanner.arrow_schema()))?;
         check_int96_precision(&scanner).await?;
@@ -194,7 +200,8 @@ impl<'a> ClusteredAppend<'a> {
     /// Sorts, writes and commits all rows as one snapshot. `cancellation` has no effect once the
     /// commit has begun, so that its outcome is reported.
     pub async fn commit(mut self, cancellation: &CancellationToken) -> Result<AppendReport> {
-        let verifier = Verifier::open(self.table, &self.clusterer.memory).await?;
+        let select_fields = |state: &TableState| select_stored_fields(&state.schema);
+        let verifier = Verifier::open(self.table, select_fields, &self.clusterer.memory).await?;
         let running = RunningJob::start(self.table, self.lease_duration).await?;
         let result = async {
             let writing = self.write_files(&running.job, &verifier);

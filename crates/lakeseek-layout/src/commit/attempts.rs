@@ -1,12 +1,15 @@
 //! The retry loop of a commit.
 
+use std::future::poll_fn;
+use std::task::Poll;
+
 use iceberg::TableRequirement;
 use lakeseek_runtime::RetryPolicy;
 use lakeseek_table::catalog::{CatalogError, CommitOutcome};
 
 use super::outcome::{AttemptOutcome, SentAttempt};
 use super::snapshot::{PendingCommit, StagedSnapshot};
-use super::{CommitError, CommittedSnapshot, SnapshotChange, TableWriter};
+use super::{CommitError, CommitGuard, CommittedSnapshot, SnapshotChange, TableWriter};
 
 struct CommitProgress<'a, 'b> {
     commit: &'a mut PendingCommit<'b>,
@@ -72,6 +75,7 @@ impl TableWriter {
         if let Some(snapshot) = self.resolve_attempts(progress).await? {
             return Ok(Some(snapshot));
         }
+        self.check_branch()?;
         let StagedSnapshot {
             snapshot,
             written_paths,
@@ -97,7 +101,28 @@ impl TableWriter {
             is_refused: false,
         };
         progress.commit.unresolved_attempt_count += 1;
-        let result = self.send_updates(vec![requirement], updates).await;
+        let guard = progress.commit.guard;
+        let check_guard = || guard.map_or(Ok(()), CommitGuard::check_authorization);
+        if let Err(error) = check_guard() {
+            progress.reject_attempt(attempt);
+            return Err(CommitError::Guard(error));
+        }
+        // Polled before each step of the request, which may first write a file or fetch a token.
+        let withdrawal = poll_fn(|_| check_guard().err().map_or(Poll::Pending, Poll::Ready));
+        let result = tokio::select! {
+            biased;
+            error = withdrawal => Err(error),
+            result = self.send_updates(vec![requirement], updates) => Ok(result),
+        };
+        let result = match result {
+            Ok(result) => result,
+            Err(error) => {
+                progress.open_attempts.push(attempt);
+                self.refresh().await?;
+                let snapshot = self.resolve_attempts(progress).await?;
+                return snapshot.map(Some).ok_or(CommitError::Guard(error));
+            }
+        };
         if let Ok(CommitOutcome::Superseded { .. }) = result {
             progress.reject_attempt(attempt);
             return Ok(None);

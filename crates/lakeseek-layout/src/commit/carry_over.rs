@@ -98,6 +98,8 @@ impl TableWriter {
             if encoded_kinds.insert(ManifestKind::from(&manifest)) {
                 let (kind, path) = ((&manifest).into(), manifest.manifest_path.clone());
                 let snapshot_id = manifest.added_snapshot_id;
+                let entries =
+                    Vec::from_iter(entries.iter().filter(|entry| entry.is_alive()).cloned());
                 encode_manifest(&self.metadata, snapshot_id, path, kind, &entries).await?;
             }
         }

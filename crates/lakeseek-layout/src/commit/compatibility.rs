@@ -1,14 +1,10 @@
 //! Covers the cases in which the `iceberg` crate cannot copy another writer's manifest entries.
 
-use std::sync::Arc;
-
 use iceberg::spec::{
-    DataContentType, DataFile, FormatVersion, Literal, ManifestContentType, ManifestEntryRef,
-    ManifestFile, ManifestList, ManifestMetadata, PartitionSpec, PrimitiveLiteral, PrimitiveType,
-    SchemaRef, Snapshot, Struct, StructType, TableMetadata, Type,
+    DataFile, FormatVersion, Literal, ManifestFile, ManifestList, PartitionSpec, PrimitiveLiteral,
+    PrimitiveType, SchemaRef, Snapshot, Struct, StructType, TableMetadata,
 };
-use lakeseek_table::manifest::{self, AvroFile, parse_manifest_with_spec};
-use lakeseek_table::{Partition, PartitionField, Scalar};
+use lakeseek_table::manifest::{self, AvroFile};
 use lakeseek_types::field_packing::unpack_fields;
 
 use super::CommitError;
@@ -47,91 +43,6 @@ pub(super) fn unpack_header_schema(manifest: &[u8]) -> Option<Vec<u8>> {
     let packed: serde_json::Value = file.get_header("schema")?.parse().ok()?;
     let schema = unpack_fields(packed.clone());
     (schema != packed).then(|| file.encode_with_header("schema", &schema.to_string()))
-}
-
-/// Gives `entries` the sequence numbers and partition values that the manifest `bytes` stores.
-///
-/// The `iceberg` crate matches Avro fields by name, substitutes nulls for the others, and ignores
-/// their units and scales. Copying such an entry would move its file to another partition, or
-/// change which deletes apply to it.
-pub(super) fn restore_missing_values(
-    bytes: &[u8],
-    listed: &ManifestFile,
-    header: &ManifestMetadata,
-    entries: &mut [ManifestEntryRef],
-) -> Result<(), CommitError> {
-    let spec = header.partition_spec();
-    let build_error = |reason: String| CommitError::UnsupportedManifest {
-        path: listed.manifest_path.clone(),
-        reason,
-    };
-    let manifest = manifest::ManifestFile {
-        path: listed.manifest_path.clone(),
-        holds_deletes: listed.content == ManifestContentType::Deletes,
-        sequence_number: listed.sequence_number,
-        size_bytes: listed.manifest_length,
-        added_file_count: listed.added_files_count.map(i64::from),
-        existing_file_count: listed.existing_files_count.map(i64::from),
-        ..Default::default()
-    };
-    let fields = spec.fields().iter().map(|field| PartitionField {
-        source_id: Some(field.source_id),
-        field_id: Some(field.field_id),
-        transform: field.transform.to_string(),
-    });
-    let stored_entries = parse_manifest_with_spec(bytes, manifest, fields.collect())
-        .map_err(|error| build_error(error.to_string()))?;
-    let partition_type = spec.partition_type(header.schema())?;
-    let live_entries = entries.iter_mut().filter(|entry| entry.is_alive());
-    for (entry, stored) in live_entries.map(Arc::make_mut).zip(stored_entries) {
-        entry.sequence_number = Some(stored.file.sequence_number);
-        let stored_partition = Partition::decode(&stored.file.partition_values).unwrap_or_default();
-        let values = entry
-            .data_file
-            .partition()
-            .iter()
-            .zip(stored_partition.values);
-        let partition = values
-            .zip(partition_type.fields())
-            .map(|((decoded, stored), field)| match (decoded, stored.value) {
-                (_, Scalar::Null) => Ok(decoded.cloned()),
-                (_, value) => match convert_scalar(value, &field.field_type).or(decoded.cloned()) {
-                    // DuckDB can list a position delete under a spec that is not its tuple's.
-                    None if entry.content_type() != DataContentType::PositionDeletes => {
-                        Err(build_error(format!(
-                            "partition field {:?} has a value of another type",
-                            field.name
-                        )))
-                    }
-                    literal => Ok(literal),
-                },
-            })
-            .collect::<Result<_, _>>()?;
-        set_partition(&mut entry.data_file, spec.spec_id(), partition)?;
-    }
-    Ok(())
-}
-
-fn convert_scalar(value: Scalar, field_type: &Type) -> Option<Literal> {
-    let field_type = field_type.as_primitive_type()?;
-    let literal = match (value, field_type) {
-        (Scalar::Null, _) => return None,
-        (Scalar::Boolean(value), _) => Literal::bool(value),
-        (Scalar::Long(value), PrimitiveType::Int | PrimitiveType::Date) => {
-            Literal::int(i32::try_from(value).ok()?)
-        }
-        (Scalar::Long(value), _) => Literal::long(value),
-        (Scalar::Double(bits), PrimitiveType::Float) => Literal::float(f64::from_bits(bits) as f32),
-        (Scalar::Double(bits), _) => Literal::double(f64::from_bits(bits)),
-        (Scalar::Decimal(value), _) => Literal::decimal(value),
-        (Scalar::Bytes(bytes), PrimitiveType::String) => {
-            Literal::string(String::from_utf8(bytes).ok()?)
-        }
-        (Scalar::Bytes(bytes), _) => Literal::binary(bytes),
-    };
-    field_type
-        .compatible(&literal.as_primitive_literal()?)
-        .then_some(literal)
 }
 
 /// Returns a partition field name that is not an Avro name. Other writers escape such names in

@@ -152,10 +152,9 @@ impl TableWriter {
     ) -> Result<(), CommitError> {
         let mut reads = self
             .manifests
-            .read_manifests(manifests.into_values().collect());
-        while let Some((_, entries)) = reads.try_next().await? {
-            let live_entries = entries.iter().filter(|entry| entry.is_alive());
-            live_entries.for_each(|entry| visit(entry.file_path()));
+            .read_live_paths(manifests.into_values().collect());
+        while let Some(paths) = reads.try_next().await? {
+            paths.iter().for_each(|path| visit(path));
         }
         Ok(())
     }

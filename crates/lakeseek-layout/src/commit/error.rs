@@ -13,7 +13,7 @@ pub enum CommitError {
     Unsupported { table: String, feature: String },
     #[error("table {table} has no branch named {branch:?}; a tag cannot be written")]
     UnknownBranch { table: String, branch: String },
-    #[error("the commit was not attempted: {0}")]
+    #[error("the commit was stopped: {0}")]
     Guard(GuardError),
     /// Plan the change again from the current snapshot.
     #[error("file {0} is not live in the current snapshot")]
@@ -27,6 +27,9 @@ pub enum CommitError {
         data_path: String,
         delete_path: String,
     },
+    /// Plan the change again from the current snapshot.
+    #[error("data file {0} got row ids after it was read")]
+    RowIdsAssigned(String),
     #[error("every attempt to commit to table {0} conflicted with other commits")]
     TooManyConflicts(String),
     /// The snapshot may be committed, now or later. Keep its files, and do not repeat the change.
@@ -41,7 +44,7 @@ pub enum CommitError {
     #[error("cannot parse {path}: {source}")]
     InvalidManifest {
         path: String,
-        source: Box<iceberg::Error>,
+        source: Box<dyn std::error::Error + Send + Sync>,
     },
     #[error("manifest {path} is not supported for writing: {reason}")]
     UnsupportedManifest { path: String, reason: String },

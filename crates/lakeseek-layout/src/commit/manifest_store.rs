@@ -7,7 +7,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
 use iceberg::io::FileIO;
 use iceberg::spec::{
-    FormatVersion, Manifest, ManifestContentType, ManifestEntry, ManifestEntryRef, ManifestFile,
+    FormatVersion, ManifestContentType, ManifestEntry, ManifestEntryRef, ManifestFile,
     ManifestListWriter, ManifestStatus, ManifestWriterBuilder, PartitionSpecRef, SchemaRef,
     Snapshot, TableMetadata, UNASSIGNED_SEQUENCE_NUMBER,
 };
@@ -18,8 +18,9 @@ use quick_cache::sync::Cache;
 use super::CommitError;
 use super::compatibility::{
     find_invalid_avro_name, find_spec_schema, parse_manifest_list, promote_partition,
-    restore_missing_values, unpack_header_schema,
+    unpack_header_schema,
 };
+use super::manifest_parsing::{ParseError, parse_entries, parse_live_files};
 use super::row_lineage::inherit_first_row_ids;
 
 pub(super) const DEFAULT_CACHE_BYTES: u64 = 1 << 30;
@@ -34,6 +35,8 @@ const BUFFER_PATH: &str = "memory:///buffer";
 
 /// The entries of a manifest, with inherited values filled in.
 pub(super) type Entries = Arc<Vec<ManifestEntryRef>>;
+
+type ManifestReads<'a, T> = BoxStream<'a, Result<T, CommitError>>;
 
 /// What all entries of one manifest have in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -108,12 +111,8 @@ impl ManifestStore {
         let path = snapshot.manifest_list();
         let load = async {
             let bytes = self.storage.get(path).await?;
-            let list = parse_manifest_list(&bytes, snapshot).map_err(|source| {
-                CommitError::InvalidManifest {
-                    path: path.to_owned(),
-                    source: Box::new(source),
-                }
-            })?;
+            let list = parse_manifest_list(&bytes, snapshot)
+                .map_err(|source| build_parse_error(path, source.into()))?;
             Ok(Arc::new(list))
         };
         self.lists.get_or_insert_async(path, load).await
@@ -123,22 +122,8 @@ impl ManifestStore {
         let path = &manifest.manifest_path;
         let load = async {
             let bytes = self.storage.get(path).await?;
-            let (mut entries, header) = Manifest::parse_avro(&bytes)
-                .map_err(|source| CommitError::InvalidManifest {
-                    path: path.clone(),
-                    source: Box::new(source),
-                })?
-                .into_parts();
-            for entry in entries.iter_mut().map(Arc::make_mut) {
-                entry.snapshot_id.get_or_insert(manifest.added_snapshot_id);
-                entry
-                    .sequence_number
-                    .get_or_insert(manifest.sequence_number);
-                entry
-                    .file_sequence_number
-                    .get_or_insert(manifest.sequence_number);
-            }
-            restore_missing_values(&bytes, manifest, &header, &mut entries)?;
+            let mut entries = parse_entries(&bytes, manifest)
+                .map_err(|source| build_parse_error(path, source))?;
             inherit_first_row_ids(manifest, &mut entries)?;
             Ok(Arc::new(entries))
         };
@@ -154,16 +139,40 @@ impl ManifestStore {
     pub fn read_manifests(
         &self,
         manifests: Vec<ManifestFile>,
-    ) -> BoxStream<'_, Result<(ManifestFile, Entries), CommitError>> {
+    ) -> ManifestReads<'_, (ManifestFile, Entries)> {
+        Self::stream_reads(manifests, move |manifest| async move {
+            let entries = self.read_manifest(&manifest).await?;
+            Ok((manifest, entries))
+        })
+    }
+
+    /// Reads the live paths of each of `manifests`, also if its entries cannot be copied.
+    pub fn read_live_paths(
+        &self,
+        manifests: Vec<ManifestFile>,
+    ) -> ManifestReads<'_, Vec<Arc<str>>> {
+        Self::stream_reads(manifests, move |manifest| async move {
+            let path = &manifest.manifest_path;
+            if let Some(entries) = self.manifests.get(path) {
+                let live_entries = entries.iter().filter(|entry| entry.is_alive());
+                return Ok(live_entries.map(|entry| entry.file_path().into()).collect());
+            }
+            let files = parse_live_files(&self.storage.get(path).await?, &manifest, &[])
+                .map_err(|source| build_parse_error(path, source))?;
+            Ok(files.into_iter().map(|file| file.path).collect())
+        })
+    }
+
+    fn stream_reads<'a, T: Send + 'a, F: Future<Output = Result<T, CommitError>> + Send + 'a>(
+        manifests: Vec<ManifestFile>,
+        read_manifest: impl FnMut(ManifestFile) -> F + Send + 'a,
+    ) -> ManifestReads<'a, T> {
         let max_entry_count = manifests
             .iter()
             .map(|manifest| count_live_entries(manifest).unwrap_or(u32::MAX))
             .fold(1, u32::max);
         let concurrency = (READ_AHEAD_ENTRY_COUNT / max_entry_count).clamp(1, MAX_CONCURRENT_READS);
-        let reads = stream::iter(manifests).map(move |manifest| async move {
-            let entries = self.read_manifest(&manifest).await?;
-            Ok((manifest, entries))
-        });
+        let reads = stream::iter(manifests).map(read_manifest);
         reads.buffered(concurrency as usize).boxed()
     }
 
@@ -304,6 +313,11 @@ fn find_writable_spec<'a>(
     let schema = find_spec_schema(metadata, spec)
         .ok_or_else(|| build_error(format!("partition spec {spec_id} is valid for no schema")))?;
     Ok((spec, schema))
+}
+
+fn build_parse_error(path: &str, source: ParseError) -> CommitError {
+    let path = path.to_owned();
+    CommitError::InvalidManifest { path, source }
 }
 
 async fn read_buffer(buffer: &FileIO) -> iceberg::Result<Bytes> {

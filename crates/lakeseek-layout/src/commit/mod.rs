@@ -14,6 +14,7 @@ mod deletion_vector;
 mod encode;
 mod error;
 mod expiry;
+mod manifest_parsing;
 mod manifest_store;
 mod metadata;
 mod outcome;
@@ -62,17 +63,25 @@ impl From<&Snapshot> for CommittedSnapshot {
 /// Is told of each attempt to commit, and can prevent it.
 pub trait CommitGuard: Sync {
     /// Runs before the attempt writes the manifests and the manifest list at `paths`. The attempt
-    /// can succeed only while the branch is at `parent_snapshot_id`.
+    /// can succeed only while the branch is at `parent_snapshot_id`. Its snapshot has
+    /// `sequence_number`.
     fn authorize_attempt<'a>(
         &'a self,
         parent_snapshot_id: Option<i64>,
+        sequence_number: i64,
         paths: &'a [String],
     ) -> BoxFuture<'a, Result<(), GuardError>>;
+
+    /// Runs before each step of sending an authorized attempt. An error cancels the request.
+    fn check_authorization(&self) -> Result<(), GuardError> {
+        Ok(())
+    }
 }
 
 /// A writer of one table. Keep it between commits, because it caches decoded manifests.
 pub struct TableWriter {
     catalog: Catalog,
+    catalog_address: String,
     name: String,
     branch: String,
     loaded: LoadedTable,
@@ -97,6 +106,7 @@ impl TableWriter {
         let loaded = catalog.reload_table(name).await?;
         Ok(Self {
             catalog: catalog.clone(),
+            catalog_address: loaded.catalog_address.clone(),
             name: name.to_owned(),
             branch: MAIN_BRANCH.to_owned(),
             metadata: parse_metadata(name, &loaded)?,
@@ -107,19 +117,24 @@ impl TableWriter {
 
     /// Directs reads and commits to an existing branch instead of `main`.
     pub fn with_branch(mut self, branch: &str) -> Result<Self, CommitError> {
-        let references = parse_references(&self.loaded)?;
-        if branch != MAIN_BRANCH
-            && !references
-                .get(branch)
+        self.branch = branch.to_owned();
+        self.check_branch()?;
+        Ok(self)
+    }
+
+    /// Fails unless the branch exists, because a commit would create it without the table's rows.
+    fn check_branch(&self) -> Result<(), CommitError> {
+        if self.branch != MAIN_BRANCH
+            && !parse_references(&self.loaded)?
+                .get(&self.branch)
                 .is_some_and(SnapshotReference::is_branch)
         {
             return Err(CommitError::UnknownBranch {
-                table: self.name,
-                branch: branch.to_owned(),
+                table: self.name.clone(),
+                branch: self.branch.clone(),
             });
         }
-        self.branch = branch.to_owned();
-        Ok(self)
+        Ok(())
     }
 
     /// Limits the cache of decoded manifests, which holds 1 GiB by default.
@@ -131,6 +146,18 @@ impl TableWriter {
 
     pub fn name(&self) -> &str {
         &self.name
+    }
+
+    /// Returns the table's name and its catalog's address. Unlike the UUID and the location, they
+    /// differ for a registered copy or another catalog branch.
+    pub(crate) fn describe_catalog_entry(&self) -> String {
+        format!("{} in {}", self.name, self.catalog_address)
+    }
+
+    /// Returns whether the catalog applies a delayed request to newer metadata. Without a sequence
+    /// number, such a request succeeds again after a rollback to its parent.
+    pub(crate) fn accepts_outdated_base(&self) -> bool {
+        self.catalog.accepts_outdated_base()
     }
 
     pub fn branch(&self) -> &str {
@@ -280,11 +307,11 @@ impl TableWriter {
         let paths = match &outcome {
             CommitOutcome::Applied {
                 expired_locations, ..
-            } => expired_locations.clone(),
+            } if self.is_gc_enabled() => expired_locations.clone(),
             CommitOutcome::Superseded { unused_location } => {
                 Vec::from_iter(unused_location.clone())
             }
-            CommitOutcome::ReportedConflict => Vec::new(),
+            CommitOutcome::Applied { .. } | CommitOutcome::ReportedConflict => Vec::new(),
         };
         if let Err(error) = self
             .delete_unreachable_files(paths, FileKind::Metadata)

@@ -68,7 +68,7 @@ impl TableWriter {
             // Format version 1 has no sequence numbers.
             let is_sibling = parent_id.is_some() && parent_id == sent.parent_snapshot_id();
             if snapshot.sequence_number() == sent.sequence_number()
-                && (sent.sequence_number() > 0 || is_sibling)
+                && (sent.sequence_number() > 0 || is_sibling && !self.accepts_outdated_base())
             {
                 return Ok(AttemptOutcome::Superseded);
             }

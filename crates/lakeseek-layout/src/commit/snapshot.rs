@@ -30,7 +30,7 @@ type EntriesByKind = HashMap<ManifestKind, Vec<ManifestEntryRef>>;
 pub(super) struct PendingCommit<'a> {
     change: &'a SnapshotChange,
     removals: Removals<'a>,
-    guard: Option<&'a dyn CommitGuard>,
+    pub guard: Option<&'a dyn CommitGuard>,
     pub snapshot_id: i64,
     searched: SearchedManifests,
     pub carried: Vec<CarriedManifest>,
@@ -112,7 +112,11 @@ impl TableWriter {
         paths.push(list_path.clone());
         if let Some(guard) = commit.guard {
             guard
-                .authorize_attempt(self.get_parent_id(), &paths)
+                .authorize_attempt(
+                    self.get_parent_id(),
+                    metadata.next_sequence_number(),
+                    &paths,
+                )
                 .await
                 .map_err(CommitError::Guard)?;
         }
@@ -166,8 +170,7 @@ impl TableWriter {
     ) -> Result<Snapshot, CommitError> {
         let (metadata, mut manifests) = (&self.metadata, contents.manifests);
         let parent = self.get_branch_head(&self.branch);
-        // DuckDB aborts if a manifest whose spec has a void field follows one of the earlier spec.
-        manifests.sort_by_key(|manifest| std::cmp::Reverse(manifest.partition_spec_id));
+        sort_manifests(&mut manifests, commit);
         // The snapshot log must stay sorted even if the previous writer's clock was ahead.
         let timestamp_ms = chrono::Utc::now()
             .timestamp_millis()
@@ -267,6 +270,24 @@ impl TableWriter {
         self.delete_unreachable_files(paths, FileKind::Manifest)
             .await
             .map(drop)
+    }
+}
+
+/// Orders the manifest list of `commit` as other engines need it.
+fn sort_manifests(manifests: &mut [ManifestFile], commit: &PendingCommit<'_>) {
+    // DuckDB aborts if a manifest whose spec has a void field follows one of the earlier spec.
+    manifests.sort_by_key(|manifest| std::cmp::Reverse(manifest.partition_spec_id));
+    // A Spark stream numbers the added and the existing files in an append's own data manifests,
+    // and reads only the first `added-data-files` of them.
+    let is_own = |manifest: &ManifestFile| {
+        manifest.added_snapshot_id == commit.snapshot_id
+            && manifest.content == ManifestContentType::Data
+    };
+    if !commit.change.is_rewrite
+        && let Some(first_index) = manifests.iter().position(is_own)
+    {
+        manifests[first_index..]
+            .sort_by_key(|manifest| !(is_own(manifest) && manifest.has_added_files()));
     }
 }
 

@@ -116,10 +116,18 @@ pub(super) async fn validate_change(
         }
     }
     let mut changed_data = Vec::new();
-    for ManifestFile { manifest_path, .. } in manifests {
+    for ManifestFile {
+        manifest_path,
+        first_row_id,
+        ..
+    } in manifests
+    {
         for file in searched.get(manifest_path).into_iter().flatten() {
             missing_paths.remove(file.path.as_str());
             if removals.paths.contains(file.path.as_str()) {
+                if change.lacks_row_ids && first_row_id.is_some() {
+                    return Err(CommitError::RowIdsAssigned(file.path.clone()));
+                }
                 affected_manifests.insert(manifest_path.clone());
             }
             changed_data.extend(removals.affects_data_file(&file.path).then_some(file));

@@ -9,20 +9,26 @@
 //! attempt can still succeed, and only while the branch is at its parent. So a paused job never
 //! commits files that were deleted, whatever the clocks say.
 //!
-//! A store that cannot delete objects, such as Amazon S3 Tables, gets no records. No process then
-//! knows of the job's files, so none can delete them.
+//! Another engine's orphan removal revokes no lease. So a job also stops for good once its own clock
+//! shows that the lease has expired, even within an authorized attempt.
+//!
+//! A store that cannot delete objects, such as Amazon S3 Tables, gets no records. No recovery then
+//! knows of the job's files, and only the expiry applies.
 
 mod lease;
 mod records;
 mod recovery;
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs::File;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::future::BoxFuture;
+use chrono::{DateTime, Utc};
+use futures::future::{BoxFuture, OptionFuture};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use lakeseek_runtime::RetryPolicy;
 use lakeseek_storage::Storage;
 use lakeseek_types::StoredFormat;
 use tokio_util::task::AbortOnDropHandle;
@@ -33,7 +39,7 @@ use crate::commit::{
 use crate::error::{LayoutError, Result};
 use lease::{check_conditional_writes, is_unsupported, update_lease};
 use records::{CommitAttempt, Intent, JobLease};
-use recovery::{AttemptState, delete_orphans};
+use recovery::{AttemptState, JobOwner, delete_orphans};
 pub(crate) use recovery::{has_running_job, recover_expired_jobs};
 
 const LEASE_NAME: &str = "lease";
@@ -50,7 +56,9 @@ pub(crate) struct Job {
     /// The lease as this process last wrote it, or `None` if the job has no records. The
     /// lock serializes this process's writes.
     lease: Option<tokio::sync::Mutex<JobLease>>,
-    /// Also kept here, because recovery may delete an intent before its upload arrives.
+    expires_at: parking_lot::Mutex<DateTime<Utc>>,
+    /// Also kept here, because recovery may delete an intent before its upload arrives. Committed
+    /// paths are removed, so an intent without paths only awaits its deletion.
     intents: parking_lot::Mutex<Intents>,
 }
 
@@ -65,11 +73,14 @@ impl RunningJob {
         let directory = format!("{}/{}", get_jobs_directory(table), uuid::Uuid::new_v4());
         let lease_url = format!("{directory}/{LEASE_NAME}");
         let lease = create_lease(table, &lease_url, lease_duration).await?;
+        let expires_at =
+            (lease.as_ref()).map_or(Utc::now() + lease_duration, |lease| lease.expires_at);
         let job = Arc::new(Job {
             storage: table.storage().clone(),
             directory,
             lease_duration,
             lease: lease.map(tokio::sync::Mutex::new),
+            expires_at: expires_at.into(),
             intents: Default::default(),
         });
         let renewal = AbortOnDropHandle::new(tokio::spawn(job.clone().renew_periodically()));
@@ -97,7 +108,8 @@ async fn create_lease(
     duration: Duration,
 ) -> Result<Option<JobLease>> {
     let storage = table.storage();
-    match storage.delete(url).await {
+    // One denial can come from credentials that are being replaced.
+    match (RetryPolicy::TRANSIENT.run(|| storage.delete(url), is_unsupported)).await {
         Err(error) if is_unsupported(&error) => {
             tracing::info!(
                 "the table's store does not permit deletions, so the files of an interrupted run \
@@ -109,9 +121,10 @@ async fn create_lease(
     }
     let lease = JobLease {
         table_uuid: table.metadata().uuid(),
+        catalog_entry: Some(table.describe_catalog_entry()),
         branch: table.branch().to_owned(),
         start_sequence_number: table.metadata().last_sequence_number(),
-        expires_at: chrono::Utc::now() + duration,
+        expires_at: Utc::now() + duration,
         is_revoked: false,
         attempts: Vec::new(),
     };
@@ -140,34 +153,58 @@ impl Job {
         table: &mut TableWriter,
         change: &SnapshotChange,
     ) -> Result<CommittedSnapshot> {
-        let Some(lease) = &self.lease else {
-            return Ok(table.commit(change).await?);
+        let guard = JobCommit {
+            job: self,
+            change,
+            intent_urls: Default::default(),
+            may_have_sent_attempt: AtomicBool::new(false),
         };
-        let guard = JobCommit { job: self, change };
-        let snapshot = table.commit_with_guard(change, Some(&guard)).await?;
-        let attempts = lease.lock().await.attempts.clone();
-        let uploads = change
-            .added_files
-            .iter()
-            .map(|file| self.get_intent_url(&file.path));
-        let attempt_urls = attempts
-            .iter()
-            .filter_map(|attempt| attempt.intent_url.clone());
-        let urls: Vec<_> = uploads.chain(attempt_urls).collect();
-        match delete_intents(&self.storage, urls.clone(), &attempts).await {
-            Ok(()) => {
-                lease.lock().await.attempts.clear();
-                let mut intents = self.intents.lock();
-                urls.iter().for_each(|url| _ = intents.remove(url));
-            }
-            Err(error) => tracing::warn!(%error, "cannot delete the intents of committed files"),
+        let result = table.commit_with_guard(change, Some(&guard)).await;
+        if let Some(lease) = &self.lease
+            && !guard.may_have_sent_attempt.load(Ordering::Relaxed)
+        {
+            // Otherwise the files would stay until the branch moves.
+            let (mut lease, urls) = (lease.lock().await, guard.intent_urls.lock());
+            (lease.attempts).retain(|attempt| {
+                !urls
+                    .iter()
+                    .any(|url| attempt.intent_url.as_ref() == Some(url))
+            });
+        }
+        let snapshot = result?;
+        if let Err(error) = self.delete_committed_intents(guard).await {
+            tracing::warn!(%error, "cannot delete the intents of committed files");
         }
         Ok(snapshot)
     }
 
+    /// Also deletes those that remain of earlier commits. An attempt stays in the lease while its
+    /// uploads' intents exist, because recovery would otherwise take those for uncommitted.
+    async fn delete_committed_intents(&self, commit: JobCommit<'_>) -> Result<()> {
+        let Some(lease) = &self.lease else {
+            return Ok(());
+        };
+        let attempt_urls = commit.intent_urls.into_inner();
+        let added_paths: HashSet<_> =
+            (commit.change.added_files.iter().map(|file| &file.path)).collect();
+        let mut urls = Vec::new();
+        for (url, paths) in self.intents.lock().iter_mut() {
+            paths.retain(|path| !added_paths.contains(path) && !attempt_urls.contains(url));
+            urls.extend(paths.is_empty().then(|| url.clone()));
+        }
+        let attempts = lease.lock().await.attempts.clone();
+        delete_intents(&self.storage, urls, &attempts).await?;
+        let mut lease = lease.lock().await;
+        let mut intents = self.intents.lock();
+        intents.retain(|_, paths| !paths.is_empty());
+        let has_intent = |url: &String| intents.contains_key(url);
+        (lease.attempts).retain(|attempt| attempt.intent_url.as_ref().is_some_and(has_intent));
+        Ok(())
+    }
+
     async fn close(&self, table: &mut TableWriter, lease: &JobLease) -> Result<()> {
         let (url, intents) = (self.get_lease_url(), self.intents.lock().clone());
-        match delete_orphans(table, lease, intents).await? {
+        match delete_orphans(table, lease, intents, JobOwner::ThisProcess).await? {
             AttemptState::Settled => self.storage.delete(&url).await?,
             _ => _ = update_lease(&self.storage, &url, |lease| lease.is_revoked = true).await?,
         }
@@ -187,6 +224,7 @@ impl Job {
     }
 
     async fn write_intent(&self, paths: Vec<String>) -> Result<String> {
+        self.check_expiry()?;
         let url = self.get_intent_url(paths.first().map_or("", String::as_str));
         if self.lease.is_some() {
             self.intents.lock().insert(url.clone(), paths.clone());
@@ -199,8 +237,16 @@ impl Job {
         Ok(url)
     }
 
+    /// Uses the wall clock, which also counts the time for which the machine was suspended.
+    fn check_expiry(&self) -> Result<()> {
+        match Utc::now() < *self.expires_at.lock() {
+            true => Ok(()),
+            false => Err(LayoutError::LeaseExpired(self.lease_duration)),
+        }
+    }
+
     async fn renew_periodically(self: Arc<Self>) {
-        loop {
+        while self.check_expiry().is_ok() {
             tokio::time::sleep(self.lease_duration / RENEWALS_PER_LEASE).await;
             if let Err(error) = self.renew_lease(None).await {
                 tracing::warn!(%error, "cannot renew the job's lease");
@@ -210,17 +256,20 @@ impl Job {
 
     /// Also records `attempt`, which must not be sent if this fails.
     async fn renew_lease(&self, attempt: Option<CommitAttempt>) -> Result<()> {
-        let Some(lease) = &self.lease else {
-            return Ok(());
-        };
-        let (mut lease, url) = (lease.lock().await, self.get_lease_url());
-        let mut renewed = lease.clone();
-        renewed.expires_at = chrono::Utc::now() + self.lease_duration;
-        renewed.attempts.extend(attempt);
-        match update_lease(&self.storage, &url, |stored| stored.clone_from(&renewed)).await? {
-            Some(stored) if !stored.is_revoked => *lease = stored,
-            _ => return Err(LayoutError::LeaseRevoked { url }),
+        let lease = OptionFuture::from(self.lease.as_ref().map(|lease| lease.lock())).await;
+        // In the opposite order, a pause between these lines would go unnoticed.
+        let expires_at = Utc::now() + self.lease_duration;
+        self.check_expiry()?;
+        if let Some(mut lease) = lease {
+            let (mut renewed, url) = (lease.clone(), self.get_lease_url());
+            renewed.expires_at = expires_at;
+            renewed.attempts.extend(attempt);
+            match update_lease(&self.storage, &url, |stored| stored.clone_from(&renewed)).await? {
+                Some(stored) if !stored.is_revoked => *lease = stored,
+                _ => return Err(LayoutError::LeaseRevoked { url }),
+            }
         }
+        *self.expires_at.lock() = expires_at;
         Ok(())
     }
 }
@@ -228,25 +277,38 @@ impl Job {
 struct JobCommit<'a> {
     job: &'a Job,
     change: &'a SnapshotChange,
+    /// Of this commit's attempts.
+    intent_urls: parking_lot::Mutex<Vec<String>>,
+    may_have_sent_attempt: AtomicBool,
 }
 
 impl CommitGuard for JobCommit<'_> {
     fn authorize_attempt<'a>(
         &'a self,
         parent_snapshot_id: Option<i64>,
+        sequence_number: i64,
         paths: &'a [String],
     ) -> BoxFuture<'a, Result<(), GuardError>> {
         async move {
             let added_paths = self.change.added_files.iter().map(|file| &file.path);
             let paths = paths.iter().chain(added_paths).cloned().collect();
             // Recovery takes an attempt without its intent for one that has no files left.
+            let intent_url = self.job.write_intent(paths).await?;
+            self.intent_urls.lock().push(intent_url.clone());
             let attempt = CommitAttempt {
                 parent_snapshot_id,
-                intent_url: Some(self.job.write_intent(paths).await?),
+                sequence_number: Some(sequence_number),
+                intent_url: Some(intent_url),
             };
             Ok(self.job.renew_lease(Some(attempt)).await?)
         }
         .boxed()
+    }
+
+    fn check_authorization(&self) -> Result<(), GuardError> {
+        self.job.check_expiry()?;
+        self.may_have_sent_attempt.store(true, Ordering::Relaxed);
+        Ok(())
     }
 }
 
@@ -265,18 +327,25 @@ fn get_jobs_directory(table: &TableWriter) -> String {
     format!("{}/_lakeseek-jobs", table.get_data_directory())
 }
 
+/// Divides `urls` into the intents of `attempts` and all others.
+fn partition_intent_urls(
+    urls: Vec<String>,
+    attempts: &[CommitAttempt],
+) -> (Vec<String>, Vec<String>) {
+    urls.into_iter().partition(|url| {
+        attempts
+            .iter()
+            .any(|item| item.intent_url.as_ref() == Some(url))
+    })
+}
+
 /// Deletes the intents of `attempts` last, because they protect the files that the others name.
 async fn delete_intents(
     storage: &Storage,
     urls: Vec<String>,
     attempts: &[CommitAttempt],
 ) -> Result<()> {
-    let is_attempt = |url: &String| {
-        attempts
-            .iter()
-            .any(|item| item.intent_url.as_ref() == Some(url))
-    };
-    let (attempt_urls, upload_urls): (Vec<_>, Vec<_>) = urls.into_iter().partition(is_attempt);
+    let (attempt_urls, upload_urls) = partition_intent_urls(urls, attempts);
     for urls in [upload_urls, attempt_urls] {
         let deletions = stream::iter(urls).map(|url| async move { storage.delete(&url).await });
         deletions

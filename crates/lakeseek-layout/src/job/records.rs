@@ -13,8 +13,12 @@ const MAX_READ_COUNT: u32 = 3;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct JobLease {
     pub table_uuid: uuid::Uuid,
+    /// The [`crate::commit::TableWriter::describe_catalog_entry`] to which the job commits. Releases
+    /// before 0.3 omit it, and drop it when they revoke a lease.
+    #[serde(default)]
+    pub catalog_entry: Option<String>,
     pub branch: String,
-    /// The table's last sequence number when the job started.
+    /// The table's last sequence number when the job started, which release 0.2 requires.
     pub start_sequence_number: i64,
     pub expires_at: DateTime<Utc>,
     pub is_revoked: bool,
@@ -25,6 +29,9 @@ pub(super) struct JobLease {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct CommitAttempt {
     pub parent_snapshot_id: Option<i64>,
+    /// That of the attempt's snapshot. It is absent whenever [`JobLease::catalog_entry`] is.
+    #[serde(default)]
+    pub sequence_number: Option<i64>,
     /// The intent that lists the files that the attempt adds. `None` represents all of the job's.
     pub intent_url: Option<String>,
 }
@@ -79,10 +86,12 @@ impl JobRecord for JobLease {
     fn from_json(json: JsonJobLease) -> Self {
         let attempt = json.last_attempt.map(|attempt| CommitAttempt {
             parent_snapshot_id: attempt.parent_snapshot_id,
+            sequence_number: None,
             intent_url: None,
         });
         Self {
             table_uuid: json.table_uuid,
+            catalog_entry: None,
             branch: json.branch,
             start_sequence_number: json.start_sequence_number,
             expires_at: json.expires_at,

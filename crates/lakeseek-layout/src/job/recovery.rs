@@ -1,4 +1,8 @@
 //! Deletes the files that a job wrote and can no longer commit.
+//!
+//! Registered copies and catalog branches share a table's UUID and location, so a file that this
+//! table does not reach may be live in another. One that an attempt named is therefore deleted only
+//! with proof that the attempt failed.
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -8,7 +12,10 @@ use lakeseek_storage::Storage;
 
 use super::lease::{check_conditional_writes, is_unsupported, update_lease};
 use super::records::{CommitAttempt, Intent, JobLease, read_record};
-use super::{CONCURRENT_REQUESTS, Intents, LEASE_NAME, delete_intents, get_jobs_directory};
+use super::{
+    CONCURRENT_REQUESTS, Intents, LEASE_NAME, delete_intents, get_jobs_directory,
+    partition_intent_urls,
+};
 use crate::commit::{FileKind, TableWriter};
 use crate::error::{LayoutError, Result};
 
@@ -20,11 +27,17 @@ const REVOKED_LEASE_RETENTION: TimeDelta = TimeDelta::days(7);
 pub(super) enum AttemptState {
     /// Either a listed snapshot uses its files, or none ever did and ever will.
     Settled,
-    /// The branch has moved, and the catalog does not list the snapshot that moved it. That may be
-    /// the attempt's own, which catalogs such as Nessie keep without listing it.
+    /// It may have been applied to another catalog entry, or its snapshot may exist without being
+    /// listed, as in Nessie.
     Unknown,
     /// The branch is still at its parent, so it may yet be applied.
     Pending,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum JobOwner {
+    ThisProcess,
+    OtherProcess,
 }
 
 /// Revokes the jobs whose lease has expired, and deletes their uncommitted files.
@@ -74,7 +87,9 @@ async fn recover_job(
         return Ok(());
     };
     let mut state = AttemptState::Settled;
-    if !intent_urls.is_empty() {
+    // Release 0.2 could remove an attempt from its lease before the intents of its uploads.
+    let may_name_shared_files = lease.catalog_entry.is_none() && !table.is_gc_enabled();
+    if !intent_urls.is_empty() && !may_name_shared_files {
         check_conditional_writes(&storage, &lease_url, &lease).await?;
         // The listing is older than the revocation, and has no checksum.
         intent_urls.extend(
@@ -83,8 +98,12 @@ async fn recover_job(
                 .iter()
                 .filter_map(|item| item.intent_url.clone()),
         );
-        let intents = read_intents(table, intent_urls.clone()).await?;
-        state = delete_orphans(table, &lease, intents).await?;
+        // Reading in the reverse order of their deletion never shows an upload without its attempt.
+        let (attempt_urls, upload_urls) =
+            partition_intent_urls(intent_urls.clone(), &lease.attempts);
+        let mut intents = read_intents(table, attempt_urls).await?;
+        intents.extend(read_intents(table, upload_urls).await?);
+        state = delete_orphans(table, &lease, intents, JobOwner::OtherProcess).await?;
     }
     if state != AttemptState::Pending && now - lease.expires_at > REVOKED_LEASE_RETENTION {
         // The files of an unknown attempt are left to the table's own orphan removal.
@@ -142,30 +161,42 @@ pub(super) async fn delete_orphans(
     table: &mut TableWriter,
     lease: &JobLease,
     mut intents: Intents,
+    owner: JobOwner,
 ) -> Result<AttemptState> {
     if intents.is_empty() {
         return Ok(AttemptState::Settled);
     }
     table.refresh().await?;
     let (mut state, mut offered_paths) = (AttemptState::Settled, HashSet::new());
+    let mut committed_paths = HashSet::new();
+    let shows_failures = lease.catalog_entry == Some(table.describe_catalog_entry())
+        && (owner == JobOwner::ThisProcess || table.is_gc_enabled());
     for attempt in &lease.attempts {
         let paths: HashSet<_> = match &attempt.intent_url {
             Some(url) => intents.get(url).into_iter().flatten().cloned().collect(),
             None => intents.values().flatten().cloned().collect(),
         };
-        if !paths.is_empty() {
-            state = state.max(classify_attempt(table, lease, attempt, &paths));
-            offered_paths.extend(paths);
+        let mut snapshots = table.metadata().snapshots();
+        if attempt.intent_url.is_some()
+            && snapshots.any(|item| paths.contains(item.manifest_list()))
+        {
+            committed_paths.extend(paths.clone());
+        } else if !paths.is_empty() {
+            state = state.max(match classify_attempt(table, &lease.branch, attempt) {
+                AttemptState::Settled if !shows_failures => AttemptState::Unknown,
+                state => state,
+            });
         }
+        offered_paths.extend(paths);
     }
     // An attempt also uses manifests of earlier ones, so one that is not settled protects them all.
     if state != AttemptState::Settled {
         intents.retain(|_, paths| !paths.iter().any(|path| offered_paths.contains(path)));
     }
     let (intent_urls, paths): (Vec<_>, Vec<_>) = intents.into_iter().unzip();
-    let deleted = table
-        .delete_unreachable_files(paths.concat(), FileKind::Any)
-        .await?;
+    let mut paths = paths.concat();
+    paths.retain(|path| !committed_paths.contains(path));
+    let deleted = table.delete_unreachable_files(paths, FileKind::Any).await?;
     if !deleted.is_empty() {
         tracing::info!(path_count = deleted.len(), "deleted uncommitted files");
     }
@@ -173,27 +204,25 @@ pub(super) async fn delete_orphans(
     Ok(state)
 }
 
-fn classify_attempt(
-    table: &TableWriter,
-    lease: &JobLease,
-    attempt: &CommitAttempt,
-    paths: &HashSet<String>,
-) -> AttemptState {
-    let (metadata, head) = (table.metadata(), table.get_branch_head(&lease.branch));
+/// Classifies an attempt on `table` itself, whose snapshot is not listed.
+fn classify_attempt(table: &TableWriter, branch: &str, attempt: &CommitAttempt) -> AttemptState {
+    let (metadata, head) = (table.metadata(), table.get_branch_head(branch));
     if head.map(|head| head.snapshot_id()) == attempt.parent_snapshot_id {
         return AttemptState::Pending;
     }
     let ancestors = std::iter::successors(head, |snapshot| {
         metadata.snapshot_by_id(snapshot.parent_snapshot_id()?)
     });
-    let is_settled = ancestors.take(metadata.snapshots().len()).any(|snapshot| {
-        // Some catalogs omit the id of a parent that they do not list.
-        let is_child = snapshot.parent_snapshot_id() == attempt.parent_snapshot_id
-            && (attempt.parent_snapshot_id.is_some()
-                || snapshot.sequence_number() <= lease.start_sequence_number + 1);
-        is_child || attempt.intent_url.is_some() && paths.contains(snapshot.manifest_list())
-    });
-    match is_settled {
+    let is_superseded = match attempt.sequence_number {
+        // Format version 1 has no sequence numbers.
+        Some(0) => {
+            !table.accepts_outdated_base()
+                && (ancestors.take(metadata.snapshots().len()))
+                    .any(|snapshot| snapshot.parent_snapshot_id() == attempt.parent_snapshot_id)
+        }
+        number => (metadata.snapshots()).any(|snapshot| Some(snapshot.sequence_number()) == number),
+    };
+    match is_superseded {
         true => AttemptState::Settled,
         false => AttemptState::Unknown,
     }

@@ -66,7 +66,8 @@ pub(super) async fn commit_rewrites(
             Err(LayoutError::Commit(
                 CommitError::FileNotLive(_)
                 | CommitError::ConcurrentDelete { .. }
-                | CommitError::RolledBack { .. },
+                | CommitError::RolledBack { .. }
+                | CommitError::RowIdsAssigned(_),
             )) => {}
             Err(error) => return Err(error),
         }
@@ -89,6 +90,11 @@ impl ChangeBuilder<'_> {
         let mut report = OptimizeReport::default();
         let mut change = SnapshotChange {
             is_rewrite: true,
+            lacks_row_ids: self
+                .view
+                .files
+                .values()
+                .all(|file| file.first_row_id.is_none()),
             read_sequence_number: Some(self.view.get_sequence_number()),
             unaffected_manifests: self.view.unaffected_manifests.clone(),
             summary_properties: crate::job::build_summary_properties(),

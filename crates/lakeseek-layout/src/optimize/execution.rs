@@ -12,10 +12,11 @@ use tokio_util::sync::CancellationToken;
 
 use super::plan::{FileGroup, GroupKind};
 use super::report::TEMPORARY_BYTES_PER_INPUT_BYTE;
-use super::rewrite::{Rewrite, Rewriter};
+use super::rewrite::{Rewrite, Rewriter, build_output_schema};
 use super::window::RunKey;
 use super::{OptimizeReport, Optimizer, RunState, commit, repair};
 use crate::clustering::parse_run_id;
+use crate::commit::FormatVersion;
 use crate::error::{LayoutError, Result};
 use crate::job::{Job, RunningJob};
 use crate::verification::Verifier;
@@ -97,7 +98,8 @@ impl Optimizer {
         let disk_bytes = input_bytes.saturating_mul(TEMPORARY_BYTES_PER_INPUT_BYTE);
         (rewriter.clusterer).limit_spilled_bytes(disk_bytes.max(MIN_DISK_LIMIT_BYTES));
 
-        let verifier = Verifier::open(&self.table, &rewriter.clusterer.memory).await?;
+        let verifier =
+            Verifier::open(&self.table, build_output_schema, &rewriter.clusterer.memory).await?;
         let running =
             RunningJob::start(&self.table, self.options.clustering.lease_duration).await?;
         let capacity = Capacity::new(state.max_group_bytes);
@@ -191,7 +193,7 @@ impl Optimizer {
             interval.take_if(|_| rewrites.first_permits.strong_count() == 0);
             if interval.is_some_and(|interval| plan_time.elapsed() >= interval) {
                 let groups = self.plan_later_groups(rewrites, start, state).await;
-                // The rewriter would drop a column that was added since.
+                // The rewriter would drop a column, or row lineage, that was added since.
                 interval.take_if(|_| self.get_target_ids() != target_ids);
                 if interval.is_some() {
                     rewrites.spawn_groups(groups, &later_capacity);
@@ -203,11 +205,12 @@ impl Optimizer {
         first_error.map_or(Ok(()), Err)
     }
 
-    fn get_target_ids(&self) -> (i32, i32) {
+    fn get_target_ids(&self) -> (i32, i32, FormatVersion) {
         let metadata = self.table.metadata();
         (
             metadata.current_schema_id(),
             metadata.default_partition_spec_id(),
+            metadata.format_version(),
         )
     }
 

@@ -2,10 +2,9 @@
 
 use std::sync::{Arc, OnceLock};
 
-use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, RecordBatch};
+use arrow::array::{BooleanArray, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::filter_record_batch;
-use arrow::datatypes::Int64Type;
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::metadata_columns::{last_updated_sequence_number_field, row_id_field};
 use lakeseek_table::{
@@ -20,7 +19,8 @@ use crate::clustering::{
 };
 use crate::error::{LayoutError, Result};
 use crate::job::Job;
-use crate::verification::Verifier;
+use crate::lineage::inherit_lineage;
+use crate::verification::{DigestInput, Verifier};
 
 /// How many files a worker opens ahead of the one that it reads.
 const PREFETCHED_FILES: usize = 16;
@@ -109,11 +109,10 @@ impl Rewriter {
             .write_run(job, sources, group.division)
             .await?;
 
-        let scans = inputs.iter().map(|input| {
-            (
-                input.file.scan.clone(),
-                estimate_row_group_bytes(&input.file),
-            )
+        let scans = inputs.iter().map(|input| DigestInput {
+            scan: input.file.scan.clone(),
+            row_group_bytes: estimate_row_group_bytes(&input.file),
+            first_row_id: input.file.first_row_id,
         });
         let expected = verifier.digest_files(scans.collect()).await?;
         let files = Vec::from_iter(outputs.iter().map(|output| &output.file));
@@ -172,13 +171,9 @@ impl Rewriter {
         let mut columns = batch.columns().to_vec();
         if self.schema.find_by_id(row_id_field().id).is_some()
             && let Some(first_row_id) = input.file.first_row_id
-            && let [.., row_ids, sequence_numbers] = &mut columns[..]
         {
-            *row_ids = fill_nulls(row_ids, first_row_id + first_position as i64..);
-            *sequence_numbers = fill_nulls(
-                sequence_numbers,
-                std::iter::repeat(input.file.scan.file.sequence_number),
-            );
+            let row_ids = first_row_id + first_position as i64..;
+            inherit_lineage(&mut columns, row_ids, input.file.scan.file.sequence_number);
         }
         let batch = self
             .clusterer
@@ -203,12 +198,4 @@ fn estimate_row_group_bytes(file: &LiveFile) -> u64 {
         Some(_) => 0,
         None => file.scan.file.size_bytes / u64::from(file.row_group_count.max(1)),
     }
-}
-
-/// Stores the values that rows inherit from their file, since they are about to leave it.
-fn fill_nulls(stored: &ArrayRef, inherited: impl Iterator<Item = i64>) -> ArrayRef {
-    let values = stored.as_primitive::<Int64Type>().iter().zip(inherited);
-    Arc::new(Int64Array::from_iter_values(
-        values.map(|(stored, inherited)| stored.unwrap_or(inherited)),
-    ))
 }

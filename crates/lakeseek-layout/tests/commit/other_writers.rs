@@ -159,6 +159,7 @@ impl CommitGuard for ConcurrentWriter {
     fn authorize_attempt<'a>(
         &'a self,
         _parent_snapshot_id: Option<i64>,
+        _sequence_number: i64,
         _paths: &'a [String],
     ) -> BoxFuture<'a, Result<(), GuardError>> {
         Box::pin(async {

@@ -116,6 +116,11 @@ impl Catalog {
         })
     }
 
+    /// Returns whether a commit needs only its requirements, and not its base, to be current.
+    pub fn accepts_outdated_base(&self) -> bool {
+        matches!(*self.backend, Backend::Rest(_))
+    }
+
     /// Returns a handle with verified reads.
     pub fn storage(&self) -> &Storage {
         &self.storage

@@ -250,6 +250,9 @@ pub struct SnapshotChange {
     pub removed_paths: Vec<String>,
     /// The table's rows do not change, so the snapshot's operation is `replace`.
     pub is_rewrite: bool,
+    /// The removed files had no row ids when a rewrite read them. The commit fails if the first
+    /// commit after an upgrade to format version 3 has assigned some since.
+    pub lacks_row_ids: bool,
     /// The sequence number of the snapshot from which the removed files were read. If it is set,
     /// the commit fails instead of restoring a row that a later snapshot deleted. A rewrite gives
     /// this sequence number to its data files, so later equality deletes still apply to them.

@@ -1,0 +1,58 @@
+//! Refuses inputs that keep a column only in the names of their directories.
+//!
+//! Spark's `partitionBy` and PyArrow's `write_to_dataset` write `country=DE/part-0.parquet` without
+//! the column `country`. The names have no type or time zone, and Spark spells null and the empty
+//! string alike, so the values cannot be restored exactly.
+
+use arrow::datatypes::Schema;
+use percent_encoding::percent_decode_str;
+
+use crate::error::{LayoutError, Result};
+
+/// Iceberg names a partition field after its source column and one of these.
+const TRANSFORM_SUFFIXES: [&str; 6] = ["_year", "_month", "_day", "_hour", "_bucket", "_trunc"];
+
+/// Fails if a directory of `path` names a column of the table that the file lacks.
+pub(super) fn check_directory_columns(
+    path: &str,
+    file_schema: &Schema,
+    table_schema: &Schema,
+) -> Result<()> {
+    check_names(path, |name| {
+        has_column(table_schema, name) && !has_column(file_schema, name)
+    })
+}
+
+/// Fails if a directory of the input `path` names a column that a table with `schema` would lack.
+pub fn check_new_table_columns(path: &str, schema: &Schema) -> Result<()> {
+    check_names(path, |name| {
+        let stem = name.trim_end_matches(|last: char| last.is_ascii_digit() || last == '_');
+        let source_names = TRANSFORM_SUFFIXES
+            .iter()
+            .filter_map(|suffix| stem.strip_suffix(suffix));
+        !source_names
+            .chain([name])
+            .any(|name| has_column(schema, name))
+    })
+}
+
+fn check_names(path: &str, is_lost: impl Fn(&str) -> bool) -> Result<()> {
+    let mut names = (path.rsplit('/').skip(1))
+        .filter_map(|directory| directory.split_once('='))
+        .map(|(name, _)| percent_decode_str(name).decode_utf8_lossy());
+    match names.find(|name| is_lost(name)) {
+        Some(name) => Err(LayoutError::InvalidInput {
+            column: name.into_owned(),
+            reason: "is only in the name of a partition directory, so its values would be lost; \
+                     export the rows with that column in the files"
+                .to_owned(),
+        }),
+        None => Ok(()),
+    }
+}
+
+/// Hive writes directory names in lower case.
+fn has_column(schema: &Schema, name: &str) -> bool {
+    let name = name.to_lowercase();
+    (schema.fields().iter()).any(|field| field.name().to_lowercase() == name)
+}
