@@ -142,6 +142,27 @@ def test_denied_vending_is_a_denial(start_cluster, rest_lake, vending):
     assert_commit_is_served(cluster, table, seed=1)
 
 
+def test_vended_credentials_follow_a_reload(start_cluster, rest_lake, gateway, vending):
+    table = rest_lake.create_table()
+    cluster = start_cluster(vending.config)
+    assert_commit_is_served(cluster, table, seed=1)
+    [node], catalog = cluster.nodes, vending.config["catalogs"]["lake"]
+
+    def reload_config(reload_count):
+        cluster.write_config(vending.config)
+        node.process.send_signal(signal.SIGHUP)
+        wait_until(lambda: node.read_log().count("reloaded the conf") == reload_count, "a reload")
+
+    catalog["credential"] = gateway.CREDENTIAL = "lakeseek:rotated"
+    reload_config(1)
+    gateway.access_token, gateway.vended_key_id = "access-token-1", "TEMPORARY1"
+    wait_for_key_use([node], vending.store, "TEMPORARY1")
+
+    catalog["vended_credentials"], vending.store.protected_prefix = False, "/none/"
+    reload_config(2)
+    wait_until(lambda: node.send_get("/v1/indexes/history/rows", key=2).ok, "the node's own keys")
+
+
 def test_vending_needs_no_snapshots_parameter(start_cluster, rest_lake, vending):
     table = rest_lake.create_table()
     vending.proxy.intercept_request = lambda request: "snapshots=" in request.path and (400, {}, {})
@@ -396,6 +417,17 @@ def test_no_request_follows_a_retry_after(start_cluster, rest_lake, proxy):
     wait_until_blocked(node, "catalog_unavailable")
     assert "Retry-After" in node.get_index_status()["blocked"]["message"]
     assert len(paths) <= 2, "one request, or the two reads of the server's configuration"
+
+
+def test_leadership_checks_honor_a_retry_after(start_cluster, rest_lake, proxy):
+    rest_lake.create_table()
+    node = start_cluster(build_proxied_config(rest_lake, proxy), node_count=2).nodes[0]
+    paths = []
+    proxy.intercept_request = lambda request: (
+        paths.append(request.path) or (429, b"", {"retry-after": "120"})
+    )
+    wait_until(lambda: node.get_rows(1)["lag_ms"] > 15_000, "several leadership checks")
+    assert len(paths) <= 4, "for each node, at most the two reads of the server's configuration"
 
 
 def test_table_is_created_without_the_right_to_create_namespaces(

@@ -9,7 +9,7 @@ from harness.gateways import forward_request
 from harness.lake import Lake, assert_table_is_served, generate_history
 from harness.mock_server import MockServer, RequestHandler
 from harness.optimizer import OptimizedLake
-from harness.processes import wait_until
+from harness.processes import run_command, wait_until
 
 DEBUG_LOG = {"RUST_LOG": "info,lakeseek_indexer::leadership_transfer=debug"}
 
@@ -35,7 +35,8 @@ def test_the_leader_steps_down_only_for_a_node_that_can_load_the_table(
                 "indexes": [index | {"order_column": "played_at"}],
             }
         )
-        cluster.add_node(environment=DEBUG_LOG)
+        node = cluster.add_node(environment=DEBUG_LOG)
+        run_command("accept-source", "history", "--url", node.url)
         cluster.wait_until_ready()
     first, second = cluster.nodes
 
@@ -76,3 +77,23 @@ def test_a_leader_whose_catalog_requests_hang_steps_down(
         table.append(generate_history(1))
         cluster.wait_for_snapshot(table)
         assert_table_is_served(cluster.nodes, table)
+
+
+def test_a_leader_that_alone_cannot_read_the_files_steps_down(optimized_lake, start_cluster):
+    lake, is_denied = optimized_lake, threading.Event()
+    table = lake.create_table()
+
+    def forward_unless_denied(request):
+        if is_denied.is_set() and request.path.startswith("/lake/"):
+            return 403, b"", {}
+        return forward_request(request, lake.emulator.url)
+
+    with MockServer(forward_unless_denied) as store:
+        cluster = start_cluster(lake.build_config() | {"storage": {"endpoint": store.url}})
+        cluster.write_config(lake.build_config())
+        healthy_node = cluster.add_node()
+        cluster.wait_until_ready()
+        is_denied.set()
+        table.append(generate_history(1))
+        wait_until(lambda: "transferring leadership" in cluster.nodes[0].read_log(), "a transfer")
+        cluster.wait_for_snapshot(table, node=healthy_node)

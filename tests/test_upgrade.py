@@ -1,11 +1,11 @@
-"""A cluster upgrades from the previous release, whose nodes have their own catalog addresses."""
+"""A cluster upgrades from the previous release."""
 
 import signal
 from pathlib import Path
 from typing import Any
 
 import pytest
-from harness.processes import BINARY
+from harness.processes import BINARY, run_command, wait_until
 from history.checker import check_history
 from history.deployment import INCLUDED_COLUMNS, Deployment
 from history.faults.processes import stop_nodes
@@ -30,19 +30,29 @@ pytestmark = [
 def test_rolling_upgrade_refuses_no_lookup(index_settings: dict[str, Any], tmp_path: Path) -> None:
     with Deployment(tmp_path, 1, OPERATIONS_PER_SECOND, [PREVIOUS_BINARY]) as deployment:
         deployment.index_settings = index_settings
+        deployment.has_one_catalog_address = True
         deployment.start_processes()
         upgrade_cluster(deployment)
     report = check_history(tmp_path)
     assert not report["first_violations"], report
 
 
-def test_upgrade_of_a_stopped_cluster_records_the_address_of_each_member(tmp_path: Path) -> None:
+def test_upgrade_of_a_stopped_cluster_accepts_no_second_address_by_itself(tmp_path: Path) -> None:
     with Deployment(tmp_path, 1, OPERATIONS_PER_SECOND, [PREVIOUS_BINARY]) as deployment:
         deployment.start_processes()
         generations = list_generations(deployment)
         with stop_nodes(deployment.nodes, signal.SIGTERM):
             for node in deployment.nodes:
                 node.program = [BINARY]
+
+        def count_refusing_nodes() -> int:
+            return sum(
+                "accept-source" in node.send_get("/v1/status").text for node in deployment.nodes
+            )
+
+        wait_until(lambda: count_refusing_nodes() == len(deployment.nodes) - 1, "the refusals")
+        for node in deployment.nodes:
+            run_command("accept-source", "history", "--url", node.url)
         deployment.wait_for_new_commit()
         assert list_generations(deployment) == generations
     report = check_history(tmp_path)

@@ -1,6 +1,5 @@
 //! The settings and services that indexing needs.
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -8,7 +7,6 @@ use lakeseek_cluster::Cluster;
 use lakeseek_replica::IndexingPriority;
 use lakeseek_runtime::MemoryBudget;
 use lakeseek_storage::Storage;
-use lakeseek_table::catalog::CatalogConfig;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
@@ -17,7 +15,6 @@ pub const SLOT_MEMORY_BYTES: u64 = 384 << 20;
 
 pub struct IndexerContext {
     pub index_store: String,
-    pub catalogs: BTreeMap<String, CatalogConfig>,
     pub purge_deadline: Duration,
     pub memory: MemoryBudget,
     pub thresholds: Thresholds,

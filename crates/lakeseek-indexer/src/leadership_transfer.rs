@@ -2,7 +2,7 @@
 //!
 //! The successor must load a strict superset of the leader's tables, so leadership stays in place
 //! during an outage of the catalog, and cannot move in a cycle. A node counts as unable to load a
-//! table if it is configured with another source than the index's.
+//! table if it is configured with another source than the index's, or cannot read its files.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -10,12 +10,13 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use lakeseek_cluster::rpc::methods::LIST_LOADABLE_METHOD;
+use lakeseek_table::catalog::CatalogError;
+use lakeseek_table::{TableError, check_file_access};
 use lakeseek_types::NodeInfo;
 use lakeseek_types::wire::ACCESS_REVOKED;
 use rand::seq::IteratorRandom;
 use tokio::time::{sleep, timeout};
 
-use crate::definition::open_table_source;
 use crate::error::{ACCESS_DENIED, CATALOG_UNAVAILABLE, CONFIGURATION_MISMATCH};
 use crate::node::StartedIndexes;
 use crate::{IndexHandle, IndexerContext};
@@ -27,6 +28,9 @@ const FIRST_LOAD_TIMEOUT: Duration = Duration::from_secs(2);
 /// A catalog request that hangs shows only as lag beyond the index's `poll_interval`. So does the
 /// publication of a version, for a few seconds.
 const MAX_UNCHECKED_LAG: Duration = Duration::from_secs(10);
+
+/// A successor would get the same `Retry-After`, so the leader waits for the longest one to end.
+const MAX_THROTTLED_LAG: Duration = Duration::from_secs(130);
 
 pub(crate) fn register_handler(context: &Arc<IndexerContext>, indexes: StartedIndexes) {
     let (rpc, context) = (context.cluster.rpc(), context.clone());
@@ -117,8 +121,16 @@ async fn list_loadable_indexes(
         loads.push(timeout(load_timeout, async move {
             handle.source.check_own_address().ok()?;
             let index = &handle.config;
-            let source = open_table_source(&context.catalogs, index, context.storage.clone());
-            source.await.ok()?.load().await.ok()?;
+            match handle.source.table_source.load().await {
+                Ok(table) => {
+                    let storage = context.storage.with_verified_reads();
+                    check_file_access(&storage, &table).await.ok()?;
+                }
+                Err(TableError::Catalog { source, .. })
+                    if matches!(*source, CatalogError::Throttled { .. })
+                        && may_wait_for_catalog(context, handle) => {}
+                Err(_) => return None,
+            }
             Some(index.name.clone())
         }));
     }
@@ -128,4 +140,14 @@ async fn list_loadable_indexes(
         .flatten()
         .flatten()
         .collect()
+}
+
+fn may_wait_for_catalog(context: &IndexerContext, index: &IndexHandle) -> bool {
+    let lag_ms = context
+        .cluster
+        .open_head(&index.config.name)
+        .get_freshness(u64::MAX)
+        .lag_ms;
+    context.cluster.subscribe_leadership().borrow().is_some()
+        && Duration::from_millis(lag_ms) < index.config.poll_interval + MAX_THROTTLED_LAG
 }

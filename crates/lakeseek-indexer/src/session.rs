@@ -19,7 +19,7 @@ use crate::agreement::Agreement;
 use crate::build::Build;
 use crate::build_state::BuildState;
 use crate::covering::compute_budget_bytes;
-use crate::definition::{check_index_location, open_table_source, resolve_definition};
+use crate::definition::{check_index_location, resolve_definition};
 use crate::dispatch::Dispatcher;
 use crate::error::{IndexingError, ROLLBACK, Result};
 use crate::garbage::{self, GarbageCollector};
@@ -151,12 +151,7 @@ struct Session {
 
 impl Session {
     async fn open(writer: IndexWriter, agreement: Arc<Agreement>) -> Result<Self> {
-        let source = open_table_source(
-            &writer.context.catalogs,
-            &writer.index.config,
-            writer.storage.clone(),
-        )
-        .await?;
+        let source = writer.index.source.table_source.clone();
         let report =
             StatusReport::resume(&writer.context.cluster.open_head(&writer.index.config.name));
         let mut session = Self {

@@ -3,6 +3,7 @@
 //! A copy of a table keeps its UUID and history, so nothing in the table tells it from the original.
 //! Only this record does. It is stored in `indexes/NAME/source`, which release 0.1.0 ignores.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use lakeseek_storage::Storage;
@@ -57,6 +58,12 @@ impl SourceAddress {
             && (directory, &self.reference) == (other.get_metadata_directory(), &other.reference)
     }
 
+    /// Returns the part that each node resolves in its own environment.
+    fn get_locator(&self) -> &str {
+        let catalog = self.catalog.as_deref();
+        (catalog.or(self.get_metadata_directory())).unwrap_or(&self.table)
+    }
+
     fn get_metadata_directory(&self) -> Option<&str> {
         let (directory, name) = self.table.rsplit_once('/')?;
         (self.catalog.is_none() && name.contains(".json")).then_some(directory)
@@ -71,8 +78,15 @@ pub struct SourceRecord {
     pub table_uuid: String,
     /// Oldest first.
     pub addresses: Vec<SourceAddress>,
-    /// Whether it was derived while nodes of release 0.1.0 ran, whose addresses are not known yet.
+    /// While it is set, nodes of release 0.2.0 add their own addresses. This release clears it.
     pub is_upgrading: bool,
+    /// By catalog or directory in `addresses`, the accepted results of
+    /// [`lakeseek_table::TableSource::get_resolved_address`]. The first leader fills an absent entry.
+    #[serde(default)]
+    resolved: BTreeMap<String, BTreeSet<String>>,
+    /// The addresses that a replacement has dropped, oldest first, each with its table's UUID.
+    #[serde(default)]
+    retired_addresses: Vec<(SourceAddress, String)>,
 }
 
 impl StoredFormat for SourceRecord {
@@ -98,6 +112,8 @@ impl SourceRecord {
             table_uuid: table_uuid.into(),
             addresses: vec![address],
             is_upgrading: false,
+            resolved: BTreeMap::new(),
+            retired_addresses: Vec::new(),
         }
     }
 
@@ -121,14 +137,68 @@ impl SourceRecord {
         }
     }
 
-    /// Like [`Self::check_address`], but passes an address that a node adds at its start because
-    /// its table has `table_uuid`.
+    /// Fails if `own` is accepted only with other resolved addresses than `resolved`.
+    pub(crate) fn check_resolved(
+        &self,
+        own: &SourceAddress,
+        resolved: Option<&str>,
+    ) -> Result<(), SourceMismatch> {
+        match self.resolved.get(own.get_locator()).zip(resolved) {
+            Some((accepted, resolved)) if !accepted.contains(resolved) => {
+                let accepted = Vec::from_iter(accepted.iter().map(String::as_str)).join(" or ");
+                Err(SourceMismatch::UnknownAddress {
+                    recorded: format!("{own}, found at {accepted}"),
+                    own: format!("it at {resolved}"),
+                })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn has_resolved(&self, address: &SourceAddress) -> bool {
+        self.resolved.contains_key(address.get_locator())
+    }
+
+    pub(crate) fn add_resolved(&mut self, address: &SourceAddress, resolved: Option<&str>) {
+        if let Some(resolved) = resolved {
+            let accepted = self.resolved.entry(address.get_locator().into());
+            accepted.or_default().insert(resolved.into());
+        }
+    }
+
+    /// Makes `address` the only one. Without `resolved`, it keeps its resolved addresses.
+    pub(crate) fn replace_addresses(
+        &mut self,
+        address: &SourceAddress,
+        resolved: Option<&str>,
+        table_uuid: &str,
+    ) {
+        let previous_uuid = std::mem::replace(&mut self.table_uuid, table_uuid.into());
+        let retired = &mut self.retired_addresses;
+        for previous in std::mem::replace(&mut self.addresses, vec![address.clone()]) {
+            retired.push((previous, previous_uuid.clone()));
+        }
+        retired.retain(|(previous, _)| previous != address);
+        retired.drain(..retired.len().saturating_sub(MAX_ADDRESS_COUNT));
+        (self.resolved).retain(|locator, _| resolved.is_none() && locator == address.get_locator());
+    }
+
+    /// Returns whether `other` has an address that this record has or had.
+    pub(crate) fn is_related(&self, other: &Self) -> bool {
+        let retired = self.retired_addresses.iter().map(|(address, _)| address);
+        (self.addresses.iter().chain(retired)).any(|address| other.addresses.contains(address))
+    }
+
+    /// Fails unless a node with the settings `own` could lead, given that it finds a table with
+    /// `table_uuid` at `resolved`.
     pub fn check_configuration(
         &self,
         own: &ConfiguredDefinition,
+        resolved: Option<&str>,
         table_uuid: &str,
     ) -> Result<(), SourceMismatch> {
         let own = own.into();
+        self.check_resolved(&own, resolved)?;
         match self.implies_address(&own) && self.table_uuid == table_uuid {
             true => Ok(()),
             false => self.check_address(&own),
@@ -146,7 +216,12 @@ impl SourceRecord {
     /// Returns whether a version with the settings `built` is of this source. The earliest versions
     /// name no catalog.
     pub fn includes_version(&self, built: &ConfiguredDefinition) -> bool {
-        self.addresses.iter().any(|address| {
+        let moved = (self.retired_addresses.iter())
+            .filter(|(address, table_uuid)| {
+                *table_uuid == self.table_uuid && address.reference == self.addresses[0].reference
+            })
+            .map(|(address, _)| address);
+        self.addresses.iter().chain(moved).any(|address| {
             (&address.table, &address.reference) == (&built.table, &built.reference)
                 && (built.catalog.is_none() || built.catalog == address.catalog)
         })

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use lakeseek_cluster::{Cluster, FormatLevel};
+use lakeseek_cluster::Cluster;
 use lakeseek_runtime::exit_on_panic;
 use lakeseek_table::{TableError, TableSource, TableState};
 use lakeseek_types::Version;
@@ -26,7 +26,7 @@ use crate::{
 
 /// For a node that waits for a record, or for an operator to accept its address.
 const URGENT_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
-/// A leader must notice that its address was removed.
+/// A leader must notice that its address was removed, and any node its first resolved address.
 const LEADER_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
 const LOAD_TIMEOUT: Duration = Duration::from_secs(10);
@@ -55,15 +55,16 @@ struct KnownSource {
 
 pub struct SourceWatcher {
     own: SourceAddress,
-    table_source: TableSource,
+    /// All of the node's loads use it, and so share its connections, tokens and `Retry-After`.
+    pub table_source: TableSource,
     versions: Arc<VersionLog>,
     cluster: Cluster,
     copy_path: String,
     known: watch::Sender<KnownSource>,
     /// Keeps a slow read from replacing a newer record in `known`.
     update_lock: Mutex<()>,
-    /// Whether this node's last process was of release 0.1.0.
-    is_upgraded_member: AtomicBool,
+    /// Whether the last refresh found that `own` resolves to an address that is not accepted.
+    has_other_resolution: AtomicBool,
 }
 
 impl SourceWatcher {
@@ -74,7 +75,6 @@ impl SourceWatcher {
         versions: Arc<VersionLog>,
         cluster: Cluster,
         data_directory: &Path,
-        is_upgraded_member: bool,
         shutdown: CancellationToken,
     ) -> Arc<Self> {
         let store_hash = xxh3_64(versions.index_store_url.trim_end_matches('/').as_bytes());
@@ -87,7 +87,7 @@ impl SourceWatcher {
             cluster,
             known: watch::Sender::default(),
             update_lock: Mutex::default(),
-            is_upgraded_member: is_upgraded_member.into(),
+            has_other_resolution: false.into(),
         });
         tokio::spawn(exit_on_panic(
             shutdown.run_until_cancelled_owned(watcher.clone().follow_record()),
@@ -98,7 +98,33 @@ impl SourceWatcher {
     /// Fails if the last known record lacks this node's address.
     pub fn check_own_address(&self) -> Result<(), SourceMismatch> {
         let known = self.known.borrow();
-        (known.record.as_ref()).map_or(Ok(()), |record| record.check_address(&self.own))
+        known.record.iter().try_for_each(|record| {
+            record.check_address(&self.own)?;
+            self.check_resolved(record)
+        })
+    }
+
+    fn check_resolved(&self, record: &SourceRecord) -> Result<(), SourceMismatch> {
+        record.check_resolved(&self.own, self.get_resolved_address().as_deref())
+    }
+
+    fn get_resolved_address(&self) -> Option<String> {
+        (self.table_source).get_resolved_address(&self.versions.index_store_url)
+    }
+
+    /// Returns whether even a version with this node's settings is of another source.
+    pub fn has_other_resolution(&self) -> bool {
+        self.has_other_resolution.load(Ordering::Relaxed)
+    }
+
+    /// Loads the table once, so that a node learns its resolved address before it could lead.
+    pub async fn resolve_own_address(&self) {
+        while self.get_resolved_address().is_none() && self.load_table().await.is_err() {
+            tokio::time::sleep(REFRESH_INTERVAL).await;
+        }
+        if self.check_own_address().is_err() {
+            let _ = self.refresh_record().await;
+        }
     }
 
     /// Returns whether a version with the settings `built` is known to be of this node's source.
@@ -117,10 +143,13 @@ impl SourceWatcher {
         };
         let wait = async { updates.wait_for(is_decided).await.map(drop) };
         let _ = (timeout(LOAD_TIMEOUT, wait).await).map_err(|_| SourceError::Timeout)?;
-        if self.includes_version(built) {
+        let is_included = self.includes_version(built);
+        if !is_included || self.has_other_resolution() {
+            self.check_own_address()?;
+        }
+        if is_included {
             return Ok(());
         }
-        self.check_own_address()?;
         let built = SourceAddress::from(built).to_string();
         Err(SourceMismatch::OutdatedVersion { built }.into())
     }
@@ -132,12 +161,23 @@ impl SourceWatcher {
         table: &TableState,
         served: Option<&VersionManifest>,
     ) -> Result<(), SourceError> {
-        let has_uuid = |record: &SourceRecord| record.table_uuid == table.table_uuid;
-        if !self.known.borrow().record.as_ref().is_some_and(has_uuid) {
+        // A table that lacks the served snapshot may be a copy.
+        let needs_resolution = |record: &SourceRecord| {
+            let snapshot = served.and_then(|served| served.snapshot);
+            !record.has_resolved(&self.own) && snapshot.is_none_or(|it| table.has_ancestor(it.id))
+        };
+        let is_current = |record: &SourceRecord| {
+            record.table_uuid == table.table_uuid && !needs_resolution(record)
+        };
+        if !self.known.borrow().record.as_ref().is_some_and(is_current) {
             self.update_record(served, |record| {
                 let record = record
                     .get_or_insert_with(|| SourceRecord::new(self.own.clone(), &table.table_uuid));
                 record.check_address(&self.own)?;
+                self.check_resolved(record)?;
+                if needs_resolution(record) {
+                    record.add_resolved(&self.own, self.get_resolved_address().as_deref());
+                }
                 record.table_uuid.clone_from(&table.table_uuid);
                 Ok(())
             })
@@ -149,7 +189,8 @@ impl SourceWatcher {
     /// Like [`Self::accept_address`], for this node's address.
     pub async fn accept_own_address(&self, replaces: bool) -> Result<SourceRecord, SourceError> {
         let table = self.load_table().await?;
-        self.accept_address(&self.own, &table.table_uuid, replaces)
+        let resolved = self.get_resolved_address();
+        self.accept_address(&self.own, resolved.as_deref(), &table.table_uuid, replaces)
             .await
     }
 
@@ -158,17 +199,20 @@ impl SourceWatcher {
     pub async fn accept_address(
         &self,
         address: &SourceAddress,
+        resolved: Option<&str>,
         table_uuid: &str,
         replaces: bool,
     ) -> Result<SourceRecord, SourceError> {
         let new_record = SourceRecord::new(address.clone(), table_uuid);
         let served = self.versions.get_last_active();
-        let update = self.update_record(served.as_deref(), |record| match record {
-            Some(record) if !replaces => record.add_address(address, table_uuid),
-            _ => {
-                *record = Some(new_record.clone());
-                Ok(())
+        let update = self.update_record(served.as_deref(), |record| {
+            let record = record.get_or_insert_with(|| new_record.clone());
+            match replaces {
+                true => record.replace_addresses(address, resolved, table_uuid),
+                false => record.add_address(address, table_uuid)?,
             }
+            record.add_resolved(address, resolved);
+            Ok(())
         });
         Ok(update.await?.unwrap_or(new_record))
     }
@@ -178,26 +222,19 @@ impl SourceWatcher {
         let listed = self.list_manifests();
         let served = self.versions.get_last_active();
         let served = listed.first().or(served.as_ref()).map(Arc::as_ref);
-        let is_mixed = self.cluster.get_format_level() < FormatLevel::V0_2;
-        // A leader of release 0.1.0 publishes its own address.
-        let add_published = |record: &mut Option<SourceRecord>| {
-            if let Some(record) = record.as_mut().filter(|it| it.is_upgrading && is_mixed) {
-                for manifest in &listed {
-                    let address = (&manifest.definition.configured).into();
-                    let _ = record.add_address(&address, &manifest.table_uuid);
-                }
-            }
+        let end_upgrade = |record: &mut Option<SourceRecord>| {
+            record.iter_mut().for_each(|it| it.is_upgrading = false);
             Ok(())
         };
-        let record = self.update_record(served, add_published).await?;
+        let record = self.update_record(served, end_upgrade).await?;
+        let has_other_resolution =
+            (record.as_ref()).is_some_and(|it| self.check_resolved(it).is_err());
+        (self.has_other_resolution).store(has_other_resolution, Ordering::Relaxed);
         let mut result = Ok(());
         if let Some(record) = record.filter(|record| record.check_address(&self.own).is_err()) {
-            result = self.add_own_address(&record, served, is_mixed).await;
+            result = self.add_own_address(&record, served).await;
         }
         let is_foreign = self.check_own_address().is_err();
-        if !is_foreign && self.known.borrow().record.is_some() {
-            self.is_upgraded_member.store(false, Ordering::Relaxed);
-        }
         self.versions.head.set_foreign(is_foreign);
         let newest_version = listed.iter().map(|manifest| manifest.version).max();
         self.known
@@ -209,9 +246,8 @@ impl SourceWatcher {
         &self,
         record: &SourceRecord,
         served: Option<&VersionManifest>,
-        is_mixed: bool,
     ) -> Result<(), SourceError> {
-        let Some(table) = self.verify_own_address(record, served, is_mixed).await? else {
+        let Some(table) = self.verify_own_address(record).await? else {
             return Ok(());
         };
         let add_address = |record: &mut Option<SourceRecord>| match record {
@@ -223,28 +259,18 @@ impl SourceWatcher {
 
     /// Returns this node's table if its address needs no operator:
     ///
-    /// - the node was a member before the source was recorded, and its table has the served snapshot;
     /// - [`SourceRecord::implies_address`] holds;
     /// - or the table was renamed in an accepted catalog, which therefore lacks the recorded names.
     async fn verify_own_address(
         &self,
         record: &SourceRecord,
-        served: Option<&VersionManifest>,
-        is_mixed: bool,
     ) -> Result<Option<Arc<TableState>>, SourceError> {
         let (own, addresses) = (&self.own, || record.addresses.iter());
         if record.implies_address(own) {
             return self.load_table().await.map(Some);
         }
         if addresses().any(|address| address.has_same_names(own)) {
-            if !(self.is_upgraded_member.load(Ordering::Relaxed) || record.is_upgrading && is_mixed)
-            {
-                return Ok(None);
-            }
-            let table = self.load_table().await?;
-            let snapshot = served.and_then(|served| served.snapshot);
-            let has_snapshot = snapshot.is_none_or(|snapshot| table.has_ancestor(snapshot.id));
-            return Ok(has_snapshot.then_some(table));
+            return Ok(None);
         }
         let earlier: Vec<_> = addresses()
             .filter(|address| own.catalog.is_some() && address.catalog == own.catalog)
@@ -283,10 +309,7 @@ impl SourceWatcher {
             copy = (read.await.ok().flatten()).filter(|it| it.addresses.contains(&self.own));
         }
         if let (None, Some(served)) = (&copy, served) {
-            copy = Some(SourceRecord {
-                is_upgrading: self.cluster.has_member_of_release_0_1().await,
-                ..served.into()
-            });
+            copy = Some(served.into());
         }
         let get_revision = |record: &Option<SourceRecord>| record.as_ref().map(|it| it.revision);
         let VersionLog {
@@ -298,9 +321,7 @@ impl SourceWatcher {
         let url = IndexPaths::new(index_store_url, index_name, 0).source_url();
         let (record, result) = update_object::<SourceRecord, _>(storage, &url, |record| {
             // A record that shares no address with the copy is of a later index with this name.
-            let is_related = |copy: &SourceRecord| {
-                (record.iter()).all(|it| it.addresses.iter().any(|it| copy.addresses.contains(it)))
-            };
+            let is_related = |copy: &SourceRecord| record.iter().all(|it| copy.is_related(it));
             if get_revision(&copy) > get_revision(record) && copy.iter().all(is_related) {
                 record.clone_from(&copy);
             }
@@ -345,6 +366,8 @@ impl SourceWatcher {
             let is_urgent = result.is_err()
                 || self.known.borrow().record.is_none()
                 || self.check_own_address().is_err();
+            let is_resolved =
+                (self.known.borrow().record.iter()).any(|it| it.has_resolved(&self.own));
             // A lost or restored index store gets a new head.
             let wait_for_reason = async {
                 while listed.changed().await.is_ok()
@@ -356,7 +379,7 @@ impl SourceWatcher {
             };
             let interval = match is_urgent {
                 true => URGENT_REFRESH_INTERVAL,
-                false if leadership.borrow().is_some() => LEADER_REFRESH_INTERVAL,
+                false if leadership.borrow().is_some() || !is_resolved => LEADER_REFRESH_INTERVAL,
                 false => REFRESH_INTERVAL,
             };
             tokio::select! {

@@ -17,10 +17,12 @@ impl IndexBinding {
         Self { configured, source }
     }
 
-    /// Consults the record of the index's source only if `manifest` names another address.
+    /// Consults the record of the index's source only if `manifest` is of another address.
     pub(crate) async fn check_version(&self, manifest: &VersionManifest) -> Result<()> {
         let definition = &manifest.definition;
-        if !definition.configured.has_same_source(&self.configured) {
+        if !definition.configured.has_same_source(&self.configured)
+            || self.source.has_other_resolution()
+        {
             Box::pin(self.source.check_version(manifest))
                 .await
                 .map_err(|error| ErrorCode::NotReady.with_message(error))?;

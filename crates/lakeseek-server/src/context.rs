@@ -51,14 +51,9 @@ impl NodeContext {
         })
     }
 
-    pub fn build_indexer_context(
-        &self,
-        config: &Config,
-        shutdown: CancellationToken,
-    ) -> Arc<IndexerContext> {
+    pub fn build_indexer_context(&self, shutdown: CancellationToken) -> Arc<IndexerContext> {
         Arc::new(IndexerContext {
             index_store: self.config.index_store.clone(),
-            catalogs: config.catalogs.clone(),
             purge_deadline: self.config.purge_deadline,
             thresholds: Thresholds::default(),
             memory: self.memory.with_consumer(Consumer::Indexing),

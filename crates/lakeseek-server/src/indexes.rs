@@ -16,7 +16,7 @@ use tokio_util::sync::DropGuard;
 use crate::Config;
 use crate::config::MemoryPlan;
 use crate::context::NodeContext;
-use crate::vending::{open_vending_source, start_vending};
+use crate::vending::{VendedAccess, start_vending};
 
 /// An index as request handlers see it.
 #[derive(Clone)]
@@ -31,8 +31,7 @@ pub struct ServedIndex {
 pub struct PreparedIndex {
     config: IndexConfig,
     source: TableSource,
-    vending_source: Option<TableSource>,
-    is_upgraded_member: bool,
+    vends_credentials: bool,
 }
 
 /// What follows the index store, and so outlasts a change of the index's settings.
@@ -50,12 +49,12 @@ pub struct IndexSet {
     open_indexes: BTreeMap<String, OpenIndex>,
     /// By index, what stops the tasks that depend on its settings.
     task_guards: BTreeMap<String, DropGuard>,
+    vended_accesses: BTreeMap<String, Arc<VendedAccess>>,
 }
 
 impl IndexSet {
     pub fn start(context: Arc<NodeContext>, engine: Arc<QueryEngine>, plan: &MemoryPlan) -> Self {
-        let indexer_context =
-            context.build_indexer_context(&context.config, context.shutdown.clone());
+        let indexer_context = context.build_indexer_context(context.shutdown.clone());
         Self {
             replicas: ReplicaService::start(
                 context.build_replica_context(plan.segment_cache_bytes),
@@ -65,6 +64,7 @@ impl IndexSet {
             engine,
             open_indexes: BTreeMap::new(),
             task_guards: BTreeMap::new(),
+            vended_accesses: BTreeMap::new(),
         }
     }
 
@@ -109,7 +109,6 @@ impl IndexSet {
             versions.clone(),
             context.cluster.clone(),
             &context.data_directory,
-            index.is_upgraded_member,
             shutdown.clone(),
         );
         let binding = IndexBinding::new(definition.clone(), source.clone());
@@ -119,14 +118,23 @@ impl IndexSet {
             versions: versions.clone(),
             source: source.clone(),
         };
-        let checks = run_catalog_checks(index.source, head.clone(), handle.clone());
+        let (checks, watcher) = (
+            run_catalog_checks(head.clone(), handle.clone()),
+            source.clone(),
+        );
+        let checks = async move { tokio::join!(checks, watcher.resolve_own_address()) };
         context.background.spawn(exit_on_panic(
             shutdown.clone().run_until_cancelled_owned(checks),
         ));
-        let has_credentials =
-            start_vending(context, &handle, index.vending_source, shutdown.clone());
+        let previous_access = self.vended_accesses.remove(&name);
+        let mut has_credentials = Arc::new(AtomicBool::new(true));
+        if index.vends_credentials {
+            let access = start_vending(context, &handle, previous_access, shutdown.clone());
+            has_credentials = access.has_credentials.clone();
+            self.vended_accesses.insert(name, access);
+        }
         self.indexing
-            .start_index(context.build_indexer_context(config, shutdown), handle);
+            .start_index(context.build_indexer_context(shutdown), handle);
         let service = IndexService::new(
             self.engine.clone(),
             head,
@@ -143,6 +151,7 @@ impl IndexSet {
 
     pub async fn stop_index(&mut self, name: &str) {
         self.task_guards.remove(name);
+        self.vended_accesses.remove(name);
         self.indexing.remove_index(name);
         self.replicas.close_index(name).await;
         self.open_indexes.remove(name);
@@ -150,18 +159,17 @@ impl IndexSet {
     }
 }
 
-/// Contacts no catalog. `is_upgraded_member` is whether release 0.1.0 ran here with these settings.
+/// Contacts no catalog.
 pub async fn prepare_index(
     context: &NodeContext,
     config: &Config,
     index: &IndexConfig,
-    is_upgraded_member: bool,
 ) -> anyhow::Result<PreparedIndex> {
     let storage = context.storage.with_verified_reads();
+    let catalog = (index.catalog.as_ref()).and_then(|name| config.catalogs.get(name));
     Ok(PreparedIndex {
-        is_upgraded_member,
         config: index.clone(),
         source: open_table_source(&config.catalogs, index, storage).await?,
-        vending_source: open_vending_source(config, index, &context.storage).await?,
+        vends_credentials: catalog.is_some_and(|catalog| catalog.vends_credentials()),
     })
 }

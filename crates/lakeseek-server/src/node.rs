@@ -16,8 +16,8 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use arc_swap::ArcSwap;
 use lakeseek_cluster::{Cluster, load_node_id};
+use lakeseek_metadata::forget_node;
 use lakeseek_metadata::permissions::restrict_data_directory;
-use lakeseek_metadata::{forget_node, was_member_of_release_0_1};
 use lakeseek_query::{QueryEngine, QueryLimits, QuerySettings};
 use lakeseek_replica::TemporaryDirectory;
 use lakeseek_runtime::{MemoryBudget, exit_on_panic};
@@ -260,13 +260,11 @@ async fn start_services(
         results.clone().run_purges(config.purge_deadline),
     ));
 
-    let (storage, node_id) = (&context.storage, context.cluster.node().id);
-    let is_upgraded_member = was_member_of_release_0_1(storage, &config.index_store, node_id).await;
     let mut prepared_indexes = Vec::new();
     for index in &config.indexes {
         prepared_indexes.push((
             index.name.clone(),
-            prepare_index(context, config, index, is_upgraded_member).await?,
+            prepare_index(context, config, index).await?,
         ));
     }
     // Nothing is awaited from here on, so that cleanups find every index open.

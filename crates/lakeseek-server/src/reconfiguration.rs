@@ -75,7 +75,7 @@ impl Reconfiguration {
         for index in changed_indexes {
             prepared_indexes.insert(
                 index.name.clone(),
-                prepare_index(context, &config, index, false).await?,
+                prepare_index(context, &config, index).await?,
             );
         }
 

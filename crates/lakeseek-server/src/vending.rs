@@ -7,49 +7,44 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use lakeseek_indexer::{IndexConfig, IndexHandle, open_table_source};
+use lakeseek_indexer::IndexHandle;
 use lakeseek_metadata::ListedVersions;
 use lakeseek_runtime::{RetryPolicy, exit_on_panic};
-use lakeseek_storage::Storage;
 use lakeseek_table::TableSource;
+use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
-use crate::Config;
 use crate::context::NodeContext;
 use crate::reload::record_reload;
 
 const RELOAD_INTERVAL: Duration = Duration::from_mins(1);
 
-/// Returns `None` unless the catalog of `index` vends credentials.
-pub async fn open_vending_source(
-    config: &Config,
-    index: &IndexConfig,
-    storage: &Storage,
-) -> anyhow::Result<Option<TableSource>> {
-    let catalog = index
-        .catalog
-        .as_ref()
-        .and_then(|name| config.catalogs.get(name));
-    if !catalog.is_some_and(|catalog| catalog.vends_credentials()) {
-        return Ok(None);
-    }
-    Ok(Some(
-        open_table_source(&config.catalogs, index, storage.clone()).await?,
-    ))
+/// The vended credentials of one index under one configuration. They end when it is dropped.
+pub struct VendedAccess {
+    source: TableSource,
+    /// That of the configuration before a reload, which lasts until this one has credentials.
+    previous: Mutex<Option<Arc<Self>>>,
+    pub has_credentials: Arc<AtomicBool>,
 }
 
-/// Returns a flag that becomes true once this node has credentials for the table of `index`.
+impl Drop for VendedAccess {
+    fn drop(&mut self) {
+        self.source.stop_vending();
+    }
+}
+
 pub fn start_vending(
     context: &NodeContext,
     index: &IndexHandle,
-    source: Option<TableSource>,
+    previous: Option<Arc<VendedAccess>>,
     shutdown: CancellationToken,
-) -> Arc<AtomicBool> {
-    let has_credentials = Arc::new(AtomicBool::new(source.is_none()));
-    let Some(source) = source else {
-        return has_credentials;
-    };
-    let (flag, mut versions) = (has_credentials.clone(), index.versions.subscribe());
+) -> Arc<VendedAccess> {
+    let vended_access = Arc::new(VendedAccess {
+        source: index.source.table_source.clone(),
+        previous: previous.into(),
+        has_credentials: Arc::default(),
+    });
+    let (access, mut versions) = (vended_access.clone(), index.versions.subscribe());
     let source_name = format!("table:{}", index.config.name);
     context
         .background
@@ -62,9 +57,12 @@ pub fn start_vending(
                         newest.map(|state| state.manifest.generation)
                     };
                     let generation = get_generation(&versions.borrow());
-                    let result = source.load().await.map_err(Into::into);
+                    let result = access.source.load().await.map_err(Into::into);
                     record_reload(&source_name, &result);
-                    flag.fetch_or(result.is_ok(), Ordering::Relaxed);
+                    if result.is_ok() {
+                        access.has_credentials.store(true, Ordering::Relaxed);
+                        access.previous.lock().take();
+                    }
                     failure_count = if result.is_ok() { 0 } else { failure_count + 1 };
                     let delay = match failure_count {
                         0 => RELOAD_INTERVAL,
@@ -78,5 +76,5 @@ pub fn start_vending(
                 }
             },
         )));
-    has_credentials
+    vended_access
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use lakeseek_cluster::{BootTime, HeadWatcher};
 use lakeseek_metadata::{ListedVersions, VersionManifest};
 use lakeseek_runtime::RetryPolicy;
-use lakeseek_table::{TableSource, TableState};
+use lakeseek_table::TableState;
 use tokio::time::{sleep, timeout};
 
 use crate::IndexHandle;
@@ -13,9 +13,9 @@ use crate::IndexHandle;
 /// Bounds one read, and the wait for a version that reflects it.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// A read counts only if `source` is the index's: a copy of the table, or another reference, may be
+/// A read counts only if this node's source is the index's: a copy of the table, or another reference, may be
 /// as old as a backup.
-pub async fn run_catalog_checks(source: TableSource, head: HeadWatcher, index: IndexHandle) {
+pub async fn run_catalog_checks(head: HeadWatcher, index: IndexHandle) {
     let (mut holds, mut heads) = (head.subscribe_hold(), head.subscribe());
     let mut failure_count = 0;
     // A read counts only if it begins after the first head has arrived.
@@ -29,7 +29,7 @@ pub async fn run_catalog_checks(source: TableSource, head: HeadWatcher, index: I
             if failure_count == 0 {
                 sleep(head.get_check_delay()).await;
             }
-            let _ = timeout(ATTEMPT_TIMEOUT, check_catalog(&source, &head, &index)).await;
+            let _ = timeout(ATTEMPT_TIMEOUT, check_catalog(&head, &index)).await;
             sleep(RetryPolicy::BACKGROUND.get_delay(failure_count + 1)).await;
         };
         failure_count = tokio::select! {
@@ -40,9 +40,9 @@ pub async fn run_catalog_checks(source: TableSource, head: HeadWatcher, index: I
     }
 }
 
-async fn check_catalog(source: &TableSource, head: &HeadWatcher, index: &IndexHandle) {
+async fn check_catalog(head: &HeadWatcher, index: &IndexHandle) {
     let started_at = BootTime::now();
-    let table = match source.load().await {
+    let table = match index.source.table_source.load().await {
         Ok(table) => table,
         Err(error) => return tracing::debug!(%error, "cannot compare the head with the catalog"),
     };
@@ -56,6 +56,7 @@ async fn check_catalog(source: &TableSource, head: &HeadWatcher, index: &IndexHa
     let active = (listed.wait_for(is_current).await.ok()).and_then(|listed| listed.active.clone());
     if let Some(active) = active
         && index.source.check_version(&active.manifest).await.is_ok()
+        && index.source.check_own_address().is_ok()
     {
         head.record_catalog_read(active.manifest.version, started_at);
     }

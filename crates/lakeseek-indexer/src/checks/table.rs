@@ -57,7 +57,8 @@ impl TableCheck {
         if let Ok(Some(record)) =
             SourceRecord::read(storage, index_store, name, latest.as_ref()).await
         {
-            (record.check_configuration(configured, &table.table_uuid))
+            let resolved = source.get_resolved_address(index_store);
+            (record.check_configuration(configured, resolved.as_deref(), &table.table_uuid))
                 .map_err(|error| CheckError::OtherSource(error.into()))?;
         }
         let resolver = stored.build_resolver(&self.index, &table);

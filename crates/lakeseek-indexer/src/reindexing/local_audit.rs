@@ -8,7 +8,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use lakeseek_metadata::{VersionManifest, VersionState};
 use lakeseek_runtime::RetryPolicy;
-use lakeseek_table::{InspectionCause, TableReader, TableSource};
+use lakeseek_table::{InspectionCause, TableReader};
 use lakeseek_types::FileId;
 use tokio::time::{Instant, sleep};
 
@@ -16,7 +16,7 @@ use super::inspection::{
     FileInspector, MAX_INSPECTED_FILE_COUNT, build_inspection, is_skipped_without_proof,
 };
 use crate::tracker_store::TrackerStore;
-use crate::{IndexHandle, IndexerContext, open_table_source};
+use crate::{IndexHandle, IndexerContext};
 
 /// The pause after a repeated inspection, as a multiple of its duration.
 const PAUSE_FACTOR: u32 = 4;
@@ -24,7 +24,6 @@ const PAUSE_FACTOR: u32 = 4;
 struct LocalAudit {
     context: Arc<IndexerContext>,
     index: IndexHandle,
-    source: Option<TableSource>,
     /// The last inspected version, and the id above those of its files.
     inspected: Option<(Arc<VersionManifest>, FileId)>,
 }
@@ -35,7 +34,7 @@ pub(crate) async fn run_local_audit(context: Arc<IndexerContext>, index: IndexHa
     let mut audit = LocalAudit {
         context,
         index,
-        source: None,
+
         inspected: None,
     };
     loop {
@@ -83,15 +82,7 @@ impl LocalAudit {
             return Ok(());
         }
         let storage = context.storage.with_verified_reads();
-        let source = match &self.source {
-            Some(source) => source,
-            None => {
-                let source =
-                    open_table_source(&context.catalogs, &self.index.config, storage.clone());
-                self.source.insert(source.await?)
-            }
-        };
-        let current_table = source.load().await?;
+        let current_table = self.index.source.table_source.load().await?;
         let store = TrackerStore {
             storage: &storage,
             paths: state.paths.clone(),

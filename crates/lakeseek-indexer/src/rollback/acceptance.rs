@@ -44,7 +44,8 @@ impl PendingRollback {
         let source = open_table_source(catalogs, index, storage.clone()).await?;
         let table = source.load().await?;
         if let Some(record) = SourceRecord::read(&storage, index_store, &index.name, None).await? {
-            (record.check_configuration(configured, &table.table_uuid))
+            let resolved = source.get_resolved_address(index_store);
+            (record.check_configuration(configured, resolved.as_deref(), &table.table_uuid))
                 .map_err(SourceError::from)?;
         }
         let incarnation = head.map_or(0, |head| head.incarnation);

@@ -75,7 +75,6 @@ impl TestNode {
         });
         let context = Arc::new(IndexerContext {
             index_store: config.index_store.clone(),
-            catalogs: config.catalogs.clone(),
             purge_deadline: Duration::from_secs(16),
             memory: memory.with_consumer(Consumer::Indexing),
             thresholds: crate::Thresholds {
@@ -129,7 +128,6 @@ impl TestNode {
             versions.clone(),
             context.cluster.clone(),
             &context.data_directory,
-            false,
             context.shutdown.clone(),
         );
         let binding = IndexBinding::new(definition.clone(), source.clone());

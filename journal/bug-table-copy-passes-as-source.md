@@ -1,0 +1,18 @@
+# A copy of the table passed as the index's source
+
+**Found by** independent checks of operations, catalogs and known issues.
+
+**Symptom.** A node in another working directory, Glue region or PostgreSQL schema led the index from a copy, and all nodes served deleted rows as fresh. So did a staging node during or after an upgrade from a development build.
+
+**Cause.** The source record compared settings as written, not what they resolved to. For that upgrade, nodes also added their own addresses, and the condition that ended this could become true again.
+
+**Fix.**
+- Each load returns a resolved address. The first leader whose table has the served snapshot records its own, and `accept-source` adds others. Every node loads the table once, and a leader compares at each poll.
+- The settings' description is unchanged, because release 0.2.0 compares it literally. That release drops the new field when it rewrites the record, and the next leader fills it again.
+- No upgrade adds an address any more. Within its window, nothing tells a copy from a second address.
+
+**Rejected.** Inodes and server IP addresses change legitimately. So do the targets of an absolute path's symbolic links. Arbitrary REST headers hold secrets that rotate.
+
+**Tests.** `tests/test_source_identity.py`, and `test_upgrade_of_a_stopped_cluster_accepts_no_second_address_by_itself`, which replaces a test of the opposite.
+
+**Cost.** One more load at each start. A changed resolved address, and each further address in an upgrade from a development build, need `accept-source`.

@@ -1,0 +1,141 @@
+"""Equal settings can name different catalogs, and different settings the same one."""
+
+import shutil
+import signal
+
+import pytest
+from harness.cluster import wait_until_blocked
+from harness.gateways import FaultProxy
+from harness.lake import Lake, assert_table_is_served, generate_history
+from harness.processes import run_command, wait_until
+
+ROWS_PATH = "/v1/indexes/history/rows"
+
+
+def wait_for_source_refusal(node):
+    wait_until(lambda: "accept-source" in node.send_get(ROWS_PATH, key=7).text, "a refusal")
+
+
+@pytest.mark.parametrize("source", ["sqlite", "metadata_location"])
+def test_copy_in_another_working_directory_neither_leads_nor_answers(
+    source, local_lake, start_cluster, tmp_path, monkeypatch
+):
+    table = local_lake.create_table()
+    table.append(generate_history(1))
+    config = local_lake.build_config()
+    config["catalogs"] = {"lake": {"type": "sql", "uri": "sqlite:///catalog.db"}}
+    if source == "metadata_location":
+        [index] = config["indexes"]
+        del index["catalog"], index["table"]
+        index["metadata_location"] = "./metadata.json"
+
+    def copy_metadata(directory):
+        shutil.copy(table.metadata_location.removeprefix("file://"), directory / "metadata.json")
+
+    (tmp_path / "copy").mkdir()
+    shutil.copy(tmp_path / "catalog.db", tmp_path / "copy")
+    copy_metadata(tmp_path / "copy")
+    copy_metadata(tmp_path)
+    monkeypatch.chdir(tmp_path)
+    cluster = start_cluster(config)
+    [indexer], server = cluster.nodes[:1], cluster.add_node("--roles", "serve")
+    cluster.wait_until_ready()
+    monkeypatch.chdir(tmp_path / "copy")
+    wait_for_source_refusal(cluster.add_node())
+    result = run_command("check", "--config", cluster.config_path, check=False)
+    assert result.returncode == 1 and f"{tmp_path}/copy" in result.stdout
+
+    indexer.stop(signal.SIGTERM)
+    table.delete("listener_id = 7")
+    copy_metadata(tmp_path)
+    wait_until(lambda: server.get_rows(7)["lag_ms"] > 8_000, "growing lag")
+    monkeypatch.chdir(tmp_path)
+    indexer.start()
+    cluster.wait_for_snapshot(table, node=server)
+    assert_table_is_served([server], table)
+
+
+@pytest.mark.parametrize("selector", ["glue_account", "postgres_schema", "rest_realm"])
+def test_other_catalog_with_the_same_address_needs_acceptance(
+    selector, request, emulator, start_cluster, tmp_path, monkeypatch
+):
+    with FaultProxy(emulator.url) as proxy:
+        if selector == "glue_account":
+            glue, lake = request.getfixturevalue("glue"), Lake(tmp_path, emulator.url)
+            proxy.upstream_url, lake.catalog = glue.url, glue.catalog
+            lake.catalog.create_namespace("ravel")
+            lake.catalog_config = {"type": "glue", "endpoint": proxy.url}
+        elif selector == "postgres_schema":
+            lake = Lake(tmp_path, emulator.url, request.getfixturevalue("postgres_catalog"))
+        else:
+            lake = Lake(tmp_path, emulator.url, {"type": "rest", "uri": f"{proxy.url}/_catalog"})
+        table = lake.create_table()
+        table.append(generate_history(1))
+        cluster = start_cluster(lake.build_config())
+        [node] = cluster.nodes
+        node.stop(signal.SIGTERM)
+        if selector == "glue_account":
+            proxy.edit_reply = lambda reply: reply["Table"].update(CatalogId="210987654321")
+        elif selector == "postgres_schema":
+            with lake.catalog.engine.begin() as connection:
+                connection.exec_driver_sql(
+                    "CREATE SCHEMA copy; CREATE TABLE copy.iceberg_tables AS TABLE iceberg_tables"
+                )
+            monkeypatch.setenv("PGOPTIONS", "-c search_path=copy")
+        else:
+            lake.catalog_config["headers"] = {"Polaris-Realm": "staging"}
+            cluster.write_config(lake.build_config())
+        node.start()
+        wait_until(lambda: "accept-source" in node.send_get("/ready").text, "a refusal")
+        assert node.send_get(ROWS_PATH, key=7).status_code == 503
+        run_command("accept-source", "history", "--url", node.url)
+        cluster.wait_until_ready()
+        assert_table_is_served([node], table)
+
+
+def move_catalog(cluster, lake, directory):
+    """Follow the manual, with a reload for each restart."""
+    (directory / "moved.db").symlink_to("catalog.db")
+    catalog = {"type": "sql", "uri": f"sqlite:///{directory}/moved.db"}
+    cluster.write_config(lake.build_config() | {"catalogs": {"lake": catalog}})
+    run_command("accept-source", "history", "--config", cluster.config_path)
+    [node] = cluster.nodes
+    node.process.send_signal(signal.SIGHUP)
+    wait_until(lambda: "reloaded the configuration" in node.read_log(), "the reload")
+    run_command("accept-source", "history", "--config", cluster.config_path, "--replace")
+
+
+def test_held_index_answers_after_a_catalog_move(local_lake, start_cluster, tmp_path):
+    table = local_lake.create_table()
+    table.append(generate_history(1))
+    first_snapshot_id = table.current_snapshot().snapshot_id
+    table.delete("listener_id = 7")
+    cluster = start_cluster(local_lake.build_config())
+    table.manage_snapshots().rollback_to_snapshot(first_snapshot_id).commit()
+    wait_until_blocked(cluster.nodes[0], "rollback")
+    move_catalog(cluster, local_lake, tmp_path)
+    assert cluster.nodes[0].get_rows(7)["rows"] == []
+
+
+def test_backup_from_before_a_catalog_move_is_caught_up(local_lake, start_cluster, tmp_path):
+    table, store = local_lake.create_table(), tmp_path / "index/store"
+    table.append(generate_history(1))
+    cluster = start_cluster(local_lake.build_config())
+    [node] = cluster.nodes
+    node.stop(signal.SIGTERM)
+    shutil.copytree(store, tmp_path / "backup")
+    node.start()
+    cluster.wait_until_ready()
+    move_catalog(cluster, local_lake, tmp_path)
+    table.delete("listener_id = 7")
+    cluster.wait_for_snapshot(table)
+
+    node.stop(signal.SIGTERM)
+    shutil.rmtree(store)
+    (tmp_path / "backup").rename(store)
+    cluster.expect_error("head")
+    node.start()
+    table.delete("listener_id = 8")
+    cluster.wait_for_snapshot(table)
+    cluster.wait_until_ready()
+    assert_table_is_served([node], table)
