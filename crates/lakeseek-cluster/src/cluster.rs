@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use lakeseek_storage::Storage;
+use lakeseek_runtime::RetryPolicy;
+use lakeseek_storage::{Location, Storage, join_url};
 use lakeseek_types::{NodeId, NodeInfo};
 use parking_lot::RwLock;
 use tokio::net::TcpListener;
@@ -16,7 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::context::Context;
 use crate::head::HeadRequest;
-use crate::membership::Membership;
+use crate::membership::{Membership, is_copied_store};
 use crate::rpc::{
     HEAD_METHOD, INDEXER_REPORT_METHOD, Identity, LAST_SEEN_METHOD, Router, Rpc, TcpTransport,
     Transport, accept_connections,
@@ -71,11 +72,19 @@ impl Cluster {
                 root_url: format!("{}/heads/{store_hash:016x}", directory.display()),
             }) as Arc<dyn Store>
         });
-        let store = Arc::new(IndexStore {
+        let location = describe_location(&storage, index_store_url);
+        let store: Arc<dyn Store> = Arc::new(IndexStore {
             storage,
             root_url: index_store_url.to_owned(),
         });
-        let identity = Identity::start(store.clone(), &tasks).await?;
+        let identity = Identity::start(store.clone(), Some(&location), &tasks).await?;
+        // One location can name different stores on different machines.
+        let rpc = Rpc::from_identity(identity.clone(), tasks.clone());
+        let check_store = || is_copied_store(&store, &rpc, &node.rpc_address);
+        if RetryPolicy::TRANSIENT.run(check_store, |_| true).await? {
+            tracing::warn!("the index store is a copy of another cluster's; replacing its TLS key");
+            identity.replace_key().await?;
+        }
         let router = Arc::<Router>::default();
         tasks.spawn(accept_connections(
             rpc_listener,
@@ -298,4 +307,10 @@ impl Cluster {
         self.membership.leadership.send_replace(None);
         self.rpc().clear_handlers();
     }
+}
+
+fn describe_location(storage: &Storage, index_store_url: &str) -> String {
+    let url = join_url(index_store_url, "cluster");
+    let location = Location::from_url(storage.config(), &url);
+    format!("{location:?} at {:?}", storage.describe_endpoint(&url))
 }

@@ -31,7 +31,7 @@ pub use head::{
     Freshness, HeadState, HeadWatcher, IndexProgress, Publisher, protocol, read_head, start_check,
 };
 pub use lakeseek_runtime::BootTime;
-pub use membership::{FormatLevel, LostMember};
+pub use membership::{FormatLevel, LostMember, find_running_nodes};
 pub use node_id::load_node_id;
 pub use runtime::Runtime;
 pub use store::Store;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use lakeseek_cluster::rpc::{FIRST_BULK_METHOD, RpcError};
-use lakeseek_cluster::{BootTime, Cluster, ClusterError};
+use lakeseek_cluster::{BootTime, Cluster, ClusterError, find_running_nodes};
 use lakeseek_storage::{Storage, StorageConfig};
 use lakeseek_types::{NodeInfo, Roles};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -165,6 +165,25 @@ async fn node_of_another_cluster_and_plaintext_client_are_rejected() {
     let mut response = Vec::new();
     let _ = socket.read_to_end(&mut response).await;
     assert!(!response.ends_with(b"echo"));
+}
+
+#[tokio::test]
+async fn node_on_a_copy_at_the_same_location_gets_another_key() {
+    let (storage, copy) = (Storage::in_memory(), Storage::in_memory());
+    let server = start_node(&storage).await;
+    let members_url = format!("{STORE_URL}/cluster/members");
+    while storage.get(&members_url).await.is_err() {
+        sleep(Duration::from_millis(20)).await;
+    }
+    for object in storage.list(STORE_URL).await.unwrap() {
+        let bytes = storage.get(&object.url).await.unwrap();
+        copy.put(&object.url, bytes).await.unwrap();
+    }
+    let nodes = find_running_nodes(&storage, STORE_URL).await.unwrap();
+    assert_eq!(nodes, [server.node().clone()]);
+
+    let result = call_node(&start_node(&copy).await, &server, ECHO_METHOD, "a").await;
+    assert!(matches!(result, Err(RpcError::Unreachable { .. })));
 }
 
 #[tokio::test]

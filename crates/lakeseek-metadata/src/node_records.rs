@@ -3,7 +3,7 @@
 //! The member list forgets a stopped node within seconds, but its disk still holds keys. So each
 //! node also writes `cluster/nodes/ID`, which stays until the disk is known to be gone.
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use lakeseek_storage::{Storage, join_url};
 use lakeseek_types::{BodyError, Key, NodeId, StoredFormat};
 use serde::{Deserialize, Serialize};
@@ -71,32 +71,14 @@ pub async fn list_nodes(
     storage: &Storage,
     index_store: &str,
 ) -> Result<Vec<NodeRecord>, VersionError> {
-    read_records(storage, index_store)
-        .await?
-        .into_iter()
-        .collect()
-}
-
-/// Returns the URLs of [`list_nodes`], without those of damaged records.
-pub async fn list_node_urls(
-    storage: &Storage,
-    index_store: &str,
-) -> Result<Vec<String>, VersionError> {
-    let results = read_records(storage, index_store).await?.into_iter();
-    results
-        .filter(|result| !matches!(result, Err(error) if error.get_damaged_url().is_some()))
-        .map(|result| Ok(result?.url))
-        .collect()
-}
-
-async fn read_records(
-    storage: &Storage,
-    index_store: &str,
-) -> Result<Vec<Result<NodeRecord, VersionError>>, VersionError> {
     let mut objects = storage.list(&build_directory_url(index_store)).await?;
+    // Other objects, such as `.DS_Store`, are no records.
+    objects.retain(|object| {
+        (object.url.rsplit_once('/')).is_some_and(|(_, name)| name.parse::<NodeId>().is_ok())
+    });
     objects.sort_by_key(|object| std::cmp::Reverse(object.last_modified));
     let reads = stream::iter(&objects).map(|object| read_object(storage, &object.url));
-    Ok(reads.buffered(CONCURRENCY).collect().await)
+    reads.buffered(CONCURRENCY).try_collect().await
 }
 
 /// Returns whether the last process of `node_id` that wrote its record was of release 0.1.0.

@@ -13,6 +13,7 @@ mod format_level;
 mod known_indexers;
 mod list;
 mod lost_members;
+mod store_check;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
@@ -33,6 +34,8 @@ use self::format_level::MemberLevels;
 pub(crate) use self::known_indexers::{KnownIndexer, KnownIndexers, Notice};
 use self::list::{ListUpdate, MemberList};
 pub use self::lost_members::LostMember;
+pub use self::store_check::find_running_nodes;
+pub(crate) use self::store_check::is_copied_store;
 use crate::BootTime;
 use crate::context::{Context, Leader};
 use crate::head::IndexProgress;
@@ -197,6 +200,7 @@ impl Membership {
         }
         membership.publish_members();
         membership.register_notice_handler();
+        membership.register_nonce_handler();
         membership.register_heartbeat_handlers();
         context.tasks.spawn(membership.clone().run());
         membership

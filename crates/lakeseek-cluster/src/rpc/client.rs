@@ -9,6 +9,7 @@ use arc_swap::ArcSwap;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::BoxFuture;
+use lakeseek_runtime::RetryPolicy;
 use parking_lot::Mutex;
 use tokio::io::AsyncRead;
 use tokio::net::TcpStream;
@@ -17,6 +18,7 @@ use tokio::time::{MissedTickBehavior, timeout};
 use tokio_util::codec::FramedRead;
 
 use super::frame::{Frame, FrameCodec, FrameKind, MAX_CALLS_IN_FLIGHT, write_frames};
+use super::identity::is_rejection;
 use super::{FIRST_BULK_METHOD, Identity, Reply, Transport};
 use crate::runtime::TaskGroup;
 
@@ -134,8 +136,13 @@ impl Connection {
 
     /// Returns `Ok` when the connection has been idle for `MAX_IDLE_TICKS`.
     async fn exchange_frames(&mut self, identity: &Identity) -> io::Result<()> {
-        let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(&self.address)).await??;
-        let (reader, writer) = tokio::io::split(identity.connect(socket).await?);
+        let connect = || async {
+            let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(&self.address)).await??;
+            identity.connect(socket).await
+        };
+        // After a rejection, both nodes load the current key.
+        let stream = RetryPolicy::TRANSIENT.run(connect, is_rejection).await?;
+        let (reader, writer) = tokio::io::split(stream);
         let mut call_id = 0;
         let register_call = |Outgoing {
                                  kind,

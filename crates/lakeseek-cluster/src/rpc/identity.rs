@@ -3,6 +3,10 @@
 //!
 //! A failed handshake makes a node read the object again, so nodes converge on one key after the
 //! store is lost or the key is replaced. To rotate the key, delete the object and restart the nodes.
+//!
+//! The key also separates clusters. A copy of the store has the original's key and member list, so
+//! a node replaces the key unless the record names the location at which the node found it. For
+//! another address of the same store, that is an ordinary rotation.
 
 use std::io;
 use std::sync::{Arc, LazyLock};
@@ -19,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::runtime::TaskGroup;
 use crate::store::Record;
@@ -28,7 +33,8 @@ const PATH: &str = "cluster/tls-identity";
 const SERVER_NAME: &str = "node.lakeseek.invalid";
 const ALPN_PROTOCOL: &[u8] = b"lakeseek-rpc/1";
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-const RELOAD_INTERVAL: Duration = Duration::from_secs(2);
+const RELOAD_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_LOCATION_COUNT: usize = 1024;
 
 static HANDSHAKE_FAILURES: LazyLock<IntCounter> = LazyLock::new(|| {
     register_int_counter!(
@@ -42,6 +48,9 @@ static HANDSHAKE_FAILURES: LazyLock<IntCounter> = LazyLock::new(|| {
 struct IdentityRecord {
     certificate_der: Vec<u8>,
     private_key_der: Vec<u8>,
+    /// The hashes of the locations at which nodes have found this store, newest first.
+    #[serde(default)]
+    location_hashes: Vec<u64>,
 }
 
 impl StoredFormat for IdentityRecord {
@@ -59,27 +68,46 @@ struct TlsEndpoints {
 }
 
 pub(crate) struct Identity {
+    source: IdentitySource,
     endpoints: ArcSwap<TlsEndpoints>,
     reload_requested: Notify,
 }
 
+struct IdentitySource {
+    store: Arc<dyn Store>,
+    location_hash: Option<u64>,
+}
+
 impl Identity {
+    /// `location` describes `store`. It is `None` for a caller that is no member.
     pub async fn start(
         store: Arc<dyn Store>,
+        location: Option<&str>,
         tasks: &TaskGroup,
     ) -> Result<Arc<Self>, ClusterError> {
+        let source = IdentitySource {
+            store,
+            location_hash: location.map(|location| xxh3_64(location.as_bytes())),
+        };
         let identity = Arc::new(Self {
-            endpoints: ArcSwap::from_pointee(load_endpoints(&store).await?),
+            endpoints: ArcSwap::from_pointee(source.load_endpoints(false).await?),
+            source,
             reload_requested: Notify::new(),
         });
-        tasks.spawn(identity.clone().reload_on_request(store));
+        tasks.spawn(identity.clone().reload_on_request());
         Ok(identity)
     }
 
-    async fn reload_on_request(self: Arc<Self>, store: Arc<dyn Store>) {
+    pub async fn replace_key(&self) -> Result<(), ClusterError> {
+        let endpoints = self.source.load_endpoints(true).await?;
+        self.endpoints.store(Arc::new(endpoints));
+        Ok(())
+    }
+
+    async fn reload_on_request(self: Arc<Self>) {
         loop {
             self.reload_requested.notified().await;
-            match load_endpoints(&store).await {
+            match self.source.load_endpoints(false).await {
                 Ok(endpoints) => self.endpoints.store(Arc::new(endpoints)),
                 Err(error) => tracing::warn!(%error, "cannot reload the cluster's TLS identity"),
             }
@@ -111,10 +139,7 @@ impl Identity {
         handshake: impl Future<Output = io::Result<T>>,
     ) -> io::Result<T> {
         let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await?;
-        if result
-            .as_ref()
-            .is_err_and(|error| error.kind() == io::ErrorKind::InvalidData)
-        {
+        if result.as_ref().is_err_and(is_rejection)        {
             HANDSHAKE_FAILURES.inc();
             self.reload_requested.notify_one();
         }
@@ -122,30 +147,54 @@ impl Identity {
     }
 }
 
-async fn load_endpoints(store: &Arc<dyn Store>) -> Result<TlsEndpoints, ClusterError> {
-    let record = RetryPolicy::TRANSIENT.run(|| load_or_create_record(store), |_| true);
-    build_endpoints(record.await?)
+impl IdentitySource {
+    async fn load_endpoints(&self, replaces_key: bool) -> Result<TlsEndpoints, ClusterError> {
+        let load = || self.load_or_create_record(replaces_key);
+        build_endpoints(RetryPolicy::TRANSIENT.run(load, |_| true).await?)
+    }
+
+    async fn load_or_create_record(
+        &self,
+        replaces_key: bool,
+    ) -> Result<IdentityRecord, ClusterError> {
+        // Nodes that start together, each at a location of its own, conflict many times.
+        for delay in RetryPolicy::CONFLICT.list_delays() {
+            let (stored, etag) = self.store.read_verified_record(PATH).await?;
+            let mut location_hashes = match stored {
+                Some(record) if !replaces_key && self.is_listed_in(&record) => return Ok(record),
+                Some(record) => record.location_hashes,
+                None => Vec::new(),
+            };
+            location_hashes.splice(..0, self.location_hash);
+            location_hashes.truncate(MAX_LOCATION_COUNT);
+            // The default validity period, 1975 to 4096, makes handshakes independent of wall clocks.
+            let generated = rcgen::generate_simple_self_signed([SERVER_NAME.to_owned()])
+                .map_err(convert_error)?;
+            let record = IdentityRecord {
+                certificate_der: generated.cert.der().to_vec(),
+                private_key_der: generated.signing_key.serialize_der(),
+                location_hashes,
+            };
+            let write = self.store.write_record(PATH, &record, etag);
+            if write.await?.is_some() {
+                return Ok(record);
+            }
+            tokio::time::sleep(delay).await;
+        }
+        Err(ClusterError::from_store(
+            PATH,
+            "conditional writes keep conflicting",
+        ))
+    }
+
+    fn is_listed_in(&self, record: &IdentityRecord) -> bool {
+        (self.location_hash).is_none_or(|hash| record.location_hashes.contains(&hash))
+    }
 }
 
-async fn load_or_create_record(store: &Arc<dyn Store>) -> Result<IdentityRecord, ClusterError> {
-    let etag = match store.read_verified_record(PATH).await? {
-        (Some(record), _) => return Ok(record),
-        (None, etag) => etag,
-    };
-    // The default validity period, 1975 to 4096, makes handshakes independent of wall clocks.
-    let generated =
-        rcgen::generate_simple_self_signed([SERVER_NAME.to_owned()]).map_err(convert_error)?;
-    let record = IdentityRecord {
-        certificate_der: generated.cert.der().to_vec(),
-        private_key_der: generated.signing_key.serialize_der(),
-    };
-    match store.write_record(PATH, &record, etag).await? {
-        Some(_) => Ok(record),
-        None => Err(ClusterError::from_store(
-            PATH,
-            "the conditional write conflicted",
-        )),
-    }
+/// Returns whether `error` of a handshake means that the peer has another key, or speaks no TLS.
+pub(super) fn is_rejection(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::InvalidData
 }
 
 fn build_endpoints(record: IdentityRecord) -> Result<TlsEndpoints, ClusterError> {

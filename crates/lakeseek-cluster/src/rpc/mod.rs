@@ -40,6 +40,7 @@ pub(crate) const LAST_SEEN_METHOD: u8 = 5;
 pub(crate) const HEAD_METHOD: u8 = 6;
 pub(crate) const NOTICE_METHOD: u8 = 7;
 pub(crate) const INDEXER_REPORT_METHOD: u8 = 8;
+pub(crate) const LEADER_NONCE_METHOD: u8 = 9;
 
 /// Release 0.1.0 rejects an unknown method with these words too.
 const NO_HANDLER: &str = "has no handler";
@@ -130,12 +131,17 @@ impl Rpc {
             storage,
             root_url: index_store_url.to_owned(),
         });
-        let identity = Identity::start(store, &tasks).await?;
-        Ok(Self {
+        let identity = Identity::start(store, None, &tasks).await?;
+        Ok(Self::from_identity(identity, tasks))
+    }
+
+    /// Returns an endpoint that has connections of its own, and no handlers.
+    pub(crate) fn from_identity(identity: Arc<Identity>, tasks: TaskGroup) -> Self {
+        Self {
             local_address: "".into(),
             router: Arc::default(),
             transport: Arc::new(TcpTransport::new(identity, tasks)),
-        })
+        }
     }
 
     /// A call to this node's own address runs the handler in the caller's task.

@@ -30,7 +30,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (source, connections) = match &arguments.config {
         Some(path) => {
             let config = Config::load(path)?;
-            let connection = arguments.connection.with_recorded_nodes(&config).await?;
+            let connection = arguments.connection.with_verified_nodes(&config).await?;
             (Some(load_source(&config, name).await?), vec![connection])
         }
         None => (None, arguments.connection.split_by_url()),

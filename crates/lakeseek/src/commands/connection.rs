@@ -1,14 +1,19 @@
 //! The options of commands that call a running cluster.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, anyhow, ensure};
+use futures::future::join_all;
 use lakeseek_client::{Client, ClientConfig};
-use lakeseek_metadata::list_node_urls;
+use lakeseek_cluster::find_running_nodes;
 use lakeseek_server::Config;
 use lakeseek_storage::Storage;
+use lakeseek_types::{NodeId, NodeInfo};
 
 const DEFAULT_URL: &str = "http://127.0.0.1:7480";
+const HEALTH_CHECK_CONCURRENCY: usize = 16;
+const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -31,19 +36,66 @@ pub struct ConnectionArguments {
 }
 
 impl ConnectionArguments {
-    /// Replaces the default of `--url` by `urls`, unless there are none.
-    pub fn with_default_urls(mut self, urls: Vec<String>) -> Self {
-        if self.urls == [DEFAULT_URL] && !urls.is_empty() {
-            self.urls = urls;
+    /// Replaces the default of `--url` by running members of the cluster of `config`.
+    pub async fn with_recorded_nodes(mut self, config: &Config) -> anyhow::Result<Self> {
+        if self.urls != [DEFAULT_URL] {
+            return Ok(self);
         }
-        self
+        let mut members = list_members(config).await?;
+        members.sort_by_key(|node| !node.roles.serve);
+        let groups = members.chunk_by(|left, right| left.roles.serve == right.roles.serve);
+        let mut last_error = anyhow!("the member list is empty");
+        for nodes in groups.flat_map(|group| group.chunks(HEALTH_CHECK_CONCURRENCY)) {
+            let checks = (nodes.iter()).map(|node| self.check_membership(&node.url, &members));
+            let mut urls = Vec::new();
+            for (node, result) in nodes.iter().zip(join_all(checks).await) {
+                match result {
+                    Ok(()) => urls.push(node.url.clone()),
+                    Err(error) => last_error = error,
+                }
+            }
+            if !urls.is_empty() {
+                self.urls = urls;
+                return Ok(self);
+            }
+        }
+        Err(last_error.context("no member answers at its recorded URL; pass --url"))
     }
 
-    /// Replaces the default of `--url` by the nodes that the index store of `config` lists.
-    pub async fn with_recorded_nodes(self, config: &Config) -> anyhow::Result<Self> {
-        let storage = Storage::new(config.storage.clone())?;
-        let urls = list_node_urls(&storage, &config.index_store).await?;
-        Ok(self.with_default_urls(urls))
+    /// Like [`Self::with_recorded_nodes`], and fails if `--url` leads to another cluster.
+    pub async fn with_verified_nodes(self, config: &Config) -> anyhow::Result<Self> {
+        if self.urls != [DEFAULT_URL] {
+            let members = list_members(config).await?;
+            for url in &self.urls {
+                self.check_membership(url, &members).await?;
+            }
+        }
+        self.with_recorded_nodes(config).await
+    }
+
+    async fn check_membership(&self, url: &str, members: &[NodeInfo]) -> anyhow::Result<()> {
+        let node_id = self.fetch_node_id(url).await?;
+        ensure!(
+            members.iter().any(|member| member.id == node_id),
+            "node {node_id} at {url} is no member of the cluster of the configured index_store"
+        );
+        Ok(())
+    }
+
+    /// Sends no token, because `url` may belong to another cluster by now.
+    async fn fetch_node_id(&self, url: &str) -> anyhow::Result<NodeId> {
+        let anonymous = Self {
+            urls: vec![url.into()],
+            token: None,
+            ..self.clone()
+        };
+        let client = Client::new(ClientConfig {
+            routing: false,
+            max_attempts: 1,
+            timeout: HEALTH_CHECK_TIMEOUT,
+            ..anonymous.into_config()?
+        })?;
+        Ok(client.get_node_id().await?)
     }
 
     /// Returns one connection for each URL.
@@ -76,4 +128,15 @@ impl ConnectionArguments {
             ..ClientConfig::new(self.urls)
         })
     }
+}
+
+async fn list_members(config: &Config) -> anyhow::Result<Vec<NodeInfo>> {
+    let storage = Storage::new(config.storage.clone())?;
+    let members = find_running_nodes(&storage, &config.index_store).await?;
+    ensure!(
+        !members.is_empty(),
+        "no running node writes to the index store {}",
+        config.index_store
+    );
+    Ok(members)
 }

@@ -13,7 +13,7 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use lakeseek_client::{Client, LookupRequest};
 use lakeseek_indexer::{IndexConfig, open_table_source};
-use lakeseek_metadata::{VersionManifest, forget_node, list_node_urls};
+use lakeseek_metadata::{VersionManifest, forget_node};
 use lakeseek_runtime::{MemoryBudget, MemoryShares};
 use lakeseek_server::Config;
 use lakeseek_storage::Storage;
@@ -101,11 +101,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     for node_id in &arguments.forget_node {
         forget_node(&storage, &config.index_store, *node_id).await?;
     }
-    let urls = list_node_urls(&storage, &config.index_store).await?;
-    let client = arguments
-        .connection
-        .with_default_urls(urls)
-        .create_client()?;
+    let connection = arguments.connection.with_recorded_nodes(&config).await?;
+    let client = connection.create_client()?;
     let erasure = keys.map(|keys| ErasureRequest {
         keys,
         request_id: arguments
