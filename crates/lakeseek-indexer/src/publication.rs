@@ -82,7 +82,7 @@ impl IndexWriter {
     ) -> Result<Self> {
         let name = &index.config.name;
         let mut publisher = context.cluster.open_publisher(name, epoch).await?;
-        let (version, file_ids) = publisher.allocate_from_wall_clock().await?;
+        let (version, file_ids) = publisher.allocate(0).await?;
         let storage = context.storage.with_verified_reads();
         let temporary_directory = context.data_directory.join("checkpoints").join(name);
         // The directory exists only if a checkpoint was too large for memory.

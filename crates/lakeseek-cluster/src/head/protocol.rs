@@ -36,6 +36,16 @@ const REPLACEMENT_SEQUENCE_GAP: u64 = 1_000_000;
 /// Exceeds the file ids that a node may have missed: 17 days at 40,000 files an hour.
 const REPLACEMENT_FILE_ID_GAP: FileId = 1 << 24;
 
+/// A new version is a random one of this many numbers. Otherwise a restored head would issue the
+/// numbers of the lost versions again, whenever the wall clock does not skip them.
+const VERSION_RANGE: u64 = 1 << 17;
+
+/// Keeps new versions below the `first_sequence` of a replacement whose writer has missed them.
+const VERSION_CLOCK_DELAY: Duration = Duration::from_secs(1);
+
+/// The rate of versions that are ahead of the wall clock, which therefore catches up.
+const MIN_VERSIONS_PER_MS: u64 = 125;
+
 /// A version, and the wall time before which it reflects every commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Publication {
@@ -133,11 +143,14 @@ impl Head {
         }
     }
 
-    /// Returns a number above those issued since this head was stored, in case it is from a backup.
-    /// That is the time in microseconds. While an earlier leader's fast clock has left versions
-    /// above it, they instead advance by one for each millisecond.
-    pub fn compute_version_from_clock(&self, unix_time: Duration) -> Version {
-        (unix_time.as_micros() as u64).max(self.version_clock_offset + unix_time.as_millis() as u64)
+    /// Returns the next version, which is above those issued since this head was stored, in case it
+    /// is from a backup. Versions follow the wall clock in microseconds, or `MIN_VERSIONS_PER_MS`.
+    pub fn choose_next_version(&self, unix_time: Duration, random: u64) -> Version {
+        let allocated_at_ms = self.last_version.saturating_sub(self.version_clock_offset);
+        let elapsed_ms = (unix_time.as_millis() as u64).saturating_sub(allocated_at_ms);
+        let clock = unix_time.saturating_sub(VERSION_CLOCK_DELAY).as_micros() as u64;
+        let increment = VERSION_RANGE.max(elapsed_ms * MIN_VERSIONS_PER_MS);
+        clock.max(self.last_version + increment) - random % VERSION_RANGE
     }
 
     pub fn raise_version_clock_offset(self, unix_time: Duration) -> Self {

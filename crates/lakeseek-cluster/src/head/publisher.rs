@@ -70,27 +70,10 @@ impl Publisher {
         &mut self,
         file_count: u64,
     ) -> Result<(Version, Range<FileId>), ClusterError> {
-        self.allocate_from(0, file_count).await
-    }
-
-    /// Reserves a version number of at least the wall clock's microseconds, and no file id. If the
-    /// head is from a backup, this skips the numbers that were issued after that backup.
-    pub async fn allocate_from_wall_clock(
-        &mut self,
-    ) -> Result<(Version, Range<FileId>), ClusterError> {
-        let unix_time = self.tracker.context.tasks.runtime.get_unix_time();
-        let min_version = self.head.compute_version_from_clock(unix_time);
-        self.allocate_from(min_version, 0).await
-    }
-
-    async fn allocate_from(
-        &mut self,
-        min_version: Version,
-        file_count: u64,
-    ) -> Result<(Version, Range<FileId>), ClusterError> {
+        let runtime = self.tracker.context.tasks.runtime.clone();
         self.update_own_head(|head| {
             Some(Head {
-                last_version: min_version.max(head.last_version + 1),
+                last_version: head.choose_next_version(runtime.get_unix_time(), runtime.generate_random()),
                 next_file_id: head.next_file_id + file_count,
                 ..head.increment_sequence()
             })

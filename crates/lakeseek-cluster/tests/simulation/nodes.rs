@@ -270,7 +270,7 @@ async fn publish_versions(
 ) -> Result<(), ClusterError> {
     let auditor = &process.world.auditor;
     let mut publisher = cluster.open_publisher(INDEX, epoch).await?;
-    publisher.allocate_from_wall_clock().await?;
+    publisher.allocate(0).await?;
     loop {
         while process.world.conditions.lock().is_catalog_down {
             sleep(Duration::from_secs(1)).await;
