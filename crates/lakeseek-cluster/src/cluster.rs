@@ -139,6 +139,7 @@ impl Cluster {
             format_level: 0.into(),
             relay_failures: Default::default(),
             known_indexers: Default::default(),
+            is_unannounced: Default::default(),
             is_foreign: Default::default(),
         });
         let cluster = Self {

@@ -45,6 +45,8 @@ pub(crate) struct Context {
     /// By RPC address, until when a relay is avoided.
     pub relay_failures: Mutex<BTreeMap<String, BootTime>>,
     pub known_indexers: Mutex<KnownIndexers>,
+    /// Whether this node leads, but may not publish yet.
+    pub is_unannounced: watch::Sender<bool>,
     /// For each open index, whether this node is configured with another source.
     pub is_foreign: Mutex<BTreeMap<String, bool>>,
 }

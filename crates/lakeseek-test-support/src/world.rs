@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
 use futures::future::BoxFuture;
-use lakeseek_cluster::rpc::{Reply, Router, Transport};
+use lakeseek_cluster::rpc::{CONNECTION_REFUSED, Reply, Router, Transport};
 use lakeseek_cluster::{BootTime, Cluster, Environment, Runtime, Store};
 use lakeseek_runtime::Source;
 use lakeseek_storage::ETag;
@@ -360,7 +360,7 @@ impl Process {
         let Some((process, router)) =
             endpoint.filter(|(id, _)| world.executor.get_state(*id) != ProcessState::Killed)
         else {
-            return Some(Err("connection refused".into()));
+            return Some(Err(CONNECTION_REFUSED.into()));
         };
         world.record_event((self.node, receiver, &request));
         let (sender, reply) = oneshot::channel();

@@ -104,6 +104,8 @@ impl Publisher {
                 version,
             });
         }
+        let mut states = self.tracker.context.is_unannounced.subscribe();
+        let _ = states.wait_for(|is_unannounced| !is_unannounced).await;
         // The caller's runtime may be busy, and every node is without a lease while an activation
         // is late, so the writes run on the cluster's runtime.
         let mut publisher = Self {

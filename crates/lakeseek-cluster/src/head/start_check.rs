@@ -1,7 +1,7 @@
 //! The rule for when a node may trust a head, as pure functions, shared with the model checker.
 //!
 //! A head from a backup looks like any other. So a node *holds* an index from its first observation,
-//! and again from the first one after a *gap* of [`MAX_UNCONFIRMED_TIME`], until it has a [`Proof`]
+//! and again from the first one after a *gap* of [`LEASE_PERIOD`], until it has a [`Proof`]
 //! that it began to obtain during that hold. A disk is never a proof, because it may be as old as a
 //! backup.
 
@@ -12,8 +12,12 @@ use lakeseek_types::Version;
 use super::protocol::{Head, HeadView, LEASE_PERIOD, Observation};
 use crate::BootTime;
 
-/// A node that confirmed no head for longer may have missed a version and the restore that lost it.
+/// A node that confirmed no head for longer reports the index store as unavailable.
 pub const MAX_UNCONFIRMED_TIME: Duration = Duration::from_secs(3);
+
+/// A new indexer waits this long for a node that it cannot reach. So a node that was cut off for
+/// longer cannot know all indexers that may have published.
+pub const MAX_PROVABLE_GAP: Duration = Duration::from_secs(45);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Evidence {
@@ -49,13 +53,12 @@ pub struct CheckedView {
 impl CheckedView {
     /// Like [`HeadView::merge`]. It starts a hold if `known` is absent, or `observation` ends a gap.
     ///
-    /// After a pause that ended at `resumed_at`, any lapse of the lease is a gap. Otherwise it must
-    /// be longer, or a slow store would start a hold with every read.
+    /// A publication takes [`LEASE_PERIOD`], so a node that confirmed no head for longer may have
+    /// missed a version and the restore that lost it.
     pub fn merge(
         known: Option<&Self>,
         observation: Observation,
         now: BootTime,
-        resumed_at: Option<BootTime>,
     ) -> Option<Self> {
         let view = HeadView::merge(known.map(|known| &known.view), observation, now)?;
         let confirmed_at = match observation.head.pending {
@@ -75,9 +78,7 @@ impl CheckedView {
             confirmed_at: confirmed_at.max(known.confirmed_at),
             ..*known
         };
-        let has_lapsed_in_pause =
-            resumed_at > Some(known.confirmed_at) && now > known.confirmed_at + LEASE_PERIOD;
-        if confirmed_at > known.confirmed_at && (known.is_in_gap(now) || has_lapsed_in_pause) {
+        if confirmed_at > known.confirmed_at && now > known.confirmed_at + LEASE_PERIOD {
             merged.held_since = Some(now);
             merged.gap_started_at =
                 (known.held_since).map_or(Some(known.confirmed_at), |_| known.gap_started_at);
@@ -99,7 +100,7 @@ impl CheckedView {
             Evidence::CatalogRead(version) => head.active_version() == Some(version),
             // Any node may have activated a proposal, without its proposer's knowledge.
             Evidence::IndexersUnchanged { newest_proposal } => {
-                self.gap_started_at.is_some()
+                (self.gap_started_at).is_some_and(|start| self.held_since <= Some(start + MAX_PROVABLE_GAP))
                     && head.pending.is_none()
                     && newest_proposal <= head.active_version()
             }

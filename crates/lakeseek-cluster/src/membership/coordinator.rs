@@ -4,13 +4,14 @@ use std::sync::LazyLock;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use lakeseek_types::{NodeId, NodeInfo};
 use prometheus::{IntGauge, register_int_gauge};
 use tokio::time::{sleep, timeout};
 
 use super::{
     HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply, LEADER_PATH, LeaderRecord, LostMember,
-    MEMBERS_PATH, MemberHealth, MemberTable, MembersRecord, Membership, Notice, ProgressByIndex,
+    MEMBERS_PATH, MemberHealth, MemberTable, MembersRecord, Membership, ProgressByIndex,
     Term,
 };
 use crate::{ClusterError, FormatLevel, IndexProgress, Leader};
@@ -48,14 +49,18 @@ impl Membership {
         self.unstored_progress.lock().clear();
         self.successor.lock().take();
         self.record_coordinator(term.holder.clone());
-        if is_indexer {
-            self.announce_new_leader();
-        }
+        self.publish_members();
+        self.context.is_unannounced.send_replace(is_indexer);
         self.set_leadership(is_indexer.then_some(epoch));
+        let manage_members = async {
+            self.merge_stored_members().await;
+            let announcement = OptionFuture::from(is_indexer.then(|| self.announce_new_leader()));
+            futures::join!(self.publish_list_changes(), announcement);
+        };
         tokio::select! {
             biased;
             () = self.renew_until_deposed(&mut term) => {}
-            () = self.publish_list_changes() => {}
+            () = manage_members => {}
         }
         self.set_leadership(None);
         if self.leave_requested.is_cancelled()
@@ -86,7 +91,8 @@ impl Membership {
 
     fn remove_lost_member(&self, table: &mut MemberTable, id: NodeId) {
         if let Some(node) = table.list.nodes().get(&id) {
-            self.send_notice([node], Notice::Excluded);
+            self.send_exclusion_notice(node);
+            table.expired.insert(id, (node.clone(), self.context.now()));
             table.newly_lost.push(LostMember {
                 node: node.clone(),
                 lost_at_unix_ms: self.context.tasks.runtime.get_unix_time().as_millis() as u64,
@@ -209,7 +215,7 @@ impl Membership {
     ) -> Result<bool, ClusterError> {
         let mut progress = self.progress.borrow().clone();
         progress.extend(self.unstored_progress.lock().clone());
-        let format_level = self.compute_format_level();
+        let (format_level, started_at) = (self.compute_format_level(), self.context.now());
         format_level.insert_report(&mut progress);
         let record = LeaderRecord {
             holder: term.holder.clone(),
@@ -226,6 +232,7 @@ impl Membership {
         };
         term.etag = Some(etag);
         self.raise_format_level(format_level);
+        (self.context.known_indexers.lock()).record_listing(started_at, self.context.now());
         Ok(true)
     }
 
@@ -273,14 +280,15 @@ impl Membership {
             .read_record(MEMBERS_PATH)
             .await?
             .into_parts();
-        let (nodes, newly_lost) = {
-            let table = self.table.lock();
+        let (nodes, newly_lost, expired) = {
+            let mut table = self.table.lock();
             let nodes = table.list.nodes().values().cloned().collect();
-            (nodes, table.newly_lost.clone())
+            let expired = table.list_expired_nodes(self.context.now());
+(nodes, table.newly_lost.clone(), expired)
         };
         let stored: MembersRecord = stored.unwrap_or_default();
         let unix_time = self.context.tasks.runtime.get_unix_time();
-        let record = stored.build_next(nodes, &newly_lost, unix_time);
+        let record = MembersRecord { expired, ..stored.build_next(nodes, &newly_lost, unix_time) };
         let write = self.context.store.write_record(MEMBERS_PATH, &record, etag);
         if record == stored || write.await?.is_some() {
             self.table.lock().newly_lost.drain(..newly_lost.len());

@@ -119,7 +119,7 @@ impl Membership {
             self.table.lock().list.apply_update(update);
             self.publish_members();
         }
-        self.table.lock().joined_at.get_or_insert(sent_at);
+        self.record_accepted_heartbeat(heartbeat.coordinator.node.id, sent_at);
         self.record_progress(progress);
         Some(delay)
     }

@@ -1,31 +1,33 @@
 //! Which indexers may have published while this node confirmed no head.
 //!
-//! Before an indexer publishes, every member either lists it or has been sent a [`Notice`]. The
-//! kernel of a paused node accepts the connection, so an aborted handshake counts as a notice too.
+//! Before an indexer publishes, every other node knows it, has stopped, or has had no member list
+//! for [`MAX_PROVABLE_GAP`]. [`super::announcement`] is the indexer's side of that rule.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::StreamExt;
 use lakeseek_types::{NodeId, NodeInfo};
 use serde::{Deserialize, Serialize};
 
 use super::Membership;
-use crate::BootTime;
 use crate::rpc::NOTICE_METHOD;
+use crate::start_check::MAX_PROVABLE_GAP;
+use crate::{BootTime, FormatLevel};
 
 /// By this time after an indexer has joined, every member lists it or has expired.
 const PROPAGATION_PERIOD: Duration = Duration::from_secs(10);
-const NOTICE_TIMEOUT: Duration = Duration::from_secs(5);
-const MAX_CONCURRENT_NOTICES: usize = 1024;
+/// A node whose heartbeats or renewals are further apart may have been expired in between.
+const MAX_LISTING_INTERVAL: Duration = Duration::from_secs(3);
 const MAX_FORMER_INDEXER_COUNT: usize = 1024;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Notice {
     /// This indexer leads, and the receiver may not list it yet.
     NewLeader(NodeInfo),
-    /// The cluster continues without the receiver, or may have tried to say so.
+    /// The cluster continues without the receiver.
     Excluded,
+    /// Local: a peer may have given up a notice while this process was paused.
+    FailedHandshake,
 }
 
 #[derive(Clone)]
@@ -42,14 +44,44 @@ pub(crate) struct KnownIndexers {
     indexers: BTreeMap<NodeId, KnownIndexer>,
     /// The last time at which an indexer may have been missed.
     incomplete_at: Option<BootTime>,
+    /// The last time at which this node was a member, and had the coordinator's list.
+    listed_at: Option<BootTime>,
 }
 
 impl KnownIndexers {
     /// Returns the indexers from `start` until now, unless one may have been missed.
-    pub fn list_since(&self, start: BootTime) -> Option<Vec<KnownIndexer>> {
+    pub fn list_since(&self, start: BootTime, now: BootTime) -> Option<Vec<KnownIndexer>> {
+        let listed_at = (self.listed_at).filter(|time| now <= *time + MAX_PROVABLE_GAP)?;
+        let since = start.min(listed_at);
         let indexers = (self.indexers.values())
-            .filter(|indexer| indexer.known_until.is_none_or(|until| until >= start));
+            .filter(|indexer| indexer.known_until.is_none_or(|until| until >= since));
         (self.incomplete_at < Some(start)).then(|| indexers.cloned().collect())
+    }
+
+    /// Records a heartbeat or renewal that started at `started_at`. Returns whether this node has
+    /// been a member since the previous one.
+    pub(super) fn record_listing(&mut self, started_at: BootTime, now: BootTime) -> bool {
+        let Some(previous) = self.listed_at.replace(started_at) else {
+            self.incomplete_at = self.incomplete_at.max(Some(started_at));
+            return false;
+        };
+        if now <= previous + MAX_LISTING_INTERVAL {
+            return true;
+        }
+        if now > previous + MAX_PROVABLE_GAP {
+            self.incomplete_at = self.incomplete_at.max(Some(now));
+        }
+        // An indexer that this node heard of meanwhile may have stayed until now.
+        let times = self.indexers.values_mut().flat_map(|it| &mut it.known_until);
+        for until in times.filter(|until| **until > previous) {
+            *until = now.max(*until);
+        }
+        false
+    }
+
+    /// No indexer waits for a node that has left.
+    pub(super) fn record_departure(&mut self) {
+        self.listed_at = None;
     }
 
     pub(super) fn record_members(&mut self, members: &[NodeInfo], now: BootTime) {
@@ -75,7 +107,7 @@ impl KnownIndexers {
     pub(super) fn record_notice(&mut self, notice: Notice, now: BootTime) {
         match notice {
             Notice::NewLeader(node) => self.record_leader(&node, now, PROPAGATION_PERIOD),
-            Notice::Excluded => self.incomplete_at = self.incomplete_at.max(Some(now)),
+            Notice::Excluded | Notice::FailedHandshake => self.incomplete_at = self.incomplete_at.max(Some(now)),
         }
     }
 
@@ -98,37 +130,13 @@ impl Membership {
             .rpc
             .register_typed(NOTICE_METHOD, move |notice| {
                 let now = context.now();
-                context.known_indexers.lock().record_notice(notice, now);
+                // Only an indexer of an earlier release publishes without a reply to its notice.
+                if !matches!(notice, Notice::FailedHandshake)
+                    || context.get_format_level() < FormatLevel::V0_3
+                {
+                    context.known_indexers.lock().record_notice(notice, now);
+                }
                 std::future::ready(Ok(()))
             });
-    }
-
-    /// Runs at the start of a term as leader.
-    pub(super) fn announce_new_leader(&self) {
-        let (node, now) = (&self.context.node, self.context.now());
-        let table = &mut *self.table.lock();
-        if now < *table.joined_at.get_or_insert(now) + PROPAGATION_PERIOD {
-            let others = table.list.nodes().values().filter(|it| it.id != node.id);
-            self.send_notice(others, Notice::NewLeader(node.clone()));
-        }
-    }
-
-    pub(super) fn send_notice<'a>(
-        &self,
-        receivers: impl IntoIterator<Item = &'a NodeInfo>,
-        notice: Notice,
-    ) {
-        let rpc = self.context.rpc.clone();
-        let addresses = Vec::from_iter(receivers.into_iter().map(|it| it.rpc_address.clone()));
-        self.context.tasks.spawn(async move {
-            let (rpc, notice) = (&rpc, &notice);
-            let send = |address: String| async move {
-                let call = rpc.call_typed::<_, ()>(&address, NOTICE_METHOD, notice, NOTICE_TIMEOUT);
-                // Most receivers of `Excluded` have stopped.
-                let _ = call.await;
-            };
-            let addresses = futures::stream::iter(addresses);
-            (addresses.for_each_concurrent(MAX_CONCURRENT_NOTICES, send)).await;
-        });
     }
 }

@@ -49,6 +49,7 @@ impl MembersRecord {
             nodes,
             lost,
             expected_count,
+            expired: Vec::new(),
         }
     }
 }

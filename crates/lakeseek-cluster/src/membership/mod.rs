@@ -6,6 +6,7 @@
 //! whose reply carries member changes and catalog progress, and reads the store only when
 //! heartbeats fail.
 
+mod announcement;
 mod batching;
 mod coordinator;
 mod follower;
@@ -28,6 +29,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 
+use self::announcement::Join;
 use self::batching::QueuedHeartbeat;
 pub use self::format_level::FormatLevel;
 use self::format_level::MemberLevels;
@@ -86,6 +88,9 @@ struct MembersRecord {
     /// The number of members and lost members at the last loss.
     #[serde(default)]
     expected_count: usize,
+    /// The recently expired members, which a new indexer must inform too.
+    #[serde(default)]
+    expired: Vec<NodeInfo>,
 }
 
 impl From<Vec<NodeInfo>> for MembersRecord {
@@ -143,8 +148,8 @@ struct MemberTable {
     levels: MemberLevels,
     /// The losses that are not stored yet.
     newly_lost: Vec<LostMember>,
-    /// When a coordinator first listed this process.
-    joined_at: Option<BootTime>,
+    expired: BTreeMap<NodeId, (NodeInfo, BootTime)>,
+    join: Option<Join>,
     /// The last renewal, while this node is the coordinator.
     renewed_at: Option<BootTime>,
 }
@@ -212,6 +217,7 @@ impl Membership {
             is_first_election = false;
             self.run_term(term).await;
         }
+        self.context.known_indexers.lock().record_departure();
         self.left.cancel();
     }
 

@@ -45,6 +45,9 @@ pub(crate) const LEADER_NONCE_METHOD: u8 = 9;
 /// Release 0.1.0 rejects an unknown method with these words too.
 const NO_HANDLER: &str = "has no handler";
 
+/// The cause of a [`Transport`] failure if no process listens at the address.
+pub const CONNECTION_REFUSED: &str = "connection refused";
+
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum RpcError {
     #[error("call to {address} timed out after {timeout:?}")]
@@ -57,6 +60,10 @@ pub enum RpcError {
 }
 
 impl RpcError {
+    pub fn is_connection_refused(&self) -> bool {
+        matches!(self, Self::Unreachable { cause, .. } if cause == CONNECTION_REFUSED)
+    }
+
     pub fn is_unknown_method(&self) -> bool {
         matches!(self, Self::Rejected { message, .. } if message.contains(NO_HANDLER))
     }

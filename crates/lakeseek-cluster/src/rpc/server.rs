@@ -50,8 +50,7 @@ async fn serve_connection(
 ) -> io::Result<()> {
     let handshake = identity.accept(socket).await;
     if handshake.is_err() {
-        // The peer may have given up a notice while this process was paused.
-        let notice = encode_message(&Notice::Excluded).map_err(io::Error::other)?;
+        let notice = encode_message(&Notice::FailedHandshake).map_err(io::Error::other)?;
         let _ = router.dispatch(NOTICE_METHOD, notice).await;
     }
     let (reader, writer) = tokio::io::split(handshake?);

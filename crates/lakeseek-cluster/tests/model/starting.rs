@@ -3,16 +3,17 @@
 //!
 //! A version's number is that of its snapshot. `publication` covers the timing of leases, so here a
 //! node answers from the stored head right after reading it. Calls and catalog reads take several
-//! steps. The store is restored only while each node is stopped or in a pause that outlasts
-//! `MAX_UNCONFIRMED_TIME`, or under a node that has seen the lost head. A pause also stands for a
-//! time without the store. `Publish` is the work of an indexer that joins and stops at once.
+//! steps. The store is restored only while each node is stopped or in a pause that outlasts a
+//! publication, or under a node that has seen the lost head. A pause also stands for a partition.
+//! `Publish` is the work of an indexer that joins and stops at once. Its notice to a paused node is
+//! lost, so it publishes only if that pause outlasts `MAX_PROVABLE_GAP`.
 
 use std::time::Duration;
 
 use lakeseek_cluster::BootTime;
-use lakeseek_cluster::protocol::{Head, Observation, Publication};
+use lakeseek_cluster::protocol::{Head, LEASE_PERIOD, Observation, Publication};
 use lakeseek_cluster::start_check::{
-    CheckedView, Evidence, MAX_UNCONFIRMED_TIME, Proof, is_regression,
+    CheckedView, Evidence, MAX_PROVABLE_GAP, Proof, is_regression,
 };
 use lakeseek_types::Version;
 use stateright::{Checker, Model, Property};
@@ -34,6 +35,8 @@ enum Defect {
     NoRejection,
     /// Only the indexers from before the gap are asked.
     JoiningIndexerSendsNoNotice,
+    JoiningIndexerIgnoresLostNotice,
+    NoHoldAfterShortPause,
     RestartedIndexerCounts,
     /// An indexer reports only the heads that it has received.
     ProposalsAreNotReported,
@@ -81,8 +84,9 @@ struct Node {
     proof: Option<Proof>,
     /// This node's clock. It advances by a tick when a hold starts, and in a long pause.
     now: BootTime,
-    /// Whether the node has made no step since its long pause began.
+    /// Whether the node has made no step since its pause began.
     is_paused: bool,
+    is_pause_long: bool,
     /// Whether an indexer has joined or restarted since this node could last answer.
     has_other_indexer: bool,
     /// The head in the last report of `INDEXER`.
@@ -115,7 +119,7 @@ enum Action {
     BackUp,
     Restore,
     Restart(usize, Disk),
-    Pause(usize),
+    Pause { index: usize, is_long: bool },
     ReadHead(usize),
     WriteDisk(usize),
     ReadCatalog(usize),
@@ -178,7 +182,7 @@ impl StartModel {
         }
         let merge_at = |now| {
             let observation = Observation::from_read(state.stored, now);
-            CheckedView::merge(node.view.as_ref(), observation, now, None)
+            CheckedView::merge(node.view.as_ref(), observation, now)
         };
         let mut checked = merge_at(node.now)?;
         if node.view.is_none() || node.is_paused {
@@ -187,12 +191,16 @@ impl StartModel {
         }
         let skips_hold = match node.view {
             Some(known) => {
-                known.held_since.is_none() && self.has_defect(Defect::NoHoldAfterLongPause)
+                known.held_since.is_none()
+                    && self.has_defect(match node.is_pause_long {
+                        true => Defect::NoHoldAfterLongPause,
+                        false => Defect::NoHoldAfterShortPause,
+                    })
             }
             None => node.last_seen.is_some() && self.has_defect(Defect::DiskConfirms),
         };
         checked.held_since = checked.held_since.filter(|_| !skips_hold);
-        (node.view, node.is_paused) = (Some(checked), false);
+        (node.view, node.is_paused, node.is_pause_long) = (Some(checked), false, false);
         if let Some(version) = checked.get_servable_version(node.now) {
             node.has_other_indexer = false;
             state.has_older_answer |= version < state.newest_answer;
@@ -227,8 +235,15 @@ impl StartModel {
 
     fn record_other_indexer(&self, state: &mut State, defect: Defect) {
         for node in state.nodes.iter_mut().filter(|node| node.view.is_some()) {
-            node.has_other_indexer |= self.has_indexer && !self.has_defect(defect);
+            let is_notice_lost = node.is_paused && defect == Defect::JoiningIndexerSendsNoNotice;
+            node.has_other_indexer |=
+                self.has_indexer && !self.has_defect(defect) && !is_notice_lost;
         }
+    }
+
+    fn can_joining_indexer_publish(&self, state: &State) -> bool {
+        self.has_defect(Defect::JoiningIndexerIgnoresLostNotice)
+            || (state.nodes.iter()).all(|node| !node.is_paused || node.is_pause_long)
     }
 
     fn can_restore(&self, state: &State) -> bool {
@@ -271,7 +286,7 @@ impl Model for StartModel {
         if state.stored.pending.is_some() {
             actions.push(Action::Activate);
         } else if state.stored.active_version() < Some(state.table_snapshot) {
-            actions.push(Action::Publish);
+            actions.extend(self.can_joining_indexer_publish(state).then_some(Action::Publish));
             let indexer = &state.nodes[INDEXER];
             if self.has_indexer && !indexer.is_paused && indexer.get_head() == Some(state.stored) {
                 actions.push(Action::Propose);
@@ -296,7 +311,12 @@ impl Model for StartModel {
                     (!self.rolls_back_table).then_some(Action::Restart(index, Disk::Empty)),
                 );
             }
-            actions.extend((state.remaining_pauses > 0).then_some(Action::Pause(index)));
+            for is_long in [false, true] {
+                // Only the indexers' proof depends on the length.
+                if state.remaining_pauses > 0 && (is_long || self.has_indexer) {
+                    actions.push(Action::Pause { index, is_long });
+                }
+            }
         }
     }
 
@@ -339,9 +359,11 @@ impl Model for StartModel {
                     self.record_other_indexer(&mut state, Defect::RestartedIndexerCounts);
                 }
             }
-            Action::Pause(index) => {
+            Action::Pause { index, is_long } => {
                 let node = &mut state.nodes[index];
-                (node.now, node.is_paused) = (node.now + 2 * MAX_UNCONFIRMED_TIME, true);
+                let duration = if is_long { MAX_PROVABLE_GAP } else { LEASE_PERIOD };
+                (node.now, node.is_paused) = (node.now + duration, true);
+                node.is_pause_long |= is_long;
                 state.remaining_pauses -= 1;
             }
             Action::ReadHead(index) => self.read_head(&mut state, index)?,
@@ -400,6 +422,8 @@ fn every_defect_has_a_counterexample() {
         (RESTARTS, Defect::NoHoldAfterLongPause),
         (ROLLBACK, Defect::NoRejection),
         (GAPS, Defect::JoiningIndexerSendsNoNotice),
+        (GAPS, Defect::JoiningIndexerIgnoresLostNotice),
+        (GAPS, Defect::NoHoldAfterShortPause),
         (GAPS, Defect::RestartedIndexerCounts),
         (GAPS, Defect::ProposalsAreNotReported),
     ] {

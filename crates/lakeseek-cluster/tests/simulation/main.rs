@@ -10,6 +10,7 @@
 mod clocks;
 mod cost;
 mod nodes;
+mod partitions;
 mod random_faults;
 mod restores;
 mod scenarios;

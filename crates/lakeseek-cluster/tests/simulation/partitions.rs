@@ -1,0 +1,67 @@
+//! Restores of the index store under a node that is partitioned, and keeps running.
+
+use std::time::Duration;
+
+use lakeseek_types::Roles;
+use tokio::time::sleep;
+
+use crate::nodes::{INDEX, Simulation};
+use crate::restores::{assert_held, set_catalog_outage};
+use crate::scenarios::{SERVING_NODE, run_scenario};
+use crate::world::{Conditions, Objects};
+
+fn isolate_serving_node(simulation: &Simulation) {
+    let mut conditions = simulation.world.conditions.lock();
+    conditions.nodes_without_store.insert(SERVING_NODE);
+    for peer in 0..SERVING_NODE + 3 {
+        (conditions.blocked_links).extend([(peer, SERVING_NODE), (SERVING_NODE, peer)]);
+    }
+}
+
+async fn restore_and_reconnect(simulation: &Simulation, backup: Objects) {
+    let others = simulation.nodes.keys().filter(|it| **it != SERVING_NODE);
+    others.for_each(|node| simulation.kill_node(*node));
+    *simulation.world.objects.lock() = backup;
+    simulation.world.auditor.lock().record_restore();
+    *simulation.world.conditions.lock() = Conditions::default();
+    assert_held(simulation, &[SERVING_NODE]).await;
+}
+
+#[test]
+fn partition_of_one_publication_repeats_the_check() {
+    run_scenario(async |simulation, leader| {
+        set_catalog_outage(simulation, true);
+        sleep(Duration::from_secs(10)).await;
+        let cluster = simulation.get_cluster(leader);
+        let epoch = cluster.get_leader().unwrap().epoch;
+        let mut publisher = cluster.open_publisher(INDEX, epoch).await.unwrap();
+        let (version, _) = publisher.allocate(0).await.unwrap();
+        sleep(Duration::from_secs(2)).await;
+        let backup = simulation.world.objects.lock().clone();
+        isolate_serving_node(simulation);
+        publisher.publish(version, 0).await.unwrap();
+        restore_and_reconnect(simulation, backup).await;
+    });
+}
+
+#[test]
+fn indexer_that_joins_and_stops_during_a_partition_is_not_overlooked() {
+    for is_expired_first in [false, true] {
+        run_scenario(async |simulation, _| {
+            (0..SERVING_NODE).for_each(|node| simulation.kill_node(node));
+            sleep(Duration::from_secs(30)).await;
+            let backup = simulation.world.objects.lock().clone();
+            isolate_serving_node(simulation);
+            if is_expired_first {
+                set_catalog_outage(simulation, true);
+                simulation.add_nodes(1, Roles::ALL);
+                sleep(Duration::from_secs(15)).await;
+                simulation.kill_node(SERVING_NODE + 1);
+                set_catalog_outage(simulation, false);
+            }
+            simulation.add_nodes(1, Roles::ALL);
+            simulation.wait_for_publication(60).await;
+            restore_and_reconnect(simulation, backup).await;
+        });
+    }
+}
