@@ -6,17 +6,18 @@ use std::time::Duration;
 use arrow::datatypes::SchemaRef;
 use arrow::record_batch::RecordBatch;
 use http::Uri;
+use lakeseek_types::NodeId;
 use lakeseek_types::redaction::redact_secrets;
 use lakeseek_types::wire::{
     AcceptSourceRequest, AcceptSourceResponse, BatchResponse, ClusterStatus, IndexStatus,
-    RowsResponse, SummaryResponse,
+    RowsResponse, SummaryResponse, headers,
 };
 use serde::de::DeserializeOwned;
 
 use crate::attempts::NodeResponse;
 use crate::dispatch::Dispatcher;
-use crate::response::decode_json;
-use crate::transport::ApiRequest;
+use crate::response::{decode_json, require_header};
+use crate::transport::{ApiRequest, HEALTH_PATH};
 use crate::{ClientConfig, ClientError, Format, LookupRequest, RawResponse, Result, SnapshotInfo};
 
 /// The page size after `response_too_large`. Each further refusal divides it by 8.
@@ -178,6 +179,13 @@ impl Client {
                 .await?
                 .body(),
         )
+    }
+
+    /// Returns the id of the node that answers.
+    pub async fn get_node_id(&self) -> Result<NodeId> {
+        let request = ApiRequest::get(HEALTH_PATH, self.dispatcher.config.timeout);
+        let response = self.dispatcher.send_request(&request).await?;
+        require_header(response.response.headers(), headers::NODE_ID)
     }
 
     pub async fn get_status(&self) -> Result<ClusterStatus> {

@@ -141,7 +141,7 @@ pub(crate) fn parse_header<T: FromStr>(map: &HeaderMap, name: &str) -> Result<Op
         .transpose()
 }
 
-fn require_header<T: FromStr>(map: &HeaderMap, name: &str) -> Result<T> {
+pub(crate) fn require_header<T: FromStr>(map: &HeaderMap, name: &str) -> Result<T> {
     parse_header(map, name)?
         .ok_or_else(|| ClientError::invalid_response(format!("header {name} is missing")))
 }

@@ -19,8 +19,8 @@ use crate::context::Context;
 use crate::head::HeadRequest;
 use crate::membership::{Membership, is_copied_store};
 use crate::rpc::{
-    HEAD_METHOD, INDEXER_REPORT_METHOD, Identity, LAST_SEEN_METHOD, Router, Rpc, TcpTransport,
-    Transport, accept_connections,
+    HEAD_METHOD, INDEXER_REPORT_METHOD, Identity, LAST_SEEN_METHOD, Router, Rpc, SYNC_AGES_METHOD,
+    TcpTransport, Transport, accept_connections,
 };
 use crate::runtime::{SystemRuntime, TaskGroup};
 use crate::store::IndexStore;
@@ -135,7 +135,7 @@ impl Cluster {
             members: watch::Sender::default(),
             coordinator: watch::Sender::default(),
             minimum_epoch: 0.into(),
-            leader_clock: Default::default(),
+            progress_histories: Default::default(),
             format_level: 0.into(),
             relay_failures: Default::default(),
             known_indexers: Default::default(),
@@ -169,6 +169,11 @@ impl Cluster {
         rpc.register_typed(HEAD_METHOD, move |request: HeadRequest| {
             let head = find_head(&request.index);
             async move { head?.answer_peer(request).await }
+        });
+        let context = self.context.clone();
+        rpc.register_typed(SYNC_AGES_METHOD, move |index: String| {
+            let history = context.get_progress_history(&index);
+            std::future::ready(Ok(history.list_ages(context.now())))
         });
         rpc.register_typed(LAST_SEEN_METHOD, move |index: String| {
             let head = find_checked_head(&index);

@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use arc_swap::ArcSwapOption;
 use lakeseek_types::NodeInfo;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use crate::head::ProgressHistory;
 use crate::membership::KnownIndexers;
 use crate::rpc::Rpc;
 use crate::runtime::TaskGroup;
@@ -38,8 +38,7 @@ pub(crate) struct Context {
     pub coordinator: watch::Sender<Option<Leader>>,
     /// The highest epoch known from a head or a leader object. A term below it ends.
     pub minimum_epoch: AtomicU64,
-    /// A reading of the leader's wall clock, and a local time before it. `None` on the leader.
-    pub leader_clock: ArcSwapOption<(Duration, BootTime)>,
+    pub progress_histories: Mutex<BTreeMap<String, Arc<ProgressHistory>>>,
     /// The highest format level that a coordinator has reported.
     pub format_level: AtomicU64,
     /// By RPC address, until when a relay is avoided.
@@ -56,13 +55,9 @@ impl Context {
         self.tasks.runtime.now()
     }
 
-    /// Returns the leader's wall clock, which stamps catalog polls, erring on the late side. Until
-    /// the first heartbeat reply, this node's wall clock is used instead.
-    pub fn estimate_leader_time(&self) -> Duration {
-        match self.leader_clock.load().as_deref() {
-            Some((reading, sent_at)) => reading.saturating_add(self.now().duration_since(*sent_at)),
-            None => self.tasks.runtime.get_unix_time(),
-        }
+    pub fn get_progress_history(&self, index: &str) -> Arc<ProgressHistory> {
+        let mut histories = self.progress_histories.lock();
+        histories.entry(index.into()).or_default().clone()
     }
 
     /// Returns this node as it stands for election: without the index role if it may lead no index.

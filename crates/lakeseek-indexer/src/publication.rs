@@ -214,6 +214,9 @@ impl IndexWriter {
             .sum();
         let preload_timeout =
             BASE_PRELOAD_TIMEOUT + Duration::from_secs(delta_bytes / PRELOAD_BYTES_PER_SECOND);
+        if let Some(polled_at) = plan.polled_at {
+            self.record_catalog_read(version, polled_at);
+        }
         let is_first_version = self.served.is_none() && self.get_active_version().is_none();
         let preload = preload_version(&self.context.cluster, name, version, preload_timeout);
         let publish = async {
@@ -232,9 +235,6 @@ impl IndexWriter {
         } else {
             preload.await;
             publish.await?;
-        }
-        if let Some(polled_at) = plan.polled_at {
-            self.record_catalog_read(version, polled_at);
         }
 
         let duration_ms = get_unix_time_ms().saturating_sub(plan.polled_at_unix_ms);

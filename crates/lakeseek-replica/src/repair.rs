@@ -116,7 +116,8 @@ pub(crate) async fn handle_repair(
     let prober = service.get_prober(&request.index_name)?;
     let placement = prober.placement.load_full();
     let is_accepted = placement.local_shards.values().any(|local| {
-        local.paths.is_same_generation(&request.paths) && local.shard == request.shard
+        local.paths.is_same_generation(&request.paths)
+            && local.shard == request.shard
             && local.accept_repair(&request)
     });
     Ok(postcard::to_stdvec(&is_accepted)?)

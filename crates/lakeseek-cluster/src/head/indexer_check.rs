@@ -117,7 +117,8 @@ impl HeadTracker {
         let Some((checked, gap_start)) = self.get_held_view().zip(self.get_gap_start()) else {
             return Ok(());
         };
-        let list_indexers = || (self.context.known_indexers.lock()).list_since(gap_start, self.context.now());
+        let list_indexers =
+            || (self.context.known_indexers.lock()).list_since(gap_start, self.context.now());
         let Some(indexers) = list_indexers().filter(|_| !checked.is_in_gap(started_at)) else {
             return Ok(());
         };

@@ -87,6 +87,7 @@ pub(crate) struct LastSeenReply {
 impl HeadWatcher {
     /// Reports that `version` reflects a catalog read that began on this node at `started_at`.
     pub fn record_catalog_read(&self, version: Version, started_at: BootTime) {
+        (self.0.progress).record_age(version, Duration::ZERO, started_at);
         self.0.offer_proof(Proof {
             evidence: Evidence::CatalogRead(version),
             started_at,
@@ -270,7 +271,8 @@ impl HeadTracker {
             false => CALL_TIMEOUT.min(FIRST_CALL_TIMEOUT * (1 << failure_count.min(8))),
         };
         let (peers, started_at) = (self.select_peers(attempt), self.context.now());
-        let replies = self.ask_peers(&peers, call_timeout).await;
+        let ages = (peers.iter()).map(|address| self.fetch_sync_ages(address, call_timeout));
+        let (replies, _) = futures::join!(self.ask_peers(&peers, call_timeout), join_all(ages));
         let last_seen = self.last_seen.borrow().heads.clone();
         let Some(CheckedView {
             view,

@@ -13,7 +13,8 @@ pub mod start_check;
 mod watcher;
 
 pub use access::read_head;
-pub use progress::{Freshness, IndexProgress};
+pub(crate) use progress::ProgressHistory;
+pub use progress::{Freshness, IndexProgress, UNKNOWN_LAG_MS};
 pub use publisher::Publisher;
 pub(crate) use relay::HeadRequest;
 pub use watcher::{HeadState, HeadWatcher};

@@ -118,15 +118,26 @@ impl HeadTracker {
     /// The drift margin grows with the time from a call's start to the lease's end, so a late call
     /// gives a longer lease.
     async fn renew_lease(self: Arc<Self>, address: String, expiry: BootTime) {
-        let lead = self
-            .context
-            .select_relay(0)
-            .map_or(RELAY_RENEWAL_LEAD, |_| RENEWAL_LEAD);
+        let has_relay = self.context.select_relay(0).is_some();
+        let lead = if has_relay {
+            RENEWAL_LEAD
+        } else {
+            RELAY_RENEWAL_LEAD
+        };
         let jitter_ms = self.context.tasks.runtime.generate_random() % MAX_RENEWAL_JITTER_MS;
         let renewal_time = expiry.saturating_sub(lead + Duration::from_millis(jitter_ms));
-        sleep(renewal_time.duration_since(self.context.now())).await;
-        self.ask_peer(&address, Condition::Cached, CACHED_REPLY_TIMEOUT)
-            .await;
+        let delay = renewal_time.duration_since(self.context.now());
+        let fetch_ages = async {
+            // A relay must have them first.
+            sleep(delay / 2 * u32::from(has_relay)).await;
+            self.fetch_sync_ages(&address, LEASE_PERIOD).await;
+        };
+        let renew = async {
+            sleep(delay).await;
+            self.ask_peer(&address, Condition::Cached, CACHED_REPLY_TIMEOUT)
+                .await
+        };
+        futures::join!(fetch_ages, renew);
     }
 
     pub async fn run_overdue_activations(self: Arc<Self>) {

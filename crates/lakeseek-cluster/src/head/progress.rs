@@ -1,22 +1,31 @@
-//! How far each recent version is behind the catalog, by the leader's wall clock.
+//! How far each recent version is behind the catalog.
+//!
+//! A catalog read is timed by its node's monotonic clock, and nodes pass on only its age. So no
+//! wall clock affects the lag.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
+use arc_swap::ArcSwap;
 use bytes::Bytes;
 use lakeseek_types::Version;
 use serde::{Deserialize, Serialize};
 
+use super::protocol::DRIFT_DIVISOR;
 use crate::BootTime;
 
 const RETAINED_VERSION_COUNT: usize = 64;
 
+/// The lag of a version whose catalog read no running node has timed. It exceeds any real lag.
+pub const UNKNOWN_LAG_MS: u64 = 9_999_999_999_999;
+
 /// What the leader knows about the catalog.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IndexProgress {
-    /// The active version that the report describes.
+    /// The active version. The coordinator sets this and the next field when it sends the report.
     pub version: Option<Version>,
-    /// `version` reflects every commit before this time: the start of the catalog poll.
+    /// `version` reflects every commit before this time, on the clock that accompanies the report.
     pub synced_at_unix_ms: u64,
     /// Set when indexing is blocked, for example "rollback".
     pub stale_reason: Option<Arc<str>>,
@@ -31,96 +40,148 @@ pub struct Freshness {
     pub stale_reason: Option<Arc<str>>,
 }
 
-/// The time before which a version reflects every commit.
+/// A version reflects every commit that was older than `age` at `measured_at`. The difference of
+/// the two may precede the start of this machine's clock.
 #[derive(Clone, Copy)]
 struct SyncTime {
-    unix_ms: u64,
-    /// When this node first received `unix_ms`, which is later than the time that it names.
-    received_at: BootTime,
+    age: Duration,
+    measured_at: BootTime,
+}
+
+impl SyncTime {
+    fn is_later_than(self, other: Option<Self>) -> bool {
+        other.is_none_or(|other| self.measured_at + other.age > other.measured_at + self.age)
+    }
+
+    fn get_age(self, now: BootTime) -> Duration {
+        self.age + now.duration_since(self.measured_at)
+    }
 }
 
 #[derive(Clone, Default)]
-pub(super) struct ProgressHistory {
-    pub report: Option<IndexProgress>,
+struct History {
+    report: Option<IndexProgress>,
+    active_version: Option<Version>,
     /// Kept by version, because a lookup can finish after a newer version has been reported.
-    sync_times: BTreeMap<Version, SyncTime>,
+    sync_times: BTreeMap<Version, Option<SyncTime>>,
 }
 
-impl ProgressHistory {
-    pub fn has_version(&self, version: Version) -> bool {
-        self.sync_times.contains_key(&version)
+impl History {
+    fn get_sync_time(&self, version: Version) -> Option<SyncTime> {
+        *self.sync_times.get(&version)?
     }
 
-    pub fn record_version(&mut self, version: Version, unix_ms: u64, received_at: BootTime) {
-        self.sync_times.entry(version).or_insert(SyncTime {
-            unix_ms,
-            received_at,
-        });
+    fn merge_sync_time(&mut self, version: Version, time: Option<SyncTime>) {
+        let known = self.sync_times.entry(version).or_default();
+        *known = time.filter(|time| time.is_later_than(*known)).or(*known);
         if self.sync_times.len() > RETAINED_VERSION_COUNT {
-            self.sync_times.pop_first();
+            let is_evictable = |version: &Version| Some(*version) != self.active_version;
+            let oldest = self.sync_times.keys().copied().find(is_evictable);
+            self.sync_times
+                .retain(|version, _| Some(*version) != oldest);
+        }
+    }
+}
+
+/// One node's knowledge about one index. Reads are lock-free.
+#[derive(Default)]
+pub(crate) struct ProgressHistory(ArcSwap<History>);
+
+impl ProgressHistory {
+    fn update_history(&self, update: impl Fn(&mut History)) {
+        self.0.rcu(|history| {
+            let mut history = History::clone(history);
+            update(&mut history);
+            history
+        });
+    }
+
+    /// An active version reflects every commit that its predecessor did.
+    pub fn record_activation(&self, version: Version) {
+        if self.0.load().active_version >= Some(version) {
+            return;
+        }
+        self.update_history(|history| {
+            if history.active_version < Some(version) {
+                let previous = history.active_version.replace(version);
+                let time = previous.and_then(|previous| history.get_sync_time(previous));
+                history.merge_sync_time(version, time);
+            }
+        });
+    }
+
+    /// Records an `age` that any node measured at or after `measured_at`.
+    pub fn record_age(&self, version: Version, age: Duration, measured_at: BootTime) {
+        let age = age + age / DRIFT_DIVISOR;
+        let time = SyncTime { age, measured_at };
+        if time.is_later_than(self.0.load().get_sync_time(version)) {
+            self.update_history(|history| history.merge_sync_time(version, Some(time)));
         }
     }
 
-    pub fn record_report(&mut self, report: &IndexProgress, received_at: BootTime) {
-        if let Some(version) = report.version {
-            // The last report wins, not the highest time, so a corrected clock takes effect.
-            self.sync_times.retain(|known, time| {
-                *known != version || time.unix_ms == report.synced_at_unix_ms
-            });
-            self.record_version(version, report.synced_at_unix_ms, received_at);
-        }
-        self.report = Some(report.clone());
+    /// Returns the known ages of the active version and of later ones.
+    pub fn list_ages(&self, now: BootTime) -> Vec<(Version, Duration)> {
+        let history = self.0.load();
+        let times = (history.sync_times).range(history.active_version.unwrap_or(0)..);
+        Vec::from_iter(times.filter_map(|(version, time)| Some((*version, (*time)?.get_age(now)))))
     }
 
-    /// The leader's clock may have jumped back since a sync time was recorded. So a time in the
-    /// future counts as old, and the lag is at least the monotonic time since its receipt.
-    pub fn get_freshness(&self, version: Version, now_unix_ms: u64, now: BootTime) -> Freshness {
-        let newest = self.sync_times.range(..=version).next_back();
+    pub fn get_active_age(&self, now: BootTime) -> Option<(Version, Duration)> {
+        let history = self.0.load();
+        let version = history.active_version?;
+        Some((version, history.get_sync_time(version)?.get_age(now)))
+    }
+
+    pub fn record_report(&self, report: &IndexProgress) {
+        if self.0.load().report.as_ref() != Some(report) {
+            self.update_history(|history| history.report = Some(report.clone()));
+        }
+    }
+
+    pub fn get_report(&self) -> Option<IndexProgress> {
+        self.0.load().report.clone()
+    }
+
+    pub fn get_freshness(&self, version: Version, now: BootTime) -> Freshness {
+        let history = self.0.load();
+        let version = version.min(history.active_version.unwrap_or(0));
+        let newest = history.sync_times.range(..=version).next_back();
         Freshness {
-            lag_ms: newest.map_or(now_unix_ms, |(_, time)| {
-                let monotonic_lag_ms = now.duration_since(time.received_at).as_millis() as u64;
-                monotonic_lag_ms.max(now_unix_ms.abs_diff(time.unix_ms))
-            }),
-            stale_reason: self
-                .report
-                .as_ref()
-                .and_then(|report| report.stale_reason.clone()),
+            lag_ms: (newest.and_then(|(_, time)| *time))
+                .map_or(UNKNOWN_LAG_MS, |time| time.get_age(now).as_millis() as u64),
+            stale_reason: (history.report.as_ref()).and_then(|report| report.stale_reason.clone()),
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
 
-    fn build_report(version: Version, synced_at_unix_ms: u64) -> IndexProgress {
-        IndexProgress {
-            version: Some(version),
-            synced_at_unix_ms,
-            ..IndexProgress::default()
-        }
+    fn build_time(seconds: u64) -> BootTime {
+        BootTime::default() + Duration::from_secs(seconds)
     }
 
     #[test]
     fn report_about_a_newer_version_does_not_reduce_the_lag_of_an_older_one() {
-        let (mut history, now) = (ProgressHistory::default(), BootTime::default());
-        history.record_version(5, 1_000, now);
-        history.record_report(&build_report(7, 9_000), now);
-        history.record_version(7, 4_000, now);
-        let lags = [5, 7, 8].map(|version| history.get_freshness(version, 10_000, now).lag_ms);
-        assert_eq!(lags, [9_000, 1_000, 1_000]);
+        let history = ProgressHistory::default();
+        history.record_activation(3);
+        for (version, seconds) in [(5, 1), (7, 9), (7, 4)] {
+            history.record_age(version, Duration::ZERO, build_time(seconds));
+            history.record_activation(version);
+        }
+        // Version 8 is never activated.
+        history.record_age(8, Duration::ZERO, build_time(10));
+        history.record_activation(9);
+        let lags = [3, 5, 7, 9].map(|it| history.get_freshness(it, build_time(10)).lag_ms);
+        assert_eq!(lags, [UNKNOWN_LAG_MS, 9_000, 1_000, 1_000]);
     }
 
     #[test]
-    fn wall_clock_that_stops_or_jumps_back_does_not_hide_lag() {
-        let mut history = ProgressHistory::default();
-        for elapsed_ms in [0, 1_000, 90_000] {
-            let now = BootTime::default() + Duration::from_millis(elapsed_ms);
-            history.record_report(&build_report(7, 3_600_000), now);
-            assert_eq!(history.get_freshness(7, 3_600_000, now).lag_ms, elapsed_ms);
-            assert_eq!(history.get_freshness(7, 0, now).lag_ms, 3_600_000);
-        }
+    fn age_can_exceed_the_uptime_of_the_machine() {
+        let history = ProgressHistory::default();
+        history.record_activation(7);
+        history.record_age(7, Duration::from_secs(1000), build_time(5));
+        assert_eq!(history.get_freshness(7, build_time(6)).lag_ms, 1_011_000);
     }
 }

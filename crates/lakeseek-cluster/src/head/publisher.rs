@@ -73,7 +73,8 @@ impl Publisher {
         let runtime = self.tracker.context.tasks.runtime.clone();
         self.update_own_head(|head| {
             Some(Head {
-                last_version: head.choose_next_version(runtime.get_unix_time(), runtime.generate_random()),
+                last_version: head
+                    .choose_next_version(runtime.get_unix_time(), runtime.generate_random()),
                 next_file_id: head.next_file_id + file_count,
                 ..head.increment_sequence()
             })

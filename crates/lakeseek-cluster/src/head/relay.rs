@@ -9,7 +9,7 @@ use tokio::time::timeout;
 
 use super::protocol::{Observation, RelayedObservation};
 use super::watcher::{HeadState, HeadTracker, HeadWatcher};
-use crate::rpc::{HEAD_METHOD, RpcError};
+use crate::rpc::{HEAD_METHOD, RpcError, SYNC_AGES_METHOD};
 
 pub(super) const LONG_POLL_DURATION: Duration = Duration::from_secs(10);
 pub(super) const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -57,6 +57,15 @@ impl HeadTracker {
         }
         let observation = Observation::from_peer(reply.ok()?, sent_at);
         self.record_observation(observation).then_some(observation)
+    }
+
+    /// Learns the lag of a version before this node answers with it. Heartbeats would come too late.
+    pub async fn fetch_sync_ages(&self, address: &str, timeout: Duration) {
+        let (rpc, sent_at) = (&self.context.rpc, self.context.now());
+        let call = rpc.call_typed::<_, Vec<_>>(address, SYNC_AGES_METHOD, &self.index, timeout);
+        for (version, age) in call.await.unwrap_or_default() {
+            self.progress.record_age(version, age, sent_at);
+        }
     }
 }
 

@@ -55,11 +55,7 @@ impl CheckedView {
     ///
     /// A publication takes [`LEASE_PERIOD`], so a node that confirmed no head for longer may have
     /// missed a version and the restore that lost it.
-    pub fn merge(
-        known: Option<&Self>,
-        observation: Observation,
-        now: BootTime,
-    ) -> Option<Self> {
+    pub fn merge(known: Option<&Self>, observation: Observation, now: BootTime) -> Option<Self> {
         let view = HeadView::merge(known.map(|known| &known.view), observation, now)?;
         let confirmed_at = match observation.head.pending {
             Some(_) => observation.valid_until.min(now),
@@ -100,7 +96,8 @@ impl CheckedView {
             Evidence::CatalogRead(version) => head.active_version() == Some(version),
             // Any node may have activated a proposal, without its proposer's knowledge.
             Evidence::IndexersUnchanged { newest_proposal } => {
-                (self.gap_started_at).is_some_and(|start| self.held_since <= Some(start + MAX_PROVABLE_GAP))
+                (self.gap_started_at)
+                    .is_some_and(|start| self.held_since <= Some(start + MAX_PROVABLE_GAP))
                     && head.pending.is_none()
                     && newest_proposal <= head.active_version()
             }

@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 use super::access::build_head_path;
 use super::indexer_check::PauseDetector;
 use super::last_seen::LastSeen;
-use super::progress::{Freshness, IndexProgress, ProgressHistory};
+use super::progress::{Freshness, IndexProgress, ProgressHistory, UNKNOWN_LAG_MS};
 use super::protocol::{Head, HeadView, Observation};
 use super::start_check::{CheckedView, MAX_UNCONFIRMED_TIME, Proof, is_regression};
 use crate::context::Context;
@@ -93,6 +93,8 @@ pub(super) struct HeadTracker {
     /// The highest version that this process has tried to write as pending, or 0.
     pub newest_proposal: AtomicU64,
     pub pauses: Mutex<PauseDetector>,
+    /// The last valid head that this node read, and the start of that read.
+    pub last_read: Mutex<Option<(Head, BootTime)>>,
     /// Why the last read of the head failed.
     pub read_error: Mutex<Option<ClusterError>>,
     /// The RPC address of a peer that lacked the method of the last start check.
@@ -100,7 +102,7 @@ pub(super) struct HeadTracker {
     pub check_requested: Notify,
     is_held: watch::Sender<bool>,
     is_suspended: watch::Sender<bool>,
-    progress: ArcSwap<ProgressHistory>,
+    pub progress: Arc<ProgressHistory>,
     pub state: watch::Sender<Option<HeadState>>,
     /// Signals every accepted observation. Its receivers are the waiting confirmations.
     pub observations: watch::Sender<()>,
@@ -117,6 +119,7 @@ impl HeadWatcher {
         context.is_foreign.lock().insert(index.into(), false);
         let tracker = Arc::new(HeadTracker {
             started_at: context.now(),
+            progress: context.get_progress_history(index),
             context,
             index: index.to_owned(),
             path: build_head_path(index),
@@ -126,12 +129,12 @@ impl HeadWatcher {
             local_proofs: Mutex::default(),
             newest_proposal: AtomicU64::default(),
             pauses: Mutex::default(),
+            last_read: Mutex::default(),
             read_error: Mutex::default(),
             incompatible_peer: Mutex::default(),
             check_requested: Notify::new(),
             is_held: watch::Sender::new(true),
             is_suspended: watch::Sender::new(false),
-            progress: ArcSwap::default(),
             state: watch::Sender::default(),
             observations: watch::Sender::default(),
             latest_arrival: watch::Sender::default(),
@@ -276,24 +279,24 @@ impl HeadWatcher {
 
     /// Returns the lag of an answer at `version`.
     pub fn get_freshness(&self, version: Version) -> Freshness {
-        let now = self.0.context.estimate_leader_time();
-        self.0
-            .progress
-            .load()
-            .get_freshness(version, now.as_millis() as u64, self.0.context.now())
+        self.0.progress.get_freshness(version, self.0.context.now())
+    }
+
+    /// Returns the lag of the active version or, if that is unknown, for how long it has been.
+    pub fn get_observed_lag(&self) -> Duration {
+        match self.get_freshness(Version::MAX).lag_ms {
+            UNKNOWN_LAG_MS => self.0.context.now().duration_since(self.0.started_at),
+            lag_ms => Duration::from_millis(lag_ms),
+        }
     }
 
     /// Returns the leader's last report that reached this node.
     pub fn get_progress(&self) -> Option<IndexProgress> {
-        self.0.progress.load().report.clone()
+        self.0.progress.get_report()
     }
 
     pub(crate) fn record_progress(&self, report: &IndexProgress) {
-        if self.0.progress.load().report.as_ref() != Some(report) {
-            let now = self.0.context.now();
-            self.0
-                .update_progress(|history| history.record_report(report, now));
-        }
+        self.0.progress.record_report(report);
     }
 }
 
@@ -355,16 +358,11 @@ impl HeadTracker {
         }
         let now = self.context.now();
         self.count_unleased_time(now);
-        if let Some(active) = observation.head.active
-            && !self.progress.load().has_version(active.version)
-        {
-            self.update_progress(|history| {
-                history.record_version(active.version, active.synced_at_unix_ms, now)
-            });
+        if let Some(version) = observation.head.active_version() {
+            self.progress.record_activation(version);
         }
-        let resumed_at = self.pauses.lock().record_activity(now);
-        let is_accepted =
-            self.update_view(|known| CheckedView::merge(known, observation, now, resumed_at));
+        self.pauses.lock().record_activity(now);
+        let is_accepted = self.update_view(|known| CheckedView::merge(known, observation, now));
         self.observations.send_replace(());
         is_accepted
     }
@@ -402,13 +400,5 @@ impl HeadTracker {
             let unleased = now.duration_since(view.observation.valid_until.max(counted_until));
             self.unleased_seconds.inc_by(unleased.as_secs_f64());
         }
-    }
-
-    fn update_progress(&self, update: impl Fn(&mut ProgressHistory)) {
-        self.progress.rcu(|history| {
-            let mut history = ProgressHistory::clone(history);
-            update(&mut history);
-            history
-        });
     }
 }

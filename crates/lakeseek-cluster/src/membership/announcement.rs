@@ -13,7 +13,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{MEMBERS_PATH, MemberTable, MembersRecord, Membership, Notice};
 use crate::BootTime;
-use crate::rpc::{NOTICE_METHOD, RpcError};
+use crate::rpc::NOTICE_METHOD;
 use crate::start_check::MAX_PROVABLE_GAP;
 
 /// Exceeds [`MAX_PROVABLE_GAP`] by more than the drift of clocks.

@@ -11,8 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{
     HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply, LEADER_PATH, LeaderRecord, LostMember,
-    MEMBERS_PATH, MemberHealth, MemberTable, MembersRecord, Membership, ProgressByIndex,
-    Term,
+    MEMBERS_PATH, MemberHealth, MemberTable, MembersRecord, Membership, ProgressByIndex, Term,
 };
 use crate::{ClusterError, FormatLevel, IndexProgress, Leader};
 
@@ -139,9 +138,6 @@ impl Membership {
 
     fn set_leadership(&self, epoch: Option<u64>) {
         IS_LEADER.set(epoch.is_some().into());
-        if epoch.is_some() {
-            self.context.leader_clock.store(None);
-        }
         super::send_if_different(&self.leadership, epoch);
     }
 
@@ -221,6 +217,8 @@ impl Membership {
             holder: term.holder.clone(),
             nonce: self.context.tasks.runtime.generate_random(),
             is_released,
+            sender_time: self.write_sync_times(&mut progress),
+            previous_nonce: term.nonce,
             progress,
         };
         let write = self
@@ -230,7 +228,7 @@ impl Membership {
         let Some(etag) = write.await? else {
             return Ok(false);
         };
-        term.etag = Some(etag);
+        (term.etag, term.nonce) = (Some(etag), Some(record.nonce));
         self.raise_format_level(format_level);
         (self.context.known_indexers.lock()).record_listing(started_at, self.context.now());
         Ok(true)
@@ -284,11 +282,14 @@ impl Membership {
             let mut table = self.table.lock();
             let nodes = table.list.nodes().values().cloned().collect();
             let expired = table.list_expired_nodes(self.context.now());
-(nodes, table.newly_lost.clone(), expired)
+            (nodes, table.newly_lost.clone(), expired)
         };
         let stored: MembersRecord = stored.unwrap_or_default();
         let unix_time = self.context.tasks.runtime.get_unix_time();
-        let record = MembersRecord { expired, ..stored.build_next(nodes, &newly_lost, unix_time) };
+        let record = MembersRecord {
+            expired,
+            ..stored.build_next(nodes, &newly_lost, unix_time)
+        };
         let write = self.context.store.write_record(MEMBERS_PATH, &record, etag);
         if record == stored || write.await?.is_some() {
             self.table.lock().newly_lost.drain(..newly_lost.len());
@@ -342,10 +343,11 @@ impl Membership {
         if table.list.digest() != previous_digest {
             self.list_changed.notify_one();
         }
+        let mut progress = self.progress.borrow().clone();
         Ok(HeartbeatReply {
             update: table.list.compute_update(list_digest),
-            leader_time: self.context.estimate_leader_time(),
-            progress: self.progress.borrow().clone(),
+            leader_time: self.write_sync_times(&mut progress),
+            progress,
         })
     }
 }

@@ -110,11 +110,9 @@ impl Membership {
         let HeartbeatReply {
             update,
             leader_time,
-            progress,
+            mut progress,
         } = reply;
-        self.context
-            .leader_clock
-            .store(Some((leader_time, sent_at).into()));
+        self.take_sync_times(&mut progress, leader_time, sent_at);
         if update != Default::default() {
             self.table.lock().list.apply_update(update);
             self.publish_members();
@@ -137,6 +135,7 @@ impl Membership {
         observation: &mut Option<LeaderObservation>,
         is_first_election: bool,
     ) -> Result<Option<Term>, ClusterError> {
+        let started_at = self.context.now();
         let stored = self
             .context
             .store
@@ -159,7 +158,8 @@ impl Membership {
             .as_ref()
             .filter(|_| !is_preempting)
             .map(|record| record.holder.node.id);
-        if let Some(record) = record {
+        if let Some(mut record) = record {
+            self.take_stored_sync_times(&mut record, started_at);
             if record.is_released {
                 self.table.lock().list.remove(record.holder.node.id);
                 self.publish_members();
@@ -181,6 +181,7 @@ impl Membership {
         let mut term = Term {
             holder,
             etag: observation.etag.clone(),
+            nonce: None,
         };
         let is_elected = self.write_leader_record(&mut term, false).await?;
         // Otherwise the first indexing tasks of the new term would wait for the failed node.

@@ -72,7 +72,10 @@ impl KnownIndexers {
             self.incomplete_at = self.incomplete_at.max(Some(now));
         }
         // An indexer that this node heard of meanwhile may have stayed until now.
-        let times = self.indexers.values_mut().flat_map(|it| &mut it.known_until);
+        let times = self
+            .indexers
+            .values_mut()
+            .flat_map(|it| &mut it.known_until);
         for until in times.filter(|until| **until > previous) {
             *until = now.max(*until);
         }
@@ -107,7 +110,9 @@ impl KnownIndexers {
     pub(super) fn record_notice(&mut self, notice: Notice, now: BootTime) {
         match notice {
             Notice::NewLeader(node) => self.record_leader(&node, now, PROPAGATION_PERIOD),
-            Notice::Excluded | Notice::FailedHandshake => self.incomplete_at = self.incomplete_at.max(Some(now)),
+            Notice::Excluded | Notice::FailedHandshake => {
+                self.incomplete_at = self.incomplete_at.max(Some(now))
+            }
         }
     }
 

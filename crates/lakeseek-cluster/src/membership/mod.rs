@@ -15,6 +15,7 @@ mod known_indexers;
 mod list;
 mod lost_members;
 mod store_check;
+mod sync_times;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
@@ -38,6 +39,7 @@ use self::list::{ListUpdate, MemberList};
 pub use self::lost_members::LostMember;
 pub use self::store_check::find_running_nodes;
 pub(crate) use self::store_check::is_copied_store;
+use self::sync_times::LeaderReads;
 use crate::BootTime;
 use crate::context::{Context, Leader};
 use crate::head::IndexProgress;
@@ -67,6 +69,12 @@ struct LeaderRecord {
     /// Set by a holder that has left, so that a successor need not wait.
     is_released: bool,
     progress: ProgressByIndex,
+    /// The reading of the clock to which the times in `progress` refer.
+    #[serde(default)]
+    sender_time: Duration,
+    /// The `nonce` of this term's previous write.
+    #[serde(default)]
+    previous_nonce: Option<u64>,
 }
 
 impl StoredFormat for LeaderRecord {
@@ -114,6 +122,7 @@ impl Record for MembersRecord {
 struct Term {
     holder: Leader,
     etag: Option<ETag>,
+    nonce: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -161,6 +170,7 @@ pub(crate) struct Membership {
     pub leadership: watch::Sender<Option<u64>>,
     pub status: watch::Sender<Status>,
     pub progress: watch::Sender<ProgressByIndex>,
+    leader_reads: Mutex<LeaderReads>,
     last_read_losses: Mutex<Vec<LostMember>>,
     /// Reports that change a stale reason. They enter `progress` once the leader object has them,
     /// because nodes fall back to that object when the leader fails.
@@ -191,6 +201,7 @@ impl Membership {
             leadership: watch::Sender::default(),
             status: watch::Sender::new(FormatLevel::CURRENT.to_status()),
             progress: watch::Sender::default(),
+            leader_reads: Mutex::default(),
             last_read_losses: Mutex::default(),
             unstored_progress: Mutex::default(),
             successor: Mutex::default(),

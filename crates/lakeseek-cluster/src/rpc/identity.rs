@@ -139,7 +139,7 @@ impl Identity {
         handshake: impl Future<Output = io::Result<T>>,
     ) -> io::Result<T> {
         let result = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await?;
-        if result.as_ref().is_err_and(is_rejection)        {
+        if result.as_ref().is_err_and(is_rejection) {
             HANDSHAKE_FAILURES.inc();
             self.reload_requested.notify_one();
         }

@@ -119,7 +119,10 @@ enum Action {
     BackUp,
     Restore,
     Restart(usize, Disk),
-    Pause { index: usize, is_long: bool },
+    Pause {
+        index: usize,
+        is_long: bool,
+    },
     ReadHead(usize),
     WriteDisk(usize),
     ReadCatalog(usize),
@@ -286,7 +289,10 @@ impl Model for StartModel {
         if state.stored.pending.is_some() {
             actions.push(Action::Activate);
         } else if state.stored.active_version() < Some(state.table_snapshot) {
-            actions.extend(self.can_joining_indexer_publish(state).then_some(Action::Publish));
+            actions.extend(
+                self.can_joining_indexer_publish(state)
+                    .then_some(Action::Publish),
+            );
             let indexer = &state.nodes[INDEXER];
             if self.has_indexer && !indexer.is_paused && indexer.get_head() == Some(state.stored) {
                 actions.push(Action::Propose);
@@ -361,7 +367,11 @@ impl Model for StartModel {
             }
             Action::Pause { index, is_long } => {
                 let node = &mut state.nodes[index];
-                let duration = if is_long { MAX_PROVABLE_GAP } else { LEASE_PERIOD };
+                let duration = if is_long {
+                    MAX_PROVABLE_GAP
+                } else {
+                    LEASE_PERIOD
+                };
                 (node.now, node.is_paused) = (node.now + duration, true);
                 node.is_pause_long |= is_long;
                 state.remaining_pauses -= 1;

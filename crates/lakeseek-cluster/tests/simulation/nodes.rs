@@ -286,20 +286,13 @@ async fn publish_versions(
         auditor
             .lock()
             .record_allocation(publisher.get_state().incarnation, version, file_ids);
-        publisher.publish(version, synced_at_unix_ms).await?;
         cluster
             .open_head(INDEX)
             .record_catalog_read(version, catalog_read_at);
+        publisher.publish(version, synced_at_unix_ms).await?;
         auditor.lock().record_answer(None, version);
         auditor.lock().publication_count += 1;
-        cluster.report_progress(
-            INDEX,
-            IndexProgress {
-                version: Some(version),
-                synced_at_unix_ms,
-                ..Default::default()
-            },
-        );
+        cluster.report_progress(INDEX, IndexProgress::default());
         sleep_until(next_commit).await;
     }
 }

@@ -15,12 +15,12 @@ fn open_head(simulation: &Simulation, node: NodeIndex) -> HeadWatcher {
     simulation.get_cluster(node).open_head(INDEX)
 }
 
-fn set_catalog_outage(simulation: &Simulation, is_down: bool) {
+pub fn set_catalog_outage(simulation: &Simulation, is_down: bool) {
     simulation.world.conditions.lock().is_catalog_down = is_down;
 }
 
 /// Requires that `nodes` stay held for a minute, and then say so at once.
-async fn assert_held(simulation: &Simulation, nodes: &[NodeIndex]) {
+pub async fn assert_held(simulation: &Simulation, nodes: &[NodeIndex]) {
     simulation.world.auditor.lock().lookups = Default::default();
     sleep(Duration::from_secs(60)).await;
     assert_eq!(simulation.world.auditor.lock().lookups.count_answers(), 0);
@@ -179,7 +179,8 @@ fn indexer_that_joins_and_stops_during_a_pause_is_not_overlooked() {
             let backup = simulation.take_backup();
             set_catalog_outage(simulation, false);
             simulation.add_nodes(1, Roles::ALL);
-            simulation.wait_for_publication(15).await;
+            // It waits for the paused nodes.
+            simulation.wait_for_publication(60).await;
             simulation.kill_node(SERVING_NODE + 1);
             set_catalog_outage(simulation, true);
             simulation.restore_store(&backup).await;
