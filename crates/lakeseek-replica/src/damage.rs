@@ -11,6 +11,7 @@ use lakeseek_cluster::FormatLevel;
 use lakeseek_index::included::get_segment_name;
 use lakeseek_metadata::DamageReport;
 use lakeseek_runtime::RetryPolicy;
+use lakeseek_types::Version;
 use tokio::time::{Instant, sleep};
 
 use crate::error::ReplicaError;
@@ -43,6 +44,8 @@ pub(crate) struct RepairOrder {
     pub sequence: Option<u64>,
     /// Whether the replacement is empty, because no node has a copy.
     pub is_shard_lost: bool,
+    /// A floor that was above the active version, and that the replacement may therefore lower.
+    pub unpublished_floor: Version,
     /// Whether the replacement does without the value blocks that cannot be read.
     pub has_lost_values: bool,
     /// When a value object of the current base first failed. Attempts that need none can succeed

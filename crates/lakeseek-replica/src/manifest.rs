@@ -88,12 +88,12 @@ impl ShardStore<'_> {
         .await
     }
 
-    /// Returns what a commit from a copy of `known` at `version` replaces, unless the stored manifest
-    /// no longer has `damaged_sequence`, or is ahead of `version`.
+    /// Returns what a commit from a copy of `known` replaces, unless the stored manifest
+    /// no longer has `damaged_sequence`, or its floor exceeds `max_floor`.
     pub async fn prepare_repair(
         self,
         known: &ShardManifest,
-        version: Version,
+        max_floor: Version,
         damaged_sequence: u64,
     ) -> Result<Option<ResolvedManifest>> {
         // This read comes first, so the commit fails if the manifest changes after it.
@@ -102,7 +102,7 @@ impl ShardStore<'_> {
             Err(error) if error.get_damaged_url().is_some() => ShardManifest::default(),
             result => result?.manifest,
         };
-        if stored.sequence != damaged_sequence || stored.floor > version {
+        if stored.sequence != damaged_sequence || stored.floor > max_floor {
             return Ok(None);
         }
         // A lost manifest may have been ahead of both. Its segments must become garbage too.

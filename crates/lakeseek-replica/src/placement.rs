@@ -61,7 +61,8 @@ pub(crate) struct Placement {
     /// For each value of `shard_bits` in use.
     shard_maps: HashMap<u8, Arc<ShardMap>>,
     pub local_shards: HashMap<(GenerationId, Shard), Arc<LocalShard>>,
-    previous: Option<PreviousPlacement>,
+    /// Oldest first.
+    previous: Vec<PreviousPlacement>,
 }
 
 /// The placement before a membership change of the last [`LOADING_PERIOD`].
@@ -89,7 +90,7 @@ impl Placement {
     /// Like [`Self::get_replicas`], but omits a shard's new replicas if it has others.
     pub fn list_established_replicas(&self, shard_bits: u8) -> Option<Vec<ReplicaIndexes>> {
         let mut shards = self.get_replicas(shard_bits)?.to_vec();
-        if let Some(previous) = &self.previous
+        if let Some(previous) = self.previous.first()
             && let Some(previous_map) = previous.shard_maps.get(&shard_bits)
         {
             for (replicas, previous_replicas) in shards.iter_mut().zip(&previous_map.replicas) {
@@ -108,13 +109,13 @@ impl Placement {
 
     pub fn set_members(&mut self, members: Arc<Vec<NodeInfo>>) {
         self.previous
-            .take_if(|previous| previous.replaced_at.elapsed() >= LOADING_PERIOD);
+            .retain(|previous| previous.replaced_at.elapsed() < LOADING_PERIOD);
         let previous_members = std::mem::replace(&mut self.members, members);
         if previous_members != self.members {
             let shard_maps = std::mem::take(&mut self.shard_maps);
             // The first member lists of a starting node say nothing about loaded shards.
             if self.has_caught_up {
-                self.previous.get_or_insert(PreviousPlacement {
+                self.previous.push(PreviousPlacement {
                     members: previous_members,
                     shard_maps,
                     replaced_at: Instant::now(),
@@ -214,5 +215,10 @@ mod tests {
         assert_eq!(count_shards_of_last_node(4), 0);
         tokio::time::advance(LOADING_PERIOD).await;
         assert!(count_shards_of_last_node(4) > 16);
+        for node_count in [5, 6, 6] {
+            assert_eq!(count_shards_of_last_node(node_count), 0);
+            tokio::time::advance(LOADING_PERIOD * 3 / 5).await;
+        }
+        assert!(count_shards_of_last_node(6) > 0);
     }
 }

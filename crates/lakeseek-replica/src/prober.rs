@@ -15,6 +15,7 @@ use lakeseek_types::wire::SegmentStatus;
 use lakeseek_types::{
     Key, NodeInfo, OrderRange, ProbeHit, ReplicaIndexes, Shard, Version, place_shards,
 };
+use rand::seq::IndexedRandom;
 use tokio::time::{Instant, sleep};
 
 use crate::disk::count_cached_records;
@@ -27,7 +28,7 @@ use crate::preload::PreloadChannel;
 use crate::probe_memory::ProbeMemory;
 use crate::remote::{RoundTripEstimate, probe_replicas};
 use crate::remote_cache::RemoteProbeCache;
-use crate::repair::request_version_restore;
+use crate::repair::{BlockReport, request_version_restore};
 use crate::service::NodeResources;
 
 /// How long replicas may take to reply before the index store is probed as well.
@@ -111,12 +112,25 @@ impl Prober {
         Box::pin((self.remote_cache).get_or_probe(attempt, self.probe_remote(attempt))).await
     }
 
-    /// Reports `blocks` of `key` that a lookup found missing or corrupt. If this node holds their
-    /// shard, it reloads the manifest, reads them again, and reports lasting damage.
+    /// Reports `blocks` of `key` that a lookup found missing or corrupt. A replica of their shard
+    /// reloads the manifest, reads them again, and reports lasting damage.
     pub fn request_verification(&self, state: &VersionState, key: &Key, blocks: Vec<ValueBlock>) {
         if let Some(local) = self.find_local_shard(state, key) {
-            *local.signals.suspect_blocks.lock() = blocks;
-            local.signals.refresh_requested.notify_one();
+            return local.suspect_blocks(blocks);
+        }
+        let shard = Shard::from_key(key, state.manifest.shard_bits);
+        let placement = self.placement.load();
+        let replicas = placement.list_replicas(shard);
+        if let Some(index) = replicas.choose(&mut lakeseek_runtime::Random) {
+            let address = placement.members[*index].rpc_address.clone();
+            let rpc = self.resources.context.cluster.rpc().clone();
+            let report = BlockReport {
+                index_name: self.index_name.clone(),
+                generation: state.into(),
+                shard,
+                blocks,
+            };
+            tokio::spawn(report.send_to(rpc, address));
         }
     }
 

@@ -14,9 +14,11 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use lakeseek_cluster::Cluster;
+use lakeseek_cluster::rpc::Rpc;
 use lakeseek_cluster::rpc::methods::{
-    ANNOUNCE_DAMAGE_METHOD, REPAIR_SHARD_METHOD, RESTORE_VERSION_METHOD,
+    ANNOUNCE_DAMAGE_METHOD, REPAIR_SHARD_METHOD, REPORT_BLOCKS_METHOD, RESTORE_VERSION_METHOD,
 };
+use lakeseek_index::included::ValueBlock;
 use lakeseek_index::{Segment, SegmentInfo, SegmentRef};
 use lakeseek_metadata::{GenerationPaths, VersionError};
 use lakeseek_storage::ETag;
@@ -28,6 +30,7 @@ use crate::error::{ReplicaError, Result, retry_corrupt_read};
 use crate::fetcher::PartialSource;
 use crate::local_shard::{Base, LocalShard};
 use crate::manifest::{ResolvedManifest, ShardStore};
+use crate::placement::GenerationId;
 use crate::service::ReplicaService;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -49,7 +52,29 @@ pub(crate) struct RepairRequest {
     pub min_version: Version,
 }
 
+/// Value blocks that a lookup on a node without their shard could not read.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct BlockReport {
+    pub index_name: String,
+    pub generation: GenerationId,
+    pub shard: Shard,
+    pub blocks: Vec<ValueBlock>,
+}
+
+impl BlockReport {
+    /// After a failure, the next lookup reports the blocks again.
+    pub async fn send_to(self, rpc: Rpc, address: String) {
+        let call = rpc.call_typed(&address, REPORT_BLOCKS_METHOD, &self, CALL_TIMEOUT);
+        call.await.unwrap_or(());
+    }
+}
+
 impl LocalShard {
+    pub fn suspect_blocks(&self, blocks: Vec<ValueBlock>) {
+        *self.signals.suspect_blocks.lock() = blocks;
+        self.signals.refresh_requested.notify_one();
+    }
+
     /// Returns whether this node has a copy from which it will repair the shard.
     pub fn accept_repair(&self, request: &RepairRequest) -> bool {
         let state = self.state.load();
@@ -121,6 +146,24 @@ pub(crate) async fn handle_repair(
             && local.accept_repair(&request)
     });
     Ok(postcard::to_stdvec(&is_accepted)?)
+}
+
+pub(crate) async fn handle_block_report(
+    service: Arc<ReplicaService>,
+    request: Bytes,
+) -> anyhow::Result<Bytes> {
+    let report: BlockReport = postcard::from_bytes(&request)?;
+    let placement = service
+        .get_prober(&report.index_name)?
+        .placement
+        .load_full();
+    if let Some(local) = placement
+        .local_shards
+        .get(&(report.generation, report.shard))
+    {
+        local.suspect_blocks(report.blocks);
+    }
+    Ok(Bytes::new())
 }
 
 pub(crate) async fn handle_damage_announcement(

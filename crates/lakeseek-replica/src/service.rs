@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use lakeseek_cluster::rpc::methods::{
     ANNOUNCE_DAMAGE_METHOD, PRELOAD_METHOD, PROBE_METHOD, REPAIR_SHARD_METHOD,
-    RESTORE_VERSION_METHOD,
+    REPORT_BLOCKS_METHOD, RESTORE_VERSION_METHOD,
 };
 use lakeseek_metadata::VersionLog;
 use lakeseek_runtime::exit_on_panic;
@@ -28,7 +28,9 @@ use crate::preload::{handle_preload, register_group_preload};
 use crate::pressure::Pressure;
 use crate::prober::Prober;
 use crate::remote::handle_probe;
-use crate::repair::{handle_damage_announcement, handle_repair, handle_restore};
+use crate::repair::{
+    handle_block_report, handle_damage_announcement, handle_repair, handle_restore,
+};
 use crate::store_probe::StoreProber;
 use crate::supervisor::supervise_shards;
 use crate::temporary_directory::is_temporary;
@@ -93,6 +95,7 @@ impl ReplicaService {
         service.register_handler(REPAIR_SHARD_METHOD, handle_repair);
         service.register_handler(RESTORE_VERSION_METHOD, handle_restore);
         service.register_handler(ANNOUNCE_DAMAGE_METHOD, handle_damage_announcement);
+        service.register_handler(REPORT_BLOCKS_METHOD, handle_block_report);
         register_group_preload(service.resources.context.cluster.rpc());
         service.spawn_task(service.clone().expire_caches());
         service.spawn_task(service.clone().sample_load(Handle::current()));

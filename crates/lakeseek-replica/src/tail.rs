@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use lakeseek_index::{MergeOptions, Segment, SegmentRef, merge_in_memory, select_merge_start};
 use lakeseek_metadata::{VersionError, VersionState};
+use lakeseek_types::Version;
 use tokio::task::spawn_blocking;
 
 use crate::damage::Failures;
@@ -59,8 +60,7 @@ async fn load_version(
 ) -> Result<()> {
     let floor = base.resolved.manifest.floor;
     if target.manifest.version < floor {
-        // This node's view of `head` is behind the merger's.
-        return Ok(());
+        return check_floor_is_published(shard, floor).await;
     }
     let mut extension = None;
     if let Some(state) = shard
@@ -97,6 +97,21 @@ async fn load_version(
     shard.state.store(Some(Arc::new(state)));
     shard.signals.state_changed.notify_waiters();
     Ok(())
+}
+
+/// Succeeds if this node's view of `head` is merely behind the merger's. The shard manifests of a
+/// backup can be newer than its head.
+async fn check_floor_is_published(shard: &LocalShard, floor: Version) -> Result<()> {
+    let head = shard.resources.context.cluster.open_head(&shard.index_name);
+    match head.confirm_head().await.active {
+        Some(active) if active < floor => {
+            shard.signals.repair_order.lock().unpublished_floor = floor;
+            let url = shard.store().manifest_url();
+            let reason = format!("its floor {floor} exceeds the active version {active}");
+            Err(VersionError::Corrupt { url, reason }.into())
+        }
+        _ => Ok(()),
+    }
 }
 
 /// The tail may start with `spare_segment_count` large segments that are left unmerged, because the

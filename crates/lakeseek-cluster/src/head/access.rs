@@ -2,8 +2,9 @@
 //!
 //! A missing, corrupt or regressed head is replaced by whichever node notices first: only a node that
 //! saw the newer head can detect a regression. The replacement of a missing or corrupt head inherits
-//! its objects, and its active version if that node's lease shows it to be the last. After a
-//! regression, the objects are from a backup too.
+//! its objects, and its active version if that node's lease shows it to be the last. Otherwise, a
+//! version that the node has just read is pending again. After a regression,
+//! the objects are from a backup too.
 
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -12,7 +13,7 @@ use lakeseek_storage::{ETag, Storage};
 use lakeseek_types::StoredFormat;
 use prometheus::{IntCounterVec, register_int_counter_vec};
 
-use super::protocol::{Activator, Head, Observation};
+use super::protocol::{Activator, Head, LEASE_PERIOD, Observation};
 use super::start_check::is_regression;
 use super::watcher::{HeadState, HeadTracker};
 use crate::store::{IndexStore, Record, Stored};
@@ -97,6 +98,7 @@ impl HeadTracker {
         let outcome = match result {
             Ok(Stored::Valid(head, _)) if !is_regression(&head, &known) => {
                 self.record_observation(Observation::from_read(head, started_at));
+                *self.last_read.lock() = Some((head, started_at));
                 "valid"
             }
             Ok(_) => {
@@ -132,7 +134,7 @@ impl HeadTracker {
             let known = self.list_known_heads();
             let started_at = self.context.now();
             let first_read = self.context.store.read_record(&self.path).await?;
-            let final_head = self.get_final_head();
+            let (final_head, recent_head) = (self.get_final_head(), self.get_recent_head());
             let verification = self.context.store.verify_record(&self.path, first_read);
             let ((stored, etag), is_first_read) = verification.await?;
             if let (Some(head), Some(etag)) = (stored, &etag)
@@ -155,6 +157,12 @@ impl HeadTracker {
             if let (None, [lost]) = (stored, &known[..]) {
                 head = match is_first_read && final_head == Some(*lost) {
                     true => head.inherit_active_version(lost),
+                    false
+                        if is_first_read
+                            && recent_head.is_some_and(|it| lost.descends_from(&it)) =>
+                    {
+                        head.inherit_pending_version(lost)
+                    }
                     false => head.inherit_objects(lost),
                 };
             }
@@ -188,6 +196,14 @@ impl HeadTracker {
             && observation.is_final_at(self.context.now())
             && self.context.get_format_level() >= FormatLevel::V0_2;
         is_final.then_some(observation.head)
+    }
+
+    /// Returns the head that this node read too recently for a whole publication to have followed.
+    fn get_recent_head(&self) -> Option<Head> {
+        let (head, started_at) = (*self.last_read.lock())?;
+        let is_recent = self.context.now() <= started_at + LEASE_PERIOD
+            && self.context.get_format_level() >= FormatLevel::V0_2;
+        is_recent.then_some(head)
     }
 
     /// Returns the new ETag, or `None` on a conflict.

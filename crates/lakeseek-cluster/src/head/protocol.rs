@@ -143,6 +143,17 @@ impl Head {
         }
     }
 
+    /// Like [`Self::inherit_objects`], and lists the newest version as pending, so that any node
+    /// activates it. The caller must have found the head lost within [`LEASE_PERIOD`] of the start of
+    /// a read of `lost`, which is too soon for the activation of a later version.
+    pub fn inherit_pending_version(self, lost: &Self) -> Self {
+        Self {
+            pending: lost.pending.or(lost.active),
+            lease_period_ms: PROPOSER_LEASE_PERIOD.as_millis() as u64,
+            ..self.inherit_objects(lost)
+        }
+    }
+
     /// Returns the next version, which is above those issued since this head was stored, in case it
     /// is from a backup. Versions follow the wall clock in microseconds, or `MIN_VERSIONS_PER_MS`.
     pub fn choose_next_version(&self, unix_time: Duration, random: u64) -> Version {

@@ -10,6 +10,7 @@ pub const GROUP_PRELOAD_METHOD: u8 = 18;
 // 19 is retired.
 pub const REPAIR_SHARD_METHOD: u8 = 20;
 pub const ANNOUNCE_DAMAGE_METHOD: u8 = 21;
+pub const REPORT_BLOCKS_METHOD: u8 = 22;
 
 pub const RUN_BATCH_METHOD: u8 = FIRST_BULK_METHOD;
 pub const MERGE_DELTAS_METHOD: u8 = 33;

@@ -20,7 +20,7 @@ pub fn set_catalog_outage(simulation: &Simulation, is_down: bool) {
 }
 
 /// Requires that `nodes` stay held for a minute, and then say so at once.
-pub async fn assert_held(simulation: &Simulation, nodes: &[NodeIndex]) {
+async fn assert_held(simulation: &Simulation, nodes: &[NodeIndex]) {
     simulation.world.auditor.lock().lookups = Default::default();
     sleep(Duration::from_secs(60)).await;
     assert_eq!(simulation.world.auditor.lock().lookups.count_answers(), 0);
@@ -268,6 +268,19 @@ fn head_that_is_lost_under_a_lease_keeps_its_version_without_an_indexer() {
             sleep(Duration::from_secs(10)).await;
         }
         assert_eq!(count_refusals(simulation), 0);
+    });
+}
+
+#[test]
+fn head_that_is_lost_during_a_publication_keeps_its_version_without_an_indexer() {
+    run_scenario(async |simulation, _| {
+        let head = open_head(simulation, SERVING_NODE);
+        let mut states = head.subscribe();
+        let proposal = states.wait_for(|state| state.unwrap().pending.is_some());
+        let pending = proposal.await.unwrap().unwrap().pending;
+        (0..SERVING_NODE).for_each(|node| simulation.kill_node(node));
+        simulation.world.objects.lock().remove(HEAD_PATH);
+        (simulation.wait_until("lease", 10, |_| head.get_lease() == pending)).await;
     });
 }
 

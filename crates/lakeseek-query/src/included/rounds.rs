@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use lakeseek_index::ProbeTarget;
 use lakeseek_index::included::{FoundRow, RowBuffer, ValueBlock};
-use lakeseek_storage::{ReadRequest, StorageError};
+use lakeseek_storage::{ReadRequest, RejectionKind, StorageError};
 use lakeseek_types::Key;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout_at};
@@ -231,6 +231,11 @@ impl<'a> IndexReader<'a> {
     fn report_damage(self, round: &Round, error: StorageError) -> LookupError {
         let damaged_url = match &error {
             StorageError::NotFound { url } | StorageError::Corrupt { url, .. } => Some(url),
+            StorageError::Rejected {
+                url,
+                kind: RejectionKind::OutOfRange,
+                ..
+            } => Some(url),
             _ => None,
         };
         if let Some(url) = damaged_url {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use lakeseek_cluster::read_head;
 use lakeseek_metadata::{DamageReport, Gap, ShardManifest, VersionError, VersionState};
+use lakeseek_types::Version;
 use tokio::time::{Instant, timeout};
 
 use super::{ACTIVATION_TIMEOUT, MergeKind, Merger};
@@ -29,6 +30,11 @@ impl Merger<'_> {
         }
     }
 
+    /// Returns the highest floor that a repair at `version` may replace.
+    fn get_max_floor(&self, version: Version) -> Version {
+        version.max(self.shard.signals.repair_order.lock().unpublished_floor)
+    }
+
     /// Replaces the manifest with `sequence` by a full merge of this node's copy.
     async fn replace_by_copy(&mut self, sequence: u64, has_lost_values: bool) -> Result<()> {
         let shard = self.shard;
@@ -39,9 +45,9 @@ impl Merger<'_> {
             .as_ref()
             .map(|base| base.resolved.manifest.floor);
         let state = shard.state.load_full();
-        let Some(state) =
-            state.filter(|state| is_current && Some(state.version.manifest.version) >= known_floor)
-        else {
+        let Some(state) = state.filter(|state| {
+            is_current && Some(self.get_max_floor(state.version.manifest.version)) >= known_floor
+        }) else {
             return Ok(());
         };
         let (known, version) = (
@@ -57,7 +63,7 @@ impl Merger<'_> {
         if self.wait_until_active(&state, kind).await?
             && let Some(previous) = shard
                 .store()
-                .prepare_repair(known, version, sequence)
+                .prepare_repair(known, self.get_max_floor(version), sequence)
                 .await?
             && self.merge_and_commit(state, kind, previous).await?
         {
@@ -80,7 +86,11 @@ impl Merger<'_> {
         };
         let floor = active.manifest.version;
         let Some(previous) = store
-            .prepare_repair(&ShardManifest::default(), floor, sequence)
+            .prepare_repair(
+                &ShardManifest::default(),
+                self.get_max_floor(floor),
+                sequence,
+            )
             .await?
         else {
             return Ok(());

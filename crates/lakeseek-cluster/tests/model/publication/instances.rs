@@ -76,6 +76,18 @@ const KEPT_VERSION: PublicationModel = PublicationModel {
     ..LOST_HEAD
 };
 
+/// A node that lists the version of a lost head as pending, with time to activate it.
+const PENDING_VERSION: PublicationModel = PublicationModel {
+    nodes: [
+        (Phase::Reading, 1),
+        (Phase::Publishing(ALLOCATED_VERSION), 0),
+        (Phase::Watching, 2),
+    ],
+    tick_length: Duration::from_millis(1150),
+    tick_count: 4,
+    ..KEPT_VERSION
+};
+
 /// Makes two ticks longer than the proposer's wait, but shorter than that of other nodes.
 fn separate_waits(model: PublicationModel) -> PublicationModel {
     PublicationModel {
@@ -88,9 +100,16 @@ fn separate_waits(model: PublicationModel) -> PublicationModel {
 #[test]
 fn protocol_is_safe() {
     let proposer_models = [LEASES, FAILOVER, LOST_HEAD, KEPT_VERSION].map(separate_waits);
-    for model in [LEASES, MERGED_LEASES, FAILOVER, FENCING, LOST_HEAD]
-        .into_iter()
-        .chain(proposer_models)
+    for model in [
+        LEASES,
+        MERGED_LEASES,
+        FAILOVER,
+        FENCING,
+        LOST_HEAD,
+        PENDING_VERSION,
+    ]
+    .into_iter()
+    .chain(proposer_models)
     {
         run_checker(model).assert_properties();
     }
@@ -118,6 +137,11 @@ fn every_defect_has_a_counterexample() {
         (
             KEPT_VERSION,
             Defect::VersionIsKeptWithoutLease,
+            LINEAR_HISTORY,
+        ),
+        (
+            PENDING_VERSION,
+            Defect::VersionIsPendingAfterOldRead,
             LINEAR_HISTORY,
         ),
         (FENCING, Defect::NoPublisherCheck, LINEAR_HISTORY),

@@ -38,6 +38,7 @@ enum Defect {
     WriteDoesNotRestartWait,
     NoWaitAfterLostHead,
     VersionIsKeptWithoutLease,
+    VersionIsPendingAfterOldRead,
     NoPublisherCheck,
     UnconditionalWrites,
 }
@@ -90,6 +91,8 @@ struct Node {
     loaded: Option<Option<Head>>,
     /// Whether a lease showed that the lost head had no later version.
     keeps_version: bool,
+    /// The start of the last read of a head, unless the head was found lost too long after it.
+    read_at: Option<BootTime>,
     /// The outstanding request and when it was sent.
     message: Option<(Message, BootTime)>,
     remaining_reads: u8,
@@ -133,6 +136,7 @@ impl Node {
             view: None,
             loaded: None,
             keeps_version: false,
+            read_at: None,
             message: None,
             remaining_reads,
         }
@@ -196,6 +200,9 @@ impl PublicationModel {
             let created = Head::create(id, Duration::from_secs(1), known_sequence);
             let inherit_objects = |view: HeadView| match node.keeps_version {
                 true => created.inherit_active_version(&view.observation.head),
+                false if node.read_at.is_some() => {
+                    created.inherit_pending_version(&view.observation.head)
+                }
                 false => created.inherit_objects(&view.observation.head),
             };
             return Some(Write {
@@ -250,6 +257,7 @@ impl PublicationModel {
             reply => {
                 self.update_view(state, index, reply, sent_at);
                 self.extend_proposer_lease(&mut state.nodes[index], reply, sent_at);
+                self.update_read_time(state, index, reply, sent_at);
                 self.update_phase(state, index, reply);
                 None
             }
@@ -294,6 +302,20 @@ impl PublicationModel {
                 view.observation.valid_until =
                     sent_at + Duration::from_millis(lease.head.lease_period_ms);
             }
+        }
+    }
+
+    fn update_read_time(&self, state: &mut State, index: usize, reply: Message, sent_at: BootTime) {
+        let now = state.get_time(index);
+        let node = &mut state.nodes[index];
+        match reply {
+            Message::ReadReply(Some(_)) if self.can_lose_head && node.remaining_reads > 0 => {
+                node.read_at = Some(sent_at);
+            }
+            Message::ReadReply(None) if !self.has_defect(Defect::VersionIsPendingAfterOldRead) => {
+                node.read_at.take_if(|time| now > *time + LEASE_PERIOD);
+            }
+            _ => {}
         }
     }
 
