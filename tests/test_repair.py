@@ -141,9 +141,9 @@ def test_a_node_that_replaces_the_leader_answers_while_objects_are_corrupt(
     wait_until(lambda: run_command(*command, check=False).returncode == 0, "repaired segments")
 
 
-@pytest.mark.parametrize("is_missing", [True, False], ids=["missing", "corrupt"])
+@pytest.mark.parametrize("damage", ["missing", "corrupt", "truncated"])
 def test_rows_with_entries_are_read_from_the_data_files_while_their_values_are_lost(
-    is_missing: bool,
+    damage: str,
     tmp_path: Path,
     lake: Lake,
     history_table: Table,
@@ -169,7 +169,8 @@ def test_rows_with_entries_are_read_from_the_data_files_while_their_values_are_l
     indexer.stop(signal.SIGTERM)
     paths = list(store.glob("**/shards/*/*.values"))
     for path in paths:
-        method, body = ("DELETE", None) if is_missing else ("PUT", bytes(path.stat().st_size))
+        size = 1 if damage == "truncated" else path.stat().st_size
+        method, body = ("DELETE", None) if damage == "missing" else ("PUT", bytes(size))
         url = f"{emulator.url}/index/{path.relative_to(store)}"
         requests.request(method, url, data=body, timeout=30).raise_for_status()
 
@@ -252,3 +253,39 @@ def test_an_index_is_added_and_removed_one_node_at_a_time(
     assert cluster.nodes[0].get_rows(3, "second")["rows"] == cluster.nodes[0].get_rows(3)["rows"]
     restart_nodes(config)
     assert_table_is_served(cluster.nodes, history_table)
+
+
+def test_a_node_without_the_shard_reports_its_corrupt_values(
+    tmp_path, lake, emulator, start_cluster
+):
+    # With so few rows, a key has no entries through which to read the data files instead.
+    lake.create_table().append(generate_history(1, 400, listener_count=200))
+    settings = {"included_columns": ["track_id", "ms_played"], "max_included_percent": 1_000}
+    config = lake.build_config(min_shard_count=16, **settings) | {"cache_size": "0B"}
+    cluster = start_cluster(config)
+    cluster.expect_error("no node has a copy")
+    store = tmp_path / "s3/index"
+    wait_until(lambda: len(list(store.glob("**/*-of-16/manifest"))) == 16, "merged shards")
+    for _ in range(3):
+        cluster.add_node()
+    cluster.wait_until_ready()
+    node = cluster.nodes[-1]
+
+    def list_remote_shards():
+        topology = node.get_json("/v1/topology")
+        own_index = [member["url"] for member in topology["nodes"]].index(node.url)
+        shards = enumerate(topology["indexes"]["history"]["replicas"])
+        remote = [shard for shard, replicas in shards if own_index not in replicas]
+        return len(topology["nodes"]) == 4 and len(remote) < 16 and [remote]
+
+    def list_refused(keys):
+        return [key for key in keys if not node.send_get("/v1/indexes/history/rows", key=key)]
+
+    [shards] = wait_until(list_remote_shards, "the placement")
+    for path in (path for shard in shards for path in store.glob(f"**/{shard}-of-16/*.values")):
+        url = f"{emulator.url}/index/{path.relative_to(store)}"
+        requests.put(url, data=bytes(path.stat().st_size), timeout=30).raise_for_status()
+    refused_keys = list_refused(range(200))
+    # One placement in 100 gives this node every shard.
+    assert refused_keys or not shards
+    wait_until(lambda: not list_refused(refused_keys), "the repair")

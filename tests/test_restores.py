@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import socket
 import time
 from pathlib import Path
 
@@ -10,7 +11,7 @@ import requests
 from harness.cluster import Cluster, Node, StartCluster, wait_until_blocked
 from harness.emulator import Emulator
 from harness.lake import HISTORY_INDEX, Lake, assert_table_is_served, generate_history
-from harness.processes import run_command, wait_until
+from harness.processes import reserve_port, run_command, wait_until
 from pyiceberg.table import Table
 
 ERASED_KEY = 3
@@ -340,3 +341,53 @@ def test_a_cursor_does_not_match_another_file_with_the_same_id_after_a_restore(
     node.start()
     cluster.wait_for_snapshot(local_table)
     assert node.send_get("/v1/indexes/history/rows", key=7, cursor=cursor).status_code == 409
+
+
+def test_a_tcp_check_of_the_rpc_port_does_not_prolong_a_store_outage(
+    tmp_path, emulator, lake, history_table, start_cluster
+):
+    cluster = start_cluster(lake.build_config(), node_count=0)
+    with reserve_port() as rpc_port:
+        node = cluster.add_node("--rpc-port", rpc_port)
+    cluster.wait_until_ready()
+    (tmp_path / "catalog.db").rename(tmp_path / "unavailable.db")
+    wait_until_blocked(node, "catalog_unavailable")
+    emulator.add_fault({"type": "error", "status": 500}, prefix="index/")
+    wait_until(lambda: not node.send_get("/ready").ok, "the outage")
+    with socket.create_connection(("127.0.0.1", rpc_port)) as connection:
+        connection.shutdown(socket.SHUT_WR)
+        connection.recv(1)
+    emulator.clear_faults()
+    wait_until_released([node])
+
+
+def test_shards_that_are_newer_than_a_restored_head_are_repaired(
+    tmp_path, local_lake, local_table, start_cluster
+):
+    cluster = start_cluster(local_lake.build_config() | {"purge_deadline": "16s"})
+    cluster.expect_error("no node has a copy")
+    [node], store = cluster.nodes, tmp_path / "index"
+
+    def read_shard_objects(pattern):
+        return {path: path.read_bytes() for path in store.glob(f"**/shards/*/{pattern}")}
+
+    wait_until(lambda: len(read_shard_objects("manifest")) == 4, "merged shards")
+    node.stop()
+    shutil.copytree(store, tmp_path / "backup")
+    location, old_manifests = local_table.metadata_location, read_shard_objects("manifest")
+    local_table.append(generate_history(2))
+    node.start()
+    cluster.wait_for_snapshot(local_table)
+    wait_until(lambda: not old_manifests.items() & read_shard_objects("manifest").items(), "merges")
+    node.stop()
+    newer_objects = read_shard_objects("*")
+    replace_directory(store, tmp_path / "backup")
+    for path, content in newer_objects.items():
+        path.write_bytes(content)
+    local_lake.catalog.drop_table(local_table.name())
+    table = local_lake.catalog.register_table(local_table.name(), location)
+
+    node = cluster.add_node()
+    for key in range(20):
+        wait_until(lambda key=key: node.send_get("/v1/indexes/history/rows", key=key), "a repair")
+    assert_table_is_served([node], table)

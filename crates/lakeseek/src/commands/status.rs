@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use lakeseek_cluster::UNKNOWN_LAG_MS;
 use lakeseek_types::wire::{ClusterStatus, IndexStatus};
 
 use super::connection::ConnectionArguments;
@@ -91,8 +92,9 @@ fn format_index(index: &IndexStatus) -> [String; 8] {
         snapshot
             .and_then(|snapshot| snapshot.snapshot_id.clone())
             .unwrap_or("-".into()),
-        snapshot.map_or("-".into(), |snapshot| {
-            format!("{:.1} s", snapshot.lag_ms as f64 / 1000.0)
+        snapshot.map_or("-".into(), |snapshot| match snapshot.lag_ms {
+            UNKNOWN_LAG_MS => "unknown".into(),
+            lag_ms => format!("{:.1} s", lag_ms as f64 / 1000.0),
         }),
         index.file_count.to_string(),
         ByteSize(index.table_bytes).to_string(),

@@ -1,0 +1,17 @@
+# A partitioned node served a restored backup
+
+**Found by** an independent check that tried the manual's assumptions on real processes.
+
+**Symptom.** A node that was cut off during an erasure and a restore returned the erased rows as fresh. Either the partition lasted 2.1 s, or the erasure's indexer started and stopped within it.
+
+**Cause.** A running node repeated the start check after 3 s, but a publication takes 2.02 s. And the indexers' proof relied on a notice that a partition loses. The model hid both: its pauses lasted 6 s, and its notices always arrived. With short pauses and lost notices, it refuted the rule.
+
+**Fix.** Any 2 s without a confirmed head start a hold. A cut-off node cannot tell an outage from a restore, so the two sides now share a bound. The indexers prove only a gap under 45 s. A new indexer publishes only when every current or recently expired member has replied or refused the connection, or after 46 s.
+
+**Rejected.** Without the indexers' proof, every short outage would refuse an index whose catalog is down. The head's modification time survives a snapshot, and a restore that deletes newer object versions.
+
+**Limits.** A firewall that rejects connections looks like a stopped node. Waiting for those too would add 46 s to every replacement of a crashed indexer. A backup with a pending version, restored within 2 s of its activation, looks like a slow activation; refusing then would stop all lookups whenever a leader fails in mid-publication.
+
+**Tests.** `partitions.rs` in the cluster simulation, and the model of the start check.
+
+**Cost.** After a store outage or pause of over 45 s, an index that is behind its table or has no catalog is held. A new indexer with a silent member delays commits by up to 46 s. A store with a latency above 1.5 s, formerly 2.5 s, causes repeated holds. `cluster/members` has one more optional field.
