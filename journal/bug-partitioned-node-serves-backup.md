@@ -6,7 +6,7 @@
 
 **Cause.** A running node repeated the start check after 3 s, but a publication takes 2.02 s. And the indexers' proof relied on a notice that a partition loses. The model hid both: its pauses lasted 6 s, and its notices always arrived. With short pauses and lost notices, it refuted the rule.
 
-**Fix.** Any 2 s without a confirmed head start a hold. A cut-off node cannot tell an outage from a restore, so the two sides now share a bound. The indexers prove only a gap under 45 s. A new indexer publishes only when every current or recently expired member has replied or refused the connection, or after 46 s.
+**Fix.** Any 2 s without a confirmed head start a hold. A cut-off node cannot tell an outage from a restore, so the two sides now share a bound. The indexers prove only a gap under 45 s. A new indexer publishes only when every current or recently expired member lists its address, has replied or has refused the connection, or after 46 s. The coordinator stores which indexers each node lists. Without that, as first written, a restart beside one paused node waited too, and outlasted the fault suite's snapshot retention.
 
 **Rejected.** Without the indexers' proof, every short outage would refuse an index whose catalog is down. The head's modification time survives a snapshot, and a restore that deletes newer object versions.
 
@@ -14,4 +14,4 @@
 
 **Tests.** `partitions.rs` in the cluster simulation, and the model of the start check.
 
-**Cost.** After a store outage or pause of over 45 s, an index that is behind its table or has no catalog is held. A new indexer with a silent member delays commits by up to 46 s. A store with a latency above 1.5 s, formerly 2.5 s, causes repeated holds. `cluster/members` has one more optional field.
+**Cost.** After a store outage or pause of over 45 s, an index that is behind its table or has no catalog is held. A new indexer with a silent member delays commits by up to 46 s. A store with a latency above 1.5 s, formerly 2.5 s, causes repeated holds. `cluster/members` has two more optional fields.

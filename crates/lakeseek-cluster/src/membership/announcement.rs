@@ -2,24 +2,37 @@
 //!
 //! A node that was cut off cannot tell an outage from a publication and a restore. It trusts the
 //! indexers that it knows for [`MAX_PROVABLE_GAP`], so no other may publish within that time.
+//! The coordinator stores which indexers each node lists, so that those need not wait for it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use lakeseek_runtime::RetryPolicy;
 use lakeseek_types::{NodeId, NodeInfo};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{MEMBERS_PATH, MemberTable, MembersRecord, Membership, Notice};
 use crate::BootTime;
-use crate::rpc::NOTICE_METHOD;
+use crate::rpc::{NOTICE_METHOD, RpcError};
 use crate::start_check::MAX_PROVABLE_GAP;
 
 /// Exceeds [`MAX_PROVABLE_GAP`] by more than the drift of clocks.
 const ANNOUNCEMENT_PERIOD: Duration = MAX_PROVABLE_GAP.saturating_add(Duration::from_secs(1));
 const NOTICE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CONCURRENT_NOTICES: usize = 1024;
+
+/// Only the first candidates of an election are recorded, which bounds the stored size.
+const MAX_RECORDED_INDEXER_COUNT: usize = 8;
+
+/// For each node, the hashes of the RPC addresses of indexers that it lists.
+pub(super) type ListedIndexers = BTreeMap<NodeId, Vec<u64>>;
+
+fn hash_address(node: &NodeInfo) -> u64 {
+    xxh3_64(node.rpc_address.as_bytes())
+}
 
 /// The time since which this node has been a member without interruption.
 pub(super) struct Join {
@@ -38,11 +51,24 @@ impl Join {
 }
 
 impl MemberTable {
+    /// Records that node `id` has the list with `digest`, and may receive the current one. Returns
+    /// whether that changes the indexers that it is known to list.
+    pub(super) fn record_listed_indexers(&mut self, id: NodeId, digest: u64) -> bool {
+        let indexers = self.list.nodes().values().filter(|node| node.roles.index);
+        let mut hashes =
+            Vec::from_iter(indexers.take(MAX_RECORDED_INDEXER_COUNT).map(hash_address));
+        let known = self.listed_indexers.entry(id).or_default();
+        hashes.retain(|hash| digest == self.list.digest() || known.contains(hash));
+        std::mem::replace(known, hashes) != *known
+    }
+
     /// Returns the nodes that were dropped from the list, and may still trust it.
     pub(super) fn list_expired_nodes(&mut self, now: BootTime) -> Vec<NodeInfo> {
         self.expired.retain(|id, (_, expired_at)| {
             now < *expired_at + ANNOUNCEMENT_PERIOD && !self.list.nodes().contains_key(id)
         });
+        (self.listed_indexers)
+            .retain(|id, _| self.expired.contains_key(id) || self.list.nodes().contains_key(id));
         (self.expired.values().map(|(node, _)| node.clone())).collect()
     }
 }
@@ -68,6 +94,9 @@ impl Membership {
         for node in stored.nodes.into_iter().chain(stored.expired) {
             table.expired.entry(node.id).or_insert((node, now));
         }
+        for (id, hashes) in stored.listed_indexers {
+            table.listed_indexers.entry(id).or_insert(hashes);
+        }
     }
 
     /// Lets this node publish once every node knows it, or no longer trusts its member list.
@@ -87,6 +116,10 @@ impl Membership {
         nodes.extend(table.list.nodes().values().cloned());
         let join = table.join.as_ref()?;
         nodes.retain(|it| it.id != self.context.node.id && !join.informed_ids.contains(&it.id));
+        let own_hash = hash_address(&self.context.node);
+        nodes.retain(|node| {
+            (table.listed_indexers.get(&node.id)).is_none_or(|it| !it.contains(&own_hash))
+        });
         let remaining = (join.started_at + ANNOUNCEMENT_PERIOD).duration_since(now);
         (!remaining.is_zero()).then_some((nodes, remaining))
     }
@@ -95,22 +128,17 @@ impl Membership {
     async fn inform_node(&self, node: NodeInfo) {
         let (rpc, address) = (&self.context.rpc, &node.rpc_address);
         let notice = Notice::NewLeader(self.context.node.clone());
-        for failure_count in 1.. {
-            let call = rpc.call_typed::<_, ()>(address, NOTICE_METHOD, &notice, NOTICE_TIMEOUT);
-            match call.await {
-                // A node without the handler is starting, or takes no proof from indexers.
-                Err(error) if !error.is_connection_refused() && !error.is_unknown_method() => {
-                    if failure_count == 2 {
-                        tracing::warn!(
-                            node_url = node.url,
-                            %error,
-                            "a node may not know this new leader, which therefore publishes nothing for up to {ANNOUNCEMENT_PERIOD:?}"
-                        );
-                    }
-                    sleep(RetryPolicy::URGENT.get_delay(failure_count)).await;
-                }
-                _ => break,
-            }
+        let call = || rpc.call_typed::<_, ()>(address, NOTICE_METHOD, &notice, NOTICE_TIMEOUT);
+        // A node without the handler is starting, or takes no proof from indexers.
+        let is_silent =
+            |error: &RpcError| !error.is_connection_refused() && !error.is_unknown_method();
+        let mut calls = pin!(RetryPolicy::URGENT.run(call, is_silent));
+        if timeout(NOTICE_TIMEOUT, &mut calls).await.is_err() {
+            tracing::warn!(
+                node_url = node.url,
+                "a silent node may not know this new leader, which therefore publishes nothing for up to {ANNOUNCEMENT_PERIOD:?}"
+            );
+            let _ = calls.await;
         }
         if let Some(join) = &mut self.table.lock().join {
             join.informed_ids.insert(node.id);

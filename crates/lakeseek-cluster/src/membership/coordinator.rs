@@ -70,6 +70,7 @@ impl Membership {
         let mut table = self.table.lock();
         table.renewed_at = None;
         table.health.clear();
+        table.listed_indexers.clear();
         drop(table);
         // The term may have ended between a change of the list and its publication.
         self.publish_members();
@@ -265,6 +266,7 @@ impl Membership {
             self.publish_members();
             if let Err(error) = self.store_member_list().await {
                 tracing::warn!(%error, "cannot store the member list");
+                self.list_changed.notify_one();
             }
             sleep(MIN_LIST_PUBLICATION_GAP).await;
             let _ = timeout(MAX_LIST_PUBLICATION_GAP, self.list_changed.notified()).await;
@@ -278,21 +280,31 @@ impl Membership {
             .read_record(MEMBERS_PATH)
             .await?
             .into_parts();
-        let (nodes, newly_lost, expired) = {
+        let (nodes, newly_lost, expired, listed_indexers) = {
             let mut table = self.table.lock();
             let nodes = table.list.nodes().values().cloned().collect();
+            let digest = table.list.digest();
+            table.record_listed_indexers(self.context.node.id, digest);
             let expired = table.list_expired_nodes(self.context.now());
-            (nodes, table.newly_lost.clone(), expired)
+            (
+                nodes,
+                table.newly_lost.clone(),
+                expired,
+                table.listed_indexers.clone(),
+            )
         };
         let stored: MembersRecord = stored.unwrap_or_default();
         let unix_time = self.context.tasks.runtime.get_unix_time();
         let record = MembersRecord {
             expired,
+            listed_indexers,
             ..stored.build_next(nodes, &newly_lost, unix_time)
         };
         let write = self.context.store.write_record(MEMBERS_PATH, &record, etag);
         if record == stored || write.await?.is_some() {
             self.table.lock().newly_lost.drain(..newly_lost.len());
+        } else {
+            self.list_changed.notify_one();
         }
         Ok(())
     }
@@ -338,7 +350,11 @@ impl Membership {
                     status,
                 },
             );
+            let id = node.id;
             table.list.insert(node);
+            if table.record_listed_indexers(id, list_digest) {
+                self.list_changed.notify_one();
+            }
         }
         if table.list.digest() != previous_digest {
             self.list_changed.notify_one();

@@ -49,7 +49,7 @@ impl MembersRecord {
             nodes,
             lost,
             expected_count,
-            expired: Vec::new(),
+            ..Self::default()
         }
     }
 }

@@ -30,7 +30,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 
-use self::announcement::Join;
+use self::announcement::{Join, ListedIndexers};
 use self::batching::QueuedHeartbeat;
 pub use self::format_level::FormatLevel;
 use self::format_level::MemberLevels;
@@ -99,6 +99,8 @@ struct MembersRecord {
     /// The recently expired members, which a new indexer must inform too.
     #[serde(default)]
     expired: Vec<NodeInfo>,
+    #[serde(default)]
+    listed_indexers: ListedIndexers,
 }
 
 impl From<Vec<NodeInfo>> for MembersRecord {
@@ -158,6 +160,7 @@ struct MemberTable {
     /// The losses that are not stored yet.
     newly_lost: Vec<LostMember>,
     expired: BTreeMap<NodeId, (NodeInfo, BootTime)>,
+    listed_indexers: ListedIndexers,
     join: Option<Join>,
     /// The last renewal, while this node is the coordinator.
     renewed_at: Option<BootTime>,

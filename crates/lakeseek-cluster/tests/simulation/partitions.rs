@@ -48,7 +48,7 @@ fn partition_of_one_publication_repeats_the_check() {
 
 #[test]
 fn indexer_that_joins_and_stops_during_a_partition_is_not_overlooked() {
-    for is_expired_first in [false, true] {
+    for (is_expired_first, is_returning) in [(false, false), (true, false), (false, true)] {
         run_scenario(async |simulation, _| {
             (0..SERVING_NODE).for_each(|node| simulation.kill_node(node));
             sleep(Duration::from_secs(30)).await;
@@ -61,9 +61,29 @@ fn indexer_that_joins_and_stops_during_a_partition_is_not_overlooked() {
                 simulation.kill_node(SERVING_NODE + 1);
                 set_catalog_outage(simulation, false);
             }
-            simulation.add_nodes(1, Roles::ALL);
+            match is_returning {
+                true => simulation.restart_node(0),
+                false => simulation.add_nodes(1, Roles::ALL),
+            }
             simulation.wait_for_publication(60).await;
             restore_and_reconnect(simulation, backup).await;
         });
     }
+}
+
+#[test]
+fn restarted_indexers_do_not_wait_for_a_node_that_lists_them() {
+    run_scenario(async |simulation, _| {
+        set_catalog_outage(simulation, true);
+        sleep(Duration::from_secs(10)).await;
+        let backup = simulation.world.objects.lock().clone();
+        isolate_serving_node(simulation);
+        set_catalog_outage(simulation, false);
+        for node in 0..SERVING_NODE {
+            simulation.kill_node(node);
+            simulation.start_node(node, simulation.generate_node_id(), Roles::ALL);
+        }
+        simulation.wait_for_publication(15).await;
+        restore_and_reconnect(simulation, backup).await;
+    });
 }
