@@ -103,12 +103,13 @@ def test_an_optimized_copy_has_the_same_rows(
         )
     index.update(catalog="lake", table="ravel.copy")
     cluster = start_cluster(config | {"catalogs": {"lake": local_lake.catalog_config}}, 0)
-    command = ["optimize", "--config", cluster.config_path, "--rewrite-all"]
+    # The copy is reached through a path mapping, which needs --force.
+    command = ["optimize", "--config", cluster.config_path, "--rewrite-all", "--force"]
     if name in OPTIMIZER_REFUSALS:
         assert OPTIMIZER_REFUSALS[name] in run_command(*command, check=False).stderr
         return
-    run_command(*command, "--shard", "0/2", "--force")  # The other files must keep their deletes.
-    run_command(*command, "--repartition", "--yes", "--force")
+    run_command(*command, "--shard", "0/2")  # The other files must keep their deletes.
+    run_command(*command, "--repartition", "--yes")
     node, key_column = cluster.add_node(), index["key_column"]
     cluster.wait_until_ready()
     stored_keys = list_stored_keys(name, key_column)

@@ -6,6 +6,7 @@ import pty
 import subprocess
 from pathlib import Path
 
+import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -195,6 +196,78 @@ def test_files_stay_in_the_spec_that_an_upsert_writer_uses(optimized_lake: Optim
     commit_files(table, [write_equality_deletes(table, keys, (1, (JANUARY_2019,)))])
     assert "newest equality delete has partition spec 1" in lake.run_failing("optimize")
     assert lake.run_json("optimize", "--force")["removed_file_count"] == 12
+
+
+@pytest.mark.parametrize("sign", ["unmatched_delete", "applied_delete", "write.upsert.enabled"])
+def test_every_upsert_sign_keeps_files_in_their_spec_until_the_writer_has_restarted(
+    optimized_lake: OptimizedLake, sign: str
+) -> None:
+    lake = optimized_lake
+    lake.create_monthly_table(row_count=300)
+
+    def delete_absent_key(partition) -> None:
+        table = lake.load_table()
+        commit_files(table, [write_equality_deletes(table, [{"listener_id": 1_000}], partition)])
+
+    if sign == "write.upsert.enabled":
+        add_writer_sign(lake, sign)
+    else:
+        delete_absent_key((1, (JANUARY_2019,)))
+    if sign == "applied_delete":
+        lake.run_json("optimize", "--rewrite-all")
+    lake.load_table().update_spec().add_field("listener_id", "bucket[1]").commit()
+    assert "erased rows would stay" in lake.run_failing("optimize")
+    delete_absent_key((2, (JANUARY_2019, 0)))
+    assert lake.run_json("optimize")["removed_file_count"] == 12
+
+
+@pytest.mark.parametrize(
+    "name", [None, "write.target-file-size-bytes", "write.parquet.row-group-size-bytes"]
+)
+def test_partitioning_needs_force_if_duckdb_would_refuse_its_inserts(
+    optimized_lake: OptimizedLake, name: str | None
+) -> None:
+    lake, arguments = optimized_lake, ["optimize", "--repartition", "--yes"]
+    lake.create_table(properties={name: str(1 << 28)} if name else {})
+
+    def insert_rows() -> None:
+        cursor = lake.duckdb.cursor().register("new_rows", generate_history(1, 50))
+        cursor.execute("SET preserve_insertion_order = false")
+        cursor.execute("INSERT INTO lake.ravel.history FROM new_rows")
+
+    insert_rows()
+    if name:
+        refusal = lake.run_failing(*arguments).split("refusing to")[1]
+        assert all(text in refusal for text in (name, "DuckDB", "INSERT"))
+        lake.run_json(*arguments, "--force")
+        with pytest.raises(duckdb.Error, match="partitioned tables"):
+            insert_rows()
+    else:
+        lake.run_json(*arguments)
+        insert_rows()
+
+
+@pytest.mark.parametrize("format_version", [1, 2])
+def test_repartitioning_needs_force_once_signs_may_have_expired(
+    optimized_lake: OptimizedLake, format_version: int
+) -> None:
+    lake = optimized_lake
+    lake.create_monthly_table(format_version, row_count=50)
+    add_writer_sign(lake, "is a dynamic partition overwrite")
+    expire_old_snapshots(lake.load_table())
+    refusal = lake.run_failing("optimize", "--repartition", "--yes").split("refusing to")[1]
+    assert "snapshots have expired" in refusal
+    lake.run_json("optimize", "--repartition", "--yes", "--force")
+
+
+def test_a_table_that_duckdb_writes_gets_a_warning_about_its_inserts(
+    optimized_lake: OptimizedLake,
+) -> None:
+    lake = optimized_lake
+    lake.create_monthly_table(format_version=3, row_count=50)
+    arguments = ["optimize", "--rewrite-all", "--config", lake.config_path]
+    assert "INSERT of DuckDB" in run_command(*arguments, "--dry-run").stdout
+    assert "INSERT of DuckDB" in run_command(*arguments).stderr
 
 
 @pytest.mark.parametrize("case", ["ORC", "AVRO", "earlier_field_name"])

@@ -61,6 +61,8 @@ pub enum LayoutError {
         "other writers replaced files of table {table} during each of {pass_count} passes; the finished rewrites are committed"
     )]
     TooManyConflicts { table: String, pass_count: u32 },
+    #[error("{0} was not rewritten, and may still hold deleted rows; run the command again")]
+    FileNotRewritten(String),
     #[error("cannot sample {path}: {source}")]
     Sampling {
         path: String,

@@ -34,7 +34,10 @@ pub use expiry::ExpiryReport;
 use futures::TryStreamExt;
 use futures::future::BoxFuture;
 pub use iceberg::spec::{FormatVersion, Literal, Operation, Snapshot, Transform};
-use iceberg::spec::{MAIN_BRANCH, ManifestEntryRef, SnapshotRef, SnapshotReference, TableMetadata};
+use iceberg::spec::{
+    MAIN_BRANCH, ManifestContentType, ManifestEntryRef, SnapshotRef, SnapshotReference,
+    TableMetadata,
+};
 pub use iceberg::{TableRequirement, TableUpdate};
 use lakeseek_storage::Storage;
 use lakeseek_table::catalog::{Catalog, CatalogError, CommitOutcome, LoadedTable, MetadataCommit};
@@ -223,17 +226,31 @@ impl TableWriter {
     /// Lists the data and delete files of the branch, with their partition spec ids.
     pub async fn list_live_files(&self) -> Result<Vec<(i32, ManifestEntryRef)>, CommitError> {
         let mut files = Vec::new();
+        let contents = [ManifestContentType::Data, ManifestContentType::Deletes];
+        self.visit_live_files(&contents, |spec_id, entry| {
+            files.push((spec_id, entry.clone()))
+        })
+        .await?;
+        Ok(files)
+    }
+
+    /// Passes the branch's files of `contents` to `visit`, with their partition spec ids.
+    pub(crate) async fn visit_live_files(
+        &self,
+        contents: &[ManifestContentType],
+        mut visit: impl FnMut(i32, &ManifestEntryRef),
+    ) -> Result<(), CommitError> {
         let Some(snapshot) = self.get_branch_head(&self.branch) else {
-            return Ok(files);
+            return Ok(());
         };
-        let mut reads = self
-            .manifests
-            .read_manifests(self.manifests.read_list(snapshot).await?.to_vec());
+        let mut manifests = self.manifests.read_list(snapshot).await?.to_vec();
+        manifests.retain(|manifest| contents.contains(&manifest.content));
+        let mut reads = self.manifests.read_manifests(manifests);
         while let Some((manifest, entries)) = reads.try_next().await? {
             let live_entries = entries.iter().filter(|entry| entry.is_alive());
-            files.extend(live_entries.map(|entry| (manifest.partition_spec_id, entry.clone())));
+            live_entries.for_each(|entry| visit(manifest.partition_spec_id, entry));
         }
-        Ok(files)
+        Ok(())
     }
 
     /// Loads the table as it is after this call began, from verified replies and without an ETag.

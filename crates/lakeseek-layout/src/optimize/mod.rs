@@ -7,6 +7,7 @@
 //! its uncommitted groups, and the next run plans those again.
 
 mod commit;
+mod completion;
 mod configure;
 mod division;
 mod execution;
@@ -22,6 +23,7 @@ mod rewrite;
 mod schedule;
 mod settings;
 mod tiers;
+mod upserts;
 mod view;
 mod window;
 mod writers;
@@ -35,10 +37,11 @@ use lakeseek_table::{TableReader, TableState};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::clustering::{Clusterer, ClusteringOptions, Partitioner, Progress, parse_run_id};
+use crate::clustering::{Clusterer, ClusteringOptions, Partitioner, Progress};
 use crate::commit::TableWriter;
 use crate::error::{LayoutError, Result};
 use crate::job::{RunningJob, has_running_job, recover_expired_jobs};
+use completion::FullRewrite;
 use execution::COMMIT_DELAY;
 pub use execution::MIN_MEMORY_LIMIT_BYTES;
 use inspection::{InspectionRules, Inspector, compute_max_row_group_bytes};
@@ -50,12 +53,14 @@ pub use repartition::choose_bucket_count;
 pub(crate) use repartition::{SortColumns, is_key_uuid};
 pub(crate) use report::{DOLLARS_PER_CORE_SECOND, DOLLARS_PER_GET, estimate_rewrite_dollars};
 pub use report::{OptimizeReport, PlanSummary};
-pub use review::{ChangeReview, review_commits};
+pub use review::{ChangeReview, review_commits, review_path_mappings};
 use rewrite::Rewriter;
 use schedule::RewriteSchedule;
 use settings::TableSurvey;
 pub(crate) use tiers::{MAX_RUN_COUNT, TIER_RATIO};
+use upserts::EqualityDeletes;
 use window::RunKey;
+pub use writers::describe_conflicting_writer;
 
 const MAX_CONFLICTING_PASSES: u32 = 10;
 /// Each round of splits divides a range of unevenly spread keys further.
@@ -81,6 +86,7 @@ pub struct Optimizer {
     rewritten_run_ids: HashSet<Arc<str>>,
     /// Measured once, for `options.repartitions`.
     survey: Option<TableSurvey>,
+    equality_deletes: EqualityDeletes,
     /// See [`Planner::load_window`].
     large_partitions: HashSet<u64>,
     schedule: Option<RewriteSchedule>,
@@ -122,6 +128,7 @@ impl Optimizer {
             options,
             rewritten_run_ids: HashSet::new(),
             survey: None,
+            equality_deletes: EqualityDeletes::default(),
             large_partitions: HashSet::new(),
             inspector: Inspector::default(),
             progress: Arc::default(),
@@ -158,6 +165,7 @@ impl Optimizer {
         let (start_time, mut total) = (Instant::now(), OptimizeReport::default());
         let mut state = self.start_run();
         let (mut round_count, mut wait, mut first_error) = (1, None, None);
+        let mut full_rewrite = FullRewrite::new(self.table.metadata().last_sequence_number());
         loop {
             let outcome = match self.run_round(&mut state, cancellation, &mut total).await {
                 // A file that cannot be split must not keep the merges waiting.
@@ -180,9 +188,12 @@ impl Optimizer {
                 if !pause.await.ok_or(LayoutError::Cancelled)? {
                     state.awaited_sequence_number = None;
                 }
-            } else {
+            } else if !self.has_skipped_files(&mut full_rewrite).await? {
                 break;
             }
+        }
+        if self.options.rewrites_all {
+            total.commit_count += self.drop_dangling_deletes().await?;
         }
         self.options.rewrites_all = false;
         self.rewritten_run_ids = HashSet::new();
@@ -280,6 +291,8 @@ impl Optimizer {
     /// Plans first, so that a table that cannot be rewritten keeps its partition spec.
     async fn prepare_pass(&mut self, start: &RunKey, run: RunState) -> Result<Pass> {
         let pass = self.plan_pass(start, run, &HashSet::new()).await?;
+        // The table's location and properties can change between passes.
+        review::review_directories(&self.table)?.check_risks(self.options.accepts_risks)?;
         if let Some(review) = &pass.summary.change {
             review.check_risks(self.options.accepts_risks)?;
         }
@@ -344,9 +357,7 @@ impl Optimizer {
             .load_window(start, &mut self.large_partitions)
             .await?;
         for run in window.runs.values_mut() {
-            let run_id = parse_run_id(&run.files.sample.scan.file.path);
-            run.needs_rewrite |= self.options.rewrites_all
-                && run_id.is_none_or(|id| !self.rewritten_run_ids.contains(id));
+            run.needs_rewrite |= self.awaits_full_rewrite(&run.files.sample.scan.file.path);
         }
         let rules = InspectionRules {
             storage: self.table.storage(),
@@ -371,16 +382,15 @@ impl Optimizer {
         summary.ignored_settings = self.options.clustering.list_ignored_settings(target)?;
         let moves_files = summary.new_partition_spec.is_none()
             && (plan.groups.iter()).any(|group| group.kind == GroupKind::SpecChange);
-        let migration = moves_files.then(|| {
-            window
-                .totals
-                .equality_delete
-                .review_migration(planner.spec.spec_id())
-        });
+        let mut migration = None;
+        if moves_files {
+            self.equality_deletes.add_live_deletes(&self.table).await?;
+            migration = self
+                .equality_deletes
+                .review_migration(current, &plan.groups);
+        }
         let reviews = change.iter().map(|change| change.review.clone());
-        summary.change = reviews
-            .chain(migration.filter(|review| !review.risks.is_empty()))
-            .reduce(ChangeReview::combine);
+        summary.change = reviews.chain(migration).reduce(ChangeReview::combine);
         Ok(Pass {
             plan,
             rewriter,

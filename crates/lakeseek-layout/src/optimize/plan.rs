@@ -139,8 +139,12 @@ impl Planner<'_> {
     }
 
     fn build_classifier(&self) -> RunClassifier<'_> {
-        let (key_field_id, shard) = (self.columns.key_field_id, self.options.shard);
-        RunClassifier::new(self.spec, key_field_id, shard, &self.divisions)
+        RunClassifier::new(
+            self.spec,
+            self.columns.key_field_id,
+            self.options,
+            &self.divisions,
+        )
     }
 
     fn get_bound_columns(&self) -> BoundColumns {

@@ -150,7 +150,7 @@ impl PlanSummary {
             .then(|| describe_spec(target)),
             bucket_count,
             tier_count: planner.get_tier_count(),
-            has_equality_deletes: totals.equality_delete.exists(),
+            has_equality_deletes: totals.has_equality_deletes,
             change: None,
             ignored_settings: Vec::new(),
             table_file_count: totals.file_count,

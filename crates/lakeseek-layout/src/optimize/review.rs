@@ -3,11 +3,14 @@
 use std::fmt;
 
 use iceberg::spec::TableMetadata;
+use lakeseek_storage::{Location, StorageConfig};
 use lakeseek_table::catalog::CatalogConfig;
-use lakeseek_table::{DeleteFile, FileScan, Partition};
 use serde::Serialize;
 
-use super::writers::{WriterSign, is_true};
+use super::upserts::EqualityDeletes;
+use super::writers::{WriterSign, has_expired_snapshots, is_true};
+use crate::commit::TableWriter;
+use crate::configuration::ROW_GROUP_BYTES_PROPERTY;
 use crate::error::{LayoutError, Result};
 
 /// A change of a table's settings, which needs its owner's confirmation.
@@ -55,52 +58,65 @@ impl fmt::Display for ChangeReview {
     }
 }
 
-/// The live equality delete that was committed last.
-#[derive(Clone, Default)]
-pub(super) struct NewestEqualityDelete(Option<DeleteFile>);
-
-impl NewestEqualityDelete {
-    pub fn add_file(&mut self, scan: &FileScan) {
-        for delete in &scan.deletes {
-            let is_newer = |newest: &DeleteFile| delete.sequence_number > newest.sequence_number;
-            if delete.equality_field_ids().is_some() && self.0.as_ref().is_none_or(is_newer) {
-                self.0 = Some(DeleteFile::clone(delete));
-            }
-        }
-    }
-
-    pub fn exists(&self) -> bool {
-        self.0.is_some()
-    }
-
-    /// Reviews a rewrite of the files of earlier specs into the spec `target_spec_id`.
-    pub fn review_migration(&self, target_spec_id: i32) -> ChangeReview {
-        let risks = self
-            .0
-            .iter()
-            .filter(|delete| !delete.is_global)
-            .filter_map(|delete| Partition::decode(&delete.partition_values))
-            .filter(|partition| partition.spec_id != target_spec_id)
-            .map(|partition| {
-                let spec_id = partition.spec_id;
-                format!("The newest equality delete has partition spec {spec_id}. {UPSERT_RISK}")
-            });
-        ChangeReview {
-            action: format!("move the files of earlier partition specs to spec {target_spec_id}"),
-            effects: Vec::new(),
-            risks: risks.collect(),
-        }
-    }
-}
-
 /// With this table property set to `true`, the owner confirms that no writer uses a lock manager.
 const NO_LOCK_MANAGER_PROPERTY: &str = "lakeseek.glue.no-lock-manager";
 
-/// Reviews any commit to the table of `metadata` in `catalog`.
-///
+/// Reviews any commit to `table` in `catalog`. Returns `None` if there is no risk.
+pub fn review_commits(
+    catalog: &CatalogConfig,
+    table: &TableWriter,
+) -> Result<Option<ChangeReview>> {
+    let reviews = [
+        review_glue_commits(catalog, table.metadata()),
+        review_directories(table)?,
+    ];
+    Ok((reviews
+        .into_iter()
+        .filter(|review| !review.risks.is_empty()))
+    .reduce(ChangeReview::combine))
+}
+
+pub(super) fn review_directories(table: &TableWriter) -> Result<ChangeReview> {
+    let directories = [
+        table.get_data_directory(),
+        table.metadata().metadata_location()?,
+    ];
+    Ok(review_path_mappings(table.storage().config(), &directories))
+}
+
+/// Reviews writing files below the URLs `directories`. A commit records the unmapped URLs.
+pub fn review_path_mappings(storage: &StorageConfig, directories: &[String]) -> ChangeReview {
+    let unmapped = StorageConfig {
+        path_mappings: Vec::new(),
+        ..storage.clone()
+    };
+    let parse_url = |url: &str| Location::from_url(&unmapped, url);
+    let subdirectories =
+        (storage.path_mappings.iter().map(|mapping| &mapping.from)).filter(|url| {
+            directories
+                .iter()
+                .any(|directory| url.starts_with(&format!("{directory}/")))
+        });
+    let mut urls = directories.iter().chain(subdirectories);
+    let mapped_url = urls.find(|url| Location::from_url(storage, url) != parse_url(url));
+    let risk = mapped_url.map(|url| {
+        format!(
+            "The new files would be stored below {}, but the table would name them below {url}, \
+             where other engines would not find them. Use a configuration without that mapping, \
+             or confirm that both URLs are the same directory for every reader.",
+            storage.map_url(url)
+        )
+    });
+    ChangeReview {
+        action: "write through storage.path_mappings".to_owned(),
+        effects: Vec::new(),
+        risks: Vec::from_iter(risk),
+    }
+}
+
 /// An Iceberg writer with a lock manager updates a Glue table without a condition, and neither the
 /// table nor Glue shows that there is one.
-pub fn review_commits(catalog: &CatalogConfig, metadata: &TableMetadata) -> ChangeReview {
+fn review_glue_commits(catalog: &CatalogConfig, metadata: &TableMetadata) -> ChangeReview {
     let is_glue = match catalog {
         CatalogConfig::Glue(_) => true,
         CatalogConfig::Rest(config) => config.signing_name.as_deref() == Some("glue"),
@@ -125,9 +141,17 @@ pub fn review_commits(catalog: &CatalogConfig, metadata: &TableMetadata) -> Chan
 const DUCKDB_DELETE_RISK: &str = "While the table has files of two partition specs, DuckDB 1.5.5 \
     records its deletes in a wrong partition. PyIceberg ignores those, and can restore the rows.";
 
-const UPSERT_RISK: &str = "An upsert writer keeps the spec with which it started, so its \
-    equality deletes would match nothing: updates would become duplicates, and erased rows would \
-    stay. Stop it, and restart it after the rewrite, with the key among its equality fields.";
+/// DuckDB 1.5.5 inserts into a table with these only while it is unpartitioned, or with the setting.
+const DUCKDB_SIZE_PROPERTIES: [(&str, &str); 2] = [
+    (
+        "write.target-file-size-bytes",
+        "ignore_target_file_size_for_partitioned_tables",
+    ),
+    (
+        ROW_GROUP_BYTES_PROPERTY,
+        "ignore_row_group_size_for_partitioned_tables",
+    ),
+];
 
 /// What a change of the partition spec to buckets of the key depends on.
 pub(super) struct Repartitioning<'a> {
@@ -135,7 +159,7 @@ pub(super) struct Repartitioning<'a> {
     pub current_spec: String,
     pub target_spec: String,
     pub bucket_count: u32,
-    pub has_equality_deletes: bool,
+    pub equality_deletes: &'a EqualityDeletes,
     pub is_key_uuid: bool,
 }
 
@@ -179,10 +203,18 @@ impl Repartitioning<'_> {
                  {DUCKDB_DELETE_RISK} Stop its deletes until the rewrite ends."
             ));
         }
-        let upsert_signs = self.list_upsert_signs();
-        if !upsert_signs.is_empty() {
-            let signs = upsert_signs.join(" and ");
-            risks.push(format!("The table has {signs}. {UPSERT_RISK}"));
+        risks.extend(self.equality_deletes.describe_upsert_signs(self.metadata));
+        for (name, setting) in DUCKDB_SIZE_PROPERTIES {
+            if self.metadata.default_partition_spec().is_unpartitioned()
+                && self.metadata.properties().contains_key(name)
+                && let Some(snapshot_id) = WriterSign::DuckDbInsert.find_snapshot(self.metadata)
+            {
+                risks.push(format!(
+                    "DuckDB appears to have written snapshot {snapshot_id}. It will refuse INSERT \
+                     and UPDATE on a partitioned table with {name}, unless its session has \
+                     {setting}=true."
+                ));
+            }
         }
         if self.is_key_uuid {
             risks.push(
@@ -191,34 +223,13 @@ impl Repartitioning<'_> {
                     .to_owned(),
             );
         }
+        if risks.is_empty() && has_expired_snapshots(self.metadata) {
+            risks.push(
+                "The table's earlier snapshots have expired, so it does not show all of its writers. \
+                 Check that none overwrites partitions dynamically, upserts, or deletes with DuckDB."
+                    .to_owned(),
+            );
+        }
         risks
-    }
-
-    fn list_upsert_signs(&self) -> Vec<&'static str> {
-        let metadata = self.metadata;
-        let has_written_deletes = metadata.snapshots().any(|snapshot| {
-            let summary = &snapshot.summary().additional_properties;
-            ["added-equality-deletes", "total-equality-deletes"]
-                .into_iter()
-                .any(|key| summary.get(key).is_some_and(|count| count != "0"))
-        });
-        let signs = [
-            (
-                metadata.current_schema().identifier_field_ids().len() > 0,
-                "identifier fields",
-            ),
-            (
-                is_true(metadata.properties().get("write.upsert.enabled")),
-                "write.upsert.enabled=true",
-            ),
-            (
-                self.has_equality_deletes || has_written_deletes,
-                "equality deletes",
-            ),
-        ];
-        signs
-            .into_iter()
-            .filter_map(|(is_present, sign)| is_present.then_some(sign))
-            .collect()
     }
 }

@@ -5,7 +5,7 @@ use iceberg::spec::{TableMetadata, TableMetadataBuildResult};
 use lakeseek_runtime::RetryPolicy;
 use lakeseek_table::{BoundColumns, LiveFile, TableReader, TableState};
 
-use super::review::{NewestEqualityDelete, Repartitioning};
+use super::review::Repartitioning;
 use super::{ChangeReview, Optimizer, choose_bucket_count, configure, repartition};
 use crate::commit::CommitError;
 use crate::configuration::ShortPartitions;
@@ -14,7 +14,6 @@ use crate::error::{LayoutError, Result};
 #[derive(Default)]
 pub(super) struct TableSurvey {
     size_bytes: u64,
-    equality_delete: NewestEqualityDelete,
 }
 
 /// A new default partition spec, sort order or set of properties.
@@ -102,6 +101,7 @@ impl Optimizer {
         let state = self.table.parse_state()?;
         let writer_options = &self.options.clustering.writer;
         let key_field_id = self.columns.key_field_id;
+        self.equality_deletes.add_live_deletes(&self.table).await?;
         let survey = match &self.survey {
             Some(survey) => survey,
             None => self
@@ -124,7 +124,7 @@ impl Optimizer {
                 current_spec: repartition::describe_spec(metadata),
                 target_spec: repartition::describe_spec(&result.metadata),
                 bucket_count,
-                has_equality_deletes: survey.equality_delete.exists(),
+                equality_deletes: &self.equality_deletes,
                 is_key_uuid: repartition::is_key_uuid(&state.schema, &writer_options.key_column),
             };
             let review = repartitioning.build_review();
@@ -160,7 +160,6 @@ async fn survey_table(reader: &TableReader, state: &TableState) -> Result<TableS
     let mut survey = TableSurvey::default();
     let add_file = |_: &str, file: LiveFile| {
         survey.size_bytes += file.scan.file.size_bytes;
-        survey.equality_delete.add_file(&file.scan);
     };
     reader
         .visit_files(state, BoundColumns::default(), add_file)

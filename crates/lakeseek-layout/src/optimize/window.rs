@@ -17,9 +17,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::division::Divisions;
 use super::key_ranges::KeyRanges;
 use super::repartition::find_bucket_field;
-use super::review::NewestEqualityDelete;
 use super::tiers::{Run, combine_bounds};
-use super::{WorkShard, find_mispartitioned_deletes};
+use super::{OptimizeOptions, WorkShard, find_mispartitioned_deletes};
 use crate::clustering::parse_run_id;
 
 /// A clustered file is rewritten once deletes by position remove this share of its rows.
@@ -84,6 +83,9 @@ impl Default for RunKey {
 /// Assigns files to shards and to runs.
 pub(super) struct RunClassifier<'a> {
     shard: WorkShard,
+    /// Dropping deleted rows changes a division, which would give files to a shard that has ended.
+    /// Only a run that may leave files to the next one can therefore share a partition.
+    shares_partitions: bool,
     spec_id: i32,
     /// The index of the key's bucket among the partition fields, and the bucket count.
     bucket_field: Option<(usize, u32)>,
@@ -94,11 +96,12 @@ impl<'a> RunClassifier<'a> {
     pub fn new(
         spec: &PartitionSpec,
         key_field_id: i32,
-        shard: WorkShard,
+        options: &OptimizeOptions,
         divisions: &'a Divisions,
     ) -> Self {
         Self {
-            shard,
+            shard: options.shard,
+            shares_partitions: !options.rewrites_all,
             spec_id: spec.spec_id(),
             bucket_field: find_bucket_field(spec, key_field_id),
             divisions,
@@ -112,6 +115,11 @@ impl<'a> RunClassifier<'a> {
         let (scope, shard_key) = match self.compute_shard_key(partition_values) {
             Some(partition_key) => {
                 let (part, shard_offset) = self.find_part(file);
+                let shard_offset = if self.shares_partitions {
+                    shard_offset
+                } else {
+                    Some(0)
+                };
                 let shard_key =
                     shard_offset.map(|offset| partition_key.wrapping_add(offset.into()));
                 (Scope::Partition(partition_values.clone(), part), shard_key)
@@ -193,7 +201,7 @@ pub(super) struct TableTotals {
     pub row_count: u64,
     /// Of this shard only.
     pub earlier_spec_row_count: u64,
-    pub equality_delete: NewestEqualityDelete,
+    pub has_equality_deletes: bool,
     /// By the hash of the encoded partition.
     partitions: HashMap<u64, PartitionTotals>,
 }
@@ -286,7 +294,8 @@ impl TableTotals {
         if key.is_some_and(|key| matches!(key.scope, Scope::EarlierSpec(_))) {
             self.earlier_spec_row_count += row_count;
         }
-        self.equality_delete.add_file(&file.scan);
+        let mut deletes = file.scan.deletes.iter();
+        self.has_equality_deletes |= deletes.any(|delete| delete.equality_field_ids().is_some());
         let partition_hash = xxh3_64(&file.scan.file.partition_values);
         let partition = self.partitions.entry(partition_hash).or_default();
         partition.size_bytes += file.scan.file.size_bytes;

@@ -36,6 +36,30 @@ impl WriterSign {
     }
 }
 
+/// Returns a warning if the table shows a writer that fails when another one commits first.
+pub fn describe_conflicting_writer(metadata: &TableMetadata) -> Option<String> {
+    let snapshot_id = WriterSign::DuckDbInsert.find_snapshot(metadata)?;
+    Some(format!(
+        "DuckDB appears to have written snapshot {snapshot_id}; an INSERT of DuckDB 1.5 fails if \
+         this command commits while it runs, and must be repeated"
+    ))
+}
+
+/// Some writers remove the id of an expired parent. The snapshot's totals then show its rows.
+pub(super) fn has_expired_snapshots(metadata: &TableMetadata) -> bool {
+    (metadata.snapshots().len() as i64) < metadata.last_sequence_number()
+        || metadata
+            .snapshots()
+            .any(|snapshot| match snapshot.parent_snapshot_id() {
+                Some(parent_id) => metadata.snapshot_by_id(parent_id).is_none(),
+                None => {
+                    let summary = &snapshot.summary().additional_properties;
+                    let total = summary.get("total-records").filter(|count| *count != "0");
+                    total.is_some() && total != summary.get("added-records")
+                }
+            })
+}
+
 /// DuckDB does not name itself in its snapshots. Its manifest lists are `snap-ID-UUID.avro`, whereas
 /// other writers put an attempt number before the UUID.
 fn is_by_duckdb(snapshot: &Snapshot) -> bool {

@@ -9,7 +9,7 @@ use bytesize::ByteSize;
 use lakeseek_layout::advise::measure_configuration;
 use lakeseek_layout::optimize::{
     ChangeReview, DEFAULT_DAILY_REWRITE_PERCENT, OptimizeOptions, OptimizeReport, Optimizer,
-    PlanSummary, WorkShard, review_commits,
+    PlanSummary, WorkShard, describe_conflicting_writer, review_commits,
 };
 use lakeseek_layout::{Layout, LayoutError};
 use tokio::time::MissedTickBehavior;
@@ -102,9 +102,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     let table = target.open().await?;
     target.resolve_columns(&table).await?;
-    let commit_review = review_commits(&target.catalog_config, table.metadata());
-    if !arguments.dry_run {
-        commit_review.check_risks(arguments.confirmation.force)?;
+    let commit_review = review_commits(&target.catalog_config, &table)?;
+    if !arguments.dry_run
+        && let Some(review) = &commit_review
+    {
+        review.check_risks(arguments.confirmation.force)?;
+    }
+    if let Some(warning) = describe_conflicting_writer(table.metadata()) {
+        tracing::warn!("{warning}");
     }
     let configuration = match arguments.configure_table {
         true => Some(measure_configuration(&table, &target.options).await?),
@@ -132,10 +137,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let is_json = arguments.writing.json;
     if arguments.dry_run {
         let mut plan = show_progress(optimizer.progress(), optimizer.plan()).await?;
-        if !commit_review.risks.is_empty() {
-            let reviews = plan.change.into_iter().chain([commit_review]);
-            plan.change = reviews.reduce(ChangeReview::combine);
-        }
+        let reviews = plan.change.into_iter().chain(commit_review);
+        plan.change = reviews.reduce(ChangeReview::combine);
         let text = if is_json {
             serde_json::to_string(&plan)?
         } else {
@@ -255,7 +258,7 @@ fn describe_plan(table: &str, plan: &PlanSummary) -> String {
 }
 
 const REWRITE_EFFECTS: [&str; 4] = [
-    "The schema and the rows stay the same. Appends do not conflict with the rewrite.",
+    "The schema and the rows stay the same. An append succeeds if its engine retries the commit, as Spark and PyIceberg do. An INSERT of DuckDB 1.5 that runs during a commit fails, and must be repeated.",
     "A delete, update or compaction that runs while its files are replaced fails its commit and must be retried.",
     "Small row groups make full scans slower; `lakeseek advise` estimates by how much.",
     "Another engine's compaction undoes the layout, unless --configure-table has set the table up for it.",

@@ -50,7 +50,7 @@ pub struct WritingArguments {
     /// Directory for temporary files [default: $TMPDIR]
     #[arg(long = "temp-dir", value_name = "DIRECTORY")]
     temporary_directory: Option<PathBuf>,
-    /// If this process stops for so long, a later run deletes its uncommitted files [default: 2m]
+    /// If this process stops for so long, it fails, and a later run deletes its uncommitted files [default: 2m]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     lease_duration: Option<Duration>,
     /// Print the result as one line of JSON.

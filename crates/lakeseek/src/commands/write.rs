@@ -1,13 +1,15 @@
 //! `lakeseek write`.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::io::{self, Write};
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
-use lakeseek_layout::append::{ClusteredAppend, define_table};
+use lakeseek_layout::append::{ClusteredAppend, check_new_table_columns, define_table};
 use lakeseek_layout::commit::{CommitError, TableWriter};
-use lakeseek_layout::optimize::review_commits;
-use lakeseek_storage::Storage;
+use lakeseek_layout::optimize::{review_commits, review_path_mappings};
+use lakeseek_storage::{Location, Storage, join_url, strip_file_scheme};
 use lakeseek_table::catalog::CatalogError;
 
 use super::table_writing::{WritingArguments, cancel_on_signal, format_size, show_progress};
@@ -27,7 +29,7 @@ pub struct Arguments {
     /// Buckets of a table that --create makes.
     #[arg(long, value_name = "COUNT", default_value_t = 16, value_parser = clap::value_parser!(u32).range(1..=1 << 20))]
     buckets: u32,
-    /// Confirm that no writer of a Glue table uses a lock manager.
+    /// Confirm that no writer of a Glue table uses a lock manager, and that every reader finds the files that storage.path_mappings redirects.
     #[arg(long)]
     force: bool,
     #[command(flatten)]
@@ -37,14 +39,13 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut target = arguments.writing.find_table(Some(&arguments.index)).await?;
     let storage = target.catalog.storage();
-    let mut urls = Vec::new();
+    let (mut urls, mut given_paths) = (Vec::new(), Vec::new());
     for input in &arguments.inputs {
-        urls.extend(list_input_files(storage, input).await?);
+        let (url, suffixes) = list_input_files(storage, input).await?;
+        urls.extend(suffixes.iter().map(|suffix| format!("{url}{suffix}")));
+        given_paths.extend(suffixes.iter().map(|suffix| format!("{input}{suffix}")));
     }
-    let mut distinct_urls = HashSet::new();
-    if let Some(url) = urls.iter().find(|url| !distinct_urls.insert(*url)) {
-        bail!("the inputs name {url} twice, which would append its rows twice");
-    }
+    check_distinct_files(storage, &urls)?;
     let mut table = match (target.open().await, &arguments.create) {
         (Err(CommitError::Catalog(CatalogError::TableNotFound { .. })), Some(location)) => {
             ensure!(
@@ -54,6 +55,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
                     .is_none_or(|branch| branch == "main"),
                 "--create makes only the branch \"main\""
             );
+            let location = &resolve_location(location)?;
+            let directories = ["data", "metadata"].map(|name| join_url(location, name));
+            review_path_mappings(storage.config(), &directories).check_risks(arguments.force)?;
             let definition = define_table(
                 storage,
                 &urls[0],
@@ -62,12 +66,17 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
                 arguments.buckets,
             )
             .await?;
+            for path in &given_paths {
+                check_new_table_columns(path, &definition.schema)
+                    .with_context(|| format!("cannot append {path}"))?;
+            }
             TableWriter::create(&target.catalog, &target.name, definition).await?
         }
         (result, _) => {
             let table = result?;
-            review_commits(&target.catalog_config, table.metadata())
-                .check_risks(arguments.force)?;
+            if let Some(review) = review_commits(&target.catalog_config, &table)? {
+                review.check_risks(arguments.force)?;
+            }
             table
         }
     };
@@ -97,27 +106,76 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     Ok(writeln!(io::stdout(), "{text}")?)
 }
 
-async fn list_input_files(storage: &Storage, input: &str) -> anyhow::Result<Vec<String>> {
+/// Makes a local location absolute, because readers have other working directories.
+fn resolve_location(location: &str) -> anyhow::Result<String> {
+    let path = strip_file_scheme(location);
+    if path.starts_with('/') || path.contains("://") {
+        return Ok(location.to_owned());
+    }
+    ensure!(!path.is_empty(), "--create needs a location");
+    match Location::from_path(path.as_ref()) {
+        Location::Local(path) | Location::Remote { path, .. } => {
+            Ok(path.to_string_lossy().into_owned())
+        }
+    }
+}
+
+/// Returns the URL of `input`, and what each of its files adds to that URL.
+async fn list_input_files(storage: &Storage, input: &str) -> anyhow::Result<(String, Vec<String>)> {
     let (url, is_directory) = if input.contains("://") {
         (input.to_owned(), input.ends_with('/'))
     } else {
-        let path = std::fs::canonicalize(input).with_context(|| format!("cannot open {input}"))?;
+        let target =
+            std::fs::canonicalize(input).with_context(|| format!("cannot open {input}"))?;
+        // A link's own path can have partition directories. Storage resolves `..` without links.
+        let path = match input.contains('=') && !input.split('/').any(|name| name == "..") {
+            true => std::path::absolute(input)?,
+            false => target,
+        };
         (path.to_string_lossy().into_owned(), path.is_dir())
     };
     if !is_directory {
-        return Ok(vec![url]);
+        return Ok((url, vec![String::new()]));
     }
-    let urls = storage
-        .list_verified(&url)
-        .await?
-        .into_iter()
-        .map(|object| object.url);
-    let prefix_length = url.trim_end_matches('/').len();
-    let urls: Vec<_> = urls
-        .filter(|file_url| is_data_file(&file_url[prefix_length..]))
-        .collect();
-    ensure!(!urls.is_empty(), "{input} holds no *.parquet file");
-    Ok(urls)
+    let objects = storage.list_verified(&url).await?;
+    let url = url.trim_end_matches('/');
+    let suffixes = objects
+        .iter()
+        .map(|object| object.url[url.len()..].to_owned());
+    let suffixes = Vec::from_iter(suffixes.filter(|suffix| is_data_file(suffix)));
+    ensure!(!suffixes.is_empty(), "{input} holds no *.parquet file");
+    Ok((url.to_owned(), suffixes))
+}
+
+/// Is equal for all names of a file.
+#[derive(PartialEq, Eq, Hash)]
+enum FileIdentity {
+    Local { device: u64, inode: u64 },
+    Remote { scheme: String, path: PathBuf },
+}
+
+fn check_distinct_files(storage: &Storage, urls: &[String]) -> anyhow::Result<()> {
+    let mut urls_by_identity = HashMap::new();
+    for url in urls {
+        let identity = match Location::from_url(storage.config(), url) {
+            Location::Remote { scheme, path } => FileIdentity::Remote { scheme, path },
+            Location::Local(path) => {
+                let metadata = path
+                    .metadata()
+                    .with_context(|| format!("cannot open {url}"))?;
+                FileIdentity::Local {
+                    device: metadata.dev(),
+                    inode: metadata.ino(),
+                }
+            }
+        };
+        if let Some(first_url) = urls_by_identity.insert(identity, url) {
+            bail!(
+                "the inputs {first_url} and {url} are one file, whose rows would be appended twice"
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Engines keep logs and the output of failed tasks under names that start with `_` or `.`, such as

@@ -1,0 +1,158 @@
+"""`lakeseek write` appends each input's values once, to the place that readers use, or refuses."""
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+import tomli_w
+from harness.lake import Lake, generate_history
+from harness.optimizer import count_rows
+from harness.processes import run_command
+from harness.table_files import write_object
+
+ROWS = generate_history(1, 10)
+CREATION = ("--create", "s3://lake/history")
+
+
+@pytest.mark.parametrize("column", ["country", "Home Country"])
+def test_a_column_that_only_directories_hold_is_refused(optimized_lake, column):
+    lake, rows = optimized_lake, ROWS.append_column(column, pa.array(["DE"] * len(ROWS)))
+    name = column.lower().replace(" ", "%20")
+    path = lake.write_input(ROWS, f"{name}=DE/part-0")
+    inputs = [path, path.parent, path.parent.parent, f"file://{path.parent.parent}/"]
+    for source in inputs:
+        arguments = ["write", "history", source, *CREATION, "--config", lake.config_path]
+        assert "partition directory" in run_command(*arguments, check=False).stderr
+        assert not lake.catalog.table_exists("ravel.history")
+    table = lake.create_table(schema=rows.schema)
+    for source in inputs:
+        assert "partition directory" in lake.run_failing("write", "history", source)
+    pq.write_table(rows, path)
+    lake.run_json("write", "history", path.parent.parent)
+    assert count_rows(table.refresh().scan().to_arrow()) == count_rows(rows)
+
+
+def test_directories_that_name_no_missing_column_are_accepted(optimized_lake):
+    lake = optimized_lake
+    lake.write_input(ROWS, "played_at_year=2019/listener_id_bucket_16=3/part-0")
+    lake.run_json("write", "history", lake.directory / "input", *CREATION)
+    lake.run_json("write", "history", lake.write_input(ROWS, "export=2/part-0"))
+    lake.assert_rows(pa.concat_tables([ROWS, ROWS]))
+
+
+@pytest.mark.parametrize("alias", ["directory_link", "hard_link", "file_url", "scheme"])
+def test_two_names_of_one_input_are_refused(optimized_lake, alias):
+    lake = optimized_lake
+    table, path = lake.create_table(), lake.write_input(ROWS, "first/rows")
+    inputs = [lake.directory / "input"]
+    if alias == "directory_link":
+        (inputs[0] / "latest").symlink_to(path.parent)
+    elif alias == "hard_link":
+        (inputs[0] / "latest.parquet").hardlink_to(path)
+    elif alias == "file_url":
+        inputs.append(f"file://{path}")
+    else:
+        inputs = ["s3://lake/input/rows.parquet", "s3a://lake/input/"]
+        write_object(table, inputs[0], path.read_bytes())
+    assert "appended twice" in lake.run_failing("write", "history", *inputs)
+
+
+@pytest.mark.parametrize(
+    "prefix", ["history/data", "history/data/played_at_month=2019-01", "other"]
+)
+def test_new_files_are_not_redirected_by_a_path_mapping(optimized_lake, prefix):
+    lake = optimized_lake
+    lake.create_monthly_table(row_count=50)
+    if prefix == "other":
+        properties = {"write.metadata.path": "s3://lake/other/metadata"}
+        lake.load_table().transaction().set_properties(properties).commit_transaction()
+    mapping = {"from": f"s3://lake/{prefix}", "to": "s3://lake/copy"}
+    lake.storage_config["path_mappings"] = [mapping]
+    lake.write_config()
+    append = ["write", "history", lake.write_input(ROWS)]
+    for arguments in (
+        append,
+        ["optimize", "--rewrite-all"],
+        ["optimize", "--repartition", "--yes"],
+    ):
+        assert "path_mappings without --force" in lake.run_failing(*arguments)
+    mapping["to"] = f"s3a://lake/{prefix}"
+    lake.write_config()
+    lake.run_json(*append)
+    assert len(lake.load_table().scan().to_arrow()) == 60
+
+
+def test_a_table_is_created_behind_a_path_mapping_only_with_force(lake, tmp_path):
+    config_path, input_path = tmp_path / "write.toml", tmp_path / "rows.parquet"
+    lake.storage_config["path_mappings"] = [{"from": "oss://lake", "to": "s3://lake"}]
+    config_path.write_text(tomli_w.dumps(lake.build_config()))
+    pq.write_table(ROWS, input_path)
+    arguments = ["write", "history", input_path, "--create", "oss://lake/history"]
+    result = run_command(*arguments, "--config", config_path, check=False)
+    assert "path_mappings without --force" in result.stderr
+    assert lake.catalog.list_tables("ravel") == []
+    assert "appended 10 rows" in run_command(*arguments, "--config", config_path, "--force").stdout
+
+
+def test_a_relative_location_is_readable_from_another_directory(tmp_path, monkeypatch):
+    lake = Lake(tmp_path)
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "write.toml").write_text(tomli_w.dumps(lake.build_config()))
+    pq.write_table(ROWS, "rows.parquet")
+    run_command(
+        "write", "history", "rows.parquet", "--create", "lake/history", "--config", "write.toml"
+    )
+    monkeypatch.chdir(tmp_path / "lake")
+    assert len(lake.catalog.load_table("ravel.history").scan().to_arrow()) == len(ROWS)
+
+
+@pytest.mark.parametrize("suffix", [".parquet", ".avro"])
+@pytest.mark.parametrize("becomes_tag", [False, True])
+def test_a_branch_that_is_dropped_during_a_write_is_not_created_again(
+    optimized_lake, suffix, becomes_tag
+):
+    lake, table = optimized_lake, optimized_lake.create_table()
+    table.append(ROWS)
+    snapshot_id = table.current_snapshot().snapshot_id
+    table.append(ROWS)
+    table.manage_snapshots().create_branch(table.current_snapshot().snapshot_id, "audit").commit()
+    tag = {
+        "action": "set-snapshot-ref",
+        "ref-name": "audit",
+        "type": "tag",
+        "snapshot-id": snapshot_id,
+    }
+
+    def drop_branch(request):
+        if request.command == "PUT" and request.path.endswith(suffix):
+            lake.update_table(
+                {"action": "remove-snapshot-ref", "ref-name": "audit"}, *[tag] * becomes_tag
+            )
+
+    with lake.intercept_requests(drop_branch, branch="audit"):
+        arguments = ["write", "history", lake.write_input(ROWS), "--config", lake.config_path]
+        result = run_command(*arguments, check=False)
+    assert result.returncode == 1 and 'no branch named "audit"' in result.stderr
+    assert len(table.refresh().snapshots()) == 2
+
+
+@pytest.mark.parametrize("reverts_spec", [False, True])
+def test_an_append_lists_its_new_files_before_the_manifests_that_it_merged(
+    optimized_lake, reverts_spec
+):
+    """A Spark stream reads only the first `added-data-files` entries of the new manifests."""
+    lake, table = optimized_lake, optimized_lake.create_table()
+    table.update_spec().add_field("played_at", "year").commit()
+    with table.transaction() as transaction:
+        for _ in range(8):
+            transaction.append(ROWS)
+    if reverts_spec:
+        lake.update_table({"action": "set-default-spec", "spec-id": 0})
+    lake.run_json("write", "history", lake.write_input(ROWS))
+    snapshot = table.refresh().current_snapshot()
+    manifests = snapshot.manifests(table.io)
+    assert {manifest.added_snapshot_id for manifest in manifests} == {snapshot.snapshot_id}
+    assert [(item.added_files_count, item.existing_files_count) for item in manifests] == [
+        (1, 0),
+        (0, 8),
+    ]
+    lake.assert_rows(pa.concat_tables([ROWS] * 9))
