@@ -1,5 +1,6 @@
 """Routing, failover and limits, which the three clients share, against scripted nodes."""
 
+import contextlib
 import itertools
 import json
 import threading
@@ -10,7 +11,7 @@ import lakeseek
 import pytest
 from harness.clients import NO_HEDGING, TIMEOUT_MS
 from harness.processes import REPOSITORY, reserve_port, wait_until
-from harness.scripted_cluster import ScriptedCluster, build_refusal
+from harness.scripted_cluster import ScriptedCluster, build_empty_answer, build_refusal
 from lakeseek._node import IDENTITY_LIFETIME_SECONDS
 
 VECTORS = json.loads((REPOSITORY / "clients/routing-vectors.json").read_text())
@@ -294,3 +295,77 @@ def test_errors_omit_the_password_of_a_url(cluster, create_client):
             with pytest.raises(lakeseek.LakeseekError, match=f"@127.0.0.1:{port}") as error:
                 look_up_key(client, 1)
             assert "secret" not in str(error.value)
+
+
+def test_a_large_answer_that_is_arriving_is_not_hedged(cluster, create_client):
+    client = create_client(cluster.urls[:3], routing=False, timeout_ms=500)
+    status, _, headers = build_empty_answer()
+    part_count, part = 100, bytes(8_192)
+
+    def iterate_parts():
+        for _ in range(part_count):
+            yield part
+            time.sleep(0.01)
+
+    def is_sent_once():
+        cluster.lookups.clear()
+        with contextlib.suppress(lakeseek.InvalidResponseError):  # The body is only padding.
+            look_up_key(client, 1, timeout_ms=TIMEOUT_MS)
+        return len(cluster.lookups) == 1
+
+    headers = headers | {"content-length": part_count * len(part)}
+    cluster.answer_lookup = lambda _: (status, iterate_parts(), headers)
+    # Under load, a body can really stall. The budget allows the hedges of this many lookups.
+    assert any(is_sent_once() for _ in range(9))
+
+
+def test_nodes_that_left_the_topology_are_a_last_resort(cluster, create_client):
+    client = discover_nodes(cluster, create_client(cluster.urls[0], **NO_HEDGING))
+    cluster.topology = {"nodes": cluster.topology["nodes"][:1], "indexes": {}}
+    wait_until(
+        lambda: {look_up_key(client, key) for key in range(30)} == {cluster.urls[0]}, "the topology"
+    )
+    cluster.answer_lookup = lambda lookup: None if lookup.node_index else UNAVAILABLE
+    assert look_up_key(client, 1) != cluster.urls[0]
+
+
+@pytest.mark.parametrize(("status", "code"), [(404, "unknown_index"), (401, "unauthenticated")])
+def test_a_configured_url_decides_on_a_new_index_or_token(cluster, create_client, status, code):
+    client = discover_nodes(cluster, create_client(cluster.urls[0], **NO_HEDGING))
+    refusal = build_refusal(status, code)
+    cluster.answer_lookup = lambda lookup: refusal if lookup.node_index else None
+    assert {look_up_key(client, key) for key in range(30)} == {cluster.urls[0]}
+    cluster.answer_lookup = lambda _: refusal
+    with pytest.raises(lakeseek.RefusedError, match=code):
+        look_up_key(client, 31)
+    assert len(cluster.list_tried_nodes(31)) <= 2
+
+
+def test_silently_dropped_connections_are_replaced_together(cluster, create_client):
+    client = create_client(cluster.urls[0], routing=False, max_attempts=1)
+    cluster.answer_lookup = hold_lookups(60)
+    client.call_method("get_rows_concurrently", "long", list(range(60)))
+    cluster.answer_lookup = lambda _: None
+    cluster.dropped_ports = {lookup.client_port for lookup in cluster.lookups}
+
+    def is_answered():
+        with contextlib.suppress(lakeseek.UnavailableError):
+            return look_up_key(client, 1, timeout_ms=1_500)
+
+    assert any(is_answered() for _ in range(10))
+
+
+def test_one_shedding_node_does_not_limit_a_load_balancer(cluster, create_client):
+    client = create_client(cluster.urls[0], routing=False, **NO_HEDGING)
+    cluster.answer_lookup = lambda _: SHEDDING
+    with pytest.raises(lakeseek.RefusedError, match="overloaded"):
+        look_up_key(client, 1)
+    cluster.answer_lookup, cluster.nodes[0].node_id = lambda _: None, 1
+    look_up_key(client, 1)
+    cluster.answer_lookup = hold_lookups(20)
+    assert len(client.call_method("get_rows_concurrently", "long", list(range(20)))) == 20
+
+
+def test_the_timeout_reaches_the_node(cluster, create_client):
+    look_up_key(create_client(cluster.urls[0], **NO_HEDGING), 1)
+    assert cluster.lookups[0].timeout_ms == pytest.approx(TIMEOUT_MS, abs=250)

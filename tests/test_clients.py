@@ -505,3 +505,42 @@ def test_blocking_client_works_in_event_loops_threads_and_forked_processes(clust
             list(executor.map(check_key, KEYS))
     with pytest.raises(RuntimeError, match="closed"):
         check_key(KEY)
+
+
+@dynamic_languages
+def test_a_key_of_another_type_selects_no_other_key(local_lake, start_cluster, create_client):
+    rows = pa.table(
+        {
+            "listener_id": [1],
+            "played_at": [1],
+            "ms_played": pa.array([1], pa.int32()),
+            "name": ["Ym9i"],
+            "hash": [b"\xd7m\xf8"],
+        }
+    )
+    local_lake.create_table(schema=rows.schema).append(rows)
+    indexes = [HISTORY_INDEX | {"name": name, "key_column": name} for name in ("name", "hash")]
+    client = create_client(
+        start_cluster(local_lake.build_config() | {"indexes": indexes}).nodes[0].url
+    )
+    for index, key in [("name", "Ym9i"), ("hash", b"\xd7m\xf8"), ("hash", "1234")]:
+        assert client.call_method("get_rows", index, key).plays == [(1, 1)]
+    for index, key in [("name", b"bob"), ("hash", 1234)]:
+        for method, argument in [("get_rows", key), ("get_batch", [key])]:
+            with pytest.raises(lakeseek.RefusedError, match="binary.*400"):
+                client.call_method(method, index, argument)
+
+
+def test_a_get_request_with_a_body_is_refused(cluster):
+    path = f"/v1/indexes/history/rows?key={KEY}"
+    response = cluster.nodes[0].send_request("GET", path, json={"filter": "ms_played = 1"})
+    assert response.status_code == 400 and "not in a body" in response.text
+
+
+def test_a_node_that_is_not_ready_closes_the_connection(tmp_path, start_cluster):
+    node = start_cluster(create_table(tmp_path)[1], node_count=0).add_node("--roles", "serve")
+    response = node.send_get("/v1/indexes/history/rows", key=KEY, timeout_ms=1_000)
+    assert (response.json()["error"]["code"], response.headers["connection"]) == (
+        "not_ready",
+        "close",
+    )

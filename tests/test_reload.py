@@ -13,11 +13,11 @@ from urllib.parse import urlsplit
 
 import pytest
 import requests
-from harness.cluster import Cluster, Node, StartCluster
+from harness.cluster import Cluster, Node, StartCluster, wait_until_blocked
 from harness.emulator import Emulator
 from harness.issuer import Issuer
 from harness.lake import Lake, assert_table_is_served, generate_history
-from harness.processes import wait_until
+from harness.processes import run_command, wait_until
 from harness.table_files import add_field_ids, commit_files, write_file
 from pyiceberg.table import Table
 
@@ -294,3 +294,54 @@ def test_node_is_ready_although_its_disk_takes_no_segment(
     cluster.wait_until_ready()
     assert_table_is_served([node], table)
     assert 'lakeseek_index_ready{index="history"} 0' in node.send_get("/metrics").text
+
+
+@pytest.mark.parametrize("settings", [{"key_column": "listner_id"}, {"table": "ravel.histroy"}])
+def test_a_misspelled_name_in_an_existing_index_changes_nothing(
+    local_lake: Lake, start_cluster: StartCluster, settings: dict[str, str]
+) -> None:
+    local_lake.create_table().append(generate_history(1))
+    cluster = start_cluster(local_lake.build_config())
+    cluster.write_config(local_lake.build_config(**settings))
+    with assert_always_available(cluster.nodes):
+        send_reload(cluster.nodes[0], FAILURE_MESSAGE)
+
+
+def test_metrics_agree_with_the_status_of_a_node_with_other_columns(
+    local_lake: Lake, start_cluster: StartCluster
+) -> None:
+    local_lake.create_table().append(generate_history(1))
+    cluster = start_cluster(local_lake.build_config(), node_count=2)
+    cluster.write_config(local_lake.build_config(order_column="ms_played"))
+    node = cluster.add_node("--roles", "serve")
+    wait_until_blocked(node, "configuration_mismatch")
+    metrics = node.send_get("/metrics").text
+    assert 'lakeseek_index_ready{index="history"} 0' in metrics
+    assert 'lakeseek_index_blocked{index="history",reason="configuration_mismatch"} 1' in metrics
+
+
+def test_a_node_is_not_ready_while_one_index_has_another_source(
+    local_lake: Lake, start_cluster: StartCluster
+) -> None:
+    table = local_lake.create_table()
+    table.append(generate_history(1))
+    local_lake.catalog.register_table("ravel.copy", table.metadata_location)
+    cluster = start_cluster(add_index(local_lake.build_config(), name="second"))
+    cluster.write_config(add_index(local_lake.build_config(), name="second", table="ravel.copy"))
+    node = cluster.add_node("--roles", "serve")
+    wait_until(lambda: node.get_index_status("second")["blocked"], "the mismatch")
+    wait_until(
+        lambda: 'ready{index="history"} 1' in node.send_get("/metrics").text, "the other index"
+    )
+    assert node.send_get("/ready").status_code == 503
+
+
+def test_check_fails_if_the_memory_allows_fewer_indexes(
+    local_lake: Lake, start_cluster: StartCluster
+) -> None:
+    local_lake.create_table()
+    config = local_lake.build_config() | {"limits": {"max_memory": "256MiB"}}
+    for number in range(70):
+        config = add_index(config, name=f"index{number}")
+    result = run_command("check", "--config", start_cluster(config, 0).config_path, check=False)
+    assert result.returncode == 1 and "FAILED  memory" in result.stdout

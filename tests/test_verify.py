@@ -190,9 +190,14 @@ def test_keys_file_refuses_lines_that_may_not_be_the_key(
     cluster = start_cluster(local_lake.build_config(key_column="track_id"))
     report = json.loads(run_keys_file(cluster, f"{key}\n".encode(), "--json").stdout)
     assert (report["result"], report["table_row_count"]) == ("present", 1)
-    output = run_keys_file(cluster, f'"{key}"\r"{key} "\ra,b'.encode(), "--json").stdout
+    output = run_keys_file(
+        cluster, f'"{key}"\r"{key} "\r"a,b\\\\t\\u200b"'.encode(), "--json"
+    ).stdout
     assert [json.loads(line)["table_row_count"] for line in output.splitlines()] == [1, 0, 0]
-    for content in (f"{key} ", f'"{key}', f"{key},1", f"{key}\u00a0x", f"{key}\tother"):
+    contents = [f"{key} ", f'"{key}', f"{key},1", f"{key}\u00a0x", f"{key}\tother"]
+    contents += [f"title\n{key};1", f"{key}|1", f"{key},\n{key}", f"{key} # 17", f"<{key}>"]
+    contents += [f"{key}\u200b", f'"\u202a{key}"', f"\u201c{key}\u201d", f'"{key}\\tom"']
+    for content in (*contents, f"{key}\u1100\u1175", "7.98273E+18"):
         result = run_keys_file(cluster, content.encode())
         assert "of --keys-file" in result.stderr and key not in result.stderr
     assert "UTF-8" in run_keys_file(cluster, key.encode("utf-16")).stderr

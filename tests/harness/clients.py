@@ -150,6 +150,8 @@ class TypeScriptDriver(ProcessDriver):
     def convert_integers(self, value):
         if isinstance(value, list):
             return [self.convert_integers(element) for element in value]
+        if isinstance(value, bytes):
+            return {"bytes": list(value)}
         return {"bigint": str(value)} if isinstance(value, int) else value
 
     def convert_result(self, result):

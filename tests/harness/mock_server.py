@@ -2,6 +2,7 @@
 
 import json
 import threading
+from collections.abc import Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 
@@ -12,6 +13,10 @@ class RequestHandler(BaseHTTPRequestHandler):
     def dispatch_request(self):
         self.body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         status, body, headers = self.server.handle_mock_request(self)
+        if isinstance(body, Iterator):  # Of parts, which need a content-length in `headers`.
+            parts, body = body, b""
+        else:
+            parts = ()
         if not isinstance(body, bytes):
             body, headers = (
                 json.dumps(body).encode(),
@@ -22,6 +27,7 @@ class RequestHandler(BaseHTTPRequestHandler):
             self.send_header(name, value)
         self.end_headers()
         self.wfile.write(body)
+        self.wfile.writelines(parts)
 
     do_GET = do_HEAD = do_POST = do_PUT = do_DELETE = dispatch_request
 

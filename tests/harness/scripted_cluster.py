@@ -36,6 +36,7 @@ class Lookup:
     key: str
     client_port: int
     arrival_time: float
+    timeout_ms: int | None
 
 
 class ScriptedNode(MockServer):
@@ -61,9 +62,13 @@ class ScriptedNode(MockServer):
         return status, body, headers
 
     def build_response(self, request):
+        if request.client_address[1] in self.cluster.dropped_ports:
+            self.cluster.has_ended.wait()
         if request.command == "POST":
-            key = json.loads(request.body)["key"]
-            lookup = Lookup(self.node_index, key, request.client_address[1], time.monotonic())
+            body, port = json.loads(request.body), request.client_address[1]
+            lookup = Lookup(
+                self.node_index, body["key"], port, time.monotonic(), body.get("timeout_ms")
+            )
             self.cluster.lookups.append(lookup)
             self.is_running.wait()
             return self.cluster.answer_lookup(lookup) or build_empty_answer()
@@ -79,6 +84,8 @@ class ScriptedCluster:
 
     def __init__(self, node_count, replicas, key_types=None, index_only_nodes=()):
         self.lookups = []
+        # The connections from these client ports get no more responses.
+        self.dropped_ports, self.has_ended = set(), threading.Event()
         # Nodes of release 0.2 send their id only with /health.
         self.names_nodes = True
         self.answer_lookup = lambda _: None
@@ -104,6 +111,7 @@ class ScriptedCluster:
         return self
 
     def __exit__(self, *_):
+        self.has_ended.set()
         for node in self.nodes:
             node.is_running.set()
             node.__exit__()

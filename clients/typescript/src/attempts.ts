@@ -101,6 +101,11 @@ export class AttemptGroup {
   }
 
   #runStage(): void {
+    const stallTimeMs = this.request.progress?.stallTimeMs ?? -Infinity;
+    if (stallTimeMs > performance.now()) {
+      [this.#stage, this.#scheduleStartMs] = [0, stallTimeMs];
+      return;
+    }
     const [stage, node] = [this.#stage++, this.#triedNodes.at(-1)];
     if (stage >= BUDGETED_HEDGE_STAGE || !node) {
       const elapsedMs = performance.now() - this.#scheduleStartMs;
@@ -128,6 +133,17 @@ export class AttemptGroup {
       return;
     }
     if (!(error instanceof RefusedError)) throw error;
+    // A new index or token reaches the nodes one by one, and the configured URLs decide.
+    if (
+      node.expectedId !== undefined &&
+      ["unknown_index", "unauthenticated"].includes(error.code)
+    ) {
+      const { router } = this.dispatcher;
+      this.#lastError = error;
+      this.#retryTimesMs.set(node, this.#deadlineMs);
+      this.#failOver(router.selectNode(router.listSeedNodes(), this.#triedNodes));
+      return;
+    }
     const isRateLimit = error.status === 429 || error.code === "rate_limited";
     if (error.status < 500 && !isRateLimit) throw error;
     this.#lastError = error;

@@ -15,7 +15,8 @@ import {
 } from "./decoding.js";
 import { Dispatcher } from "./dispatch.js";
 import { InvalidResponseError, RefusedError } from "./errors.js";
-import { formatValue } from "./keys.js";
+import { findKeyEncoding, formatValue } from "./keys.js";
+import { BodyProgress } from "./progress.js";
 import { buildSettings, refuseOptions } from "./settings.js";
 import { parseJson } from "./transport.js";
 import type {
@@ -70,7 +71,7 @@ export class Client {
 
   /** Returns `options.limit` rows of `key`, plus ties. */
   async getPage(index: string, key: Key, options: PageOptions): Promise<ArrowRows> {
-    return this.#postLookup(ARROW_PAGE, index, { key: formatValue(key) }, options);
+    return this.#postLookup(ARROW_PAGE, index, { key }, options);
   }
 
   async getJsonPage<Row = JsonRow>(
@@ -78,7 +79,7 @@ export class Client {
     key: Key,
     options: PageOptions,
   ): Promise<JsonRows<Row>> {
-    const page = await this.#postLookup(JSON_PAGE, index, { key: formatValue(key) }, options);
+    const page = await this.#postLookup(JSON_PAGE, index, { key }, options);
     return page as JsonRows<Row>;
   }
 
@@ -97,7 +98,7 @@ export class Client {
 
   /** Returns one row for each group of the rows of `key`. */
   async getAggregate(index: string, key: Key, options: AggregateOptions = {}): Promise<ArrowRows> {
-    return this.#postLookup(ARROW_AGGREGATE, index, { key: formatValue(key) }, options);
+    return this.#postLookup(ARROW_AGGREGATE, index, { key }, options);
   }
 
   async getJsonAggregate<Row = JsonRow>(
@@ -105,13 +106,13 @@ export class Client {
     key: Key,
     options: AggregateOptions = {},
   ): Promise<JsonRows<Row>> {
-    const page = await this.#postLookup(JSON_AGGREGATE, index, { key: formatValue(key) }, options);
+    const page = await this.#postLookup(JSON_AGGREGATE, index, { key }, options);
     return page as JsonRows<Row>;
   }
 
   /** Returns the row count, order bounds and configured sums of `key`. */
   async getSummary(index: string, key: Key, options: LookupOptions = {}): Promise<Summary> {
-    return this.#postLookup(SUMMARY, index, { key: formatValue(key) }, options);
+    return this.#postLookup(SUMMARY, index, { key }, options);
   }
 
   async getIndexStatus(index: string): Promise<IndexStatus> {
@@ -135,7 +136,7 @@ export class Client {
     { pageSize, ...options }: AllRowsOptions,
   ): Promise<{ pages: Result[]; lastPage: Result }> {
     refuseOptions(options, ["limit", "cursor"], "use pageSize, or getPage for one page");
-    const selection = { key: formatValue(key) };
+    const selection = { key };
     let pages: Result[] = [];
     let limit = pageSize;
     let restartCount = 0;
@@ -171,7 +172,7 @@ export class Client {
   ): Promise<Result[]> {
     refuseOptions(options, ["limit"], "a batch has no cursors, so use getPage");
     if (keys.length === 0) return [];
-    const selection = { keys: keys.map(formatValue) };
+    const selection = { keys };
     const results = await this.#postLookup(operation, index, selection, options);
     if (results.length !== keys.length) {
       throw new InvalidResponseError(`expected ${keys.length} results, found ${results.length}`);
@@ -187,7 +188,7 @@ export class Client {
   async #postLookup<Result>(
     { endpoint, accept, decode }: Operation<Result>,
     index: string,
-    selection: { key?: string; keys?: string[] },
+    selection: { key: Key } | { keys: readonly Key[] },
     options: PageOptions & AggregateOptions,
   ): Promise<Result> {
     refuseOptions(options, RENAMED_PARAMETERS, "spell it in camel case");
@@ -204,10 +205,13 @@ export class Client {
       signal,
       ...others
     } = options;
+    const keys = "key" in selection ? [selection.key] : selection.keys;
+    const key = "key" in selection ? formatValue(selection.key) : undefined;
     // The service refuses unknown names in `others`, so a misspelled filter is never ignored.
     const body = JSON.stringify({
       ...others,
-      ...selection,
+      key,
+      keys: key === undefined ? keys.map(formatValue) : undefined,
       from: from === undefined ? undefined : formatValue(from),
       to: to === undefined ? undefined : formatValue(to),
       group_by: groupBy,
@@ -217,9 +221,16 @@ export class Client {
       timeout_ms: timeoutMs,
     });
     const path = `${buildIndexPath(index)}/${endpoint}`;
-    const request = { path, body, accept, signal, timeoutMs: timeoutMs + TIMEOUT_MARGIN_MS };
-    const nodes =
-      selection.key === undefined ? [] : router.listPreferredNodes(index, selection.key);
+    const request = {
+      path,
+      body,
+      accept,
+      signal,
+      timeoutMs: timeoutMs + TIMEOUT_MARGIN_MS,
+      keyEncoding: findKeyEncoding(keys),
+      progress: new BodyProgress(),
+    };
+    const nodes = key === undefined ? [] : router.listPreferredNodes(index, key);
     return decodeResponse(await this.#dispatcher.sendRequest(request, nodes), decode);
   }
 }

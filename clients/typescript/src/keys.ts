@@ -23,6 +23,16 @@ export function formatValue(value: Key | Bound): string {
   );
 }
 
+/** Returns the value of `lakeseek-key-encoding`. A string spells a key of any type. */
+export function findKeyEncoding(keys: readonly Key[]): string | undefined {
+  const typedKeys = keys.filter((key) => typeof key !== "string");
+  const [encoding, otherEncoding] = new Set(
+    typedKeys.map((key) => (key instanceof Uint8Array ? "base64" : "text")),
+  );
+  if (otherEncoding) throw new TypeError("keys must not mix Uint8Array with other types");
+  return encoding;
+}
+
 /** Returns Iceberg's 31-bit bucket hash, or undefined if `text` is not a value of `keyType`. */
 export function hashKey(keyType: KeyType, text: string): number | undefined {
   try {

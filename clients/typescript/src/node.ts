@@ -50,10 +50,11 @@ export class Node {
       }
       const response = await this.#sendToExpectedNode(request, signal);
       this.responseCount += 1;
+      const nodeId = String(response.headers["lakeseek-node-id"]);
       if (response.status === 200) {
-        this.#window.recordAnswer();
+        this.#window.recordAnswer(nodeId);
       } else if (response.headers["lakeseek-shedding"]) {
-        this.#window.recordRefusal(this.inFlightCount);
+        this.#window.recordRefusal(nodeId, this.inFlightCount);
       }
       const utilizationPercent = Number(response.headers["lakeseek-utilization"]);
       if (utilizationPercent >= 0) this.utilizationPercent = utilizationPercent;

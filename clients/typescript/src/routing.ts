@@ -33,6 +33,8 @@ export class Router {
   readonly #seeds: Node[];
   /** In the topology's order; undefined for a node that must not get lookups. */
   #topologyNodes: (Node | undefined)[] = [];
+  /** The last nodes that left the topology. A node that is cut off lists only itself. */
+  #formerNodes: Node[] = [];
   #indexes = new Map<string, Topology["indexes"][string]>();
   #keyCounts = new Uint32Array(KEY_COUNTER_COUNT);
   #lookupCount = 0;
@@ -57,7 +59,12 @@ export class Router {
       if (this.servingNodes.length > 0) node.beginSlowStart();
       return node;
     });
+    const previousNodes = [...this.servingNodes, ...this.#formerNodes];
     this.servingNodes = this.#topologyNodes.filter((node) => node !== undefined);
+    const listedUrls = new Set([...this.servingNodes, ...this.#seeds].map(({ url }) => url));
+    this.#formerNodes = previousNodes
+      .filter(({ url }) => !listedUrls.has(url))
+      .slice(0, SAMPLE_SIZE);
     this.#indexes = new Map(Object.entries(topology.indexes));
     this.#sampleAvailableNodes();
   }
@@ -96,6 +103,8 @@ export class Router {
     const preferred = preferredNodes.find((n) => !triedNodes.includes(n) && n.checkAvailability());
     if (preferred) return preferred;
     const [others, seeds] = [this.#sampleAvailableNodes(), this.listSeedNodes()];
+    if (triedNodes.length >= 2)
+      others.push(...this.#formerNodes.filter((node) => node.checkAvailability()));
     // After several failures, the route to all advertised addresses may be down.
     const candidates = triedNodes.length < 2 ? [...others, ...seeds] : [...seeds, ...others];
     const getPenalty = (node: Node) =>

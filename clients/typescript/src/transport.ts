@@ -3,6 +3,7 @@
 import { Agent } from "undici";
 
 import { RefusedError, UnavailableError } from "./errors.js";
+import type { BodyProgress } from "./progress.js";
 import { maskCredentials, type Settings } from "./settings.js";
 
 export const ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream";
@@ -16,6 +17,8 @@ export interface Request {
   body?: string;
   accept?: string;
   signal?: AbortSignal;
+  keyEncoding?: string;
+  progress?: BodyProgress;
 }
 
 export interface Response {
@@ -55,13 +58,14 @@ export class Transport {
       const token = typeof this.#token === "string" ? this.#token : await this.#token();
       headers.authorization = `Bearer ${token.trim()}`;
     }
+    if (request.keyEncoding) headers["lakeseek-key-encoding"] = request.keyEncoding;
     try {
       const { origin, pathname: path } = new URL(url + request.path);
       const { body } = request;
       const method = body ? "POST" : "GET";
       const agent = request.path === HEALTH_PATH ? this.#healthAgent : this.#agent;
       const reply = await agent.request({ origin, path, method, headers, body, signal });
-      const bytes = await reply.body.bytes();
+      const bytes = await (request.progress?.readBody(reply) ?? reply.body.bytes());
       return { nodeUrl, status: reply.statusCode, headers: reply.headers, body: bytes };
     } catch (cause) {
       throw new UnavailableError(`cannot reach ${nodeUrl}: ${String(cause)}`, { cause });

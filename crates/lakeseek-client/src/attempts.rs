@@ -23,6 +23,7 @@ use crate::node::Node;
 use crate::response::{parse_refusal, parse_retry_after};
 use crate::routing::NodeList;
 use crate::transport::ApiRequest;
+use crate::transport::progress::BodyProgress;
 use crate::{ClientError, Result};
 
 /// The time of each stage since the last failover, in hedge delays.
@@ -57,6 +58,7 @@ pub(crate) struct AttemptGroup<'a> {
     dispatcher: &'a Dispatcher,
     request: &'a ApiRequest,
     preferred_nodes: &'a [Arc<Node>],
+    progress: Arc<BodyProgress>,
     deadline: Instant,
     attempts: FuturesUnordered<BoxFuture<'a, Outcome>>,
     tried_nodes: NodeList,
@@ -79,6 +81,7 @@ impl<'a> AttemptGroup<'a> {
             dispatcher,
             request,
             preferred_nodes,
+            progress: Arc::default(),
             deadline: now + request.timeout,
             attempts: FuturesUnordered::new(),
             tried_nodes: NodeList::new(),
@@ -134,6 +137,10 @@ impl<'a> AttemptGroup<'a> {
     }
 
     fn run_stage(&mut self) {
+        if let Some(stall_time) = self.progress.get_stall_time() {
+            (self.stage, self.schedule_start) = (0, stall_time);
+            return;
+        }
         let stage = self.stage;
         self.stage += 1;
         let node = self.tried_nodes.last().expect("an attempt is pending");
@@ -170,6 +177,18 @@ impl<'a> AttemptGroup<'a> {
         error: &ClientError,
         retry_after: Option<Duration>,
     ) -> bool {
+        // A new index or token reaches the nodes one by one, and the configured URLs decide.
+        if node.expected_id.is_some()
+            && matches!(error.code(), Some("unknown_index" | "unauthenticated"))
+        {
+            let table = self.dispatcher.routing_table.load();
+            self.retry_times.push((node, self.deadline));
+            self.fail_over(
+                table.select_node(&table.seed_nodes, &self.tried_nodes),
+                AttemptKind::Free,
+            );
+            return true;
+        }
         let is_rate_limit = match error {
             ClientError::Refused { status: 429, .. } => true,
             ClientError::Refused { code, .. } if code == "rate_limited" => true,
@@ -236,11 +255,12 @@ impl<'a> AttemptGroup<'a> {
             return None;
         }
         self.tried_nodes.push(node.clone());
+        let progress = self.progress.clone();
         let attempt = async move {
             if send_time > now {
                 sleep(send_time - now).await;
             }
-            let result = node.send_request(request).await;
+            let result = node.send_request(request, &progress).await;
             if matches!(&result, Ok(response) if response.status().is_success()) {
                 dispatcher.record_success(send_time.elapsed());
             }

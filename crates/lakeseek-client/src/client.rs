@@ -1,5 +1,6 @@
 //! The operations of the HTTP API.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use lakeseek_types::wire::{
 use serde::de::DeserializeOwned;
 
 use crate::attempts::NodeResponse;
+use crate::config::DEFAULT_TIMEOUT;
 use crate::dispatch::Dispatcher;
 use crate::response::{decode_json, require_header};
 use crate::transport::{ApiRequest, HEALTH_PATH};
@@ -25,6 +27,8 @@ const FALLBACK_PAGE_ROWS: u64 = 32_768;
 const MAX_PAGING_RESTARTS: usize = 5;
 /// Added to `timeout_ms`, so that the service's refusal arrives before the client gives up.
 const TIMEOUT_MARGIN: Duration = Duration::from_millis(250);
+/// The highest `timeout_ms` that the service accepts.
+const MAX_LOOKUP_TIMEOUT: Duration = Duration::from_secs(600);
 /// Longer than the time for which a node tries to end a hold.
 const ACCEPT_HEAD_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -241,10 +245,17 @@ impl Client {
             Some(timeout_ms) => Duration::from_millis(timeout_ms) + TIMEOUT_MARGIN,
             None => self.dispatcher.config.timeout,
         };
+        let mut request = Cow::Borrowed(request);
+        if request.timeout_ms.is_none() && timeout > DEFAULT_TIMEOUT {
+            let timeout_ms = (timeout - TIMEOUT_MARGIN)
+                .min(MAX_LOOKUP_TIMEOUT)
+                .as_millis();
+            request.to_mut().timeout_ms = Some(timeout_ms as u64);
+        }
         let api_request = ApiRequest {
             path: build_index_path(index, path_suffix)?,
             body: Some(
-                serde_json::to_vec(request)
+                serde_json::to_vec(&request)
                     .map_err(ClientError::invalid_argument)?
                     .into(),
             ),

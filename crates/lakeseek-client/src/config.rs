@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+/// Just above the service's default for `timeout_ms`.
+pub(crate) const DEFAULT_TIMEOUT: Duration = Duration::from_secs(6);
+
 /// Not `Debug`, because it holds a token.
 #[derive(Clone)]
 pub struct ClientConfig {
@@ -29,7 +32,7 @@ impl ClientConfig {
             urls: urls.into_iter().map(Into::into).collect(),
             bearer_token: None,
             ca_certificates_pem: None,
-            timeout: Duration::from_secs(6),
+            timeout: DEFAULT_TIMEOUT,
             min_hedge_delay: Duration::from_millis(50),
             max_attempts: 8,
             max_connections_per_node: 256,

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
 use crate::response::parse_header;
+use crate::transport::progress::BodyProgress;
 use crate::transport::{ApiRequest, ConnectionPool, HEALTH_PATH, Transport};
 use crate::window::SendWindow;
 use crate::{ClientError, Result};
@@ -70,22 +71,26 @@ impl Node {
     }
 
     /// Returns a complete response of any status.
-    pub async fn send_request(&self, request: &ApiRequest) -> Result<Response<Bytes>> {
+    pub async fn send_request(
+        &self,
+        request: &ApiRequest,
+        progress: &BodyProgress,
+    ) -> Result<Response<Bytes>> {
         self.in_flight_count.fetch_add(1, Relaxed);
         let _guard = InFlightGuard(self);
         let _permit = self.pool.acquire_permit(&self.url, request).await?;
         let is_idle = self.last_response_time.lock().elapsed() > IDENTITY_LIFETIME;
         if is_idle && self.expected_id.is_some() && request.path != HEALTH_PATH {
             let health_request = ApiRequest::get(HEALTH_PATH, request.timeout);
-            Box::pin(self.send_to_expected_node(&health_request)).await?;
+            Box::pin(self.send_to_expected_node(&health_request, progress)).await?;
         }
-        let response = self.send_to_expected_node(request).await?;
+        let (response, node_id) = self.send_to_expected_node(request, progress).await?;
         self.response_count.fetch_add(1, Relaxed);
         if response.status().is_success() {
-            self.window.record_answer();
+            self.window.record_answer(node_id);
         } else if response.headers().contains_key(headers::SHEDDING) {
             self.window
-                .record_refusal(self.in_flight_count.load(Relaxed));
+                .record_refusal(node_id, self.in_flight_count.load(Relaxed));
         }
         if let Ok(Some(percent)) = parse_header(response.headers(), headers::UTILIZATION) {
             self.utilization_percent.store(percent, Relaxed);
@@ -94,9 +99,16 @@ impl Node {
     }
 
     /// Fails if another node answers. Nodes of release 0.2 name themselves only in `/health`.
-    async fn send_to_expected_node(&self, request: &ApiRequest) -> Result<Response<Bytes>> {
-        let result = self.pool.send_request(&self.url, request).await;
-        let response = result.inspect_err(|_| self.is_available.store(false, Relaxed))?;
+    async fn send_to_expected_node(
+        &self,
+        request: &ApiRequest,
+        progress: &BodyProgress,
+    ) -> Result<(Response<Bytes>, Option<NodeId>)> {
+        let result = self.pool.send_request(&self.url, request, progress).await;
+        let response = result.inspect_err(|_| {
+            self.is_available.store(false, Relaxed);
+            self.pool.close_idle_connections();
+        })?;
         let node_id = parse_header::<NodeId>(response.headers(), headers::NODE_ID).unwrap_or(None);
         if let Some(expected_id) = self.expected_id
             && node_id != Some(expected_id)
@@ -109,7 +121,7 @@ impl Node {
             });
         }
         *self.last_response_time.lock() = Instant::now();
-        Ok(response)
+        Ok((response, node_id))
     }
 
     /// Returns whether the node has shed a request of this client in the last second.
@@ -155,7 +167,10 @@ impl Node {
 
     pub async fn check_health(self: Arc<Self>) {
         let request = ApiRequest::get(HEALTH_PATH, HEALTH_CHECK_INTERVAL);
-        if let Ok(Ok(response)) = timeout(request.timeout, self.send_request(&request)).await {
+        let progress = BodyProgress::default();
+        if let Ok(Ok(response)) =
+            timeout(request.timeout, self.send_request(&request, &progress)).await
+        {
             let is_healthy = !response.status().is_server_error();
             self.is_available.store(is_healthy, Relaxed);
             if is_healthy {
@@ -163,6 +178,7 @@ impl Node {
                 return;
             }
         }
+        self.pool.close_idle_connections();
         self.begin_slow_start();
     }
 }

@@ -7,7 +7,7 @@
 //! The Python and TypeScript clients have the same policy. `clients/routing-vectors.json` holds
 //! the cases that all three must pass.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -74,6 +74,8 @@ pub(crate) struct RoutingTable {
     /// In the topology's order; `None` for a node that must not get lookups.
     topology_nodes: Vec<Option<Arc<Node>>>,
     pub serving_nodes: Vec<Arc<Node>>,
+    /// The last nodes that left the topology. A node that is cut off lists only itself.
+    former_nodes: Vec<Arc<Node>>,
     indexes: BTreeMap<String, IndexRouting>,
 }
 
@@ -106,7 +108,15 @@ impl RoutingTable {
                 }
             })
         }));
+        let listed_urls: HashSet<_> = topology_nodes
+            .iter()
+            .flatten()
+            .map(|node| &node.url)
+            .collect();
+        let former_nodes = (self.serving_nodes.iter().chain(&self.former_nodes))
+            .filter(|node| node.expected_id.is_some() && !listed_urls.contains(&node.url));
         Self {
+            former_nodes: former_nodes.take(SAMPLE_SIZE).cloned().collect(),
             seed_nodes: self.seed_nodes.clone(),
             serving_nodes: topology_nodes.iter().flatten().cloned().collect(),
             topology_nodes,
@@ -164,6 +174,13 @@ impl RoutingTable {
             &self.seed_nodes,
             rand::random::<u32>() as usize,
         ));
+        if tried.len() >= 2 {
+            candidates.extend(
+                self.former_nodes
+                    .iter()
+                    .filter(|node| node.check_availability()),
+            );
+        }
         // After several failures, the route to all advertised addresses may be down.
         let first_index = if tried.len() < 2 { 0 } else { discovered_count };
         rotate_slice(&candidates, first_index)

@@ -1,5 +1,7 @@
 //! One HTTP exchange with one node, on pooled connections.
 
+pub(crate) mod progress;
+
 use std::collections::VecDeque;
 use std::error::Error;
 use std::sync::Arc;
@@ -10,6 +12,7 @@ use http::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, HOST};
 use http::uri::Authority;
 use http::{HeaderValue, Method, Request, Response, Uri};
 use http_body_util::{BodyExt, Full};
+use hyper::body::Body;
 use hyper::client::conn::http1;
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::HttpConnector;
@@ -20,6 +23,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
 use tower_service::Service;
 
+use self::progress::{BodyProgress, MIN_TRACKED_BODY_BYTES};
 use crate::{ClientConfig, ClientError, Format, Result};
 
 /// Needs no token, and gets none, because the server may not be the expected one.
@@ -140,23 +144,31 @@ impl ConnectionPool {
     }
 
     /// Returns a complete response of any status. Dropping the future closes its connection.
-    pub async fn send_request(&self, url: &str, request: &ApiRequest) -> Result<Response<Bytes>> {
-        self.exchange_messages(url, request).await.map_err(|error| {
-            let mut cause: &dyn Error = &*error;
-            while let Some(source) = cause.source() {
-                cause = source;
-            }
-            ClientError::Unreachable {
-                url: url.into(),
-                reason: cause.to_string(),
-            }
-        })
+    pub async fn send_request(
+        &self,
+        url: &str,
+        request: &ApiRequest,
+        progress: &BodyProgress,
+    ) -> Result<Response<Bytes>> {
+        self.exchange_messages(url, request, progress)
+            .await
+            .map_err(|error| {
+                let mut cause: &dyn Error = &*error;
+                while let Some(source) = cause.source() {
+                    cause = source;
+                }
+                ClientError::Unreachable {
+                    url: url.into(),
+                    reason: cause.to_string(),
+                }
+            })
     }
 
     async fn exchange_messages(
         &self,
         url: &str,
         request: &ApiRequest,
+        progress: &BodyProgress,
     ) -> Result<Response<Bytes>, BoxError> {
         let uri = Uri::try_from([url, &request.path].concat())?;
         let mut message = self.transport.build_request(&uri, request)?;
@@ -176,10 +188,25 @@ impl ConnectionPool {
             }
         };
         let (parts, body) = response.into_parts();
-        let body = body.collect().await?.to_bytes();
+        let is_tracked = body.size_hint().exact().unwrap_or(u64::MAX) >= MIN_TRACKED_BODY_BYTES
+            && parts.status.is_success();
+        if is_tracked {
+            Box::pin(progress.start_body()).await;
+        }
+        let record_data = |_: &_| {
+            if is_tracked {
+                progress.record_data();
+            }
+        };
+        let body = body.inspect_frame(record_data).collect().await?.to_bytes();
         let mut idle_connections = self.idle_connections.lock();
         idle_connections.push_back((connection, Instant::now()));
         Ok(Response::from_parts(parts, body))
+    }
+
+    /// A firewall that has dropped one connection has probably dropped the others too.
+    pub fn close_idle_connections(&self) {
+        self.idle_connections.lock().clear();
     }
 
     fn take_idle_connection(&self) -> Option<Connection> {

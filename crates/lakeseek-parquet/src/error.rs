@@ -23,6 +23,9 @@ pub enum DecodeError {
     /// The columns, rows, location or buffers do not belong together.
     #[error("invalid decode request: {0}")]
     InvalidRequest(Box<str>),
+    /// Unlike the others, it depends on the caller's [`GrowthBudget`](crate::GrowthBudget).
+    #[error("the decoded values exceed their memory budget")]
+    OverBudget,
 }
 
 /// Another format that tables use.

@@ -11,6 +11,7 @@ mod decode;
 mod encoding;
 mod error;
 pub mod format;
+mod growth;
 mod leaf_pages;
 mod raw;
 mod scan;
@@ -19,6 +20,7 @@ mod schema;
 pub use decode::{DecodedSize, RowDecoder, RowFilter, RowPart};
 pub use error::{DecodeError, OtherFormat, ScanError, SourceError};
 pub use format::footer::RowGroupInfo;
+pub use growth::{GrowthBudget, decode_with_budget};
 pub use raw::{INT96_BYTES, convert_to_raw_type, decode_int96};
 pub use scan::{
     BatchReader, Batches, ByteSource, FileScanner, MAX_SMALL_ROW_GROUP_BYTES, RowGroupScan,

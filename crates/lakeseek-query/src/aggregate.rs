@@ -8,6 +8,7 @@ use arrow::compute::concat_batches;
 use crate::error::Result;
 use crate::expression::{Aggregator, Refinement};
 use crate::fetch::{FetchReport, Fetcher, HitIndex};
+use crate::memory::LookupMemory;
 use crate::prepare::PreparedLookup;
 use crate::probing::IndexReader;
 use crate::result::{Content, KeyPage, LookupResult};
@@ -15,14 +16,17 @@ use crate::{Query, QueryLimits};
 
 /// Smaller batches are concatenated, because each kernel call has a fixed cost.
 const CHUNK_ROW_COUNT: usize = 4_096;
+const MAX_PENDING_BYTES: usize = 256 << 10;
 
 /// Aggregates the batches of one key.
 struct Fold {
     refinement: Arc<Refinement>,
     aggregator: Aggregator,
     limits: QueryLimits,
+    memory: LookupMemory,
     pending_batches: Vec<RecordBatch>,
     pending_row_count: usize,
+    pending_bytes: usize,
 }
 
 pub(crate) async fn execute_aggregate(
@@ -30,7 +34,7 @@ pub(crate) async fn execute_aggregate(
     lookup: &Arc<PreparedLookup>,
 ) -> Result<LookupResult> {
     let (fetcher, query) = (&reader.engine.fetcher, reader.query);
-    let mut fold = Fold::new(lookup, &fetcher.limits);
+    let mut fold = Fold::new(lookup, &fetcher.limits, &query.memory);
     let hit_count = lookup.histories[0].hits.len();
     let hits = (0..hit_count)
         .map(|hit| HitIndex { history: 0, hit })
@@ -41,7 +45,7 @@ pub(crate) async fn execute_aggregate(
 }
 
 impl Fold {
-    fn new(lookup: &PreparedLookup, limits: &QueryLimits) -> Self {
+    fn new(lookup: &PreparedLookup, limits: &QueryLimits, memory: &LookupMemory) -> Self {
         let refinement = lookup.refinement.clone();
         let (aggregation, refinement) = refinement
             .and_then(|refinement| Some((refinement.aggregation.clone()?, refinement)))
@@ -52,28 +56,38 @@ impl Fold {
             limits: limits.clone(),
             pending_batches: Vec::new(),
             pending_row_count: 0,
+            pending_bytes: 0,
+            memory: memory.clone(),
         }
     }
 
     fn add_batch(&mut self, batch: RecordBatch) -> Result<()> {
         self.pending_row_count += batch.num_rows();
+        self.pending_bytes += batch.get_array_memory_size();
         self.pending_batches.push(batch);
-        if self.pending_row_count >= CHUNK_ROW_COUNT {
+        if self.pending_row_count >= CHUNK_ROW_COUNT || self.pending_bytes > MAX_PENDING_BYTES {
             self.aggregate_pending_rows()?;
         }
         Ok(())
     }
 
     fn aggregate_pending_rows(&mut self) -> Result<()> {
-        self.pending_row_count = 0;
+        (self.pending_row_count, self.pending_bytes) = (0, 0);
         let batches = std::mem::take(&mut self.pending_batches);
         if let Some(first) = batches.first() {
             let rows = concat_batches(first.schema_ref(), &batches)?;
-            self.aggregator
-                .add_rows(&self.refinement.filter_rows(rows)?)?;
+            for start in (0..rows.num_rows()).step_by(2 * CHUNK_ROW_COUNT) {
+                let chunk = rows.slice(start, (rows.num_rows() - start).min(2 * CHUNK_ROW_COUNT));
+                self.aggregator
+                    .add_rows(&self.refinement.filter_rows(chunk)?)?;
+                let value_bytes = self.aggregator.count_held_bytes();
+                self.limits.check_response_size(value_bytes)?;
+                // Unlike the values, the states are not copied, but their vectors grow by doubling.
+                self.memory
+                    .cover_rows(value_bytes + self.aggregator.count_state_bytes() / 2)?;
+            }
         }
-        self.limits
-            .check_response_size(self.aggregator.count_held_bytes())
+        Ok(())
     }
 
     async fn finish(

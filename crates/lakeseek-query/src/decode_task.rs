@@ -7,7 +7,7 @@
 //! are one value.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, ensure};
 use arrow::array::{
@@ -18,16 +18,18 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, SchemaRef};
 use arrow::error::ArrowError;
 use bytes::Bytes;
-use lakeseek_parquet::{DecodeError, RowDecoder, RowFilter, RowPart};
+use lakeseek_parquet::{
+    DecodeError, GrowthBudget, RowDecoder, RowFilter, RowPart, decode_with_budget,
+};
 use lakeseek_storage::ReadRequest;
 use lakeseek_table::SchemaError;
 use lakeseek_types::{ByteRange, Entry, Key, KeyColumn, Location, ProbeHit, read_order_values};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
-use crate::error::{ErrorCode, Result};
+use crate::error::{ErrorCode, LookupError, Result};
 use crate::fetch::HitIndex;
-use crate::memory::RoundSize;
+use crate::memory::{LookupMemory, RoundSize, TransientMemory};
 use crate::plan::FilePlan;
 use crate::prepare::PreparedLookup;
 
@@ -61,6 +63,20 @@ struct EntryRun {
     /// That of the first entry.
     file_plan: Arc<FilePlan>,
     columns: Mutex<DecodedColumns>,
+    memory: Arc<RunMemory>,
+}
+
+/// What the tasks of one run have allocated.
+pub(crate) struct RunMemory {
+    charge: TransientMemory,
+    refusal: OnceLock<LookupError>,
+}
+
+impl GrowthBudget for RunMemory {
+    fn try_add_bytes(&self, byte_count: usize) -> bool {
+        let result = self.charge.add_bytes(byte_count);
+        result.map_err(|error| self.refusal.set(error)).is_ok()
+    }
 }
 
 struct DecodedColumns {
@@ -73,12 +89,16 @@ pub(crate) struct DecodedRun {
     pub position: usize,
     pub history: usize,
     pub batch: RecordBatch,
+    pub byte_count: usize,
+    /// Covers `batch` until its consumer does.
+    pub memory: Arc<RunMemory>,
 }
 
 /// Returns the tasks of `hits`. A lookup whose whole row groups have at most `max_deferred_bytes` gets
 /// the longest runs. A larger one gets shorter runs, which it decodes while it waits for the others.
 pub(crate) fn plan_tasks(
     lookup: &Arc<PreparedLookup>,
+    memory: &LookupMemory,
     mut hits: &[HitIndex],
     max_deferred_bytes: u64,
 ) -> Result<Vec<DecodeTask>> {
@@ -124,6 +144,10 @@ pub(crate) fn plan_tasks(
             columns: Mutex::new(DecodedColumns {
                 arrays: vec![None; column_count],
                 pending_count: column_count,
+            }),
+            memory: Arc::new(RunMemory {
+                charge: memory.create_transient(),
+                refusal: OnceLock::new(),
             }),
         });
         match column_count {
@@ -213,22 +237,33 @@ impl DecodeTask {
 
     /// Decodes the buffers and frees them. Returns the run if this was its last task.
     pub fn run(self) -> Result<Option<DecodedRun>> {
-        let batch = self.decode_verified().map_err(|error| {
-            // The bytes have the checksum that they had when they were indexed, so a retry cannot help.
-            let code = match error.is::<DecodeError>() || error.is::<SchemaError>() {
-                true => ErrorCode::UnreadableFile,
-                false => ErrorCode::DataMismatch,
-            };
-            code.with_message(format_args!("{}: {error}", self.find_failed_path()))
+        let memory = &self.run.memory;
+        let batch = decode_with_budget(memory.clone(), || {
+            self.decode_verified().map_err(|error| {
+                if let Some(refusal) = memory.refusal.get() {
+                    return refusal.clone();
+                }
+                // The bytes have the checksum that they had when they were indexed, so a retry cannot help.
+                let code = match error.is::<DecodeError>() || error.is::<SchemaError>() {
+                    true => ErrorCode::UnreadableFile,
+                    false => ErrorCode::DataMismatch,
+                };
+                code.with_message(format_args!("{}: {error}", self.find_failed_path()))
+            })
         })?;
         let Some(batch) = batch else { return Ok(None) };
+        let batch = match self.run.is_within_page() || self.get_filter_column().is_some() {
+            true => batch,
+            false => self.run.lookup.keep_page_rows(batch)?,
+        };
+        let byte_count = batch.get_array_memory_size();
+        memory.charge.resize(byte_count)?;
         Ok(Some(DecodedRun {
             position: self.run.position,
             history: self.run.history,
-            batch: match self.run.is_within_page() || self.get_filter_column().is_some() {
-                true => batch,
-                false => self.run.lookup.keep_page_rows(batch)?,
-            },
+            batch,
+            byte_count,
+            memory: memory.clone(),
         }))
     }
 

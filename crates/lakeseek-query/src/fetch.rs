@@ -13,7 +13,6 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use lakeseek_runtime::Reservation;
 use lakeseek_storage::{LookupClass, PendingReads, RangeReader, ReadPlan};
 use lakeseek_types::ProbeHit;
 use parking_lot::Mutex;
@@ -29,7 +28,7 @@ use crate::decode_rate::{DecodeRate, run_timed_task};
 use crate::decode_schedule::TurnRequest;
 use crate::decode_task::{DecodeTask, DecodedRun, plan_tasks};
 use crate::error::{ErrorCode, Result};
-use crate::memory::RoundSize;
+use crate::memory::{RoundMemory, RoundSize};
 use crate::prepare::PreparedLookup;
 use crate::{Operation, Query, QueryLimits, QuerySettings};
 
@@ -46,7 +45,7 @@ const MAX_COUNTED_WAIT: Duration = Duration::from_millis(50);
 /// The reads of a long lookup wake it this often, because each time takes two context switches.
 const LONG_ROUND_WAKEUP_COUNT: usize = 16;
 /// More decoded bytes are sorted and encoded in the background.
-const MAX_INLINE_RESULT_BYTES: usize = 1 << 20;
+pub(crate) const MAX_INLINE_RESULT_BYTES: usize = 1 << 20;
 
 /// Shared by all indexes of a node.
 pub(crate) struct Fetcher {
@@ -143,7 +142,12 @@ impl Fetcher {
         consume: impl FnMut(usize, RecordBatch) -> Result<()>,
     ) -> Result<FetchReport> {
         let decode_rate = *self.decode_rate.lock();
-        let tasks = plan_tasks(lookup, &hits, decode_rate.estimate_bytes(MAX_DEFERRED_TIME))?;
+        let tasks = plan_tasks(
+            lookup,
+            &query.memory,
+            &hits,
+            decode_rate.estimate_bytes(MAX_DEFERRED_TIME),
+        )?;
         let max_read_bytes = self.limits.max_read_memory.as_u64() / 2;
         let rounds = split_into_rounds(tasks, max_read_bytes, query.memory.get_max_round_bytes());
         let rounds = Vec::from_iter(rounds.into_iter().map(|tasks| self.plan_reads(tasks)));
@@ -239,7 +243,7 @@ impl Fetcher {
         query: &Query,
         rounds: &[PlannedRound],
         decode_rate: DecodeRate,
-    ) -> Result<Reservation> {
+    ) -> Result<RoundMemory> {
         let (mut max_size, mut row_bytes, mut work_bytes) = (RoundSize::default(), 0_u64, 0);
         for round in rounds {
             let mut size = estimate_size(&round.tasks);
@@ -248,6 +252,7 @@ impl Fetcher {
             row_bytes = row_bytes.saturating_add(size.row_bytes);
             work_bytes += round.tasks.iter().map(|task| task.work_bytes).sum::<u64>();
         }
+        query.memory.limit_row_estimate(&mut max_size);
         let kept_bytes = match query.operation {
             Operation::Rows | Operation::Batch => {
                 row_bytes.min(self.limits.max_response_size.as_u64())
@@ -268,7 +273,7 @@ impl Fetcher {
         decode_time: Duration,
         size: RoundSize,
         kept_bytes: u64,
-    ) -> Result<Reservation> {
+    ) -> Result<RoundMemory> {
         let is_short = self.admission.is_short(read_count, decode_time);
         query.charge_large_slot(estimate_cost(read_count, decode_time), is_short)?;
         if let Some(permit) = query.permit.get() {
@@ -476,18 +481,27 @@ impl Round {
 impl<F: FnMut(usize, RecordBatch) -> Result<()>> OrderedOutput<F> {
     fn add_run(&mut self, mut run: Option<DecodedRun>) -> Result<()> {
         let Some(DecodedRun {
-            position, batch, ..
+            position,
+            byte_count,
+            ..
         }) = &run
         else {
             return Ok(());
         };
-        self.byte_count += batch.get_array_memory_size();
+        self.byte_count += byte_count;
         if let Some(index) = position.checked_sub(self.next_position + 1) {
             let length = self.held_runs.len().max(index + 1);
             self.held_runs.resize_with(length, || None);
             self.held_runs[index] = run.take();
         }
-        while let Some(DecodedRun { history, batch, .. }) = run {
+        while let Some(DecodedRun {
+            history,
+            batch,
+            memory,
+            ..
+        }) = run
+        {
+            drop(memory);
             (self.consume)(history, batch)?;
             self.next_position += 1;
             run = self.held_runs.pop_front().flatten();

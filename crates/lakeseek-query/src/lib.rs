@@ -47,7 +47,7 @@ pub use engine::{QueryEngine, QuerySettings};
 pub use error::{ErrorCode, LookupError};
 pub use executor::IndexService;
 pub use limits::{QueryLimits, RequestLimits, check_response_size};
-pub use memory::build_shortage_error;
+pub use memory::{TransientMemory, build_shortage_error};
 pub use query::{Operation, Query};
 pub use result::{
     Answer, AnswerKeys, Content, FindCached, KeyPage, LookupResult, Outcome, Summary,

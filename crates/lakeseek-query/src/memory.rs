@@ -42,6 +42,63 @@ struct SharedMemory {
     rows: Mutex<Reservation>,
     /// What the lookup's entries hold, which its rows cannot get.
     entry_bytes: AtomicU64,
+    /// The same for the reads and buffers of its current rounds.
+    working_bytes: AtomicU64,
+    /// The rows that the lookup has collected.
+    kept_bytes: AtomicU64,
+    /// The sum of its [`TransientMemory`].
+    transient_bytes: AtomicU64,
+}
+
+/// The memory of the reads and buffers of admitted rounds.
+pub(crate) struct RoundMemory {
+    reservation: Reservation,
+    shared: Arc<SharedMemory>,
+}
+
+impl Drop for RoundMemory {
+    fn drop(&mut self) {
+        (self.shared.working_bytes).fetch_sub(self.reservation.get_byte_count(), Ordering::Relaxed);
+    }
+}
+
+/// Bytes that exist once, beside the collected rows: values that are being decoded or that wait for
+/// earlier ones, or a body that is being encoded.
+pub struct TransientMemory {
+    memory: LookupMemory,
+    byte_count: AtomicU64,
+}
+
+impl TransientMemory {
+    /// Fails if the lookup's reservation cannot cover the new size.
+    pub fn resize(&self, byte_count: usize) -> Result<()> {
+        let previous_bytes = self.byte_count.swap(byte_count as u64, Ordering::Relaxed);
+        self.add_to_lookup((byte_count as u64).wrapping_sub(previous_bytes))
+    }
+
+    pub(crate) fn add_bytes(&self, byte_count: usize) -> Result<()> {
+        self.byte_count
+            .fetch_add(byte_count as u64, Ordering::Relaxed);
+        self.add_to_lookup(byte_count as u64)
+    }
+
+    /// The addition wraps, so that it can subtract.
+    fn add_to_lookup(&self, byte_count: u64) -> Result<()> {
+        let shared = &self.memory.shared;
+        let previous_bytes = shared
+            .transient_bytes
+            .fetch_add(byte_count, Ordering::Relaxed);
+        let kept_bytes = shared.kept_bytes.load(Ordering::Relaxed);
+        self.memory
+            .cover_bytes(previous_bytes.wrapping_add(byte_count) + kept_bytes)
+    }
+}
+
+impl Drop for TransientMemory {
+    fn drop(&mut self) {
+        (self.memory.shared.transient_bytes)
+            .fetch_sub(*self.byte_count.get_mut(), Ordering::Relaxed);
+    }
 }
 
 /// A reservation that exists only for an allocation that is large enough to matter.
@@ -102,6 +159,9 @@ impl LookupMemory {
             shared: Arc::new(SharedMemory {
                 rows: Mutex::new(budget.create_empty_reservation()),
                 entry_bytes: AtomicU64::new(0),
+                working_bytes: AtomicU64::new(0),
+                kept_bytes: AtomicU64::new(0),
+                transient_bytes: AtomicU64::new(0),
             }),
             budget: budget.clone(),
         }
@@ -110,6 +170,13 @@ impl LookupMemory {
     /// Returns the size beyond which a lookup takes several rounds.
     pub fn get_max_round_bytes(&self) -> u64 {
         self.budget.get_max_reservation() / 3
+    }
+
+    pub fn create_transient(&self) -> TransientMemory {
+        TransientMemory {
+            memory: self.clone(),
+            byte_count: AtomicU64::new(0),
+        }
     }
 
     /// Returns a holder that reserves any size, however small.
@@ -160,6 +227,33 @@ impl LookupMemory {
         round: RoundSize,
         kept_bytes: u64,
         max_wait: Duration,
+    ) -> Result<RoundMemory> {
+        let reservation = self
+            .reserve_round_bytes(round, kept_bytes, max_wait)
+            .await?;
+        let shared = self.shared.clone();
+        (shared.working_bytes).fetch_add(reservation.get_byte_count(), Ordering::Relaxed);
+        Ok(RoundMemory {
+            reservation,
+            shared,
+        })
+    }
+
+    /// Lowers an estimate of rows that would refuse the lookup. Their decoder must count its bytes.
+    pub fn limit_row_estimate(&self, round: &mut RoundSize) {
+        if self.measure_oversized_round(*round).is_err() {
+            let free_bytes = self
+                .get_max_awaited_bytes()
+                .saturating_sub(round.count_working_bytes());
+            round.row_bytes = round.row_bytes.min(free_bytes / ROW_COPY_COUNT);
+        }
+    }
+
+    async fn reserve_round_bytes(
+        &self,
+        round: RoundSize,
+        kept_bytes: u64,
+        max_wait: Duration,
     ) -> Result<Reservation> {
         let max_bytes = self.get_max_awaited_bytes();
         if round.count_total_bytes() > max_bytes {
@@ -169,12 +263,13 @@ impl LookupMemory {
         let total_bytes = RoundSize { row_bytes, ..round }.count_total_bytes();
         let (total_bytes, working_bytes) =
             (total_bytes.min(max_bytes), round.count_working_bytes());
-        let held_bytes = self.shared.rows.lock().get_byte_count();
+        let held_bytes = self.release_dropped_rows(total_bytes - working_bytes);
         let added_row_bytes = (total_bytes - working_bytes).saturating_sub(held_bytes);
         let mut reservation = self.budget.create_empty_reservation();
         if held_bytes == 0 {
             reservation = self.reserve_bytes(total_bytes, max_wait).await?;
         } else if !reservation.try_resize(working_bytes + added_row_bytes) {
+            self.check_size(held_bytes + added_row_bytes + working_bytes)?;
             return Err(build_shortage_error());
         }
         self.shared
@@ -182,6 +277,16 @@ impl LookupMemory {
             .lock()
             .take_bytes(&mut reservation, added_row_bytes);
         Ok(reservation)
+    }
+
+    /// Shrinks the rows' reservation to the kept rows or `min_bytes`, and returns its size.
+    fn release_dropped_rows(&self, min_bytes: u64) -> u64 {
+        let mut rows = self.shared.rows.lock();
+        let needed_bytes = ROW_COPY_COUNT * self.shared.kept_bytes.load(Ordering::Relaxed);
+        let byte_count = rows.get_byte_count().min(needed_bytes.max(min_bytes));
+        // Only growth can fail.
+        let _ = rows.try_resize(byte_count);
+        byte_count
     }
 
     /// Returns what `round` needs if it runs alone. Refuses if that exceeds the budget.
@@ -216,7 +321,11 @@ impl LookupMemory {
 
     /// Grows the reservation if `row_bytes` of decoded rows exceed the estimate.
     pub fn cover_rows(&self, row_bytes: usize) -> Result<()> {
-        let byte_count = ROW_COPY_COUNT * row_bytes as u64;
+        (self.shared.kept_bytes).store(row_bytes as u64, Ordering::Relaxed);
+        self.cover_bytes(ROW_COPY_COUNT * row_bytes as u64)
+    }
+
+    fn cover_bytes(&self, byte_count: u64) -> Result<()> {
         let mut rows = self.shared.rows.lock();
         if byte_count <= rows.get_byte_count() {
             return Ok(());
@@ -255,7 +364,8 @@ impl LookupMemory {
     }
 
     fn check_size(&self, byte_count: u64) -> Result<()> {
-        match self.get_max_bytes() {
+        let working_bytes = self.shared.working_bytes.load(Ordering::Relaxed);
+        match self.get_max_bytes().saturating_sub(working_bytes) {
             max_bytes if byte_count <= max_bytes => Ok(()),
             max_bytes => Err(build_size_error(
                 byte_count,
@@ -309,7 +419,7 @@ mod tests {
         };
         let _entries_of_waiting_lookups = budget.reserve(100).await;
         let first = reserve(4_000).await.unwrap();
-        assert_eq!(first.get_byte_count(), 6_000);
+        assert_eq!(first.reservation.get_byte_count(), 6_000);
         assert_eq!(
             reserve(4_000).await.err().unwrap().code,
             ErrorCode::Overloaded

@@ -103,6 +103,7 @@ impl PreparedLookup {
     ) -> Result<Self> {
         let query = reader.query;
         query.check_key_permission(plan.key_type)?;
+        query.check_key_encoding(plan.key_type)?;
         let cursor = query
             .request
             .cursor
@@ -168,7 +169,9 @@ impl PreparedLookup {
             .for_each(|history| history.hash.hash(&mut hasher));
         if query.operation == Operation::Batch {
             // The answer repeats each key as the request spelled it.
-            query.keys.iter().for_each(|text| text.0.hash(&mut hasher));
+            query
+                .iter_requested_keys()
+                .for_each(|text| text.0.hash(&mut hasher));
         }
         Ok(Self {
             state: state.clone(),

@@ -16,7 +16,7 @@ use crate::admission::Permit;
 use crate::error::{ErrorCode, LookupError, Result};
 use crate::expression::{Condition, parse_filter};
 use crate::large_lookups::Slot;
-use crate::memory::LookupMemory;
+use crate::memory::{LookupMemory, TransientMemory};
 use crate::{QueryLimits, QuerySettings};
 
 const DEFAULT_TIMEOUT_MS: u64 = 5_000;
@@ -53,10 +53,14 @@ impl Operation {
 
 pub struct Query {
     pub operation: Operation,
-    /// One key, unless the operation is a batch.
+    /// One key, unless the operation is a batch. Each spelling appears once.
     pub keys: Vec<KeyText>,
+    /// If the request repeats a key, the index in `keys` of each requested one.
+    pub(crate) key_indexes: Option<Vec<usize>>,
     /// The text form of the only key that the caller may read.
     pub permitted_key: Option<Arc<str>>,
+    /// Whether the keys are bytes in Base64, if the caller has said so.
+    pub has_binary_keys: Option<bool>,
     /// The other parameters.
     pub request: LookupRequest,
     /// The parsed `filter`.
@@ -102,6 +106,7 @@ impl Query {
             }
         };
         check_key_limits(&keys, &settings.limits)?;
+        let (keys, key_indexes) = remove_repeated_keys(keys);
         check_parameters(operation, &request)?;
         request.filter.take_if(|text| text.trim().is_empty());
         let condition = request.filter.as_deref().map(parse_filter).transpose()?;
@@ -115,7 +120,9 @@ impl Query {
         Ok(Self {
             operation,
             keys,
+            key_indexes,
             permitted_key: None,
+            has_binary_keys: None,
             condition,
             arrival,
             client_round_trip: Duration::ZERO,
@@ -132,9 +139,33 @@ impl Query {
         })
     }
 
+    /// Iterates over the keys as they were requested, with repetitions.
+    pub fn iter_requested_keys(&self) -> impl ExactSizeIterator<Item = &KeyText> {
+        let indexes = self.key_indexes.as_ref();
+        (0..indexes.map_or(self.keys.len(), Vec::len))
+            .map(move |position| &self.keys[indexes.map_or(position, |indexes| indexes[position])])
+    }
+
+    /// Returns the charge for a body while it is encoded.
+    pub fn create_body_memory(&self) -> TransientMemory {
+        self.memory.create_transient()
+    }
+
     /// Charges `body` to the memory budget until it is dropped, in place of this lookup's rows.
     pub fn reserve_response(&self, body: Bytes) -> Result<Bytes> {
         self.memory.reserve_response(body)
+    }
+
+    /// Text of one type can spell another key in the other type.
+    pub(crate) fn check_key_encoding(&self, key_type: KeyType) -> Result<()> {
+        let is_binary = matches!(key_type, KeyType::Binary | KeyType::Fixed { .. });
+        match (self.has_binary_keys, is_binary) {
+            (Some(true), false) => Err(ErrorCode::BadRequest
+                .with_message("the key is bytes, but the key column is not binary")),
+            (Some(false), true) => Err(ErrorCode::BadRequest
+                .with_message("the key column is binary, but the key is not bytes")),
+            _ => Ok(()),
+        }
     }
 
     /// Refuses unless every key equals `permitted_key` in canonical form.
@@ -225,6 +256,22 @@ impl Query {
             self.deadline - self.arrival
         ))
     }
+}
+
+/// Returns the distinct keys, and [`Query::key_indexes`].
+fn remove_repeated_keys(keys: Vec<KeyText>) -> (Vec<KeyText>, Option<Vec<usize>>) {
+    if keys.len() < 2 {
+        return (keys, None);
+    }
+    let (mut distinct_keys, mut known_indexes) = (Vec::new(), foldhash::HashMap::default());
+    let indexes = Vec::from_iter(keys.iter().map(|key| {
+        *known_indexes.entry(&key.0).or_insert_with(|| {
+            distinct_keys.push(key.clone());
+            distinct_keys.len() - 1
+        })
+    }));
+    let has_repetitions = distinct_keys.len() < keys.len();
+    (distinct_keys, has_repetitions.then_some(indexes))
 }
 
 fn check_key_limits(keys: &[KeyText], limits: &QueryLimits) -> Result<()> {

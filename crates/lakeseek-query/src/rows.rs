@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
-use arrow::compute::concat_batches;
+use arrow::array::{RecordBatch, UInt32Array};
+use arrow::compute::{concat_batches, take_record_batch};
 
 use crate::error::Result;
-use crate::fetch::HitIndex;
+use crate::fetch::{HitIndex, MAX_INLINE_RESULT_BYTES};
 use crate::history::KeyHistory;
 use crate::paging::Page;
 use crate::prepare::PreparedLookup;
@@ -38,24 +38,30 @@ pub(crate) async fn execute_rows(
         hits.extend(indexes.into_iter().map(|hit| HitIndex { history, hit }));
     }
 
-    let mut held_bytes = 0;
+    // `shrunk_bytes` is what the last shrinking left, which includes columns that are no output.
+    let (mut held_bytes, mut shrunk_bytes) = (0, 0);
     let collect = |history: usize, batch: RecordBatch| {
         held_bytes += batch.get_array_memory_size();
         key_rows[history].batches.push(batch);
         // Allocated bytes overstate the answer, and `limit` may discard most of the rows.
-        if fetcher.limits.check_response_size(held_bytes / 2).is_err()
+        if held_bytes / 2 > shrunk_bytes
+            && fetcher.limits.check_response_size(held_bytes / 2).is_err()
             || query.memory.cover_rows(held_bytes).is_err()
         {
-            held_bytes = key_rows
-                .iter_mut()
-                .map(|rows| rows.shrink_to_page(lookup))
-                .sum::<Result<_>>()?;
-            fetcher.limits.check_response_size(held_bytes)?;
+            let mut output_bytes = 0;
+            held_bytes = 0;
+            for rows in &mut key_rows {
+                let page = rows.shrink_to_page(lookup)?;
+                held_bytes += count_used_bytes(&page)?;
+                output_bytes += count_used_bytes(&select_output(lookup, page)?)?;
+            }
+            shrunk_bytes = held_bytes;
+            fetcher.limits.check_response_size(output_bytes)?;
             query.memory.cover_rows(held_bytes)?;
         }
         Ok(())
     };
-    let report = reader.read_rows(lookup, hits, collect).await?;
+    let mut report = reader.read_rows(lookup, hits, collect).await?;
 
     let schema = lookup.get_output_schema();
     let lookup = lookup.clone();
@@ -65,7 +71,15 @@ pub(crate) async fn execute_rows(
             .map(|(history, rows)| rows.into_key_page(&lookup, history))
             .collect()
     };
-    let pages = fetcher.run_at_priority(query, report, cut_pages).await?;
+    let mut pages: Vec<KeyPage> = fetcher.run_at_priority(query, report, cut_pages).await?;
+    if let Some(indexes) = &query.key_indexes {
+        pages = Vec::from_iter(indexes.iter().map(|&index| pages[index].clone()));
+        let sizes = pages.iter().map(|page| count_used_bytes(&page.rows));
+        let byte_count = sizes.sum::<Result<_>>()?;
+        fetcher.limits.check_response_size(byte_count)?;
+        query.memory.cover_rows(byte_count)?;
+        report.is_large |= byte_count > MAX_INLINE_RESULT_BYTES;
+    }
     Ok(LookupResult {
         content: Content::Rows { schema, pages },
         report,
@@ -91,36 +105,52 @@ impl KeyRows {
         })
     }
 
-    /// Drops the rows that cannot be in the page, and returns the size of the others.
-    fn shrink_to_page(&mut self, lookup: &PreparedLookup) -> Result<usize> {
-        let page = self.cut_page(lookup)?;
-        self.has_later_rows |= page.continues_after.is_some();
-        let columns = &page.rows.columns()[..lookup.plan.output_schema.fields().len()];
-        let byte_count = columns
-            .iter()
-            .map(|column| column.to_data().get_slice_memory_size())
-            .sum::<Result<_, _>>()?;
-        self.batches = vec![page.rows];
-        Ok(byte_count)
-    }
-
-    fn into_key_page(self, lookup: &PreparedLookup, history: &KeyHistory) -> Result<KeyPage> {
+    /// Drops the rows that cannot be in the page, and returns the others.
+    fn shrink_to_page(&mut self, lookup: &PreparedLookup) -> Result<RecordBatch> {
         let Page {
             mut rows,
             continues_after,
         } = self.cut_page(lookup)?;
-        let schema = &lookup.plan.output_schema;
-        if let Some(refinement) = &lookup.refinement {
-            rows = refinement.select_output(&rows)?;
-        } else if rows.num_columns() > schema.fields().len() {
-            rows = RecordBatch::try_new(
-                schema.clone(),
-                rows.columns()[..schema.fields().len()].to_vec(),
+        if continues_after.is_some() {
+            self.has_later_rows = true;
+            // The page may be a slice, which would keep all rows allocated.
+            rows = take_record_batch(
+                &rows,
+                &UInt32Array::from_iter_values(0..rows.num_rows() as u32),
             )?;
         }
-        Ok(KeyPage {
+        self.batches = vec![rows.clone()];
+        Ok(rows)
+    }
+
+    fn into_key_page(self, lookup: &PreparedLookup, history: &KeyHistory) -> Result<KeyPage> {
+        let Page {
             rows,
+            continues_after,
+        } = self.cut_page(lookup)?;
+        Ok(KeyPage {
+            rows: select_output(lookup, rows)?,
             next_cursor: continues_after.map(|value| history.build_cursor(lookup, value)),
         })
     }
+}
+
+fn select_output(lookup: &PreparedLookup, rows: RecordBatch) -> Result<RecordBatch> {
+    let schema = &lookup.plan.output_schema;
+    match &lookup.refinement {
+        Some(refinement) => refinement.select_output(&rows),
+        None if rows.num_columns() > schema.fields().len() => {
+            let columns = rows.columns()[..schema.fields().len()].to_vec();
+            Ok(RecordBatch::try_new(schema.clone(), columns)?)
+        }
+        None => Ok(rows),
+    }
+}
+
+fn count_used_bytes(rows: &RecordBatch) -> Result<usize> {
+    let sizes = rows
+        .columns()
+        .iter()
+        .map(|column| Ok(column.to_data().get_slice_memory_size()?));
+    sizes.sum()
 }

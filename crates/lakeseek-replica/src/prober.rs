@@ -287,17 +287,17 @@ impl Prober {
     pub fn count_local_copies(&self, key: &Key) -> Result<usize, ReplicaError> {
         let directory = self.resources.cache_directory.join(&self.index_name);
         let count_records = || {
-            let mut record_count = count_cached_records(&directory, key)?;
+            let (mut base_count, mut tail_count) = (0, 0);
             for state in self.list_shard_states() {
-                let unlinked_segments = match self.resources.persists_segments {
-                    true => state.tail(),
-                    false => &state.segments,
-                };
-                for segment in unlinked_segments {
-                    record_count += segment.count_records(key)?;
+                for segment in &state.base.segments {
+                    base_count += segment.count_records(key)?;
+                }
+                for segment in state.tail() {
+                    tail_count += segment.count_records(key)?;
                 }
             }
-            Ok(record_count)
+            // An open segment is also in the directory, unless its file has been deleted.
+            Ok(tail_count + base_count.max(count_cached_records(&directory, key)?))
         };
         count_records().map_err(|cause: IndexError| ReplicaError::from_cache(&directory, cause))
     }

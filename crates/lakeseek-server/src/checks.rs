@@ -49,6 +49,11 @@ pub async fn check_access_control(config: &Config) -> anyhow::Result<()> {
     Authenticator::start(config, None).await.map(drop)
 }
 
+/// Returns `limits.max_memory`, if it allows the indexes. Its default depends on the machine.
+pub fn check_memory(config: &Config) -> anyhow::Result<u64> {
+    Ok(config.plan_memory()?.limit_bytes)
+}
+
 pub(crate) async fn run_startup_checks(
     config: &Config,
     data_directory: &Path,
@@ -87,15 +92,23 @@ pub(crate) async fn run_startup_checks(
     .await
 }
 
-/// Runs the table checks of a start for some of the indexes.
+/// Runs the table checks of a start for some of the indexes. One whose table or columns differ from
+/// `previous` is checked like a new one, because its version would stop answering.
 pub(crate) async fn check_tables(
-    config: &Config,
+    (previous, config): (&Config, &Config),
     indexes: &[&IndexConfig],
     data_directory: &Path,
     background: &Handle,
 ) -> anyhow::Result<()> {
     let (storage, mut checked_indexes) = (Storage::new(config.storage.clone())?, Vec::new());
     for index in indexes {
+        let definition = config.build_configured_definition(index);
+        if (previous.indexes.iter()).any(|old| {
+            old.name == index.name && previous.build_configured_definition(old) != definition
+        }) {
+            checked_indexes.push((*index, Some(false)));
+            continue;
+        }
         let has_version = timeout(CHECK_TIMEOUT, has_version(config, index, &storage)).await;
         checked_indexes.push((*index, has_version.unwrap_or_default()));
     }

@@ -65,7 +65,7 @@ impl Reconfiguration {
                 .filter(|index| !config.has_same_index(&previous.config, index)),
         );
         check_tables(
-            &config,
+            (&previous.config, &config),
             &changed_indexes,
             &context.data_directory,
             &context.background,
@@ -85,9 +85,8 @@ impl Reconfiguration {
         let (mut indexes, removed_indexes): (BTreeMap<_, _>, _) =
             (previous.indexes.clone().into_iter())
                 .partition(|(name, _)| config.indexes.iter().any(|index| index.name == *name));
-        let mut reloaded_names = previous.reloaded_names.clone();
         for (name, index) in prepared_indexes {
-            reloaded_names.insert(name.clone());
+            previous.reloaded_names.lock().insert(name.clone());
             indexes.insert(name, self.indexes.start_index(&config, index));
         }
         previous
@@ -100,7 +99,6 @@ impl Reconfiguration {
             config: Arc::new(config),
             memory_plan,
             indexes,
-            reloaded_names,
             authenticator: Arc::new(authenticator),
             ..Api::clone(&previous)
         }));

@@ -1,4 +1,4 @@
-//! Removes what interrupted writes leave in a local directory.
+//! Finds and removes what interrupted writes leave in a local directory.
 //!
 //! A local write goes to `NAME#NUMBER`, which is then renamed. Listings omit such files.
 
@@ -21,8 +21,32 @@ impl Storage {
         min_age: Duration,
         is_own_object: fn(&str) -> bool,
     ) -> Result<()> {
+        self.visit_staged_files(directory_url, is_own_object, move |path| {
+            delete_if_older(path, min_age)
+        })
+        .await
+        .map(drop)
+    }
+
+    /// Returns the paths of the files that [`Self::delete_staged_files`] considers.
+    pub async fn list_staged_files(
+        &self,
+        directory_url: &str,
+        is_own_object: fn(&str) -> bool,
+    ) -> Result<Vec<String>> {
+        let format_path = |path: &Path| Ok(path.display().to_string());
+        self.visit_staged_files(directory_url, is_own_object, format_path)
+            .await
+    }
+
+    async fn visit_staged_files<T: Send + 'static>(
+        &self,
+        directory_url: &str,
+        is_own_object: fn(&str) -> bool,
+        visit_file: impl Fn(&Path) -> io::Result<T> + Send + 'static,
+    ) -> Result<Vec<T>> {
         let ObjectUrl::Local(path) = self.resolve_url(directory_url)? else {
-            return Ok(());
+            return Ok(Vec::new());
         };
         let root = path.clone();
         let is_staged = move |path: &Path| {
@@ -34,10 +58,17 @@ impl Storage {
                         || target.rsplit('/').next().is_some_and(is_legacy_staged_name)
                 })
         };
-        spawn_blocking(move || delete_recursively(&path, min_age, &is_staged))
-            .await
-            .map_err(|error| StorageError::unavailable(directory_url, error))?
-            .map_err(|error| StorageError::from_io(directory_url, error))
+        spawn_blocking(move || {
+            let mut results = Vec::new();
+            visit_recursively(&path, &mut |path| {
+                results.extend(is_staged(path).then(|| visit_file(path)).transpose()?);
+                Ok(())
+            })
+            .map(|()| results)
+        })
+        .await
+        .map_err(|error| StorageError::unavailable(directory_url, error))?
+        .map_err(|error| StorageError::from_io(directory_url, error))
     }
 }
 
@@ -55,23 +86,26 @@ pub(crate) fn is_legacy_staged_name(name: &str) -> bool {
 }
 
 #[expect(clippy::disallowed_methods, reason = "the file system stamps files")]
-fn delete_recursively(
+fn delete_if_older(path: &Path, min_age: Duration) -> io::Result<()> {
+    let modified_at = fs::symlink_metadata(path)?.modified()?;
+    if modified_at.elapsed().unwrap_or_default() >= min_age {
+        fs::remove_file(path)?;
+    }
+    Ok(())
+}
+
+/// Skips the files that disappear meanwhile.
+fn visit_recursively(
     path: &Path,
-    min_age: Duration,
-    is_staged: &impl Fn(&Path) -> bool,
+    visit_file: &mut impl FnMut(&Path) -> io::Result<()>,
 ) -> io::Result<()> {
-    let visit_path = || {
-        let metadata = fs::symlink_metadata(path)?;
-        if metadata.is_dir() {
-            return fs::read_dir(path)?
-                .try_for_each(|entry| delete_recursively(&entry?.path(), min_age, is_staged));
+    let result = fs::symlink_metadata(path).and_then(|metadata| match metadata.is_dir() {
+        true => {
+            fs::read_dir(path)?.try_for_each(|entry| visit_recursively(&entry?.path(), visit_file))
         }
-        if is_staged(path) && metadata.modified()?.elapsed().unwrap_or_default() >= min_age {
-            fs::remove_file(path)?;
-        }
-        Ok(())
-    };
-    match visit_path() {
+        false => visit_file(path),
+    });
+    match result {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         result => result,
     }

@@ -16,6 +16,8 @@ use crate::{DataFile, DeleteKind, Field, Partition, Scalar, TableError, TableRea
 pub enum FileRole {
     Data,
     EqualityDeletes,
+    /// Its optional column `row` holds the deleted rows.
+    PositionDeletes,
     /// No snapshot lists the file. Some engines expire snapshots without deleting their files.
     Orphan,
 }
@@ -39,8 +41,8 @@ pub struct Inventory {
 }
 
 impl TableReader {
-    /// Lists the data files that satisfy `is_selected` and the equality delete files of all
-    /// snapshots, on any branch or none, and the orphans in the table's `data` directory.
+    /// Lists the data files that satisfy `is_selected` and the delete files of all
+    /// snapshots, on any branch or none, and the orphans in the table's directories.
     /// Each manifest is read once. `is_selected` also gets a file's bounds of `key_field`.
     pub async fn list_inventory(
         &self,
@@ -64,7 +66,8 @@ impl TableReader {
                 let role = match entry.delete_kind {
                     None if is_selected(&entry.file, bounds.as_ref()) => FileRole::Data,
                     Some(DeleteKind::Equality { .. }) => FileRole::EqualityDeletes,
-                    _ => continue,
+                    Some(DeleteKind::Position) => FileRole::PositionDeletes,
+                    None | Some(DeleteKind::Vector { .. }) => continue,
                 };
                 let item = files
                     .entry(entry.file.path.clone())
@@ -124,19 +127,36 @@ impl TableReader {
             .location
             .as_ref()
             .ok_or_else(|| TableError::corrupt(&state.metadata_location, "it has no location"))?;
-        let directory_url = join_url(location, "data");
-        let mut objects = self
-            .storage
-            .list(&directory_url)
-            .await
-            .map_err(|error| TableError::storage(&directory_url, error))?;
-        objects.retain(|object| {
-            object.url.ends_with(".parquet") && !listed_hashes.contains(&hash_location(&object.url))
+        let mut files = BTreeMap::new();
+        for directory_url in &state.locations {
+            let convert_error = |error| TableError::storage(directory_url, error);
+            let objects = self
+                .storage
+                .list(directory_url)
+                .await
+                .map_err(convert_error)?;
+            let objects = objects.into_iter().filter(|object| object.size > 0);
+            files.extend(objects.map(|object| (object.url, object.size)));
+            let staged_paths = self.storage.list_staged_files(directory_url, |_| true);
+            files.extend(
+                staged_paths
+                    .await
+                    .map_err(convert_error)?
+                    .into_iter()
+                    .map(|path| (path, 0)),
+            );
+        }
+        let metadata_url = (state.layout_properties.get("write.metadata.path").cloned())
+            .unwrap_or_else(|| join_url(location, "metadata"));
+        let metadata_prefix = format!("{}/", strip_scheme(&metadata_url).trim_end_matches('/'));
+        files.retain(|url, _| {
+            may_hold_rows(strip_scheme(url), &metadata_prefix)
+                && !listed_hashes.contains(&hash_location(url))
         });
-        let orphans = objects.into_iter().map(|object| InventoryFile {
+        let orphans = files.into_iter().map(|(url, size_bytes)| InventoryFile {
             file: DataFile {
-                path: object.url.into(),
-                size_bytes: object.size,
+                path: url.into(),
+                size_bytes,
                 record_count: 0,
                 sequence_number: 0,
                 partition_values: Partition::default().encode(),
@@ -148,8 +168,23 @@ impl TableReader {
     }
 }
 
-/// Ignores the scheme, which differs between writers: `s3://` and `s3a://`, `file:/` and `file:///`.
+/// Excludes metadata, checksums, statistics, deletion vectors, and the leases of lakeseek's jobs.
+fn may_hold_rows(path: &str, metadata_prefix: &str) -> bool {
+    let is_metadata =
+        path.starts_with(metadata_prefix) || path.rsplit('/').nth(1) == Some("metadata");
+    let suffixes = [".crc", ".puffin", ".stats", "/_SUCCESS"];
+    path.ends_with(".parquet")
+        || !is_metadata
+            && !path.contains("/_lakeseek-jobs/")
+            && !suffixes.iter().any(|suffix| path.ends_with(suffix))
+}
+
 fn hash_location(url: &str) -> u128 {
+    hash_path(strip_scheme(url))
+}
+
+/// The scheme differs between writers: `s3://` and `s3a://`, `file:/` and `file:///`.
+fn strip_scheme(url: &str) -> &str {
     let location = url.split_once(":/").map_or(url, |(_, rest)| rest);
-    hash_path(location.trim_start_matches('/'))
+    location.trim_start_matches('/')
 }

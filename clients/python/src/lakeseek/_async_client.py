@@ -10,7 +10,7 @@ import pyarrow as pa
 
 from ._dispatch import Dispatcher
 from ._errors import RefusedError
-from ._keys import Key, format_value
+from ._keys import Key, find_key_encoding
 from ._options import (
     AggregateOptions,
     ClientOptions,
@@ -90,9 +90,9 @@ class AsyncClient:
             raise TypeError(f"keys must be a collection of keys, not {type(keys).__name__}")
         if "limit" in options:
             raise TypeError("get_batch takes no limit, because it returns no cursors; use get_page")
-        texts = [format_value(key) for key in keys]
-        response = await self._post_lookup(index, "rows:batch", {**options, "keys": texts})
-        return decode_batch(response, len(texts))
+        key_list = list(keys)
+        response = await self._post_lookup(index, "rows:batch", {**options, "keys": key_list})
+        return decode_batch(response, len(key_list))
 
     async def get_aggregate(
         self, index: str, key: Key, **options: Unpack[AggregateOptions]
@@ -150,6 +150,7 @@ class AsyncClient:
             timeout_seconds=(timeout_ms + TIMEOUT_MARGIN_MS) / 1000,
             body=json.dumps(parameters).encode(),
             accept=JSON_CONTENT_TYPE if operation == "summary" else ARROW_CONTENT_TYPE,
+            key_encoding=find_key_encoding(options.get("keys", [options.get("key")])),
         )
         key = parameters.get("key")
         nodes = [] if key is None else self._dispatcher.router.list_preferred_nodes(index, key)

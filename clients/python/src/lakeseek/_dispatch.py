@@ -138,6 +138,9 @@ class AttemptGroup:
         raise last_error or UnavailableError(f"no node answered within {timeout_seconds} s")
 
     def _run_stage(self) -> None:
+        if (stall_time := self._request.progress.stall_time) > time.monotonic():
+            self._stage, self._schedule_start = 0, stall_time
+            return
         stage, node = self._stage, self._tried_nodes[-1]
         self._stage += 1
         if stage >= BUDGETED_HEDGE_STAGE:
@@ -158,6 +161,11 @@ class AttemptGroup:
         """Start another attempt if the limits allow one. Raise `error` if it is permanent."""
         if isinstance(error, UnavailableError):
             self._fail_over(self._select_node())
+            return
+        # A new index or token reaches the nodes one by one, and the configured URLs decide.
+        if node.expected_id is not None and error.code in ("unknown_index", "unauthenticated"):
+            router, self._retry_times[node] = self._dispatcher.router, self._deadline
+            self._fail_over(router.select_node(router.list_seed_nodes(), self._tried_nodes))
             return
         is_rate_limit = error.status == 429 or error.code == "rate_limited"
         if error.status < 500 and not is_rate_limit:

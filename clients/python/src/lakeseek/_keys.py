@@ -1,6 +1,7 @@
 """The text form of keys and bounds, and the hash that assigns a key to a shard."""
 
 from base64 import b64decode, b64encode
+from collections.abc import Iterable
 from datetime import date, datetime
 from decimal import Decimal
 from typing import NotRequired, SupportsIndex, TypedDict
@@ -38,6 +39,15 @@ def format_value(value: Key | Bound) -> str:
             f" not {type(value).__name__}"
         )
     return str(int(value))
+
+
+def find_key_encoding(keys: Iterable[Key]) -> str | None:
+    """Return the value of `lakeseek-key-encoding`. A str spells a key of any type."""
+    typed_keys = (key for key in keys if not isinstance(key, str))
+    encodings = {"base64" if isinstance(key, bytes) else "text" for key in typed_keys}
+    if len(encodings) > 1:
+        raise TypeError("keys must not mix bytes with other types")
+    return next(iter(encodings), None)
 
 
 def hash_key(key_type: KeyType, text: str) -> int | None:

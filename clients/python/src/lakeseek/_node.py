@@ -18,7 +18,10 @@ HEALTH_CHECK_SECONDS = 1.0
 SLOW_START_SECONDS = 6.0
 # After this long without a response, another process may have a discovered node's address.
 IDENTITY_LIFETIME_SECONDS = 5.0
-HEALTH_REQUEST = Request("/health", HEALTH_CHECK_SECONDS, needs_token=False)
+
+
+def _build_health_request() -> Request:
+    return Request("/health", HEALTH_CHECK_SECONDS, needs_token=False)
 
 
 class Node:
@@ -45,17 +48,18 @@ class Node:
         """Return a complete response of any status."""
         is_idle = time.monotonic() - self._last_response_time > IDENTITY_LIFETIME_SECONDS
         try:
-            if is_idle and self.expected_id is not None and request is not HEALTH_REQUEST:
-                await self._send_to_expected_node(HEALTH_REQUEST)
+            if is_idle and self.expected_id is not None and request.needs_token:
+                await self._send_to_expected_node(_build_health_request())
             response = await self._send_to_expected_node(request)
         except UnavailableError:
             self.is_available = False
             raise
         self.response_count += 1
+        node_id = response.headers.get("lakeseek-node-id")
         if response.status == 200:
-            self._window.record_answer()
+            self._window.record_answer(node_id)
         elif "lakeseek-shedding" in response.headers:
-            self._window.record_refusal(self.in_flight_count)
+            self._window.record_refusal(node_id, self.in_flight_count)
         with suppress(KeyError, ValueError):
             self.utilization_percent = int(response.headers["lakeseek-utilization"])
         return response
@@ -64,7 +68,7 @@ class Node:
         """Fail if another node answers. Nodes of release 0.2 name themselves only in /health."""
         response = await self._transport.send_request(self._request_url, request)
         node_id = response.headers.get("lakeseek-node-id")
-        needs_id = node_id is not None or request is HEALTH_REQUEST
+        needs_id = node_id is not None or not request.needs_token
         if self.expected_id is not None and needs_id and node_id != str(self.expected_id):
             raise UnavailableError(f"{self.url} does not lead to node {self.expected_id}")
         self._last_response_time = time.monotonic()
@@ -76,6 +80,9 @@ class Node:
 
     def is_window_full(self) -> bool:
         return self.in_flight_count >= self._window.get_size()
+
+    def close_idle_connections(self) -> None:
+        self._transport.close_idle_connections(self._request_url)
 
     def begin_slow_start(self) -> None:
         self._slow_start_time = time.monotonic()
@@ -112,9 +119,10 @@ class Node:
     async def _check_health(self) -> None:
         with suppress(UnavailableError, TimeoutError):
             async with asyncio.timeout(HEALTH_CHECK_SECONDS):
-                response = await self.send_request(HEALTH_REQUEST)
+                response = await self.send_request(_build_health_request())
             self.is_available = response.status < 500
             if self.is_available:
                 self._next_check_time = 0.0
                 return
+        self.close_idle_connections()
         self.begin_slow_start()

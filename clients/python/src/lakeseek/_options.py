@@ -100,4 +100,6 @@ def build_parameters(options: Mapping[str, Any]) -> dict[str, Any]:
     parameters = {name.rstrip("_"): value for name, value in options.items() if value is not None}
     for name in parameters.keys() & {"key", "from", "to"}:
         parameters[name] = format_value(parameters[name])
+    if "keys" in parameters:
+        parameters["keys"] = list(map(format_value, parameters["keys"]))
     return parameters

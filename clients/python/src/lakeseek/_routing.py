@@ -46,6 +46,8 @@ class Router:
         self._seeds = [Node(url, None, transport) for url in transport.settings.urls]
         # In the topology's order; None for a node that must not get lookups.
         self._topology_nodes: list[Node | None] = []
+        # The last nodes that left the topology. A node that is cut off lists only itself.
+        self._former_nodes: list[Node] = []
         self._indexes: dict[str, IndexRouting] = {}
         self._key_counts = [0] * KEY_COUNTER_COUNT
         self._lookup_count = 0
@@ -68,7 +70,13 @@ class Router:
             return node
 
         self._topology_nodes = list(map(find_node, topology["nodes"]))
+        previous_nodes = self.serving_nodes + self._former_nodes
         self.serving_nodes = list(filter(None, self._topology_nodes))
+        listed_urls = {node.url for node in self.serving_nodes} | seeds.keys()
+        former_nodes = [node for node in previous_nodes if node.url not in listed_urls]
+        self._former_nodes = former_nodes[:SAMPLE_SIZE]
+        for node in former_nodes[SAMPLE_SIZE:]:
+            node.close_idle_connections()
         self._indexes = topology["indexes"]
         self._sample_available_nodes()
 
@@ -104,6 +112,8 @@ class Router:
                 return node
         others = self._sample_available_nodes()
         seeds = self.list_seed_nodes()
+        if len(tried_nodes) >= 2:
+            others += filter(Node.check_availability, self._former_nodes)
         # After several failures, the route to all advertised addresses may be down.
         return min(
             others + seeds if len(tried_nodes) < 2 else seeds + others,

@@ -4,8 +4,10 @@ import asyncio
 import json
 import ssl
 import time
-from collections.abc import Coroutine, Mapping
-from dataclasses import dataclass
+from collections import Counter
+from collections.abc import Coroutine, Iterator, Mapping
+from contextlib import contextmanager
+from dataclasses import dataclass, field
 from email.utils import parsedate_to_datetime
 from typing import Any
 
@@ -13,6 +15,7 @@ import aiohttp
 
 from ._errors import RefusedError, UnavailableError
 from ._options import Settings, mask_credentials
+from ._progress import BodyProgress
 
 ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream"
 JSON_CONTENT_TYPE = "application/json"
@@ -25,6 +28,8 @@ class Request:
     body: bytes | None = None
     accept: str = JSON_CONTENT_TYPE
     needs_token: bool = True
+    key_encoding: str | None = None
+    progress: BodyProgress = field(default_factory=BodyProgress)
 
 
 @dataclass(frozen=True, slots=True)
@@ -42,7 +47,9 @@ class Transport:
         self._tls = (
             ssl.create_default_context(cafile=settings.ca_file) if settings.ca_file else True
         )
-        self._session: aiohttp.ClientSession | None = None
+        self._sessions: dict[str, aiohttp.ClientSession] = {}
+        # Has every open session, also those that have been replaced.
+        self._request_counts: Counter[aiohttp.ClientSession] = Counter()
         self._background_tasks: set[asyncio.Task[None]] = set()
         self._is_closed = False
 
@@ -52,16 +59,20 @@ class Transport:
         if self._token and request.needs_token:
             token = self._token() if callable(self._token) else self._token
             headers["Authorization"] = f"Bearer {token.strip()}"
+        if request.key_encoding:
+            headers["lakeseek-key-encoding"] = request.key_encoding
         try:
-            async with self._get_session().request(
-                "POST" if request.body else "GET",
-                node_url + request.path,
-                data=request.body,
-                headers=headers,
-                allow_redirects=False,
-            ) as response:
-                body = await response.read()
+            with self._use_session(node_url) as session:
+                async with session.request(
+                    "POST" if request.body else "GET",
+                    node_url + request.path,
+                    data=request.body,
+                    headers=headers,
+                    allow_redirects=False,
+                ) as response:
+                    body = await request.progress.read_body(response)
         except (aiohttp.ClientError, OSError) as error:
+            self.close_idle_connections(node_url)
             reason = mask_credentials(str(error))
             message = f"cannot reach {mask_credentials(node_url)}: {reason}"
             raise UnavailableError(message) from (error if reason == str(error) else None)
@@ -81,21 +92,40 @@ class Transport:
         for task in self._background_tasks:
             task.cancel()
         await asyncio.gather(*self._background_tasks, return_exceptions=True)
-        if self._session:
-            await self._session.close()
+        await asyncio.gather(*(session.close() for session in self._request_counts))
 
-    def _get_session(self) -> aiohttp.ClientSession:
+    def close_idle_connections(self, node_url: str) -> None:
+        """Use new connections from now on, and close the others after their requests."""
+        if session := self._sessions.pop(node_url, None):
+            self._close_if_unused(session)
+
+    @contextmanager
+    def _use_session(self, node_url: str) -> Iterator[aiohttp.ClientSession]:
         """A session needs a running event loop, which a constructor may not have."""
         if self._is_closed:
             raise RuntimeError("the client is closed")
-        if self._session is None:
-            self._session = aiohttp.ClientSession(
-                # Each `Node` has its own limit, so that a paused one cannot block the others.
+        if (session := self._sessions.get(node_url)) is None:
+            session = self._sessions[node_url] = aiohttp.ClientSession(
+                # Each `Node` has its own limit, which health checks may exceed.
                 connector=aiohttp.TCPConnector(ssl=self._tls, limit=0, keepalive_timeout=50),
                 cookie_jar=aiohttp.DummyCookieJar(),
                 timeout=aiohttp.ClientTimeout(),
             )
-        return self._session
+        self._request_counts[session] += 1
+        try:
+            yield session
+        finally:
+            self._request_counts[session] -= 1
+            if session is not self._sessions.get(node_url):
+                self._close_if_unused(session)
+
+    def _close_if_unused(self, session: aiohttp.ClientSession) -> None:
+        async def close_session() -> None:
+            await session.close()
+            del self._request_counts[session]
+
+        if self._request_counts[session] == 0:
+            self.start_task(close_session())
 
 
 def parse_refusal(response: Response) -> RefusedError:

@@ -10,6 +10,7 @@ use crate::compression::PageData;
 use crate::error::{Result, decode_error, ensure_valid};
 use crate::format::page::Encoding;
 use crate::format::reader::ByteReader;
+use crate::growth::reserve_bytes;
 
 /// The variable-length entries that have been found at the start of a dictionary.
 #[derive(Default)]
@@ -74,6 +75,7 @@ impl BinaryValues {
     #[inline(always)]
     pub fn push(&mut self, value: &[u8]) -> Result<()> {
         let end = convert_offset(self.data.len() + value.len())?;
+        reserve_bytes(&mut self.data, value.len())?;
         self.data.extend_from_slice(value);
         self.offsets.push(end);
         Ok(())
@@ -213,7 +215,8 @@ impl BinaryValues {
         let max_end = end + values.len() * max_length;
         convert_offset(max_end)?;
         // The offsets have room for the rows of later row groups, which then need no reallocation.
-        (self.data).reserve((self.offsets.capacity() - first_index) * max_length + BLOCK_BYTES);
+        let value_count = (self.offsets.capacity() - first_index).max(values.len());
+        reserve_bytes(&mut self.data, value_count * max_length + BLOCK_BYTES)?;
         self.data.resize(max_end + BLOCK_BYTES, 0);
         self.offsets.resize(first_index + values.len(), 0);
         let output = self.data.as_mut_slice();

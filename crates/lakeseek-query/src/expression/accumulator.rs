@@ -43,6 +43,7 @@ pub(super) struct Accumulator {
     /// For `min` and `max`.
     converter: Option<RowConverter>,
     groups: Vec<GroupState>,
+    extreme_bytes: usize,
 }
 
 /// Returns the name of the output column of `text`, if that is a call such as `SUM( x )`.
@@ -110,11 +111,14 @@ impl Aggregate {
 }
 
 impl Accumulator {
+    pub const BYTES_PER_GROUP: usize = size_of::<GroupState>();
+
     pub fn new(aggregate: &Aggregate) -> Self {
         let is_extreme = matches!(aggregate.function, Function::Min | Function::Max);
         Self {
             converter: is_extreme.then(|| create_converter([aggregate.field.data_type()])),
             groups: Vec::new(),
+            extreme_bytes: 0,
         }
     }
 
@@ -153,7 +157,9 @@ impl Accumulator {
                     .as_ref()
                     .is_none_or(|extreme| value.cmp(&extreme.row()) == preferred)
                 {
-                    group.extreme = Some(value.owned());
+                    let previous = group.extreme.replace(value.owned());
+                    self.extreme_bytes += value.data().len();
+                    self.extreme_bytes -= previous.map_or(0, |row| row.as_ref().len());
                 }
             } else if let (Function::Sum | Function::Avg, Some(values)) =
                 (aggregate.function, &values)
@@ -168,8 +174,7 @@ impl Accumulator {
 
     /// Returns the bytes of the values that `min` or `max` holds.
     pub fn count_held_bytes(&self) -> usize {
-        let extremes = self.groups.iter().flat_map(|group| &group.extreme);
-        extremes.map(|extreme| extreme.as_ref().len()).sum()
+        self.extreme_bytes
     }
 
     pub fn finish(mut self, aggregate: &Aggregate, group_count: usize) -> Result<ArrayRef> {

@@ -156,6 +156,12 @@ impl Aggregator {
                 .sum::<usize>()
     }
 
+    /// Returns the bytes that the groups take whatever their values are.
+    pub fn count_state_bytes(&self) -> usize {
+        let index_bytes = self.group_indexes.capacity() * size_of::<(Box<[u8]>, usize)>();
+        index_bytes + self.count_groups() * self.accumulators.len() * Accumulator::BYTES_PER_GROUP
+    }
+
     /// Without `group_by` there is one group, even of no rows.
     fn count_groups(&self) -> usize {
         match self.aggregation.group_columns.is_empty() {

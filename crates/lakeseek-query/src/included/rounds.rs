@@ -155,7 +155,9 @@ impl<'a> IndexReader<'a> {
         // Values that compress well can make a small round large.
         let decoded_bytes = buffer.count_memory_bytes();
         report.is_large |= decoded_bytes as u64 > MAX_INLINE_BYTES;
-        self.query.memory.cover_rows(decoded_bytes)?;
+        // The rows exist as decoded and as converted.
+        let memory = self.query.memory.create_transient();
+        memory.resize(2 * decoded_bytes)?;
         if scan.needs_file_records() {
             Box::pin(self.check_files(&mut scan, &buffer)).await?;
         }

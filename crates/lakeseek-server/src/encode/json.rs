@@ -15,7 +15,7 @@ use arrow::datatypes::{
 };
 use arrow::error::ArrowError;
 use base64::prelude::{BASE64_STANDARD, Engine};
-use lakeseek_query::{LookupError, check_response_size};
+use lakeseek_query::LookupError;
 use serde::Serialize;
 use serde_json::Value;
 use uuid::Uuid;
@@ -27,16 +27,16 @@ use super::temporal::{
 /// Appends the JSON value of a row of one array.
 type Encoder<'a> = Box<dyn Fn(usize, &mut Vec<u8>) + 'a>;
 
-/// Appends `batch` as a list of objects. Fails as soon as `output` exceeds `max_bytes`.
+/// Appends `batch` as a list of objects. `check_size` gets the length of `output` before each row.
 pub(super) fn write_rows(
     batch: &RecordBatch,
     output: &mut Vec<u8>,
-    max_bytes: usize,
+    check_size: &mut impl FnMut(usize) -> Result<(), LookupError>,
 ) -> Result<(), LookupError> {
     let encoder = build_object_encoder(batch.schema_ref().fields(), batch.columns())?;
     output.push(b'[');
     for row in 0..batch.num_rows() {
-        check_response_size(output.len(), max_bytes)?;
+        check_size(output.len())?;
         output.extend((row > 0).then_some(b','));
         encoder(row, output);
     }
@@ -323,7 +323,7 @@ mod tests {
         write_rows(
             &RecordBatch::try_from_iter(columns).unwrap(),
             &mut text,
-            usize::MAX,
+            &mut |_| Ok(()),
         )
         .unwrap();
         let expected = json!([
@@ -340,7 +340,8 @@ mod tests {
         let batch = RecordBatch::try_from_iter([("column", column)]).unwrap();
         for max_bytes in 0..1_000 {
             let mut text = Vec::new();
-            match write_rows(&batch, &mut text, max_bytes) {
+            let mut check_size = |size| lakeseek_query::check_response_size(size, max_bytes);
+            match write_rows(&batch, &mut text, &mut check_size) {
                 Ok(()) => assert_eq!(
                     serde_json::from_slice::<Vec<Value>>(&text).unwrap().len(),
                     20

@@ -6,7 +6,7 @@ mod summary;
 mod temporal;
 
 use bytes::Bytes;
-use lakeseek_query::{Content, KeyPage, LookupError};
+use lakeseek_query::{Content, KeyPage, LookupError, TransientMemory, check_response_size};
 use lakeseek_types::wire::KeyText;
 
 use json::{write_rows, write_serialized};
@@ -36,6 +36,7 @@ pub fn encode_content(
     format: Format,
     batch_keys: Option<&[KeyText]>,
     max_bytes: usize,
+    memory: TransientMemory,
 ) -> Result<Output, LookupError> {
     let (schema, mut pages) = match content {
         Content::Summary(summary) => return summary::encode_summary(&summary),
@@ -46,9 +47,19 @@ pub fn encode_content(
         Format::Json => {
             let sizes = pages.iter().map(|page| page.rows.get_array_memory_size());
             let mut body = Vec::with_capacity(2 * sizes.sum::<usize>().min(max_bytes));
+            let mut covered_bytes = MAX_SPARE_BYTES;
+            let mut check_size = |byte_count| {
+                check_response_size(byte_count, max_bytes)?;
+                if byte_count > covered_bytes {
+                    covered_bytes = byte_count + byte_count / 4;
+                    // A buffer that grows is copied.
+                    memory.resize(2 * byte_count)?;
+                }
+                Ok(())
+            };
             match batch_keys {
-                None => write_page_members(&pages[0], &mut body, max_bytes)?,
-                Some(keys) => write_batch_members(keys, &pages, &mut body, max_bytes)?,
+                None => write_page_members(&pages[0], &mut body, &mut check_size)?,
+                Some(keys) => write_batch_members(keys, &pages, &mut body, &mut check_size)?,
             }
             body
         }
@@ -69,19 +80,19 @@ pub fn encode_content(
 fn write_page_members(
     page: &KeyPage,
     body: &mut Vec<u8>,
-    max_bytes: usize,
+    check_size: &mut impl FnMut(usize) -> Result<(), LookupError>,
 ) -> Result<(), LookupError> {
     body.extend(br#""next_cursor":"#);
     write_serialized(&page.next_cursor, body);
     body.extend(br#","rows":"#);
-    write_rows(&page.rows, body, max_bytes)
+    write_rows(&page.rows, body, check_size)
 }
 
 fn write_batch_members(
     keys: &[KeyText],
     pages: &[KeyPage],
     body: &mut Vec<u8>,
-    max_bytes: usize,
+    check_size: &mut impl FnMut(usize) -> Result<(), LookupError>,
 ) -> Result<(), LookupError> {
     body.extend(br#""results":["#);
     for (index, (key, page)) in keys.iter().zip(pages).enumerate() {
@@ -91,7 +102,7 @@ fn write_batch_members(
         body.extend(br#","row_count":"#);
         write_serialized(&page.rows.num_rows(), body);
         body.push(b',');
-        write_page_members(page, body, max_bytes)?;
+        write_page_members(page, body, check_size)?;
         body.push(b'}');
     }
     body.push(b']');

@@ -19,7 +19,8 @@ use tokio::time::{Instant, Sleep, sleep, timeout};
 
 /// Bounds the request line and the headers.
 pub const MAX_HEAD_BYTES: usize = 128 << 10;
-/// A longer head reserves memory until its connection closes, because the read buffer stays large.
+/// A longer head reserves memory, and its connection closes after the response, because the read
+/// buffer stays large.
 const MAX_UNRESERVED_HEAD_BYTES: usize = 16 << 10;
 /// Longer than the idle timeout of common load balancers, which should close first.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(620);
@@ -50,6 +51,7 @@ pub struct Activity {
     /// Whether a request has arrived since the stream last looked.
     has_new_request: AtomicBool,
     has_sent_request: AtomicBool,
+    has_long_head: AtomicBool,
     evicted: Signal,
     draining: Signal,
 }
@@ -128,6 +130,7 @@ impl ConnectionSet {
             idle_since: Mutex::new(Some(Instant::now())),
             has_new_request: false.into(),
             has_sent_request: false.into(),
+            has_long_head: false.into(),
             evicted: Signal::default(),
             draining: Signal::default(),
         });
@@ -185,6 +188,10 @@ impl Activity {
         *self.idle_since.lock() = None;
         self.has_new_request.store(true, Relaxed);
         self.has_sent_request.store(true, Relaxed);
+    }
+
+    pub fn has_long_head(&self) -> bool {
+        self.has_long_head.load(Relaxed)
     }
 
     pub fn start_idle_time(&self) {
@@ -275,18 +282,20 @@ impl<S: AsyncRead + Unpin> AsyncRead for GuardedStream<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let filled_bytes = buffer.filled().len();
-        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
         if self.activity.has_new_request.swap(false, Relaxed) {
             self.head_bytes = 0;
         }
+        // Earlier reads that started no request were all head, whereas the next can include a body.
+        if self.head_bytes > MAX_UNRESERVED_HEAD_BYTES {
+            self.activity.has_long_head.store(true, Relaxed);
+            if !(self.head_memory).try_resize_for_client(2 * MAX_HEAD_BYTES as u64) {
+                return Poll::Ready(Err(io::ErrorKind::OutOfMemory.into()));
+            }
+        }
+        let filled_bytes = buffer.filled().len();
+        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
         if self.activity.is_idle() {
             self.head_bytes += buffer.filled().len() - filled_bytes;
-        }
-        if self.head_bytes > MAX_UNRESERVED_HEAD_BYTES
-            && !(self.head_memory).try_resize_for_client(2 * MAX_HEAD_BYTES as u64)
-        {
-            return Poll::Ready(Err(io::ErrorKind::OutOfMemory.into()));
         }
         Poll::Ready(Ok(()))
     }

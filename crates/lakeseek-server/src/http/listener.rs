@@ -6,6 +6,8 @@ use std::pin::pin;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use http::HeaderValue;
+use http::header::CONNECTION;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
@@ -143,7 +145,11 @@ where
         let api = api.load_full();
         activity.start_request();
         async move {
-            let response = poll_with_prefetch(pin!(api.handle_request(request, round_trip))).await;
+            let mut response =
+                poll_with_prefetch(pin!(api.handle_request(request, round_trip))).await;
+            if activity.has_long_head() {
+                (response.headers_mut()).insert(CONNECTION, HeaderValue::from_static("close"));
+            }
             activity.start_idle_time();
             Ok::<_, Infallible>(response)
         }

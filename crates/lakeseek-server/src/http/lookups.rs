@@ -12,9 +12,9 @@ use hyper::body::{Body, Incoming};
 use lakeseek_query::{
     ErrorCode, IndexService, LookupError, Operation, Outcome, Query, build_shortage_error,
 };
-use lakeseek_runtime::MemoryBudget;
+use lakeseek_runtime::Reservation;
 use lakeseek_types::redaction::{redact_serde_message, redact_urls};
-use lakeseek_types::wire::{ARROW_CONTENT_TYPE, LookupRequest, headers};
+use lakeseek_types::wire::{ARROW_CONTENT_TYPE, KEY_ENCODING_HEADER, LookupRequest, headers};
 use prometheus::{HistogramVec, IntCounterVec, register_histogram_vec, register_int_counter_vec};
 
 use super::Api;
@@ -67,7 +67,9 @@ pub(super) async fn handle_lookup(
     let service = api.find_index(index)?;
     let limits = &api.config.limits;
     let result = async {
-        let mut request = read_request(head, body, limits, &api.context.memory).await?;
+        // It also covers the parsed request, for as long as the lookup waits.
+        let mut request_memory = api.context.memory.create_empty_reservation();
+        let mut request = read_request(head, body, limits, &mut request_memory).await?;
         let format = match operation {
             Operation::Summary => Format::Json,
             _ => choose_format(&head.headers),
@@ -75,9 +77,11 @@ pub(super) async fn handle_lookup(
         request.explain = request.explain.filter(|_| format == Format::Json);
         let mut query = Query::new(operation, request, &api.engine.settings)?;
         query.permitted_key = caller.permitted_key.clone();
+        query.has_binary_keys =
+            (head.headers.get(KEY_ENCODING_HEADER)).map(|value| value == "base64");
         query.client_round_trip = round_trip;
         let find_key_type = || get_key_type(&*service.versions.get_last_active()?);
-        caller.charge_lookups(query.keys.len(), find_key_type)?;
+        caller.charge_lookups(query.iter_requested_keys().len(), find_key_type)?;
         let answer = answer_and_encode(api, index, service, &query, format).await?;
         DURATION
             .with_label_values(&[index])
@@ -137,10 +141,13 @@ async fn answer_and_encode(
         Outcome::Cached(output) => output,
         Outcome::Computed(result) => {
             let is_cacheable = result.has_decoded_rows();
-            let batch_keys = (query.operation == Operation::Batch).then(|| query.keys.clone());
+            let batch_keys = (query.operation == Operation::Batch)
+                .then(|| Vec::from_iter(query.iter_requested_keys().cloned()));
             let max_bytes = api.engine.settings.limits.max_response_size.as_u64() as usize;
-            let encode =
-                move |content| encode_content(content, format, batch_keys.as_deref(), max_bytes);
+            let memory = query.create_body_memory();
+            let encode = move |content| {
+                encode_content(content, format, batch_keys.as_deref(), max_bytes, memory)
+            };
             let output = service.finish_lookup(query, result, encode).await?;
             if is_cacheable && output.body.len() <= max_bytes {
                 api.results.record_miss(
@@ -186,10 +193,14 @@ async fn read_request(
     head: &Parts,
     body: Incoming,
     limits: &Limits,
-    budget: &MemoryBudget,
+    memory: &mut Reservation,
 ) -> Result<LookupRequest, LookupError> {
     let query_string = head.uri.query().unwrap_or_default();
     if head.method != Method::POST {
+        if !body.is_end_stream() {
+            return Err(ErrorCode::BadRequest
+                .with_message("a GET request takes its parameters in the URL, not in a body"));
+        }
         // Decoding would replace invalid bytes, and so look up another key.
         if percent_encoding::percent_decode_str(query_string)
             .decode_utf8()
@@ -211,7 +222,6 @@ async fn read_request(
     let max_bytes = limits.max_request_size.as_u64();
     // The body exists as received and as concatenated.
     let byte_count = 2 * body.size_hint().upper().unwrap_or(max_bytes).min(max_bytes);
-    let mut memory = budget.create_empty_reservation();
     if byte_count > MAX_UNRESERVED_BODY_BYTES && !memory.try_resize_for_client(byte_count) {
         return Err(build_shortage_error());
     }

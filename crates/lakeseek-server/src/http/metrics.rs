@@ -8,12 +8,13 @@ use futures::future::join_all;
 use lakeseek_indexer::IndexingStatus;
 use lakeseek_query::IndexService;
 use lakeseek_runtime::Consumer;
+use lakeseek_types::wire::IndexStatus;
 use parking_lot::Mutex;
 use prometheus::proto::LabelPair;
 use prometheus::{GaugeVec, TextEncoder, register_gauge_vec};
 
 use super::Api;
-use super::status::measure_layout;
+use super::status::{build_index_status, measure_layout};
 
 /// Locked during a scrape, which removes and recreates series.
 static GAUGES: LazyLock<Mutex<IndexGauges>> =
@@ -48,7 +49,7 @@ impl IndexGauges {
             )?,
             ready: register(
                 "lakeseek_index_ready",
-                "1 once the index has a version and this node has loaded its shards",
+                "1 while this node can answer from the index, and has loaded its shards",
             )?,
             lag: register(
                 "lakeseek_lag_seconds",
@@ -91,12 +92,18 @@ impl IndexGauges {
         })
     }
 
-    fn record_index(&self, name: &str, service: &IndexService, stale_after: Duration) {
+    fn record_index(
+        &self,
+        name: &str,
+        service: &IndexService,
+        index_status: &IndexStatus,
+        stale_after: Duration,
+    ) {
         let set_value = |gauge: &GaugeVec, value: f64| gauge.with_label_values(&[name]).set(value);
         let version = service.head.get_latest().and_then(|head| head.active);
         set_value(
             &self.ready,
-            (version.is_some() && !service.head.is_held() && service.prober.is_loaded()).into(),
+            (index_status.ready && service.prober.is_loaded()).into(),
         );
         if let Some(freshness) = version.map(|version| service.head.get_freshness(version)) {
             let lag = Duration::from_millis(freshness.lag_ms);
@@ -123,7 +130,7 @@ impl IndexGauges {
             set_value(&self.backlog_bytes, layout.merge_backlog_bytes as f64);
         }
         let status = IndexingStatus::from_head(&service.head);
-        let reason = status
+        let reason = index_status
             .blocked
             .as_ref()
             .map(|blocked| blocked.reason.as_str());
@@ -143,12 +150,14 @@ impl IndexGauges {
 }
 
 pub(super) async fn render_metrics(api: &Api) -> String {
-    join_all(
-        api.indexes
-            .values()
-            .map(|index| measure_layout(api, &index.service)),
-    )
-    .await;
+    let statuses = api.indexes.iter().map(|(name, index)| async {
+        tokio::join!(
+            build_index_status(name, &index.service),
+            measure_layout(api, &index.service)
+        )
+        .0
+    });
+    let statuses = join_all(statuses).await;
     let gauges = GAUGES.lock();
     gauges.blocked.reset();
     for (name, consumer) in [
@@ -165,8 +174,8 @@ pub(super) async fn render_metrics(api: &Api) -> String {
             .with_label_values(&[name])
             .set(byte_count as f64);
     }
-    for (name, index) in &api.indexes {
-        gauges.record_index(name, &index.service, api.context.config.stale_after);
+    for ((name, index), status) in api.indexes.iter().zip(&statuses) {
+        gauges.record_index(name, &index.service, status, api.context.config.stale_after);
     }
     // The series of a removed index would keep their last values, and its alerts with them.
     let is_removed =

@@ -25,6 +25,7 @@ use http::header::{CONNECTION, CONTENT_TYPE};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request};
 use hyper::body::Incoming;
 use lakeseek_types::wire::headers;
+use parking_lot::Mutex;
 use prometheus::{IntCounterVec, register_int_counter_vec};
 use tokio_util::sync::CancellationToken;
 
@@ -63,8 +64,8 @@ pub struct Api {
     pub config: Arc<Config>,
     pub memory_plan: MemoryPlan,
     pub indexes: BTreeMap<String, ServedIndex>,
-    /// The indexes that a reload has added or changed.
-    pub reloaded_names: BTreeSet<String>,
+    /// The indexes that a reload has added or changed, and that have not been ready since.
+    pub reloaded_names: Arc<Mutex<BTreeSet<String>>>,
     pub engine: Arc<QueryEngine>,
     pub results: Arc<ResultCache>,
     pub refusals: Arc<RefusalLog>,

@@ -2,7 +2,7 @@
 
 use bytes::buf::Chain;
 use bytes::{Buf, Bytes};
-use http::header::{CACHE_CONTROL, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
+use http::header::{CACHE_CONTROL, CONNECTION, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
 use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
 use http_body_util::Full;
 use lakeseek_query::{ErrorCode, LookupError};
@@ -92,6 +92,10 @@ pub(super) fn build_refusal(error: &LookupError, request_id: RequestId) -> HttpR
     if error.code == ErrorCode::Unauthenticated {
         let challenge = HeaderValue::from_static("Bearer realm=\"lakeseek\"");
         response.headers_mut().insert(WWW_AUTHENTICATE, challenge);
+    }
+    if error.code == ErrorCode::NotReady {
+        // A TCP load balancer chooses another node only for a new connection.
+        (response.headers_mut()).insert(CONNECTION, HeaderValue::from_static("close"));
     }
     if error.is_shedding {
         let value = HeaderValue::from_static("true");

@@ -60,7 +60,11 @@ pub(super) async fn check_readiness(api: &Api) -> Result<(), LookupError> {
     }
     let checks = api.indexes.iter().map(|(name, index)| async move {
         match check_index(api, name, index).await {
-            Err(error) if api.reloaded_names.contains(name) => Ok(Err(error)),
+            Err(error) if api.reloaded_names.lock().contains(name) => Ok(Err(error)),
+            Ok(Ok(())) => {
+                api.reloaded_names.lock().remove(name);
+                Ok(Ok(()))
+            }
             result => result,
         }
     });
@@ -78,12 +82,30 @@ async fn check_index(
 ) -> Result<Result<(), LookupError>, LookupError> {
     let service = &index.service;
     if let Some(error) = explain_mismatch(service).await {
-        return Ok(Err(error.code.with_message(redact_urls(&error.message))));
+        let error = error.code.with_message(redact_urls(&error.message));
+        return match awaits_rebuild(api, name, service) {
+            Some(true) => Ok(Err(error)),
+            _ => Err(error),
+        };
     }
     if let Err(error) = load_active_state(service).await {
         return Ok(Err(explain_exemption(name, service).ok_or(error)?));
     }
     check_prerequisites(api, name, index).map(Ok)
+}
+
+/// Returns whether the last active version has other columns than this node's. Unlike another
+/// source, that ends without an operator.
+fn awaits_rebuild(api: &Api, name: &str, service: &IndexService) -> Option<bool> {
+    let index = api.config.indexes.iter().find(|index| index.name == name)?;
+    let configured = api.config.build_configured_definition(index);
+    let manifest = service.versions.get_last_active()?;
+    Some(
+        manifest
+            .definition
+            .check_settings(&configured, &manifest.schema)
+            .is_err(),
+    )
 }
 
 /// Returns why an index cannot answer, if it is in its first build, held or being audited.
@@ -175,7 +197,7 @@ pub(super) async fn measure_layout(api: &Api, service: &IndexService) -> Option<
     (service.layout.measure_version(prober, state, background)).await
 }
 
-async fn build_index_status(name: &str, service: &IndexService) -> IndexStatus {
+pub(super) async fn build_index_status(name: &str, service: &IndexService) -> IndexStatus {
     let IndexingStatus {
         progress, blocked, ..
     } = IndexingStatus::from_head(&service.head);

@@ -37,7 +37,14 @@ impl DirectClient {
         let send_once = || async {
             let (status, body) = retry_if_stalled(0, receive_response)
                 .await
-                .map_err(|error| StorageError::unavailable(url, error))?;
+                .map_err(|error| {
+                    // The connector reports a rejection as an error.
+                    let (store, source) = ("direct", error.into());
+                    StorageError::from_object_store(
+                        url,
+                        object_store::Error::Generic { store, source },
+                    )
+                })?;
             if status.is_success() {
                 return Ok(body);
             }

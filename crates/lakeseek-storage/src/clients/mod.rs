@@ -27,7 +27,7 @@ use self::gcs::GcsClients;
 pub(crate) use self::s3::S3Clients;
 use crate::http::{HttpClient, HttpObject};
 use crate::object_url::{RemoteObject, Service};
-use crate::{Result, StorageConfig, StorageError};
+use crate::{RejectionKind, Result, StorageConfig, StorageError};
 
 pub(crate) type BoxedError = Box<dyn std::error::Error + Send + Sync>;
 
@@ -128,11 +128,16 @@ impl StoreClients {
             .map(drop)
     }
 
-    /// Returns the setting by which the bucket keeps deleted objects, other than the versioning
-    /// that an object's headers show.
+    /// Returns the setting by which the bucket keeps deleted objects. Azure's versioning shows only
+    /// in the headers of an object.
     pub async fn read_retention(&self, url: &str, object: &RemoteObject) -> Result<Option<String>> {
         let (request, parse_reply): (_, fn(&[u8]) -> _) = match object.service {
-            Service::S3 => return Ok(None),
+            // Directory buckets have no versioning.
+            Service::S3 if self.s3.is_express(&object.bucket) => return Ok(None),
+            Service::S3 => (
+                self.s3.build_settings_request(&object.bucket).await?,
+                s3::parse_retention,
+            ),
             Service::Gcs => (
                 self.gcs.build_settings_request(&object.bucket).await?,
                 gcs::parse_retention,
@@ -142,7 +147,13 @@ impl StoreClients {
                 azure::parse_retention,
             ),
         };
-        let reply = self.direct_client.send_request(url, request).await?;
+        let reply = match self.direct_client.send_request(url, request).await {
+            // A store that does not implement the setting cannot have had it.
+            Err(error) if error.get_rejection() == Some(RejectionKind::Unsupported) => {
+                return Ok(None);
+            }
+            result => result?,
+        };
         parse_reply(&reply).map_err(|error| StorageError::unavailable(url, error))
     }
 

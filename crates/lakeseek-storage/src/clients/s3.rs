@@ -3,13 +3,17 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsCredentialProvider};
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, AwsAuthorizer, AwsCredentialProvider};
+use object_store::client::{HttpRequest, HttpRequestBody};
 use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
 use parking_lot::Mutex;
+use serde::Deserialize;
 use url::{Position, Url};
 
 use super::signature::SigningScope;
-use super::{AdapterConnector, REQUEST_TIMEOUT, is_plain_http, parse_optional_endpoint};
+use super::{
+    AdapterConnector, BoxedError, REQUEST_TIMEOUT, is_plain_http, parse_optional_endpoint,
+};
 use crate::credentials::{
     create_session_provider, is_option_set, is_variable_true, select_credentials,
 };
@@ -98,6 +102,26 @@ impl S3Clients {
         })
     }
 
+    /// Returns a `GetBucketVersioning` request.
+    pub(super) async fn build_settings_request(&self, bucket: &str) -> Result<HttpRequest> {
+        let url = match self.format_endpoint(bucket) {
+            Some(url) if self.uses_virtual_hosts => url + "/",
+            Some(url) => join_url(&url, bucket),
+            None => format!("https://s3.{}.amazonaws.com/{bucket}", self.region),
+        };
+        let mut request = http::Request::get(format!("{url}?versioning"))
+            .body(HttpRequestBody::empty())
+            .map_err(|error| StorageError::invalid_url(&url, error))?;
+        if let Some(provider) = &self.credentials {
+            let convert_error = |error| StorageError::from_object_store(&url, error);
+            let credential = provider.get_credential().await.map_err(convert_error)?;
+            AwsAuthorizer::new(&credential, "s3", &self.region)
+                .try_authorize(&mut request, None)
+                .map_err(convert_error)?;
+        }
+        Ok(request)
+    }
+
     fn format_zonal_endpoint(&self, bucket: &str) -> Result<String> {
         let zone = bucket
             .rsplit("--")
@@ -168,6 +192,19 @@ impl S3Clients {
             builder.build().map_err(StorageError::invalid_config)?,
         ))
     }
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct VersioningConfiguration {
+    /// Absent only if versioning has never been enabled. A suspension keeps the earlier versions.
+    status: Option<String>,
+}
+
+pub(super) fn parse_retention(reply: &[u8]) -> Result<Option<String>, BoxedError> {
+    let configuration: VersioningConfiguration = quick_xml::de::from_reader(reply)?;
+    let status = configuration.status.filter(|status| !status.is_empty());
+    Ok(status.map(|status| format!("versioning ({status})")))
 }
 
 #[cfg(test)]

@@ -17,7 +17,7 @@ use tokio::sync::mpsc;
 
 use super::reference_file::ReferenceFile;
 use super::{KeySet, TableReader};
-use crate::{DataFile, FileScan, TableError, TableSchema};
+use crate::{FileRole, FileScan, InventoryFile, TableError, TableSchema};
 
 impl TableReader {
     /// Returns a reader whose reference scans reserve the memory of each row group from `budget`.
@@ -55,17 +55,43 @@ impl TableReader {
     }
 
     /// Returns the positions of all rows of `file` that have one of `keys`, whatever deletes hide
-    /// them. Reads only the key column, in the row groups whose statistics allow such a key.
+    /// them. Reads only the key column, in the row groups whose statistics allow such a key. Fails
+    /// if the file can hold keys elsewhere.
     pub async fn find_key_positions(
         &self,
         schema: &TableSchema,
-        file: &DataFile,
+        InventoryFile { file, role, .. }: &InventoryFile,
         keys: Arc<KeySet>,
     ) -> Result<HashMap<Key, RoaringTreemap>, TableError> {
         let (schema, data_file, budget) =
             (schema.clone(), file.clone(), self.reference_budget.clone());
+        let role = *role;
         let results = self.run_on_thread(&file.path, move |file, send_result| {
+            let names = file.list_column_names();
+            let build_error = |reason| Err(TableError::corrupt(&data_file.path, reason));
+            match (role, &names[..]) {
+                (FileRole::PositionDeletes | FileRole::Orphan, ["file_path", "pos"]) => {
+                    return Ok(());
+                }
+                (FileRole::PositionDeletes, _) => {
+                    return build_error("it may hold the rows that it deletes");
+                }
+                _ => {}
+            }
             let plan = file.plan_columns(&schema, &[keys.field_id], &data_file.partition_values)?;
+            // An orphan can be of an earlier table with other field ids, or have had a partition value.
+            if role == FileRole::Orphan {
+                let key_name = schema
+                    .find_by_id(keys.field_id)
+                    .map_or("", |field| &field.name);
+                let namesake = names
+                    .iter()
+                    .position(|name| name.eq_ignore_ascii_case(key_name));
+                let columns = plan.list_source_columns();
+                if columns.is_empty() || namesake.is_some_and(|index| columns != [index]) {
+                    return build_error("it is an orphan whose key column cannot be identified");
+                }
+            }
             let leaf_index = file.find_key_leaf(&plan);
             let mut groups = file.list_row_groups();
             groups.retain(|group| keys.row_group_filter.may_match(group.metadata, leaf_index));

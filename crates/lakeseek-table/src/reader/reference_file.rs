@@ -56,6 +56,13 @@ pub(super) struct ColumnPlan {
     partition_values: Bytes,
 }
 
+impl ColumnPlan {
+    /// Returns indexes into [`ReferenceFile::list_column_names`].
+    pub fn list_source_columns(&self) -> &[usize] {
+        self.projection.source_columns()
+    }
+}
+
 /// A row group that has rows.
 pub(super) struct RowGroup<'a> {
     pub metadata: &'a RowGroupMetaData,
@@ -76,6 +83,11 @@ impl ReferenceFile {
         }));
         let metadata = load_metadata(&source).map_err(|error| source.convert_error(error))?;
         Ok(Self { source, metadata })
+    }
+
+    pub fn list_column_names(&self) -> Vec<&str> {
+        let fields = self.metadata.schema().fields().iter();
+        fields.map(|field| field.name().as_str()).collect()
     }
 
     pub fn list_row_groups(&self) -> Vec<RowGroup<'_>> {

@@ -6,7 +6,7 @@ use bytesize::ByteSize;
 use lakeseek_indexer::checks::check_index_store;
 use lakeseek_indexer::{IndexConfig, resolve_column_names};
 use lakeseek_server::Config;
-use lakeseek_server::checks::{build_table_check, check_access_control};
+use lakeseek_server::checks::{build_table_check, check_access_control, check_memory};
 use lakeseek_storage::Storage;
 use lakeseek_table::TableState;
 
@@ -35,6 +35,8 @@ pub(super) async fn run_checks(config: &Config) -> anyhow::Result<()> {
     };
     let result = check_access_control(config).await;
     print_result("access", result.map(|()| describe_access(config)));
+    let result = check_memory(config).map(|bytes| format!("at most {}", ByteSize(bytes)));
+    print_result("memory", result);
     let result = check_index_store(&storage, &config.index_store).await;
     let description = format!("{} enforces conditional writes", config.index_store);
     print_result(

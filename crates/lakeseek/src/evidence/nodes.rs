@@ -21,7 +21,7 @@ pub type NodeCounts = (NodeRecord, Result<Vec<NodeCopies>, String>);
 pub async fn count_node_copies(
     storage: &Storage,
     index_store: &str,
-    index_name: &str,
+    index_names: &[&str],
     keys: &[Key],
 ) -> anyhow::Result<Vec<NodeCounts>> {
     let rpc = &Rpc::connect(storage.clone(), index_store).await?;
@@ -29,18 +29,25 @@ pub async fn count_node_copies(
     let progress = &Progress::start(nodes.len() * keys.len(), "keys counted on nodes");
     let call_node = |node: NodeRecord| async move {
         let count_copies = async |key: &Key| {
-            let request = CountRequest {
-                node_id: node.id,
-                index_name: index_name.into(),
-                key: key.clone(),
-            };
-            let call = rpc.call_typed(
-                &node.rpc_address,
-                COUNT_COPIES_METHOD,
-                &request,
-                CALL_TIMEOUT,
-            );
-            call.await.inspect(|_: &NodeCopies| progress.add_count(1))
+            let mut total = NodeCopies::default();
+            for &index_name in index_names {
+                let request = CountRequest {
+                    node_id: node.id,
+                    index_name: index_name.into(),
+                    key: key.clone(),
+                };
+                let call = rpc.call_typed(
+                    &node.rpc_address,
+                    COUNT_COPIES_METHOD,
+                    &request,
+                    CALL_TIMEOUT,
+                );
+                let copies: NodeCopies = call.await?;
+                total.record_count += copies.record_count;
+                total.cached_result_count += copies.cached_result_count;
+            }
+            progress.add_count(1);
+            anyhow::Ok(total)
         };
         let counts = stream::iter(keys)
             .map(count_copies)

@@ -9,14 +9,16 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use lakeseek_cluster::read_head;
 use lakeseek_index::included::{ValueObject, contains_block, get_segment_name};
-use lakeseek_index::{Segment, SegmentSource};
+use lakeseek_index::{IndexError, Segment, SegmentSource};
 use lakeseek_storage::{ObjectInfo, Storage};
 use lakeseek_types::{Key, Shard, Version};
 use quick_cache::sync::Cache;
 use serde::Serialize;
 use tokio::runtime::Handle;
 
-use lakeseek_metadata::{IndexPaths, VersionManifest, build_indexes_url, read_object};
+use lakeseek_metadata::{
+    IndexPaths, VersionManifest, build_indexes_url, is_index_object, read_object,
+};
 
 use super::retention::{Retention, find_retention};
 use crate::progress::Progress;
@@ -42,6 +44,13 @@ pub struct StoredIndex {
 pub struct StoredCopies {
     pub url: String,
     pub record_count: usize,
+}
+
+/// The result of [`StoredIndex::find_copies`].
+pub struct StoreSearch {
+    pub copies: HashMap<Key, Vec<StoredCopies>>,
+    /// What can hold keys, and was not searched.
+    pub errors: Vec<String>,
 }
 
 impl StoredIndex {
@@ -79,8 +88,11 @@ impl StoredIndex {
         let paths = self.paths.generation(version.generation);
         let mut keys = BTreeSet::new();
         let read = move |segment: Segment| segment.list_keys(shard);
-        self.visit_segments(paths.url(), &[], read, |_, found| keys.extend(found))
-            .await?;
+        let visits = self.visit_segments(paths.url(), &[], read, |_, found| keys.extend(found));
+        // If a version needs such a segment, the lookups of the table's keys show it.
+        for error in visits.await? {
+            tracing::warn!(%error, "skipped a corrupt segment");
+        }
         Ok(keys)
     }
 
@@ -90,7 +102,12 @@ impl StoredIndex {
         &self,
         keys: &[Key],
         other_index_names: &[&str],
-    ) -> anyhow::Result<HashMap<Key, Vec<StoredCopies>>> {
+    ) -> anyhow::Result<StoreSearch> {
+        let list_staged_paths = || {
+            self.storage
+                .list_staged_files(&self.indexes_url, is_index_object)
+        };
+        let earlier_staged_paths = list_staged_paths().await?;
         let (mut copies, mut listed_urls) = (HashMap::<_, Vec<_>>::new(), HashSet::new());
         let mut add_copies = |url: &str, counts: KeyCounts| {
             for (key, record_count) in counts {
@@ -119,21 +136,32 @@ impl StoredIndex {
         let excluded: Vec<_> = names
             .map(|name| format!("{}/{name}/", self.indexes_url))
             .collect();
-        self.visit_segments(&self.indexes_url, &excluded, read, collect)
+        let mut errors = self
+            .visit_segments(&self.indexes_url, &excluded, read, collect)
             .await?;
         let objects = self.storage.list(&self.indexes_url).await?;
-        let unreferenced_urls = objects.into_iter().map(|object| object.url).filter(|url| {
-            get_segment_name(url).is_some()
-                && !listed_urls.contains(url)
-                && !excluded.iter().any(|prefix| url.starts_with(prefix))
-        });
+        let mut urls = Vec::from_iter(objects.into_iter().map(|object| object.url));
+        urls.retain(|url| !excluded.iter().any(|prefix| url.starts_with(prefix)));
+        let build_urls = urls.iter().filter(|url| url.ends_with("/build"));
+        errors.extend(build_urls.map(|url| format!("{url} is the plan of an unpublished build")));
+        // A write that began during the search copies only what the search has seen.
+        let mut staged_paths = list_staged_paths().await?;
+        staged_paths.retain(|path| earlier_staged_paths.contains(path));
+        errors.extend(
+            staged_paths
+                .iter()
+                .map(|path| format!("{path} is an unfinished write")),
+        );
+        let unreferenced_urls = urls
+            .into_iter()
+            .filter(|url| get_segment_name(url).is_some() && !listed_urls.contains(url));
         let mut results = stream::iter(unreferenced_urls)
             .map(|url| self.search_value_object(url, &keys))
             .buffer_unordered(VALUE_READ_CONCURRENCY);
         while let Some((url, counts)) = results.try_next().await? {
             add_copies(&url, counts);
         }
-        Ok(copies)
+        Ok(StoreSearch { copies, errors })
     }
 
     async fn search_value_object(
@@ -152,15 +180,15 @@ impl StoredIndex {
 
     /// Applies `read` to each segment below `directory_url`. A merge can move records into an object
     /// that a listing misses, so there are at least two listings, and another after any object
-    /// disappears unread.
+    /// disappears unread. Returns the errors of corrupt segments.
     async fn visit_segments<T: Send + 'static>(
         &self,
         directory_url: &str,
         excluded_prefixes: &[String],
         read: impl FnOnce(Segment) -> lakeseek_index::Result<T> + Clone + Send + 'static,
         mut collect: impl FnMut(String, T),
-    ) -> anyhow::Result<()> {
-        let mut visited = HashSet::new();
+    ) -> anyhow::Result<Vec<String>> {
+        let (mut visited, mut errors) = (HashSet::new(), Vec::new());
         for listing_index in 0..MAX_LISTINGS {
             let mut objects = self.storage.list(directory_url).await?;
             objects.retain(|object| {
@@ -182,6 +210,9 @@ impl StoredIndex {
                 match result {
                     Ok(Some((url, value))) => collect(url, value),
                     Ok(None) => is_complete = false,
+                    Err(error) if matches!(error.downcast_ref(), Some(IndexError::Corrupt(_))) => {
+                        errors.push(format!("{error:#}"));
+                    }
                     Err(error) => {
                         // The threads of the reads in progress would panic without the runtime.
                         failure.cancel();
@@ -191,7 +222,7 @@ impl StoredIndex {
                 }
             }
             if is_complete {
-                return Ok(());
+                return Ok(errors);
             }
         }
         bail!("segments under {directory_url} were replaced during each of {MAX_LISTINGS} listings")
@@ -217,6 +248,21 @@ impl StoredIndex {
             },
         }
     }
+}
+
+/// Returns `None` if the index has no active version.
+pub async fn load_active_manifest(
+    storage: &Storage,
+    index_store: &str,
+    name: &str,
+) -> anyhow::Result<Option<Arc<VersionManifest>>> {
+    let head = read_head(storage, index_store, name).await?;
+    let Some((incarnation, version)) = head.and_then(|head| Some((head.incarnation, head.active?)))
+    else {
+        return Ok(None);
+    };
+    let url = IndexPaths::new(index_store, name, incarnation).manifest_url(version);
+    Ok(Some(Arc::new(read_object(storage, &url).await?)))
 }
 
 fn count_keys(

@@ -13,6 +13,7 @@ use lakeseek_table::{
     TableError, TableReader, TableSchema, TableState,
 };
 use lakeseek_types::Key;
+use lakeseek_types::redaction::redact_urls;
 use serde::Serialize;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -41,7 +42,8 @@ pub struct TableCopies {
 
 #[derive(Serialize)]
 pub struct FileCopies {
-    pub path: Arc<str>,
+    /// Without partition values, which can be the key.
+    pub path: String,
     pub kind: &'static str,
     /// Includes the rows that deletes hide.
     pub row_count: u64,
@@ -151,7 +153,7 @@ impl KeySearch {
             let scans = live_scans.remove(&item.file.path).unwrap_or_default();
             let (reader, schema, keys) = (reader.clone(), schema.clone(), keys.clone());
             AbortOnDropHandle::new(tokio::spawn(async move {
-                let result = match count_rows(&reader, &schema, keys, &item.file, &scans).await {
+                let result = match count_rows(&reader, &schema, keys, &item, &scans).await {
                     // Expiry deletes the files of other snapshots.
                     Err(error) if error.is_not_found() && scans.is_empty() => Ok(Vec::new()),
                     result => result,
@@ -180,10 +182,11 @@ impl KeySearch {
     pub fn describe_copies(&self, key: &Key) -> TableCopies {
         let holders = self.holders.get(key).map_or(&[][..], Vec::as_slice);
         let files = holders.iter().map(|(item, counts)| FileCopies {
-            path: item.file.path.clone(),
+            path: redact_urls(&item.file.path),
             kind: match item.role {
                 FileRole::Data => "data",
                 FileRole::EqualityDeletes => "equality_deletes",
+                FileRole::PositionDeletes => "position_deletes",
                 FileRole::Orphan => "orphan",
             },
             row_count: counts.stored,
@@ -195,7 +198,7 @@ impl KeySearch {
             searched_file_count: self.searched_file_count,
             files: files.collect(),
             snapshots: list_snapshots(&self.table, holders),
-            errors: self.errors.clone(),
+            errors: Vec::from_iter(self.errors.iter().map(|error| redact_urls(error))),
             retention: self.retention.clone(),
         }
     }
@@ -230,7 +233,7 @@ async fn count_rows(
     reader: &TableReader,
     schema: &TableSchema,
     keys: Arc<KeySet>,
-    file: &DataFile,
+    file: &InventoryFile,
     live_scans: &[FileScan],
 ) -> Result<Vec<(Key, RowCounts)>, TableError> {
     let found = reader.find_key_positions(schema, file, keys).await?;

@@ -1,6 +1,5 @@
 //! The evidence that a key was erased.
 
-use std::collections::HashMap;
 use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -16,7 +15,8 @@ use serde::Serialize;
 use super::keys_file::decode_line;
 use super::{Verifier, format_snapshot_id};
 use crate::evidence::{
-    KeySearch, NodeCounts, Retention, StoredCopies, TableCopies, count_node_copies,
+    KeySearch, NodeCounts, Retention, StoreSearch, StoredCopies, TableCopies, count_node_copies,
+    load_active_manifest,
 };
 use crate::progress::Progress;
 use crate::text_table::write_table;
@@ -43,10 +43,20 @@ struct Evidence {
     version: Arc<VersionManifest>,
     served_row_counts: Vec<u64>,
     table: Option<KeySearch>,
-    objects: HashMap<Key, Vec<StoredCopies>>,
+    store: StoreSearch,
     retention: Option<Retention>,
     nodes: Vec<NodeCounts>,
     checked_at: SystemTime,
+}
+
+/// The configured indexes, by whether they can hold values of the key column.
+#[derive(Default)]
+struct IndexScope<'a> {
+    /// They have that column as their key.
+    searched_names: Vec<&'a str>,
+    excluded_names: Vec<&'a str>,
+    /// One for each excluded index that may store that column.
+    errors: Vec<String>,
 }
 
 /// Omits the key, so that the report can be kept after the erasure.
@@ -65,6 +75,8 @@ struct Report<'a> {
     version: u64,
     served_row_count: u64,
     objects: Vec<StoredCopies>,
+    /// Why the search of lakeseek's copies is incomplete.
+    errors: Vec<String>,
     /// Of the index store.
     retention: Option<Retention>,
     ignores_deleted_objects: bool,
@@ -173,19 +185,57 @@ impl Verifier<'_> {
             let state = self.open_source().await?.load().await?;
             table = Some(KeySearch::run(self.storage, &self.reader, state, &version, keys).await?);
         }
+        let scope = self.classify_indexes().await;
         // Copies move only from the index store to nodes, so the store is searched first.
-        let index = &self.index.name;
-        let names = self.config.indexes.iter().map(|other| other.name.as_str());
-        let other_names: Vec<_> = names.filter(|name| name != index).collect();
+        let mut store = self.stored.find_copies(keys, &scope.excluded_names).await?;
+        store.errors.extend(scope.errors);
+        let (index_store, names) = (&self.config.index_store, &scope.searched_names);
         Ok(Evidence {
-            objects: self.stored.find_copies(keys, &other_names).await?,
-            nodes: count_node_copies(self.storage, &self.config.index_store, index, keys).await?,
+            store,
+            nodes: count_node_copies(self.storage, index_store, names, keys).await?,
             checked_at: SystemTime::now(),
             version,
             served_row_counts,
             table,
             retention,
         })
+    }
+
+    async fn classify_indexes(&self) -> IndexScope<'_> {
+        let (mut scope, own) = (IndexScope::default(), &self.first_version);
+        let key_field_id = own.definition.key_field_id;
+        for index in &self.config.indexes {
+            let name = index.name.as_str();
+            let version = match name == self.index.name {
+                true => Ok(Some(own.clone())),
+                false => load_active_manifest(self.storage, &self.config.index_store, name).await,
+            };
+            let has_same_source = (&index.table, &index.metadata_location)
+                == (&self.index.table, &self.index.metadata_location);
+            let reason = match version {
+                Ok(Some(version)) if version.table_uuid != own.table_uuid => None,
+                Ok(Some(version)) if version.definition.key_field_id == key_field_id => {
+                    scope.searched_names.push(name);
+                    continue;
+                }
+                Ok(Some(version)) => {
+                    let definition = &version.definition;
+                    let stores_column = (index.covering_rows_percent > 0.0
+                        || version.covering.sum_bytes() > 0)
+                        && definition.included_columns.is_none()
+                        || definition.list_field_ids().contains(&key_field_id)
+                        || definition.iter_included_ids().any(|id| id == key_field_id);
+                    stores_column.then(|| "it stores the key column under another key".into())
+                }
+                Ok(None) => has_same_source.then(|| "it is being built".into()),
+                Err(error) => Some(format!("{error:#}")),
+            };
+            scope.excluded_names.push(name);
+            scope
+                .errors
+                .extend(reason.map(|reason: String| format!("index {name}: {reason}")));
+        }
+        scope
     }
 
     fn build_erasure_report<'a>(
@@ -222,7 +272,8 @@ impl Verifier<'_> {
             snapshot_id: format_snapshot_id(&evidence.version),
             version: evidence.version.version,
             served_row_count: evidence.served_row_counts[key_index],
-            objects: evidence.objects.get(key).cloned().unwrap_or_default(),
+            objects: evidence.store.copies.get(key).cloned().unwrap_or_default(),
+            errors: evidence.store.errors.clone(),
             retention: evidence.retention.clone(),
             ignores_deleted_objects: request.ignores_deleted_objects,
             nodes: nodes.collect(),
@@ -242,6 +293,7 @@ impl Report<'_> {
         {
             "purge_pending"
         } else if self.nodes.is_empty()
+            || !self.errors.is_empty()
             || self.nodes.iter().any(|node| node.copies.is_none())
             || self.retention.is_some() && !self.ignores_deleted_objects
         {
@@ -309,6 +361,7 @@ impl Report<'_> {
         for StoredCopies { url, record_count } in &self.objects {
             lines.push([url.clone(), format!("{record_count} records")]);
         }
+        lines.extend(format_errors(&self.errors));
         lines.extend(self.retention.iter().map(format_retention));
         for NodeReport {
             node,
@@ -352,10 +405,13 @@ fn list_table_lines(row_count: u64, copies: &TableCopies) -> Vec<[String; 2]> {
         }
         [location, format!("{} files", snapshot.file_count)]
     }));
-    let errors = copies.errors.iter();
-    lines.extend(errors.map(|error| ["not searched".into(), error.clone()]));
+    lines.extend(format_errors(&copies.errors));
     lines.extend(copies.retention.iter().map(format_retention));
     lines
+}
+
+fn format_errors(errors: &[String]) -> impl Iterator<Item = [String; 2]> {
+    (errors.iter()).map(|error| ["not searched".into(), error.clone()])
 }
 
 fn format_retention(Retention { bucket, reason }: &Retention) -> [String; 2] {

@@ -3,18 +3,30 @@
 //! A misread key has no copies, and would be reported as erased. So a line that may have been
 //! meant differently is an error. Errors name the line but not the key, which is personal data.
 
-use std::ops::RangeInclusive;
 use std::path::Path;
+use std::sync::LazyLock;
 
 use anyhow::{Context, ensure};
 use lakeseek_types::KeyType;
+use regex::Regex;
+use unicode_normalization::is_nfc;
 
 use super::erasure::RequestedKey;
 
-const COLUMN_SEPARATORS: [char; 2] = [',', ';'];
-const COMBINING_ACCENTS: RangeInclusive<char> = '\u{300}'..='\u{36f}';
-const QUOTING_ADVICE: &str =
-    "if that is part of the key, write the line as a JSON string in double quotes";
+static ADDED_SYNTAX: LazyLock<Regex> = LazyLock::new(|| {
+    compile_pattern(r#"[ ,;|"`，；、„‚\p{Pi}\p{Pf}]|^(['#=\p{Ps}<]|//|--)|^mailto:"#)
+});
+static INVISIBLE_CHARACTER: LazyLock<Regex> = LazyLock::new(|| {
+    compile_pattern(r"[\p{Cc}\p{Cf}\p{Default_Ignorable_Code_Point}\u{fffd}[\s&&[^ ]]]")
+});
+static ROUNDED_NUMBER: LazyLock<Regex> =
+    LazyLock::new(|| compile_pattern(r"^-?\d(\.\d+)?[eE]\+\d+$"));
+static CONTROL_ESCAPE: LazyLock<Regex> =
+    LazyLock::new(|| compile_pattern(r"^([^\\]|\\.)*\\[bfnrt]"));
+
+fn compile_pattern(pattern: &str) -> Regex {
+    Regex::new(pattern).expect("the pattern is valid")
+}
 
 pub(super) fn read_keys_file(path: &Path) -> anyhow::Result<Vec<RequestedKey>> {
     let text = std::fs::read_to_string(path)
@@ -33,37 +45,43 @@ pub(super) fn read_keys_file(path: &Path) -> anyhow::Result<Vec<RequestedKey>> {
         "--keys-file {} has no key",
         path.display()
     );
-    for separator in COLUMN_SEPARATORS {
-        ensure!(
-            !keys
-                .iter()
-                .all(|key| key.text.contains(separator) && !key.text.starts_with('"')),
-            "every line of --keys-file has {separator:?}, so it may have several columns; {QUOTING_ADVICE}"
-        );
-    }
     Ok(keys)
 }
 
 /// Returns the key of one line, as `--key` would spell it.
 pub(super) fn decode_line(line: &str, key_type: KeyType) -> anyhow::Result<String> {
     if line.starts_with('"') {
+        ensure!(
+            !CONTROL_ESCAPE.is_match(line),
+            r"the line has a backslash that CSV and JSON read differently; write \\ for a backslash, or \u0009 for a tab"
+        );
         return serde_json::from_str(line)
             .ok()
-            .context("the line starts with a quote, but is not one JSON string");
+            .context("the line starts with a quote, but is not one JSON string")
+            .and_then(|key| check_characters(line).map(|()| key));
     }
     if key_type != KeyType::String {
+        ensure!(
+            !ROUNDED_NUMBER.is_match(line.trim()),
+            "the key is a number that a spreadsheet may have rounded; write all its digits"
+        );
         return Ok(line.trim().into());
     }
     // Any text is a string key, so parsing cannot notice what an editor or a spreadsheet added.
-    let is_invisible = |character: char| {
-        character.is_control()
-            || character.is_whitespace() && character != ' '
-            || character == '\u{feff}'
-            || COMBINING_ACCENTS.contains(&character)
-    };
+    check_characters(line)?;
     ensure!(
-        line == line.trim() && !line.starts_with('\'') && !line.contains(is_invisible),
-        "the key has surrounding spaces, a leading quote, an invisible character or a decomposed accent; {QUOTING_ADVICE}"
+        !ADDED_SYNTAX.is_match(line) && !ROUNDED_NUMBER.is_match(line),
+        "the line has a space, a column separator, a quote, brackets, a comment or a rounded \
+         number; if that is part of the key, write the line as a JSON string in double quotes"
     );
     Ok(line.into())
+}
+
+/// Quotes do not show that such characters are meant, because a CSV writer adds them to any text.
+fn check_characters(line: &str) -> anyhow::Result<()> {
+    ensure!(
+        !INVISIBLE_CHARACTER.is_match(line) && is_nfc(line),
+        r"the key has an invisible, replaced or decomposed character; if that is part of the key, write it as \uXXXX in a JSON string"
+    );
+    Ok(())
 }

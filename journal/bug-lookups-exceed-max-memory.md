@@ -1,0 +1,13 @@
+# One lookup took several times `max_memory`
+
+**Found by** independent checks of memory use and of the read path.
+
+**Symptom.** A batch with `limit=1`, an aggregate of large values or many groups, rows behind a slow read, repeated strings, JSON encoding and waiting requests each took gigabytes on a node of 1 GiB.
+
+**Cause.** Estimates served as bounds. A page was a slice that kept all its rows. Groups, held runs, growing bodies and parsed requests had no reservation.
+
+**Fix.** Bytes are counted where they grow. The decoder asks a `GrowthBudget` before it enlarges a byte array, and a run keeps that charge until its consumer takes over. The budget is thread-local, because a parameter would pass through every decoding function. Pages are copied when rows are dropped. Aggregates flush by bytes and reserve their states, the JSON encoder reserves as it writes, and a request keeps its reservation.
+
+**Tests.** `tests/test_lookup_memory.py`.
+
+**Cost.** One allocation and a few atomic operations for each run. A lookup whose first read is slow can be refused, because later runs are decoded meanwhile.

@@ -1,0 +1,13 @@
+# Metrics, `/ready`, `check` and SIGHUP reported success for a node that refuses
+
+**Found by** independent checks of the operator's tools.
+
+**Symptom.** The gauges were healthy during a configuration mismatch. `/ready` was 200 with an unaccepted source. `check` passed too many indexes for `max_memory`. SIGHUP applied a misspelled column.
+
+**Cause.** Each had its own rule.
+
+**Fix.** The gauges come from the index's status. Only a mismatch of columns is exempt in `/ready`, and a reloaded index only until it has been ready. `check` plans the memory. A reload checks an index with another table or column like a new one.
+
+**Tests.** The last four tests of `tests/test_reload.py`.
+
+**Cost.** A scrape takes up to 2 s longer while an index cannot answer.

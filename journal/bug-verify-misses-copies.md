@@ -1,0 +1,13 @@
+# `verify` said `erased` while a copy remained
+
+**Found by** independent checks of the operator's tools.
+
+**Symptom.** Copies remained in suspended bucket versions, a second index, orphans without a suffix, key column or matching field id, `write.data.path`, position deletes with `row`, staged files, open segments, and nodes whose records a restore had dropped.
+
+**Cause.** The search looked at known kinds of objects, and ignored all others.
+
+**Fix.** Every listed object is searched, known to hold no key, or named in `errors`, which gives `unknown`. S3's versioning comes from `GetBucketVersioning`; a store that answers 501 cannot have had it. Indexes with the same key are searched too. An index that stores the column under another key is not decoded, so it always gives `unknown`.
+
+**Tests.** `tests/test_erasure_evidence.py`.
+
+**Cost.** `s3:GetBucketVersioning` is needed. The footer of each position delete file is read, and one in Avro gives `unknown`, as does a running build.

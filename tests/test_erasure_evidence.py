@@ -1,0 +1,163 @@
+"""`verify --key` reports `erased` only if it has searched everything that can hold the key."""
+
+import json
+import shutil
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+import requests
+from harness.erasure import list_holders, verify_key
+from harness.mock_server import MockServer
+from harness.processes import run_command, wait_until
+from harness.table_files import POSITION_DELETE_SCHEMA, add_field_ids, commit_files, write_file
+from pyiceberg.manifest import DataFileContent
+
+KEY = "erased key"
+RETAINED_ROWS = pa.table({"name": ["retained"], "note": ["text"], "number": [1]})
+ERASED_ROWS = pa.table({"name": [KEY], "note": ["text"], "number": [2]})
+
+
+def build_config(lake, **index_settings):
+    return lake.build_config(**{"key_column": "name", "order_column": "number"} | index_settings)
+
+
+def wait_for_result(cluster, expected, *arguments):
+    wait_until(lambda: verify_key(cluster, KEY, *arguments)["result"] == expected, expected)
+
+
+@pytest.fixture
+def table(local_lake):
+    table = local_lake.create_table(schema=RETAINED_ROWS.schema)
+    table.append(RETAINED_ROWS)
+    return table
+
+
+def test_every_orphan_is_searched_or_named(local_lake, table, start_cluster, tmp_path):
+    table.transaction().set_properties(
+        {"write.data.path": f"file://{tmp_path}/other"}
+    ).commit_transaction()
+    cluster = start_cluster(build_config(local_lake))
+    wait_for_result(cluster, "erased")
+    rows, root = add_field_ids(table, ERASED_ROWS), tmp_path / "lake/history"
+    name_field, note_field, _ = rows.schema
+    earlier_schema = pa.schema([name_field.with_name("note"), note_field.with_name("name")])
+    cases = [
+        (root / "data/000000_0", rows, "in_table_files"),
+        (root / f"name={KEY}/0.parquet", rows, "in_table_files"),
+        (tmp_path / "other/0.parquet", rows, "in_table_files"),
+        (root / f"data/name={KEY}/0.parquet", rows.drop(["name"]), "unknown"),
+        (
+            root / "data/earlier.parquet",
+            pa.table([["text"], [KEY]], schema=earlier_schema),
+            "unknown",
+        ),
+        (root / "data/0.orc", None, "unknown"),
+        (root / "data/0.parquet#1", None, "unknown"),
+    ]
+    for path, content, expected in cases:
+        path.parent.mkdir(exist_ok=True)
+        path.write_text(f"ORC {KEY}") if content is None else pq.write_table(content, path)
+        report = verify_key(cluster, KEY)
+        assert report["table_result"] == expected, path
+        assert path.name in json.dumps(report) and "erased k" not in json.dumps(report)
+        path.unlink()
+    for name in ("_SUCCESS", ".0.parquet.crc"):
+        (root / "data" / name).write_text("1")
+    assert verify_key(cluster, KEY)["table_result"] == "erased"
+
+
+def test_position_deletes_with_rows_are_named(local_lake, table, start_cluster):
+    row_field = pa.field(
+        "row", pa.struct(table.schema().as_arrow()), False, {"PARQUET:field_id": "2147483544"}
+    )
+    deletes = pa.table(
+        [["removed.parquet"], [0], ERASED_ROWS.to_pylist()],
+        schema=POSITION_DELETE_SCHEMA.append(row_field),
+    )
+    cluster = start_cluster(build_config(local_lake))
+    for rows, expected in [(deletes.drop(["row"]), "erased"), (deletes, "unknown")]:
+        commit_files(table, [write_file(table, rows, content=DataFileContent.POSITION_DELETES)])
+        cluster.wait_for_snapshot(table)
+        assert verify_key(cluster, KEY)["table_result"] == expected
+
+
+def test_unsearchable_index_objects_are_named(local_lake, table, start_cluster, tmp_path):
+    cluster = start_cluster(build_config(local_lake))
+    wait_for_result(cluster, "erased")
+    directory = next((tmp_path / "index").rglob("deltas"))
+    for name in (f"{2**60}-0.seg#1", f"{2**60}-0.seg"):
+        (directory / name).write_text(KEY * 20)
+        report = verify_key(cluster, KEY)
+        assert report["lakeseek_result"] == "unknown" and name in str(report["errors"])
+        run_command("verify", "--config", cluster.config_path)
+        (directory / name).unlink()
+    wait_for_result(cluster, "erased")
+
+
+@pytest.mark.parametrize(
+    ("settings", "expected"),
+    [
+        ({"ref": "archive"}, "purge_pending"),
+        (
+            {"key_column": "note", "included_columns": ["name"], "max_included_percent": 1000},
+            "unknown",
+        ),
+        ({"key_column": "note", "covering_rows_percent": 100}, "unknown"),
+        ({"key_column": "note"}, "purged"),
+    ],
+)
+def test_other_indexes_of_the_table_are_searched_or_named(
+    local_lake, table, start_cluster, settings, expected
+):
+    table.append(ERASED_ROWS)
+    table.manage_snapshots().create_tag(table.current_snapshot().snapshot_id, "archive").commit()
+    table.delete(f"name = '{KEY}'")
+    config = build_config(local_lake)
+    config["indexes"] += build_config(local_lake, name="other", **settings)["indexes"]
+    cluster = start_cluster(config)
+    wait_until(lambda: verify_key(cluster, KEY, "history")["nodes"], "the node record")
+    wait_for_result(cluster, expected, "history", "--skip-scan")
+    assert ("index other" in str(verify_key(cluster, KEY, "history")["errors"])) == (
+        expected == "unknown"
+    )
+
+
+def test_a_bucket_that_has_had_versioning_is_named(lake, emulator, start_cluster):
+    lake.create_table(schema=RETAINED_ROWS.schema).append(RETAINED_ROWS)
+    cluster = start_cluster(build_config(lake))
+    wait_for_result(cluster, "erased")
+
+    def forward_request(request):
+        if request.path.startswith("/index?versioning"):
+            return status, reply.encode(), {}
+        response = requests.request(
+            request.command, emulator.url + request.path, headers=dict(request.headers), timeout=60
+        )
+        return response.status_code, response.content, dict(response.headers.lower_items())
+
+    with MockServer(forward_request) as proxy:
+        cluster.write_config(cluster.config | {"storage": {"endpoint": proxy.url}})
+        for status, reply, reason in [  # noqa: B007
+            (
+                200,
+                "<VersioningConfiguration><Status>Suspended</Status></VersioningConfiguration>",
+                "Suspended",
+            ),
+            (403, "<Error><Code>AccessDenied</Code></Error>", "AccessDenied"),
+        ]:
+            report = verify_key(cluster, KEY)
+            assert report["result"] == "unknown" and reason in report["retention"]["reason"]
+
+
+def test_open_segments_count_after_their_files_are_deleted(local_lake, table, start_cluster):
+    table.append(ERASED_ROWS)
+    cluster = start_cluster(build_config(local_lake))
+    directory = cluster.directory / "node-0/segments"
+    wait_until(lambda: list_holders(KEY.encode(), directory), "a merged segment")
+    cluster.nodes[0].stop()
+    cluster.nodes[0].start()
+    cluster.wait_until_ready()
+    shutil.rmtree(directory, ignore_errors=True)
+    [node] = verify_key(cluster, KEY)["nodes"]
+    assert node["copies"]["record_count"] > 0
