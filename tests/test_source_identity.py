@@ -139,3 +139,30 @@ def test_backup_from_before_a_catalog_move_is_caught_up(local_lake, start_cluste
     cluster.wait_for_snapshot(table)
     cluster.wait_until_ready()
     assert_table_is_served([node], table)
+
+
+def test_old_name_answers_after_a_rename_until_a_copy_takes_it(lake, history_table, start_cluster):
+    first = start_cluster(lake.build_config())
+    table = lake.catalog.rename_table("ravel.history", "ravel.plays")
+    second = start_cluster(lake.build_config(table="ravel.plays"))
+    [old_node], [new_node] = first.nodes, second.nodes
+    table.delete("listener_id = 6")
+    first.wait_for_snapshot(table)
+    assert_table_is_served([old_node, new_node], table)
+
+    old_node.stop(signal.SIGTERM)
+    new_node.stop(signal.SIGTERM)
+    lake.catalog.register_table("ravel.history", table.metadata_location)
+    table.delete("listener_id = 7")
+    old_node.start()
+
+    def is_refused_for_its_source():
+        assert old_node.send_get(ROWS_PATH, key=7).status_code == 503
+        return "accept-source" in old_node.send_get("/ready").text
+
+    wait_until(is_refused_for_its_source, "a refusal")
+
+    lake.catalog.drop_table("ravel.history")
+    table = lake.catalog.rename_table("ravel.plays", "ravel.history")
+    first.wait_until_ready()
+    assert_table_is_served([old_node], table)

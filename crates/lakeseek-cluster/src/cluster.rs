@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
 use lakeseek_runtime::RetryPolicy;
 use lakeseek_storage::{Location, Storage, join_url};
 use lakeseek_types::{NodeId, NodeInfo};
@@ -24,7 +23,6 @@ use crate::rpc::{
 };
 use crate::runtime::{SystemRuntime, TaskGroup};
 use crate::store::IndexStore;
-use crate::topology::FAN_OUT;
 use crate::{
     ClusterError, FormatLevel, HeadWatcher, IndexProgress, Leader, LostMember, Publisher, Runtime,
     Store,
@@ -228,20 +226,6 @@ impl Cluster {
     /// only once this has reached it. It never falls, and the leader is the first to see it rise.
     pub fn get_format_level(&self) -> FormatLevel {
         self.context.get_format_level()
-    }
-
-    /// Returns whether one of the first members that this node knows is running release 0.1.0.
-    pub async fn has_member_of_release_0_1(&self) -> bool {
-        if self.get_format_level() > FormatLevel::V0_1 {
-            return false;
-        }
-        let members = self.context.members.borrow().clone();
-        let calls = members.iter().take(FAN_OUT).map(|node| async move {
-            let (address, timeout) = (&node.rpc_address, Duration::from_secs(1));
-            let call = (self.rpc()).call(address, INDEXER_REPORT_METHOD, Bytes::new(), timeout);
-            call.await.is_err_and(|error| error.is_unknown_method())
-        });
-        join_all(calls).await.contains(&true)
     }
 
     /// Returns the members that stopped without leaving, and have not returned or been replaced.

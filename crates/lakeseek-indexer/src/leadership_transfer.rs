@@ -64,14 +64,10 @@ fn has_stalled_index(indexes: &StartedIndexes) -> bool {
         .lock()
         .values()
         .any(|(context, IndexHandle { config: index, .. })| {
-            let freshness = context
-                .cluster
-                .open_head(&index.name)
-                .get_freshness(u64::MAX);
-            Duration::from_millis(freshness.lag_ms).saturating_sub(index.poll_interval)
-                > MAX_UNCHECKED_LAG
+            let head = context.cluster.open_head(&index.name);
+            head.get_observed_lag().saturating_sub(index.poll_interval) > MAX_UNCHECKED_LAG
                 || matches!(
-                    freshness.stale_reason.as_deref(),
+                    head.get_freshness(u64::MAX).stale_reason.as_deref(),
                     Some(
                         ACCESS_DENIED
                             | ACCESS_REVOKED
@@ -123,6 +119,7 @@ async fn list_loadable_indexes(
             let index = &handle.config;
             match handle.source.table_source.load().await {
                 Ok(table) => {
+                    handle.source.check_loaded_table().ok()?;
                     let storage = context.storage.with_verified_reads();
                     check_file_access(&storage, &table).await.ok()?;
                 }
@@ -143,11 +140,7 @@ async fn list_loadable_indexes(
 }
 
 fn may_wait_for_catalog(context: &IndexerContext, index: &IndexHandle) -> bool {
-    let lag_ms = context
-        .cluster
-        .open_head(&index.config.name)
-        .get_freshness(u64::MAX)
-        .lag_ms;
+    let head = context.cluster.open_head(&index.config.name);
     context.cluster.subscribe_leadership().borrow().is_some()
-        && Duration::from_millis(lag_ms) < index.config.poll_interval + MAX_THROTTLED_LAG
+        && head.get_observed_lag() < index.config.poll_interval + MAX_THROTTLED_LAG
 }

@@ -81,16 +81,6 @@ pub async fn list_nodes(
     reads.buffered(CONCURRENCY).try_collect().await
 }
 
-/// Returns whether the last process of `node_id` that wrote its record was of release 0.1.0.
-pub async fn was_member_of_release_0_1(
-    storage: &Storage,
-    index_store: &str,
-    node_id: NodeId,
-) -> bool {
-    let record = read_object::<NodeRecord>(storage, &build_record_url(index_store, node_id)).await;
-    record.is_ok_and(|record| record.release.is_none())
-}
-
 /// Declares that the data directory of `node_id` no longer exists.
 pub async fn forget_node(
     storage: &Storage,

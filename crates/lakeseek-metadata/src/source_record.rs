@@ -47,7 +47,7 @@ impl fmt::Display for SourceAddress {
 }
 
 impl SourceAddress {
-    pub(crate) fn has_same_names(&self, other: &Self) -> bool {
+    fn has_same_names(&self, other: &Self) -> bool {
         (&self.table, &self.reference) == (&other.table, &other.reference)
     }
 
@@ -155,6 +155,19 @@ impl SourceRecord {
         }
     }
 
+    /// Fails if the table has had another name in the same catalog since `own` was added. A table
+    /// that exists at `own` is then another one, or a copy.
+    pub(crate) fn check_current_name(&self, own: &SourceAddress) -> Result<(), SourceMismatch> {
+        let mut later = self.addresses.iter().skip_while(|address| *address != own);
+        let is_new_name = |address: &SourceAddress| {
+            address.catalog == own.catalog && !address.table.eq_ignore_ascii_case(&own.table)
+        };
+        match own.catalog.is_some() && later.any(is_new_name) {
+            true => Err(self.build_mismatch(own)),
+            false => Ok(()),
+        }
+    }
+
     pub fn has_resolved(&self, address: &SourceAddress) -> bool {
         self.resolved.contains_key(address.get_locator())
     }
@@ -199,6 +212,7 @@ impl SourceRecord {
     ) -> Result<(), SourceMismatch> {
         let own = own.into();
         self.check_resolved(&own, resolved)?;
+        self.check_current_name(&own)?;
         match self.implies_address(&own) && self.table_uuid == table_uuid {
             true => Ok(()),
             false => self.check_address(&own),
@@ -233,7 +247,7 @@ impl SourceRecord {
         address: &SourceAddress,
         table_uuid: &str,
     ) -> Result<(), SourceMismatch> {
-        if self.addresses.contains(address) {
+        if self.addresses.contains(address) && self.check_current_name(address).is_ok() {
             return Ok(());
         }
         if self.table_uuid != table_uuid || self.addresses[0].reference != address.reference {
@@ -242,6 +256,7 @@ impl SourceRecord {
                 own: format!("{address}, UUID {table_uuid}"),
             });
         }
+        self.addresses.retain(|other| other != address);
         if self.addresses.len() == MAX_ADDRESS_COUNT {
             self.addresses.remove(0);
         }

@@ -32,7 +32,7 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(60);
 const LOAD_TIMEOUT: Duration = Duration::from_secs(10);
 /// A catalog may report a table that this node may not see as missing. So a rename counts only once
 /// no leader has loaded the table for this long.
-const MIN_LAG_AFTER_RENAME_MS: u64 = 5_000;
+const MIN_LAG_AFTER_RENAME: Duration = Duration::from_secs(5);
 
 #[derive(Debug, thiserror::Error)]
 pub enum SourceError {
@@ -65,6 +65,8 @@ pub struct SourceWatcher {
     update_lock: Mutex<()>,
     /// Whether the last refresh found that `own` resolves to an address that is not accepted.
     has_other_resolution: AtomicBool,
+    /// Whether `own` has a former name of the table, and the catalog has a table of that name.
+    is_old_name_reused: AtomicBool,
 }
 
 impl SourceWatcher {
@@ -88,6 +90,7 @@ impl SourceWatcher {
             known: watch::Sender::default(),
             update_lock: Mutex::default(),
             has_other_resolution: false.into(),
+            is_old_name_reused: false.into(),
         });
         tokio::spawn(exit_on_panic(
             shutdown.run_until_cancelled_owned(watcher.clone().follow_record()),
@@ -104,7 +107,16 @@ impl SourceWatcher {
         })
     }
 
+    /// Like [`Self::check_own_address`], for a node that has just loaded its table.
+    pub fn check_loaded_table(&self) -> Result<(), SourceMismatch> {
+        self.check_own_address()?;
+        (self.known.borrow().record.iter()).try_for_each(|it| it.check_current_name(&self.own))
+    }
+
     fn check_resolved(&self, record: &SourceRecord) -> Result<(), SourceMismatch> {
+        if self.is_old_name_reused.load(Ordering::Relaxed) {
+            record.check_current_name(&self.own)?;
+        }
         record.check_resolved(&self.own, self.get_resolved_address().as_deref())
     }
 
@@ -138,7 +150,7 @@ impl SourceWatcher {
         let built = &manifest.definition.configured;
         let mut updates = self.known.subscribe();
         let is_decided = |known: &KnownSource| {
-            known.includes_version(&self.own, built)
+            known.includes_manifest(&self.own, manifest)
                 || known.checked_version >= Some(manifest.version)
         };
         let wait = async { updates.wait_for(is_decided).await.map(drop) };
@@ -174,6 +186,7 @@ impl SourceWatcher {
                 let record = record
                     .get_or_insert_with(|| SourceRecord::new(self.own.clone(), &table.table_uuid));
                 record.check_address(&self.own)?;
+                record.check_current_name(&self.own)?;
                 self.check_resolved(record)?;
                 if needs_resolution(record) {
                     record.add_resolved(&self.own, self.get_resolved_address().as_deref());
@@ -183,7 +196,7 @@ impl SourceWatcher {
             })
             .await?;
         }
-        Ok(self.check_own_address()?)
+        Ok(self.check_loaded_table()?)
     }
 
     /// Like [`Self::accept_address`], for this node's address.
@@ -227,13 +240,23 @@ impl SourceWatcher {
             Ok(())
         };
         let record = self.update_record(served, end_upgrade).await?;
-        let has_other_resolution =
-            (record.as_ref()).is_some_and(|it| self.check_resolved(it).is_err());
-        (self.has_other_resolution).store(has_other_resolution, Ordering::Relaxed);
         let mut result = Ok(());
-        if let Some(record) = record.filter(|record| record.check_address(&self.own).is_err()) {
-            result = self.add_own_address(&record, served).await;
+        if let Some(record) = &record {
+            let has_old_name = record.check_current_name(&self.own).is_err();
+            if has_old_name && let Ok(exists) = self.has_table(&self.own.table).await {
+                self.is_old_name_reused.store(exists, Ordering::Relaxed);
+            }
+            self.is_old_name_reused
+                .fetch_and(has_old_name, Ordering::Relaxed);
+            if record.check_address(&self.own).is_err()
+                || self.is_old_name_reused.load(Ordering::Relaxed)
+            {
+                result = self.add_own_address(record, served).await;
+            }
         }
+        let has_other_resolution =
+            (self.known.borrow().record.iter()).any(|it| self.check_resolved(it).is_err());
+        (self.has_other_resolution).store(has_other_resolution, Ordering::Relaxed);
         let is_foreign = self.check_own_address().is_err();
         self.versions.head.set_foreign(is_foreign);
         let newest_version = listed.iter().map(|manifest| manifest.version).max();
@@ -269,23 +292,24 @@ impl SourceWatcher {
         if record.implies_address(own) {
             return self.load_table().await.map(Some);
         }
-        if addresses().any(|address| address.has_same_names(own)) {
-            return Ok(None);
-        }
         let earlier: Vec<_> = addresses()
             .filter(|address| own.catalog.is_some() && address.catalog == own.catalog)
+            .filter(|address| *address != own)
             .collect();
-        let lag_ms = self.versions.head.get_freshness(Version::MAX).lag_ms;
-        if earlier.is_empty() || lag_ms < MIN_LAG_AFTER_RENAME_MS {
+        if earlier.is_empty() || self.versions.head.get_observed_lag() < MIN_LAG_AFTER_RENAME {
             return Ok(None);
         }
         for address in earlier {
-            let check = timeout(LOAD_TIMEOUT, self.table_source.has_table(&address.table));
-            if check.await.map_err(|_| SourceError::Timeout)?? {
+            if self.has_table(&address.table).await? {
                 return Ok(None);
             }
         }
         self.load_table().await.map(Some)
+    }
+
+    async fn has_table(&self, name: &str) -> Result<bool, SourceError> {
+        let check = timeout(LOAD_TIMEOUT, self.table_source.has_table(name));
+        Ok(check.await.map_err(|_| SourceError::Timeout)??)
     }
 
     async fn load_table(&self) -> Result<Arc<TableState>, SourceError> {
@@ -373,7 +397,7 @@ impl SourceWatcher {
                 while listed.changed().await.is_ok()
                     && get_first_sequence() == first_sequence
                     && (self.list_manifests().iter())
-                        .all(|manifest| self.includes_version(&manifest.definition.configured))
+                        .all(|manifest| self.known.borrow().includes_manifest(&self.own, manifest))
                 {
                 }
             };
@@ -392,6 +416,12 @@ impl SourceWatcher {
 }
 
 impl KnownSource {
+    /// Another UUID shows that the record may have changed.
+    fn includes_manifest(&self, own: &SourceAddress, manifest: &VersionManifest) -> bool {
+        self.includes_version(own, &manifest.definition.configured)
+            && (self.record.iter()).all(|record| record.table_uuid == manifest.table_uuid)
+    }
+
     fn includes_version(&self, own: &SourceAddress, built: &ConfiguredDefinition) -> bool {
         (self.record.as_ref())
             .is_some_and(|record| record.addresses.contains(own) && record.includes_version(built))

@@ -97,7 +97,7 @@ impl TableSource {
         let Locator::Catalog(catalog) = &self.locator else {
             return Ok(false);
         };
-        match catalog.load_table(name).await {
+        match catalog.fetch_table(name, None).await {
             Ok(_) => Ok(true),
             Err(CatalogError::TableNotFound { .. }) => Ok(false),
             Err(error) => Err(TableError::Catalog {

@@ -56,7 +56,7 @@ async fn check_catalog(head: &HeadWatcher, index: &IndexHandle) {
     let active = (listed.wait_for(is_current).await.ok()).and_then(|listed| listed.active.clone());
     if let Some(active) = active
         && index.source.check_version(&active.manifest).await.is_ok()
-        && index.source.check_own_address().is_ok()
+        && index.source.check_loaded_table().is_ok()
     {
         head.record_catalog_read(active.manifest.version, started_at);
     }

@@ -140,17 +140,27 @@ impl Catalog {
         self.load_changed_table(table, cached).await
     }
 
+    /// Neither caches the table nor requests credentials for it.
+    pub(crate) async fn fetch_table(
+        &self,
+        table: &str,
+        cached: Option<LoadedTable>,
+    ) -> Result<LoadedTable, CatalogError> {
+        let name = TableName::parse(table)?;
+        match &*self.backend {
+            Backend::Sql(catalog) => catalog.load_table(name, cached).await,
+            Backend::Glue(catalog) => catalog.load_table(name, cached).await,
+            Backend::Rest(catalog) => catalog.load_table(name, cached).await,
+        }
+    }
+
     async fn load_changed_table(
         &self,
         table: &str,
         cached: Option<LoadedTable>,
     ) -> Result<LoadedTable, CatalogError> {
         let name = TableName::parse(table)?;
-        let result = match &*self.backend {
-            Backend::Sql(catalog) => catalog.load_table(name, cached.clone()).await,
-            Backend::Glue(catalog) => catalog.load_table(name, cached.clone()).await,
-            Backend::Rest(catalog) => catalog.load_table(name, cached.clone()).await,
-        };
+        let result = self.fetch_table(table, cached.clone()).await;
         if let Err(CatalogError::ReadRestricted { .. }) = result {
             self.last_loaded.lock().remove(table);
         }

@@ -6,7 +6,7 @@ mod table_reply;
 mod vending;
 mod vending_reply;
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,8 +34,31 @@ const SERVER_CONFIG_LIFETIME: Duration = Duration::from_secs(10);
 /// Smaller metadata is cheaper to transfer on every poll than to request twice after each commit.
 const MIN_REFS_POLLING_BYTES: usize = 256 << 10;
 const DEFAULT_NAMESPACE_SEPARATOR: &str = "%1F";
-/// The headers with which Polaris and Lakekeeper select a catalog. Others can hold secrets.
-const TENANT_HEADERS: [&str; 3] = ["polaris-realm", "realm", "x-project-id"];
+/// Words in the names of headers that select a catalog, such as `Polaris-Realm` and `x-project-id`.
+const TENANT_WORDS: [&str; 11] = [
+    "account",
+    "catalog",
+    "env",
+    "environment",
+    "org",
+    "organization",
+    "project",
+    "realm",
+    "tenant",
+    "warehouse",
+    "workspace",
+];
+/// Words in the names of headers that are never recorded.
+const SECRET_WORDS: [&str; 8] = [
+    "auth",
+    "credential",
+    "jwt",
+    "key",
+    "pass",
+    "secret",
+    "sig",
+    "token",
+];
 const RESERVED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'~');
 
 pub(super) struct RestCatalog {
@@ -148,13 +171,21 @@ impl RestCatalog {
     }
 
     fn format_address(&self, server: &ServerConfig) -> String {
-        let get_header = |name| self.headers.get(name)?.to_str().ok();
+        let headers = self
+            .headers
+            .iter()
+            .map(|(name, value)| (name.as_str(), value.to_str().ok()));
+        let headers = BTreeSet::from_iter(headers.filter(|(name, _)| {
+            name.split(['-', '_'])
+                .any(|word| TENANT_WORDS.contains(&word))
+                && !SECRET_WORDS.iter().any(|word| name.contains(word))
+        }));
         let selectors = [
             ("warehouse", self.config.warehouse.as_deref()),
             ("prefix", Some(&*server.prefix).filter(|it| !it.is_empty())),
         ];
         let selectors = (selectors.into_iter())
-            .chain(TENANT_HEADERS.map(|name| (name, get_header(name))))
+            .chain(headers)
             .filter_map(|(name, value)| Some(format!(", {name} {}", value?)));
         self.uri.origin().ascii_serialization()
             + self.uri.path().trim_end_matches('/')
