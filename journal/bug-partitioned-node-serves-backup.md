@@ -6,7 +6,7 @@
 
 **Cause.** A running node repeated the start check after 3 s, but a publication takes 2.02 s. And the indexers' proof relied on a notice that a partition loses. The model hid both: its pauses lasted 6 s, and its notices always arrived. With short pauses and lost notices, it refuted the rule.
 
-**Fix.** Any 2 s without a confirmed head start a hold. A cut-off node cannot tell an outage from a restore, so the two sides now share a bound. The indexers prove only a gap under 45 s. A new indexer publishes only when every current or recently expired member lists its address, has replied or has refused the connection, or after 46 s. The coordinator stores which indexers each node lists. Without that, as first written, a restart beside one paused node waited too, and outlasted the fault suite's snapshot retention.
+**Fix.** Any 2 s without a confirmed head start a hold. A cut-off node cannot tell an outage from a restore, so the two sides now share a bound. The indexers prove only a gap under 45 s. A new indexer publishes only when every current or recently expired member lists its address, has replied or has refused the connection, or after 46 s. The coordinator stores which indexers each node lists. Without that, as first written, a restart beside one paused node waited too, and outlasted the fault suite's snapshot retention. In a cluster of up to 32 nodes, an indexer also sends its notices when it joins. A follower no longer replaces the stored list after one corrupt read, which dropped that knowledge.
 
 **Rejected.** Without the indexers' proof, every short outage would refuse an index whose catalog is down. The head's modification time survives a snapshot, and a restore that deletes newer object versions.
 

@@ -6,8 +6,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use futures::{StreamExt, stream};
 use lakeseek_runtime::RetryPolicy;
 use lakeseek_types::{NodeId, NodeInfo};
@@ -18,6 +20,7 @@ use super::{MEMBERS_PATH, MemberTable, MembersRecord, Membership, Notice};
 use crate::BootTime;
 use crate::rpc::{NOTICE_METHOD, RpcError};
 use crate::start_check::MAX_PROVABLE_GAP;
+use crate::topology::FAN_OUT;
 
 /// Exceeds [`MAX_PROVABLE_GAP`] by more than the drift of clocks.
 const ANNOUNCEMENT_PERIOD: Duration = MAX_PROVABLE_GAP.saturating_add(Duration::from_secs(1));
@@ -80,6 +83,25 @@ impl Membership {
         let join = &mut self.table.lock().join;
         join.take_if(|_| !is_continuous);
         (join.get_or_insert(Join::new(now)).informed_ids).insert(coordinator_id);
+        if !is_continuous {
+            self.joined.notify_one();
+        }
+    }
+
+    /// Informs the other nodes before one of them can fail. In a large cluster, that would connect
+    /// every pair of nodes.
+    pub(super) async fn announce_joins(self: Arc<Self>) {
+        let mut announcement = pin!(OptionFuture::default());
+        loop {
+            tokio::select! {
+                biased;
+                () = self.joined.notified() => {
+                    let is_small = self.context.members.borrow().len() <= FAN_OUT;
+                    announcement.set(is_small.then(|| self.inform_nodes()).into());
+                }
+                Some(()) = &mut announcement => announcement.set(None.into()),
+            }
+        }
     }
 
     /// Runs at the start of a term, because this node's own list may be outdated.
@@ -101,12 +123,24 @@ impl Membership {
 
     /// Lets this node publish once every node knows it, or no longer trusts its member list.
     pub(super) async fn announce_new_leader(&self) {
+        let mut notices = pin!(self.inform_nodes());
+        if timeout(NOTICE_TIMEOUT, &mut notices).await.is_err() {
+            let (nodes, remaining) = self.list_uninformed_nodes().unwrap_or_default();
+            tracing::warn!(
+                node_url = nodes.first().map(|node| &node.url),
+                "a silent node may not know this new leader, which therefore publishes nothing for up to {remaining:.0?}"
+            );
+            notices.await;
+        }
+        self.context.is_unannounced.send_replace(false);
+    }
+
+    async fn inform_nodes(&self) {
         if let Some((receivers, remaining)) = self.list_uninformed_nodes() {
             let notices = stream::iter(receivers)
                 .for_each_concurrent(MAX_CONCURRENT_NOTICES, |node| self.inform_node(node));
             let _ = timeout(remaining, notices).await;
         }
-        self.context.is_unannounced.send_replace(false);
     }
 
     /// Also returns for how long they may trust a list without this node.
@@ -132,14 +166,7 @@ impl Membership {
         // A node without the handler is starting, or takes no proof from indexers.
         let is_silent =
             |error: &RpcError| !error.is_connection_refused() && !error.is_unknown_method();
-        let mut calls = pin!(RetryPolicy::URGENT.run(call, is_silent));
-        if timeout(NOTICE_TIMEOUT, &mut calls).await.is_err() {
-            tracing::warn!(
-                node_url = node.url,
-                "a silent node may not know this new leader, which therefore publishes nothing for up to {ANNOUNCEMENT_PERIOD:?}"
-            );
-            let _ = calls.await;
-        }
+        let _ = RetryPolicy::URGENT.run(call, is_silent).await;
         if let Some(join) = &mut self.table.lock().join {
             join.informed_ids.insert(node.id);
         }

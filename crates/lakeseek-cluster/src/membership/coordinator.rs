@@ -277,9 +277,8 @@ impl Membership {
         let (stored, etag) = self
             .context
             .store
-            .read_record(MEMBERS_PATH)
-            .await?
-            .into_parts();
+            .read_verified_record(MEMBERS_PATH)
+            .await?;
         let (nodes, newly_lost, expired, listed_indexers) = {
             let mut table = self.table.lock();
             let nodes = table.list.nodes().values().cloned().collect();

@@ -75,9 +75,8 @@ impl Membership {
         }
         let store = &self.context.store;
         match store
-            .read_record::<MembersRecord>(MEMBERS_PATH)
+            .read_verified_record::<MembersRecord>(MEMBERS_PATH)
             .await?
-            .into_parts()
         {
             (Some(record), _) if nodes.is_empty() => {
                 for node in record.nodes {

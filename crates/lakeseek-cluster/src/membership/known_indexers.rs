@@ -22,7 +22,7 @@ const MAX_FORMER_INDEXER_COUNT: usize = 1024;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Notice {
-    /// This indexer leads, and the receiver may not list it yet.
+    /// This indexer leads or may soon, and the receiver may not list it yet.
     NewLeader(NodeInfo),
     /// The cluster continues without the receiver.
     Excluded,

@@ -170,6 +170,7 @@ pub(crate) struct Membership {
     context: Arc<Context>,
     table: Mutex<MemberTable>,
     list_changed: Notify,
+    joined: Notify,
     pub leadership: watch::Sender<Option<u64>>,
     pub status: watch::Sender<Status>,
     pub progress: watch::Sender<ProgressByIndex>,
@@ -201,6 +202,7 @@ impl Membership {
         let membership = Arc::new(Self {
             table: Mutex::new(table),
             list_changed: Notify::new(),
+            joined: Notify::new(),
             leadership: watch::Sender::default(),
             status: watch::Sender::new(FormatLevel::CURRENT.to_status()),
             progress: watch::Sender::default(),
@@ -221,6 +223,9 @@ impl Membership {
         membership.register_notice_handler();
         membership.register_nonce_handler();
         membership.register_heartbeat_handlers();
+        if context.node.roles.index {
+            context.tasks.spawn(membership.clone().announce_joins());
+        }
         context.tasks.spawn(membership.clone().run());
         membership
     }

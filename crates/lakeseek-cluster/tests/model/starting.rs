@@ -51,6 +51,7 @@ struct StartModel {
     has_indexer: bool,
     commit_count: u64,
     pause_count: u8,
+    has_long_pauses: bool,
     defect: Option<Defect>,
 }
 
@@ -59,6 +60,7 @@ const RESTARTS: StartModel = StartModel {
     has_indexer: false,
     commit_count: 2,
     pause_count: 1,
+    has_long_pauses: true,
     defect: None,
 };
 
@@ -71,7 +73,14 @@ const GAPS: StartModel = StartModel {
     has_indexer: true,
     commit_count: 1,
     pause_count: 2,
+    has_long_pauses: false,
     ..RESTARTS
+};
+
+const LONG_GAPS: StartModel = StartModel {
+    pause_count: 1,
+    has_long_pauses: true,
+    ..GAPS
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
@@ -319,7 +328,12 @@ impl Model for StartModel {
             }
             for is_long in [false, true] {
                 // Only the indexers' proof depends on the length.
-                if state.remaining_pauses > 0 && (is_long || self.has_indexer) {
+                let is_modelled = if is_long {
+                    self.has_long_pauses
+                } else {
+                    self.has_indexer
+                };
+                if state.remaining_pauses > 0 && is_modelled {
                     actions.push(Action::Pause { index, is_long });
                 }
             }
@@ -417,7 +431,7 @@ impl Model for StartModel {
 
 #[test]
 fn start_check_is_safe() {
-    for model in [RESTARTS, ROLLBACK, GAPS] {
+    for model in [RESTARTS, ROLLBACK, GAPS, LONG_GAPS] {
         run_checker(model).assert_properties();
     }
 }
