@@ -189,6 +189,7 @@ OUTSIDE_RANGE = {"cursor_snapshot_id": "first", "order_range": [0, REMOVED_ORDER
         (LATE | {"keys": [2]}, None, False),
         ({}, FaultPeriod("outage", 13, 16), False),
         ({}, FaultPeriod("loss", 11, 12, damages_index=True), True),
+        ({}, FaultPeriod("loss", -200, -199, damages_index=True), False),
         ({}, FaultPeriod("loss", 16, 17, damages_index=True), False),
     ],
 )

@@ -37,6 +37,16 @@ def test_rolling_upgrade_refuses_no_lookup(index_settings: dict[str, Any], tmp_p
     assert not report["first_violations"], report
 
 
+@pytest.mark.long
+def test_upgrade_from_0_2_0_survives_faults_and_a_downgrade(tmp_path):
+    with Deployment(tmp_path, 1, OPERATIONS_PER_SECOND, [RELEASE_BINARIES["0.2.0"]]) as deployment:
+        deployment.index_settings = INCLUDED_COLUMNS
+        deployment.start_processes()
+        upgrade_cluster(deployment, has_downgrade=True)
+    report = check_history(tmp_path)
+    assert not report["first_violations"], report
+
+
 def test_upgrade_of_a_stopped_cluster_accepts_no_second_address_by_itself(tmp_path: Path) -> None:
     with Deployment(tmp_path, 1, OPERATIONS_PER_SECOND, [PREVIOUS_BINARY]) as deployment:
         deployment.start_processes()

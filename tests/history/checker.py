@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from history.availability import NO_FAULT, find_excess_refusals
-from history.purging import check_scans, find_removal_times
+from history.purging import PURGE_DEADLINE_SECONDS, check_scans, find_removal_times
 from history.records import (
     KEY_COUNT,
     ORDER_LIMIT,
@@ -112,8 +112,9 @@ class Checker:
         if not cursor_number:
             return False
         faults = [fault for fault in self.faults if fault.start_time < operation.end_time]
-        # Damage can be noticed, and cause a rebuild, at any later time.
-        if any(fault.damages_index for fault in faults):
+        # Damage causes a repair or rebuild by the next purge, which reads every object.
+        earliest_time = operation.start_time - PURGE_DEADLINE_SECONDS
+        if any(fault.damages_index and fault.end_time > earliest_time for fault in faults):
             return True
         lower, upper = operation.order_range or (0, ORDER_LIMIT)
         if any(fault.end_time > operation.start_time for fault in faults):

@@ -30,6 +30,7 @@ RECOVERY_TIMEOUT_SECONDS = 180
 ADVERTISED_HOST = "127.0.0.2"
 # With 4 serving nodes and 3 replicas, some probes are remote. The last node only indexes.
 NODE_ROLES = ["serve,index", "serve,index", "serve", "serve", "index"]
+DAMAGE_ERRORS = ["the head was lost", "no node has a copy", "the index is damaged"]
 INCLUDED_COLUMNS = {
     "included_columns": ["row_id", "track_id", "note"],
     "max_included_percent": 1_000,
@@ -139,8 +140,9 @@ class Deployment(contextlib.ExitStack):
         self.workload.communicate(timeout=120)
         assert self.workload.returncode == 0, "the workload failed"
         for path in self.directory.glob("*.log"):
-            allows_errors = self.is_index_damaged or not path.name.startswith("node-")
-            errors = list_unexpected_errors(path.read_text(), [""] if allows_errors else [])
+            patterns = DAMAGE_ERRORS if self.is_index_damaged else []
+            is_node = path.name.startswith("node-")
+            errors = list_unexpected_errors(path.read_text(), patterns if is_node else [""])
             assert not errors, f"{path}: {errors}"
 
     def start_node(self, roles: str, uses_proxies: bool = True) -> ProxiedNode:

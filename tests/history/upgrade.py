@@ -1,9 +1,11 @@
 """Upgrades a cluster from an earlier binary, one node at a time, under load and commits.
 
 Besides the promises, it requires that no lookup is refused and that the index is not rebuilt.
+`--downgrade` adds faults in the mixed cluster, and a return to the earlier binary.
 """
 
 import argparse
+import re
 import signal
 import tempfile
 import time
@@ -11,18 +13,24 @@ from pathlib import Path
 
 from harness.processes import BINARY, set_test_environment, wait_until
 
+from history.availability import NO_FAULT
 from history.checker import check_history, exit_with_report
 from history.deployment import NODE_ROLES, Deployment, ProxiedNode
-from history.faults.processes import stop_nodes
-from history.records import read_operations
+from history.faults import run_fault
+from history.faults.processes import kill_leader, pause_leader_and_server, stop_nodes
+from history.records import read_fault_periods, read_operations
+
+FORMAT_LEVEL = 4
+DOWNGRADE_SECONDS = 60
 
 
 def list_generations(deployment: Deployment) -> set[Path]:
     return {path.parent for path in deployment.index_store.glob("indexes/**/deltas")}
 
 
-def has_format_level(node: ProxiedNode, level: int) -> bool:
-    return f"lakeseek_cluster_format_level {level}\n" in node.send_get("/metrics").text
+def get_format_level(node: ProxiedNode) -> int:
+    metrics = node.send_get("/metrics").text
+    return int(re.findall(r"\nlakeseek_cluster_format_level (\d+)", metrics)[0])
 
 
 def restart_node(deployment: Deployment, node: ProxiedNode, program: Path) -> None:
@@ -32,34 +40,74 @@ def restart_node(deployment: Deployment, node: ProxiedNode, program: Path) -> No
     deployment.wait_for_new_commit()
 
 
-def upgrade_cluster(deployment: Deployment) -> None:
-    """In the mixed cluster, nodes of each release lead, index, hold replicas and serve."""
-    start_time, generations = time.monotonic(), list_generations(deployment)
-    assert len(generations) == 1
+def upgrade_nodes(deployment: Deployment, has_faults: bool) -> float:
+    """Return a time at which the earlier binary still ran.
+
+    In the mixed cluster, nodes of each release lead, index, hold replicas and serve.
+    """
     first_leader = deployment.find_leader()
     last_indexer = next(node for node in deployment.indexers if node is not first_leader)
     others = [node for node in deployment.nodes if node not in (first_leader, last_indexer)]
     deployment.rng.shuffle(others)
-    for node in [*others, first_leader]:
+    for node in others:
         restart_node(deployment, node, BINARY)
+    earlier_level = get_format_level(others[0])
+    if has_faults:
+        for fault in (pause_leader_and_server, kill_leader):
+            run_fault(deployment, fault)
+    restart_node(deployment, first_leader, BINARY)
     if deployment.find_leader() is last_indexer:
         with stop_nodes([last_indexer], signal.SIGTERM):
             deployment.wait_for_new_commit([last_indexer])
     deployment.wait_for_new_commit()
-    assert has_format_level(first_leader, 1)
+    assert get_format_level(first_leader) == earlier_level < FORMAT_LEVEL
+    last_time = time.monotonic()
     restart_node(deployment, last_indexer, BINARY)
-    nodes = deployment.nodes
-    wait_until(lambda: all(has_format_level(node, 4) for node in nodes), "the level", 240)
+    return last_time
+
+
+def downgrade_and_upgrade_again(deployment: Deployment) -> float:
+    """The earlier binary must read and continue all that this one has written."""
+    for program in (deployment.node_program[0], BINARY):
+        for node in deployment.nodes:
+            last_time = time.monotonic()
+            with stop_nodes([node], signal.SIGTERM):
+                node.program = [program]
+            wait_until(node.is_ready, "the restarted node")
+        deployment.wait_for_new_commit()
+    return last_time
+
+
+def upgrade_cluster(deployment: Deployment, has_downgrade: bool = False) -> None:
+    start_time, generations = time.monotonic(), list_generations(deployment)
+    assert len(generations) == 1
+    last_time = upgrade_nodes(deployment, has_faults=has_downgrade)
+    if has_downgrade:
+        last_time = downgrade_and_upgrade_again(deployment)
+
+    def have_all_levels_risen() -> bool:
+        levels = set(map(get_format_level, deployment.nodes))
+        assert FORMAT_LEVEL not in levels or time.monotonic() > last_time + DOWNGRADE_SECONDS - 5
+        return levels == {FORMAT_LEVEL}
+
+    wait_until(have_all_levels_risen, "the format level", 4 * DOWNGRADE_SECONDS)
     for _ in range(2):
         deployment.wait_for_new_commit()
     assert list_generations(deployment) == generations, "the index was rebuilt"
+    faults = [fault for fault in read_fault_periods(deployment.directory) if fault.name != NO_FAULT]
     for operation in read_operations(deployment.directory):
-        assert operation.start_time < start_time or operation.status != 503, operation
+        # The checker bounds the refusals during a fault.
+        is_exempt = operation.start_time < start_time or any(
+            fault.start_time < operation.end_time and operation.start_time < fault.end_time
+            for fault in faults
+        )
+        assert is_exempt or operation.status != 503, operation
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m history.upgrade", description=__doc__)
     parser.add_argument("earlier_binary", type=Path)
+    parser.add_argument("--downgrade", action="store_true")
     parser.add_argument("--nodes", type=int, default=len(NODE_ROLES))
     parser.add_argument("--rate", type=float, default=300, help="operations per second")
     parser.add_argument("--seed", type=int, default=int(time.time()))
@@ -70,7 +118,7 @@ def main() -> None:
     print(f"seed {options.seed}; the history and logs are in {directory}")
     with Deployment(directory, options.seed, options.rate, [options.earlier_binary]) as deployment:
         deployment.start_processes(options.nodes)
-        upgrade_cluster(deployment)
+        upgrade_cluster(deployment, options.downgrade)
     exit_with_report(check_history(directory))
 
 

@@ -37,7 +37,10 @@ pub struct Auditor {
     /// The same, since the last restore under a stopped cluster.
     stored_version: Option<Version>,
     activated_versions: BTreeSet<Version>,
-    allocated_versions: BTreeSet<(u64, Version)>,
+    /// The position of each version in the order of allocation.
+    allocated_versions: BTreeMap<Version, u64>,
+    /// Whether that order replaces the order of numbers, which a restore and a slow clock can lower.
+    pub uses_allocation_order: bool,
     allocated_file_ids: BTreeMap<u64, BTreeSet<FileId>>,
     pub publication_count: u64,
     pub lookups: LookupStatistics,
@@ -50,6 +53,13 @@ pub fn decode_head(bytes: &[u8]) -> Head {
 }
 
 impl Auditor {
+    fn get_rank(&self, version: Option<Version>) -> Option<u64> {
+        version.map(|version| match self.uses_allocation_order {
+            true => self.allocated_versions[&version],
+            false => version,
+        })
+    }
+
     /// Nodes may continue from the backup and reuse its file ids, but must not answer from it.
     pub fn record_restore(&mut self) {
         self.stored_version = None;
@@ -67,14 +77,15 @@ impl Auditor {
                 self.stored_version
             ));
         }
-        self.active_version = self.active_version.max(Some(version));
+        self.active_version =
+            std::cmp::max_by_key(self.active_version, Some(version), |it| self.get_rank(*it));
         self.stored_version = self.stored_version.max(Some(version));
         self.activated_versions.insert(version);
     }
 
     /// `active_at_arrival` is the value of `active_version` when the request arrived.
     pub fn record_answer(&mut self, active_at_arrival: Option<Version>, version: Version) {
-        if Some(version) < active_at_arrival {
+        if self.get_rank(Some(version)) < self.get_rank(active_at_arrival) {
             self.violations.push(format!(
                 "stale answer at {version} after {active_at_arrival:?} was activated"
             ));
@@ -92,7 +103,8 @@ impl Auditor {
         file_ids: Range<FileId>,
     ) {
         let allocated = self.allocated_file_ids.entry(incarnation).or_default();
-        if !self.allocated_versions.insert((incarnation, version))
+        let rank = self.allocated_versions.len() as u64;
+        if self.allocated_versions.insert(version, rank).is_some()
             || !file_ids.clone().all(|id| allocated.insert(id))
         {
             self.violations.push(format!(

@@ -33,6 +33,8 @@ MAX_UNAVAILABLE_NODES: dict[Fault, int] = {
     disks.restart_with_old_disks: 2,
     disks.restart_with_full_disks: 2,
     disks.corrupt_disks_of_running_nodes: 0,
+    index_store.damage_shard_objects: 0,
+    index_store.damage_cluster_objects: 0,
     storage.fail_catalog: 0,
     storage.truncate_bodies: 0,
     storage.flip_bits: 0,

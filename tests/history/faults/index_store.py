@@ -73,6 +73,11 @@ def damage_shard_objects(deployment: Deployment) -> None:
         damage_objects(deployment, suffix, 0.3)
 
 
+def damage_cluster_objects(deployment: Deployment) -> None:
+    for name in ("leader", "members", "tls-identity"):
+        damage_objects(deployment, f"cluster/{name}", 1)
+
+
 def damage_segments_and_lose_disks(deployment: Deployment) -> None:
     damage_objects(deployment, ".seg", 0.5)
     restart_with_empty_disks(deployment)
@@ -139,6 +144,8 @@ def restore_backup_with_old_disks(deployment: Deployment) -> None:
 
 
 FAULTS = [
+    damage_shard_objects,
+    damage_cluster_objects,
     damage_some_objects,
     damage_segments_and_lose_disks,
     damage_metadata_of_stopped_cluster,

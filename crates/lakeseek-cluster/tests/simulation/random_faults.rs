@@ -45,6 +45,41 @@ fn run_seed(seed: u64) -> u64 {
     })
 }
 
+/// Restores the store under nodes in any state. In odd seeds, their wall clocks are wrong too.
+fn run_seed_with_restores(seed: u64) -> u64 {
+    Simulation::run(seed, async |simulation| {
+        let (world, has_clock_errors) = (simulation.world.clone(), seed % 2 == 1);
+        world.auditor.lock().uses_allocation_order = has_clock_errors;
+        simulation.workload.commit_interval = world.sample_duration(0..5000);
+        simulation.add_nodes(1 + world.sample_index(2), Roles::ALL);
+        simulation.add_nodes(1 + world.sample_index(3), SERVE_ONLY);
+        simulation.wait_until_stable().await;
+        for _ in 0..4 {
+            let backup = world.objects.lock().clone();
+            for _ in 0..6 {
+                inject_fault(simulation, false);
+                let node = world.sample_index(simulation.nodes.len());
+                if world.sample_bool(0.2) {
+                    world.partition_node(node, simulation.nodes.len());
+                    world.conditions.lock().nodes_without_store.insert(node);
+                }
+                let error_s = world.sample_index(7200) as f64 - 3600.0;
+                world.conditions.lock().wall_clock_errors_s = has_clock_errors
+                    .then_some((node, error_s))
+                    .into_iter()
+                    .collect();
+                sleep(world.sample_duration(1000..5000)).await;
+            }
+            *world.objects.lock() = backup;
+            world.auditor.lock().record_restore();
+            sleep(world.sample_duration(1..5000)).await;
+            remove_faults(simulation);
+            simulation.wait_until_stable().await;
+        }
+        world.trace.lock().finish()
+    })
+}
+
 fn inject_fault(simulation: &mut Simulation, may_lose_store: bool) {
     let world = simulation.world.clone();
     let node_count = simulation.nodes.len();
@@ -134,6 +169,11 @@ fn remove_faults(simulation: &mut Simulation) {
 #[test]
 fn answers_are_linearizable_under_faults_and_the_cluster_recovers() {
     check_seeds(DEFAULT_SEEDS, run_seed);
+}
+
+#[test]
+fn answers_are_linearizable_across_restores_under_running_nodes() {
+    check_seeds(0..100, run_seed_with_restores);
 }
 
 /// In these seeds, an indexer that is not the first candidate finds a serving node coordinating.
