@@ -6,6 +6,7 @@ import signal
 
 import pyarrow as pa
 import pyarrow.parquet as pq
+from harness.cluster import wait_until_blocked
 from harness.lake import generate_history
 from harness.processes import run_command, wait_until
 from pyiceberg.types import LongType
@@ -68,3 +69,23 @@ def test_a_reused_name_keeps_its_column_in_commands_and_after_a_lost_store(
     cluster.wait_until_ready()
     assert expected
     assert node.get_rows(3)["rows"] == expected
+
+
+def test_a_reused_name_without_a_record_needs_a_field_id(local_lake, start_cluster):
+    table = create_table(local_lake)
+    reuse_key_name(table)
+    cluster = start_cluster(local_lake.build_config(), wait=False)
+    [node], config = cluster.nodes, ["--config", cluster.config_path]
+    for command in ("check", "optimize", "advise"):
+        result = run_command(command, *config, check=False)
+        assert result.returncode == 1
+        assert 'field 1, now "legacy_id", or field 5' in result.stdout + result.stderr
+    wait_until_blocked(node, "invalid_definition")
+
+    cluster.write_config(local_lake.build_config(field_ids={"listener_id": 5}))
+    node.stop(signal.SIGTERM)
+    node.start()
+    cluster.wait_until_ready()
+    assert node.get_rows(OTHER_ID)["row_count"] == 2_000
+    cluster.write_config(local_lake.build_config(field_ids={"listener_id": 1}))
+    assert "of this index is field 5" in run_command("check", *config, check=False).stdout

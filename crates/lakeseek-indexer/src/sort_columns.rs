@@ -83,7 +83,7 @@ impl SortColumnResolver<'_> {
 
 /// Lists the columns of `table` that have `name`, or had it in an earlier schema, oldest use first.
 pub(crate) fn list_columns_named<'a>(table: &'a TableState, name: &str) -> Vec<&'a Field> {
-    let ids = table.field_ids_by_name.get(name).into_iter();
+    let ids = table.field_ids_by_name.get(name).into_iter().flatten();
     ids.filter_map(|id| table.schema.find_by_id(*id)).collect()
 }
 

@@ -38,14 +38,16 @@ pub struct TableState {
     /// The table's current schema for a branch, and the snapshot's schema for a tag.
     /// It can change while the snapshot does not.
     pub schema: Arc<TableSchema>,
-    /// The id of the top-level column that last had each name, in any schema that the table lists.
-    pub field_ids_by_name: Arc<HashMap<String, i32>>,
+    /// The ids of the top-level columns that have had each name, in the order of the table's schemas.
+    pub field_ids_by_name: Arc<HashMap<String, Vec<i32>>>,
     /// `None` before the first commit.
     pub snapshot: Option<Snapshot>,
     /// The unexpired ancestors of `snapshot`, starting with its parent.
     pub ancestors: Vec<Snapshot>,
     /// The unexpired snapshots outside that history: rolled back, staged or on other branches.
     pub other_snapshots: Vec<Snapshot>,
+    /// Each snapshot that has been current, with the time of that change. Only `main` has such a log.
+    pub snapshot_log: Vec<SnapshotPosition>,
     /// The highest sequence number on any branch, including those of expired snapshots.
     pub last_sequence_number: Option<i64>,
     /// Earlier metadata files, oldest first. They can still list snapshots that have expired since.
@@ -72,6 +74,7 @@ pub struct Snapshot {
     pub total_size_bytes: Option<u64>,
     pub total_data_file_count: Option<u64>,
     pub total_record_count: Option<u64>,
+    /// Whether its summary says `append`, and counts no removed file and no delete file.
     pub(crate) is_append: bool,
     /// Whether it adds the files of another snapshot again.
     pub(crate) is_cherry_pick: bool,
@@ -138,7 +141,15 @@ struct MetadataJson {
     current_snapshot_id: Option<i64>,
     snapshots: Option<Vec<SnapshotJson>>,
     refs: Option<HashMap<String, ReferenceJson>>,
+    snapshot_log: Option<Vec<SnapshotLogJson>>,
     metadata_log: Option<Vec<MetadataLogJson>>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+struct SnapshotLogJson {
+    snapshot_id: Option<i64>,
+    timestamp_ms: Option<i64>,
 }
 
 #[derive(Deserialize)]
@@ -176,6 +187,25 @@ struct SummaryJson {
     total_files_size: Value,
     total_data_files: Value,
     total_records: Value,
+    deleted_data_files: Value,
+    added_delete_files: Value,
+    removed_delete_files: Value,
+}
+
+impl SummaryJson {
+    /// Some writers commit delete files with the operation `append`.
+    fn is_append(&self) -> bool {
+        let counts = [
+            &self.deleted_data_files,
+            &self.added_delete_files,
+            &self.removed_delete_files,
+        ];
+        self.operation == "append"
+            && counts
+                .into_iter()
+                .filter_map(parse_number)
+                .all(|count| count == 0)
+    }
 }
 
 #[derive(Deserialize)]
@@ -263,6 +293,16 @@ impl TableState {
             ancestors: snapshots.collect::<Result<_, _>>()?,
             reference: name.into(),
             other_snapshots: other_snapshots.collect(),
+            snapshot_log: (metadata.snapshot_log.iter().flatten())
+                .filter(|_| name == MAIN_BRANCH)
+                .filter_map(|entry| {
+                    Some(SnapshotPosition {
+                        snapshot_id: entry.snapshot_id?,
+                        sequence_number: 0,
+                        timestamp_ms: entry.timestamp_ms?,
+                    })
+                })
+                .collect(),
             last_sequence_number: metadata.last_sequence_number,
             previous_metadata_locations: metadata.list_previous_locations(),
             snapshot_retention: Duration::from_millis(
@@ -408,13 +448,16 @@ impl MetadataJson {
             })
     }
 
-    fn collect_column_names(&self) -> HashMap<String, i32> {
-        let mut schemas = Vec::from_iter(self.schemas.iter().flatten());
+    fn collect_column_names(&self) -> HashMap<String, Vec<i32>> {
+        let mut schemas = Vec::from_iter(self.schemas.iter().flatten().chain(&self.schema));
         schemas.sort_by_key(|schema| schema.schema_id);
-        schemas
-            .into_iter()
-            .flat_map(SchemaJson::iter_columns)
-            .collect()
+        let mut ids_by_name = HashMap::<_, Vec<_>>::new();
+        for (name, id) in schemas.into_iter().flat_map(SchemaJson::iter_columns) {
+            let ids = ids_by_name.entry(name).or_default();
+            ids.retain(|other| *other != id);
+            ids.push(id);
+        }
+        ids_by_name
     }
 
     fn collect_references(&self) -> BTreeMap<String, i64> {
@@ -463,7 +506,7 @@ impl SnapshotJson {
             total_size_bytes: parse_number(&summary.total_files_size),
             total_data_file_count: parse_number(&summary.total_data_files),
             total_record_count: parse_number(&summary.total_records),
-            is_append: summary.operation == "append",
+            is_append: summary.is_append(),
             is_cherry_pick: !summary.source_snapshot_id.is_null(),
             is_encrypted: self.key_id.is_some(),
             manifests,
