@@ -107,6 +107,13 @@ def local_lake(tmp_path):
 
 
 @pytest.fixture
+def local_table(local_lake):
+    table = local_lake.create_table()
+    table.append(generate_history(1))
+    return table
+
+
+@pytest.fixture
 def history_table(lake):
     table = lake.create_table()
     table.append(generate_history(1))

@@ -190,6 +190,12 @@ impl Build {
         let is_publishable = is_complete
             && !is_superseded
             && writer.rollback_guard.is_step_current(plan.context.version);
+        if is_publishable {
+            let (served, last_version) = (writer.served.as_ref(), writer.get_last_version());
+            (writer.rollback_guard)
+                .check_files(served, &writer.tracker_copies, &self.tracker, last_version)
+                .await?;
+        }
         Ok(is_publishable.then_some(plan))
     }
 

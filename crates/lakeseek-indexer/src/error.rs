@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) const ACCESS_DENIED: &str = "access_denied";
 pub(crate) const CATALOG_UNAVAILABLE: &str = "catalog_unavailable";
 pub(crate) const CONFIGURATION_MISMATCH: &str = "configuration_mismatch";
-pub(crate) const ROLLBACK: &str = "rollback";
+pub(crate) const ROLLBACK: &str = lakeseek_metadata::ServedRecords::HOLD_REASON;
 
 pub(crate) type Result<T, E = IndexingError> = std::result::Result<T, E>;
 

@@ -13,7 +13,7 @@ use crate::reindexing::run_local_audit;
 use crate::removed_indexes::collect_removed_indexes;
 use crate::session::lead_index;
 use crate::worker::Worker;
-use crate::{IndexHandle, IndexerContext, leadership_transfer};
+use crate::{IndexHandle, IndexerContext, RollbackPolicy, leadership_transfer};
 
 /// By name, each started index with its own context.
 pub(crate) type StartedIndexes = Arc<Mutex<BTreeMap<String, (Arc<IndexerContext>, IndexHandle)>>>;
@@ -74,8 +74,10 @@ impl Indexing {
             .lock()
             .insert(name.clone(), (context.clone(), index.clone()));
         let records = maintain_local_records(
+            context.cluster.clone(),
             context.data_directory.clone(),
             index.config.get_reference().into(),
+            index.config.rollback_policy == RollbackPolicy::Hold,
             index.versions.clone(),
         );
         tokio::spawn(exit_on_panic(

@@ -74,6 +74,7 @@ pub(crate) async fn lead_index(
             sleep(RetryPolicy::BACKGROUND.get_delay(2)).await;
             continue;
         }
+        index.versions.record_gate.wait_until_loaded().await;
         let opening = IndexWriter::open(
             context.clone(),
             index.clone(),
@@ -339,8 +340,17 @@ impl Session {
         check_index_location(&self.writer.storage, index_store, &poll.table)?;
         let configured = self.choose_configured_definition(&poll.table);
         let last_version = self.writer.get_last_version();
+        let status_key = self.writer.index.versions.build_unchecked_status_key();
+        let is_announced = !self
+            .writer
+            .context
+            .cluster
+            .get_statuses(&status_key)
+            .is_empty();
         let guard = &mut self.writer.rollback_guard;
-        guard.check_table(&poll.table, last_version).await?;
+        guard
+            .check_table(&poll.table, last_version, is_announced)
+            .await?;
         let blocked = &mut self.report.status.blocked;
         blocked.take_if(|blocked| blocked.reason == ROLLBACK);
         for build in self.current.iter_mut().chain(&mut self.replacement) {

@@ -22,6 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::reindexing::AuditFindings;
+use crate::served_copy::RecordGate;
 use crate::{
     DamageReport, FileIdSet, GenerationPaths, IndexPaths, LiveFiles, StoredFormat, VersionError,
     VersionManifest, read_intact_object, read_object, write_object,
@@ -88,6 +89,7 @@ pub struct VersionLog {
     format_error: ArcSwapOption<VersionError>,
     /// Tells the leader's session that a replica has written a [`DamageReport`].
     pub damage_announced: Notify,
+    pub record_gate: RecordGate,
     /// `None` until this node has inspected a version, or loaded one with a complete audit.
     pub audit_findings: watch::Sender<Option<AuditFindings>>,
 }
@@ -116,6 +118,7 @@ impl VersionLog {
             last_active: ArcSwapOption::empty(),
             format_error: ArcSwapOption::empty(),
             damage_announced: Notify::new(),
+            record_gate: RecordGate::default(),
             audit_findings: watch::Sender::default(),
         });
         tokio::spawn(exit_on_panic(

@@ -3,20 +3,97 @@
 use std::path::Path;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use lakeseek_cluster::HeadWatcher;
+use bytes::Bytes;
+use lakeseek_cluster::{Cluster, HeadWatcher};
+use lakeseek_runtime::RetryPolicy;
 use lakeseek_storage::Storage;
 use lakeseek_types::{BodyError, Version};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     IndexPaths, ServedRecord, ServedRecords, SnapshotRef, StoredFormat, TableRef, VersionError,
-    VersionLog, read_intact_object, v1,
+    VersionLog, VersionManifest, read_intact_object, v1,
 };
 
-const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// How often a node looks at the leader's last report, and retries a merge.
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const MERGE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Says which versions agree with this node's records.
+#[derive(Default)]
+pub struct RecordGate {
+    /// `None` until the disk is read.
+    state: watch::Sender<Option<GateState>>,
+    /// The version of `GateState::Open`, or else 0, for lookups to read without a lock.
+    max_version: AtomicU64,
+}
+
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum GateState {
+    /// The newest version that agrees.
+    Open(Version),
+    Unchecked,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum RecordError {
+    #[error("this node cannot read the record of the served snapshot from the index store")]
+    Unmerged,
+    #[error(
+        "a node has served a snapshot that the index store has lost, and a rollback since then is \
+         not ruled out; if this lasts, review `lakeseek accept-rollback --dry-run`"
+    )]
+    Unchecked,
+}
+
+impl RecordGate {
+    /// Fails if `version` may have rows that were removed in a version that a node has served.
+    pub async fn check_version(&self, version: Version) -> Result<(), RecordError> {
+        if version <= self.max_version.load(Ordering::Acquire) {
+            return Ok(());
+        }
+        match Box::pin(timeout(MERGE_TIMEOUT, self.wait_for_version(version))).await {
+            Ok(Some(GateState::Open(_))) => Ok(()),
+            Ok(_) => Err(RecordError::Unchecked),
+            Err(_) => Err(RecordError::Unmerged),
+        }
+    }
+
+    /// Waits until [`load_local_records`] has everything on this node's disk.
+    pub async fn wait_until_loaded(&self) {
+        self.wait_for_version(0).await;
+    }
+
+    async fn wait_for_version(&self, version: Version) -> Option<GateState> {
+        let mut states = self.state.subscribe();
+        *states
+            .wait_for(|state| *state >= Some(GateState::Open(version)))
+            .await
+            .ok()?
+    }
+
+    fn set_state(&self, state: GateState) {
+        let max_version = match state {
+            GateState::Open(version) => version,
+            GateState::Unchecked => 0,
+        };
+        self.max_version.store(max_version, Ordering::Release);
+        self.state.send_replace(Some(state));
+    }
+}
+
+impl VersionLog {
+    /// A node sets this status while it has unchecked records, so that the leader reads them.
+    pub fn build_unchecked_status_key(&self) -> String {
+        format!("unchecked/{}", self.index_name)
+    }
+}
 
 /// Returns the copies of a few peers.
 pub async fn load_peer_records(head: &HeadWatcher) -> Vec<ServedRecords> {
@@ -35,27 +112,37 @@ pub async fn load_local_records(head: &HeadWatcher) -> ServedRecords {
 
 /// Runs on every node, whatever its roles. `reference` is the configured branch or tag.
 pub async fn maintain_local_records(
+    cluster: Cluster,
     data_directory: PathBuf,
     reference: String,
+    holds_rollbacks: bool,
     versions: Arc<VersionLog>,
 ) {
-    let (storage, head) = (&versions.storage, &versions.head);
+    let (storage, head, gate) = (&versions.storage, &versions.head, &versions.record_gate);
     let (index_store, index_name) = (&versions.index_store_url, &versions.index_name);
-    let mut records = load_local_records(head).await;
-    if records.get_newest_version().is_none() {
-        let path = build_watermark_path(&data_directory, index_store, index_name);
-        if let Ok(Some(record)) = read_watermark(storage, &path, &reference).await {
-            records.insert(record);
-        }
-    }
+    let mut records = load_disk_records(&versions, &data_directory, &reference).await;
     let url = IndexPaths::new(index_store, index_name, 0).served_records_url();
+    let status_key = versions.build_unchecked_status_key();
     let (mut listed, mut heads) = (versions.subscribe(), head.subscribe());
-    let (mut saved_records, mut merged_sequence) = (ServedRecords::default(), None);
+    let (mut saved_records, mut merged_trigger) = (ServedRecords::default(), None);
+    let (mut merged_version, mut next_merge_at, mut unchecked_merge_count) =
+        (None, Instant::now(), 0);
     loop {
         // A pending version counts, so that the disk has it before any answer does.
         let newest = listed.borrow_and_update().clone();
-        if let Some(state) = newest.pending.or(newest.active) {
-            records.insert(ServedRecord::from(&*state.manifest));
+        let manifest = newest
+            .pending
+            .or(newest.active)
+            .map(|state| state.manifest.clone());
+        let version = manifest.as_ref().map_or(0, |manifest| manifest.version);
+        // Otherwise only the stored records show whether the leader knew this node's version, and
+        // which commits an acceptance has abandoned.
+        let is_known = merged_version >= Some(version)
+            || manifest
+                .as_ref()
+                .is_none_or(|manifest| continues_records(manifest, &records));
+        if let Some(manifest) = manifest.filter(|_| is_known) {
+            records.insert(ServedRecord::from(&*manifest));
         }
         if let Some(version) = records.get_newest_version()
             && records != saved_records
@@ -63,27 +150,106 @@ pub async fn maintain_local_records(
             head.record_served(version, records.encode());
             saved_records = records.clone();
         }
-        // A lost or restored index store gets a new head.
-        let first_sequence = Some(heads.borrow_and_update().map(|head| head.first_sequence));
-        if merged_sequence != first_sequence {
-            match ServedRecords::update_stored(storage, &url, |stored| stored.merge_copy(&records))
-                .await
-            {
-                Ok((stored, ())) => {
-                    records.merge_copy(&stored);
-                    merged_sequence = first_sequence;
-                    continue;
+        let has_unchecked = !records.list_unchecked().is_empty();
+        gate.set_state(match (holds_rollbacks, has_unchecked) {
+            (false, _) => GateState::Open(Version::MAX),
+            (true, true) => GateState::Unchecked,
+            (true, false) => GateState::Open(
+                merged_version
+                    .and(records.get_newest_version())
+                    .unwrap_or(0),
+            ),
+        });
+        match has_unchecked {
+            true => cluster.set_status(&status_key, Bytes::new()),
+            false => cluster.remove_status(&status_key),
+        }
+        // A lost or restored index store gets a new head, and a hold changes the stored records.
+        let hold = head
+            .get_progress()
+            .filter(|report| report.stale_reason.as_deref() == Some(ServedRecords::HOLD_REASON));
+        let trigger = Some((
+            heads.borrow_and_update().map(|head| head.first_sequence),
+            hold.map(|report| report.detail),
+        ));
+        let is_triggered = merged_trigger != trigger || !is_known;
+        if (is_triggered || has_unchecked) && Instant::now() >= next_merge_at {
+            let mut copy = None;
+            let merge = ServedRecords::update_stored(storage, &url, |stored| {
+                stored.merge_copy(&records);
+                copy = Some(stored.clone());
+            });
+            match timeout(MERGE_TIMEOUT, merge).await {
+                Ok(Ok(_)) => merged_trigger = trigger,
+                result => {
+                    tracing::debug!(?result, "cannot merge the served records; retrying");
+                    (merged_trigger, next_merge_at) = (None, Instant::now() + POLL_INTERVAL);
                 }
-                Err(error) => tracing::debug!(%error, "cannot merge the served records; retrying"),
             }
+            // The read suffices for this node, even if the write has failed.
+            if let Some(copy) = copy {
+                records.merge_copy(&copy);
+                merged_version = Some(version);
+            }
+            if records.list_unchecked().is_empty() {
+                unchecked_merge_count = 0;
+            } else {
+                unchecked_merge_count += 1;
+                next_merge_at =
+                    Instant::now() + POLL_INTERVAL * (unchecked_merge_count / 4).clamp(1, 10);
+            }
+            continue;
         }
         tokio::select! {
             biased;
             _ = listed.changed() => {}
             _ = heads.changed() => {}
-            () = tokio::time::sleep(RETRY_DELAY), if merged_sequence != first_sequence => {}
+            () = sleep(POLL_INTERVAL) => {}
         }
     }
+}
+
+/// Returns whether `records` have `manifest`, or it continues their newest one with a later commit.
+fn continues_records(manifest: &VersionManifest, records: &ServedRecords) -> bool {
+    let known = records.find(&ServedRecord::from(manifest).table);
+    let get_order = |snapshot: SnapshotRef| (snapshot.sequence_number, snapshot.timestamp_ms);
+    known.is_some_and(|known| {
+        manifest.version <= known.version
+            || manifest.is_or_names_ancestor(known.version)
+                && manifest.snapshot.map(get_order) >= known.snapshot.map(get_order)
+    })
+}
+
+/// Without records of this index store, takes those of release 0.1.0 and of other index stores,
+/// because a lost store may have been replaced by one with another URL.
+async fn load_disk_records(
+    versions: &VersionLog,
+    data_directory: &Path,
+    reference: &str,
+) -> ServedRecords {
+    let (storage, head) = (&versions.storage, &versions.head);
+    let mut records = load_local_records(head).await;
+    if records.get_newest_version().is_some() {
+        return records;
+    }
+    let path = build_watermark_path(
+        data_directory,
+        &versions.index_store_url,
+        &versions.index_name,
+    );
+    if let Ok(Some(record)) = read_watermark(storage, &path, reference).await {
+        records.insert(record);
+    }
+    let read_copies = || head.read_served_of_all_stores(storage, data_directory);
+    match RetryPolicy::CORRUPT_READ.run(read_copies, |_| true).await {
+        Ok(copies) => (copies.iter())
+            .flat_map(|bytes| ServedRecords::decode("a local copy", bytes))
+            .for_each(|copy| records.import_copy(&copy)),
+        Err(error) => {
+            tracing::warn!(%error, "cannot read the served records of other index stores")
+        }
+    }
+    records
 }
 
 /// The single record that release 0.1.0 kept for an index.

@@ -2,11 +2,17 @@
 //!
 //! The leader writes a record to `indexes/NAME/served` before it activates the version. Every node
 //! keeps a copy on disk, and merges it back if the index store is lost or restored.
+//!
+//! A copy can arrive after a leader has published without it. So each leader notes the version
+//! numbers that it skipped, and a record with such a number is kept until the table is checked
+//! against it.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use lakeseek_storage::Storage;
+use lakeseek_table::{CommitBound, PathHash, SnapshotPosition};
 use lakeseek_types::Version;
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +21,8 @@ use crate::{SnapshotRef, StoredFormat, VersionError, VersionManifest};
 
 /// Bounds the object for a table that is dropped and created again on a schedule.
 const MAX_RECORD_COUNT: usize = 1024;
+/// Each leader that publishes adds one range.
+const MAX_SKIPPED_RANGE_COUNT: usize = 256;
 
 /// One branch or tag of one table.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -38,12 +46,28 @@ pub struct ServedRecord {
     #[serde(default)]
     pub is_incomplete: bool,
     /// An earlier state from which only appends lead to `snapshot`. No removed row can return in
-    /// its descendants, so they too may follow the served snapshot.
-    #[serde(default)]
+    /// its descendants, so they too may follow the served snapshot. Release 0.2.0 trusted the
+    /// snapshots' labels, so its value is not read.
+    #[serde(default, rename = "verified_append_base")]
     pub append_base: Option<Approval>,
     /// The field ids of the key and order columns, by their configured names.
     #[serde(default)]
     pub field_ids: BTreeMap<String, i32>,
+    /// Whether the index has held at this version. Unlike `hold_message`, copies keep it.
+    #[serde(default)]
+    pub was_held: bool,
+    /// Covers the commits that accepted or harmless rollbacks undid. Later records inherit it.
+    #[serde(default)]
+    pub abandoned: Option<CommitBound>,
+    /// The files that cause the hold, because they have removed rows and were added again.
+    #[serde(default)]
+    pub readded_paths: BTreeSet<PathHash>,
+    /// Such files that the next version may add.
+    #[serde(default)]
+    pub accepted_paths: BTreeSet<PathHash>,
+    /// The newest version of any table at the last acceptance.
+    #[serde(default)]
+    pub accepted_at_version: Version,
 }
 
 /// A state of the table that may follow the served snapshot, as may its descendants. The leader has
@@ -77,6 +101,29 @@ impl ServedRecord {
             is_incomplete: false,
             append_base: None,
             field_ids: BTreeMap::new(),
+            was_held: false,
+            abandoned: None,
+            readded_paths: BTreeSet::new(),
+            accepted_paths: BTreeSet::new(),
+            accepted_at_version: 0,
+        }
+    }
+
+    pub fn add_abandoned(&mut self, commits: impl IntoIterator<Item = SnapshotPosition>) {
+        let bounds = commits.into_iter().map(CommitBound::from);
+        self.abandoned = CommitBound::combine(bounds.chain(self.abandoned));
+    }
+
+    /// Only the stored record has a current hold and approval, so a copy has neither.
+    fn to_copy(&self) -> Self {
+        Self {
+            approval: self.approval.filter(|approval| approval.snapshot.is_none()),
+            is_incomplete: self.is_incomplete,
+            append_base: self.append_base,
+            field_ids: self.field_ids.clone(),
+            was_held: self.was_held || self.hold_message.is_some(),
+            abandoned: self.abandoned,
+            ..Self::new(self.table.clone(), self.version, self.snapshot)
         }
     }
 
@@ -101,6 +148,15 @@ impl ServedRecord {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ServedRecords {
     records: Vec<ServedRecord>,
+    /// The numbers between each leader's first version and the newest record that it knew.
+    #[serde(default)]
+    skipped_versions: Vec<Range<Version>>,
+    /// The records with such numbers.
+    #[serde(default)]
+    unchecked: Vec<ServedRecord>,
+    /// Those that the last acceptance covered. They stay until the accepted state is active.
+    #[serde(default)]
+    accepted_versions: Vec<Version>,
 }
 
 impl StoredFormat for ServedRecords {
@@ -109,6 +165,9 @@ impl StoredFormat for ServedRecords {
 }
 
 impl ServedRecords {
+    /// The reason of a blocked index whose table may restore removed rows.
+    pub const HOLD_REASON: &str = "rollback";
+
     pub fn find(&self, table: &TableRef) -> Option<&ServedRecord> {
         self.records.iter().find(|record| record.table == *table)
     }
@@ -132,29 +191,156 @@ impl ServedRecords {
     pub fn clear_holds(&mut self) {
         for record in &mut self.records {
             record.hold_message = None;
+            record.readded_paths.clear();
         }
+    }
+
+    /// Returns the record of `table`. One with version 0 stands for a table that was never served.
+    pub fn find_or_insert(&mut self, table: &TableRef) -> &mut ServedRecord {
+        if self.find(table).is_none() {
+            self.records.push(ServedRecord::new(table.clone(), 0, None));
+        }
+        self.find_mut(table).expect("the record was inserted")
+    }
+
+    /// Lists the records of which the leader did not know when it published a later version, newest
+    /// first. That version may undo their deletes, so nodes refuse lookups while there is one.
+    pub fn list_unchecked(&self) -> &[ServedRecord] {
+        &self.unchecked
+    }
+
+    /// Returns whether `table` was or may have been replaced by another table that was served.
+    /// `first_commit_ms` is the time of its oldest snapshot. An acceptance counts only if the table
+    /// `is_approved`, which means that it descends from the approval.
+    pub fn is_replaced(&self, table: &TableRef, first_commit_ms: i64, is_approved: bool) -> bool {
+        let record = self.find(table);
+        let is_other = |other: &ServedRecord| {
+            other.table != *table && other.table.reference == table.reference
+        };
+        // A leader's first version number is its time in microseconds.
+        let may_be_later = |other: &ServedRecord| {
+            let commit_ms = other.snapshot.map_or(0, |snapshot| snapshot.timestamp_ms);
+            is_other(other)
+                && first_commit_ms <= commit_ms.max((other.version / 1000).cast_signed())
+        };
+        let allowed_version = record.map_or(0, |record| {
+            record.version.max(if is_approved {
+                record.accepted_at_version
+            } else {
+                0
+            })
+        });
+        let has_later_table =
+            |version| (self.records.iter()).any(|other| is_other(other) && other.version > version);
+        let unaccepted = || self.iter_unaccepted(is_approved);
+        unaccepted().next().is_some_and(may_be_later)
+            || unaccepted().any(|lost| lost.table == *table && has_later_table(lost.version))
+            || match allowed_version {
+                // Its record may have been evicted.
+                0 => self
+                    .records
+                    .get(MAX_RECORD_COUNT - 1)
+                    .is_some_and(may_be_later),
+                version => has_later_table(version),
+            }
+    }
+
+    /// Lets the index follow `snapshot` of `table` and its new descendants, but no later rollback.
+    pub fn accept_snapshot(&mut self, table: &TableRef, snapshot: Option<SnapshotRef>) {
+        let served = self.list_served_snapshots(table);
+        let newest_version = self.get_newest_version().unwrap_or(0);
+        let record = self.find_or_insert(table);
+        record.add_abandoned(served.into_iter().map(SnapshotPosition::from));
+        (record.approval, record.accepted_at_version) =
+            (Some(Approval { snapshot }), newest_version);
+        record.accepted_paths.append(&mut record.readded_paths);
+        self.accepted_versions = Vec::from_iter(self.unchecked.iter().map(|record| record.version));
+    }
+
+    /// Iterates over the unchecked records that no acceptance has covered.
+    pub fn iter_unaccepted(&self, is_approved: bool) -> impl Iterator<Item = &ServedRecord> {
+        (self.unchecked.iter())
+            .filter(move |record| !is_approved || !self.accepted_versions.contains(&record.version))
+    }
+
+    /// Lists the snapshots against which `table` is checked.
+    pub fn list_served_snapshots(&self, table: &TableRef) -> Vec<SnapshotRef> {
+        let records = self.records.iter().chain(&self.unchecked);
+        Vec::from_iter(
+            records.filter_map(|record| record.snapshot.filter(|_| record.table == *table)),
+        )
+    }
+
+    /// Lists the versions on which a check of `table` depends. It is void once they change.
+    pub fn list_checked_versions(&self, table: &TableRef) -> Vec<Version> {
+        let records = self
+            .find(table)
+            .into_iter()
+            .chain(self.records.first())
+            .chain(&self.unchecked);
+        Vec::from_iter(
+            records
+                .map(|record| record.version)
+                .filter(|version| *version > 0),
+        )
+    }
+
+    /// Call it once the active version is known to follow the unchecked records.
+    pub fn clear_unchecked(&mut self) {
+        for record in std::mem::take(&mut self.unchecked) {
+            for range in &mut self.skipped_versions {
+                if range.contains(&record.version) {
+                    range.start = record.version + 1;
+                }
+            }
+        }
+    }
+
+    /// Call it before the insertion of a leader's first version.
+    pub fn skip_to_version(&mut self, version: Version) {
+        self.add_skipped_versions(&[Range {
+            start: self.get_newest_version().unwrap_or(0) + 1,
+            end: version,
+        }]);
+    }
+
+    fn add_skipped_versions(&mut self, ranges: &[Range<Version>]) {
+        let skipped = &mut self.skipped_versions;
+        skipped.extend_from_slice(ranges);
+        skipped.sort_by_key(|range| Reverse((range.end, range.start)));
+        skipped.dedup_by_key(|range| range.end);
+        skipped.truncate(MAX_SKIPPED_RANGE_COUNT);
     }
 
     /// Adds `record`, unless the one of its table has the same or a higher version.
     pub fn insert(&mut self, mut record: ServedRecord) {
-        match self.find_mut(&record.table) {
-            Some(known)
-                if (known.version, !known.is_incomplete)
-                    >= (record.version, !record.is_incomplete) =>
-            {
+        if let Some(known) = self.find_mut(&record.table) {
+            known.abandoned =
+                CommitBound::combine(known.abandoned.into_iter().chain(record.abandoned));
+            if (known.version, !known.is_incomplete) >= (record.version, !record.is_incomplete) {
                 if known.version == record.version {
                     known.field_ids.extend(record.field_ids);
+                    known.was_held |= record.was_held;
                 }
                 return;
             }
-            Some(known) => {
-                record.snapshot = record.snapshot.or(known.snapshot);
-                *known = record;
+            (record.snapshot, record.abandoned) =
+                (record.snapshot.or(known.snapshot), known.abandoned);
+            if record.field_ids.is_empty() {
+                record.field_ids = std::mem::take(&mut known.field_ids);
             }
-            None => self.records.push(record),
+            *known = record;
+        } else {
+            self.records.push(record);
         }
         self.records.sort_by_key(|record| Reverse(record.version));
-        self.records.truncate(MAX_RECORD_COUNT);
+        if self
+            .records
+            .get(MAX_RECORD_COUNT)
+            .is_some_and(|oldest| oldest.version > 0)
+        {
+            self.records.remove(MAX_RECORD_COUNT);
+        }
     }
 
     /// Adds an incomplete record for `table` if no record is as new as `served_version`.
@@ -169,17 +355,43 @@ impl ServedRecords {
         }
     }
 
-    /// Takes the newer records of another copy. Only the stored copy has current holds and
-    /// approvals, so those of `other` are dropped.
+    /// Takes the newer and the unchecked records of another copy.
     pub fn merge_copy(&mut self, other: &Self) {
+        self.add_skipped_versions(&other.skipped_versions);
+        let lists = [
+            &self.unchecked,
+            &other.unchecked,
+            &self.records,
+            &other.records,
+        ];
+        let mut unchecked: Vec<_> = (lists.into_iter().flatten())
+            .filter(|record| {
+                self.skipped_versions
+                    .iter()
+                    .any(|range| range.contains(&record.version))
+            })
+            .map(ServedRecord::to_copy)
+            .collect();
         for record in &other.records {
-            let mut copy = ServedRecord::new(record.table.clone(), record.version, record.snapshot);
-            (copy.is_incomplete, copy.append_base) = (record.is_incomplete, record.append_base);
-            copy.field_ids.clone_from(&record.field_ids);
-            copy.approval = record
-                .approval
-                .filter(|approval| approval.snapshot.is_none());
-            self.insert(copy);
+            self.insert(record.to_copy());
+        }
+        unchecked.sort_by_key(|record| Reverse((record.version, record.was_held)));
+        unchecked.dedup_by_key(|record| record.version);
+        self.unchecked = unchecked;
+    }
+
+    /// Takes the records of another index store. They keep their order, and get version numbers of
+    /// about two years earlier, so that they replace no record of this store.
+    pub fn import_copy(&mut self, other: &Self) {
+        for record in &other.records {
+            let version = record
+                .version
+                .saturating_sub(1 << 46)
+                .max(record.version.min(1));
+            self.insert(ServedRecord {
+                version,
+                ..record.to_copy()
+            });
         }
     }
 
@@ -197,5 +409,38 @@ impl ServedRecords {
         });
         let (records, output) = update.await?;
         Ok((records.unwrap_or_default(), output))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_table_that_is_older_than_every_kept_record_counts_as_replaced() {
+        let build_table = |number: i64| TableRef {
+            table_uuid: number.to_string(),
+            reference: "main".into(),
+        };
+        let mut records = ServedRecords::default();
+        for id in 1..=MAX_RECORD_COUNT as i64 + 1 {
+            let snapshot = SnapshotRef {
+                id,
+                timestamp_ms: id,
+                sequence_number: 1,
+            };
+            assert!(!records.is_replaced(&build_table(id), id, false));
+            records.insert(ServedRecord::new(
+                build_table(id),
+                id as u64,
+                Some(snapshot),
+            ));
+        }
+        let evicted = build_table(1);
+        assert!(records.find(&evicted).is_none() && records.is_replaced(&evicted, 1, false));
+        let copy = records.clone();
+        records.accept_snapshot(&evicted, None);
+        records.merge_copy(&copy);
+        assert!(!records.is_replaced(&evicted, 1, true));
     }
 }

@@ -1,8 +1,9 @@
-//! Refuses the versions that were built for another source or other columns than this node's.
+//! Refuses the versions that were built for another source or other columns than this node's,
+//! and those that may undo a served delete.
 
 use std::sync::Arc;
 
-use lakeseek_metadata::{ConfiguredDefinition, SourceWatcher, VersionManifest};
+use lakeseek_metadata::{ConfiguredDefinition, SourceWatcher, VersionLog, VersionManifest};
 
 use crate::error::{ErrorCode, Result};
 
@@ -18,7 +19,13 @@ impl IndexBinding {
     }
 
     /// Consults the record of the index's source only if `manifest` is of another address.
-    pub(crate) async fn check_version(&self, manifest: &VersionManifest) -> Result<()> {
+    pub(crate) async fn check_version(
+        &self,
+        versions: &VersionLog,
+        manifest: &VersionManifest,
+    ) -> Result<()> {
+        (versions.record_gate.check_version(manifest.version).await)
+            .map_err(|error| ErrorCode::NotReady.with_message(error))?;
         let definition = &manifest.definition;
         if !definition.configured.has_same_source(&self.configured)
             || self.source.has_other_resolution()

@@ -98,7 +98,7 @@ impl IndexService {
         query: &Query,
         state: &Arc<VersionState>,
     ) -> Result<Arc<PreparedLookup>> {
-        let check = self.binding.check_version(&state.manifest);
+        let check = self.binding.check_version(&self.versions, &state.manifest);
         query
             .limit_to_deadline(ErrorCode::NotReady, "verifying the index's table", check)
             .await?;

@@ -88,14 +88,19 @@ impl IndexService {
             None => self.confirm_version(BootTime::now()).await?,
         };
         let state = self.load_state(version).await?;
-        self.binding.check_version(&state.manifest).await?;
+        self.binding
+            .check_version(&self.versions, &state.manifest)
+            .await?;
         Ok(state)
     }
 
     /// Returns why this node refuses the last active version, if that has other settings.
     pub async fn explain_mismatch(&self) -> Option<LookupError> {
         let manifest = self.versions.get_last_active()?;
-        self.binding.check_version(&manifest).await.err()
+        self.binding
+            .check_version(&self.versions, &manifest)
+            .await
+            .err()
     }
 
     pub fn describe_snapshot(&self, state: &VersionState) -> SnapshotInfo {

@@ -1,30 +1,36 @@
 //! The operator's side of a hold: lists the keys whose rows may return, and records an acceptance.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use lakeseek_table::catalog::CatalogConfig;
 use std::sync::Arc;
 
 use lakeseek_cluster::read_head;
 use lakeseek_metadata::{
-    Approval, ConfiguredDefinition, IndexPaths, ServedRecord, ServedRecords, SnapshotRef,
-    SourceError, SourceRecord,
+    ConfiguredDefinition, IndexPaths, ServedRecords, SnapshotRef, SourceError, SourceRecord,
 };
 use lakeseek_storage::Storage;
-use lakeseek_table::{Ancestry, Descent, TableState};
+use lakeseek_table::{Descent, FileTracker, PathHash, RestorationOptions, TableState};
+use lakeseek_types::Version;
 
 use super::check::RollbackCheck;
+use super::hold::{Cause, Hold};
+use super::removed_paths::RemovedPaths;
 use super::restored_keys::RestoredKeyScan;
 use crate::definition::open_table_source;
 use crate::error::{IndexingError, Result};
+use crate::sort_columns::StoredColumns;
 use crate::{IndexConfig, RollbackPolicy};
 
 /// A state of a table that its index does not follow without an acceptance.
 pub struct PendingRollback {
     check: RollbackCheck,
-    record: ServedRecord,
+    records: ServedRecords,
     table: Arc<TableState>,
-    ancestry: Ancestry,
+    hold: Hold,
+    active_version: Option<Version>,
+    /// `None` if `key_column` names no single column.
+    key_field_id: Option<i32>,
 }
 
 impl PendingRollback {
@@ -57,54 +63,76 @@ impl PendingRollback {
             .await?;
         let table_ref = check.build_table_ref(&table);
         records.record_lost_version(&table_ref, served_version);
-        let Some(record) = records.find(&table_ref).cloned() else {
+        let record = records.find(&table_ref);
+        let (approval, abandoned) =
+            record.map_or((None, None), |record| (record.approval, record.abandoned));
+        let is_approved = check
+            .compare_with_approval(&table, approval, abandoned)
+            .await?
+            == Descent::Descends;
+        let Some(hold) = check
+            .find_hold(&table, &records, is_approved, false)
+            .await?
+        else {
             return Ok(None);
         };
-        if check.compare_with_approval(&table, record.approval).await? == Descent::Descends {
-            return Ok(None);
-        }
-        let ancestry = check.find_hold(&table, &record).await?;
-        Ok(ancestry.map(|ancestry| Self {
+        let columns = StoredColumns::read(&storage, index_store, &index.name).await;
+        let key_field_id = columns
+            .build_resolver(index, &table)
+            .find_key_id(&index.key_column);
+        Ok(Some(Self {
             check,
-            record,
+            records,
             table,
-            ancestry,
+            hold,
+            active_version: head.and_then(|head| head.active.or(head.inherited)),
+            key_field_id: key_field_id.unwrap_or_default(),
         }))
     }
 
     pub fn served_snapshot_id(&self) -> Option<i64> {
-        Some(
-            self.record
-                .snapshot
-                .filter(|_| !self.record.is_incomplete)?
-                .id,
-        )
+        let has_snapshot = self.hold.version.is_some() || self.hold.cause == Cause::Logged;
+        has_snapshot.then_some(self.hold.ancestry.served.snapshot_id)
     }
 
     pub fn table_snapshot_id(&self) -> Option<i64> {
         Some(self.table.snapshot.as_ref()?.snapshot_id)
     }
 
-    /// Lists the keys whose rows may return, as requests spell them. Returns `None` if the objects
-    /// of the served version no longer exist.
+    /// Lists the keys whose rows may return, as requests spell them. Returns `None` if neither the
+    /// index nor the table still has the files of the served snapshot.
     pub async fn list_restored_keys(&mut self) -> Result<Option<Vec<String>>> {
-        let (reader, table) = (self.check.reader.clone(), &self.table);
-        let restoration =
-            self.check
-                .find_restoration(table, self.record.version, &self.ancestry, true, true);
-        let Some((served, restoration)) = restoration.await? else {
+        let (reader, table) = (&self.check.reader, &self.table);
+        let key_field_id = self.key_field_id.ok_or_else(|| {
+            IndexingError::InvalidDefinition(
+                "key_column names no single column; see `lakeseek check`".into(),
+            )
+        })?;
+        let Some(tracker) = self.load_compared_files(key_field_id).await? else {
             return Ok(None);
         };
-        let scan = RestoredKeyScan {
-            reader: &reader,
-            schema: &table.schema,
-            key_field_id: served.definition.key_field_id,
+        let mut readded_paths = self.find_readded_paths().await?;
+        let record = self.records.find(&self.check.build_table_ref(table));
+        readded_paths.extend(record.into_iter().flat_map(|record| &record.readded_paths));
+        let options = RestorationOptions {
+            key_field_id,
+            assumes_rollback: true,
+            lists_every_file: true,
+            readded_paths: &readded_paths,
         };
-        let replaced_files = restoration.list_replaced_files(&reader, table).await?;
+        let restoration = tracker
+            .find_restoration(reader, table, &self.hold.ancestry, options)
+            .await?;
+        let scan = RestoredKeyScan {
+            reader,
+            schema: &table.schema,
+            key_field_id,
+        };
+        let replaced_files = restoration.list_replaced_files(reader, table).await?;
         let keys = scan.list_keys(&restoration.files, &replaced_files).await?;
-        let key_type = served
+        let key_type = table
             .schema
-            .find_by_id(scan.key_field_id)
+            .find_by_id(key_field_id)
             .and_then(|field| field.key_type());
         let mut texts: Vec<_> = keys
             .iter()
@@ -114,15 +142,73 @@ impl PendingRollback {
         Ok(Some(texts))
     }
 
+    async fn load_compared_files(&self, key_field_id: i32) -> Result<Option<FileTracker>> {
+        if let Some(version) = self.hold.version
+            && let Some(served) = self.check.load_served_files(version).await?
+        {
+            return Ok(Some(served.tracker));
+        }
+        let empty = FileTracker::default();
+        Ok(match self.served_snapshot_id() {
+            Some(id) => {
+                empty
+                    .simulate_snapshot(&self.check.reader, &self.table, id, key_field_id)
+                    .await?
+            }
+            None => (self.hold.cause != Cause::DamagedRecord).then_some(empty),
+        })
+    }
+
+    /// Lists the files for which the leader would refuse to publish the reviewed snapshot.
+    async fn find_readded_paths(&self) -> Result<BTreeSet<PathHash>> {
+        let (check, table) = (&self.check, &self.table);
+        let Some((snapshot_id, key_field_id)) = self.table_snapshot_id().zip(self.key_field_id)
+        else {
+            return Ok(BTreeSet::new());
+        };
+        let served = match self.active_version {
+            Some(version) => check.load_served_files(version).await?,
+            None => None,
+        };
+        let base = served
+            .clone()
+            .filter(|served| served.manifest.table_uuid == table.table_uuid);
+        let base = base.map(|served| served.tracker).unwrap_or_default();
+        let next = base
+            .simulate_snapshot(&check.reader, table, snapshot_id, key_field_id)
+            .await?;
+        let removed = RemovedPaths::load(&check.storage, &check.paths).await?;
+        check
+            .find_readded_paths(
+                table,
+                None,
+                &removed,
+                served.as_ref(),
+                &next.unwrap_or_default(),
+            )
+            .await
+    }
+
     /// Lets the index follow the reviewed snapshot and its descendants, but no later rollback.
     pub async fn accept(&self) -> Result<()> {
         let snapshot = self.table.snapshot.as_ref().map(SnapshotRef::from);
+        let table_ref = self.check.build_table_ref(&self.table);
+        let readded_paths = self.find_readded_paths().await?;
+        let served = self.records.list_served_snapshots(&table_ref);
+        let abandoned = self
+            .table
+            .list_abandoned_commits(&Vec::from_iter(served.iter().map(|served| served.id)));
         let url = self.check.paths.served_records_url();
         let accept = |records: &mut ServedRecords| {
-            records.insert(self.record.clone());
-            let stored = records.find_mut(&self.record.table)?;
-            (stored.version == self.record.version)
-                .then(|| stored.approval = Some(Approval { snapshot }))
+            records.merge_copy(&self.records);
+            let is_reviewed = records.list_checked_versions(&table_ref)
+                == self.records.list_checked_versions(&table_ref);
+            is_reviewed.then(|| {
+                records.accept_snapshot(&table_ref, snapshot);
+                let record = records.find_or_insert(&table_ref);
+                record.add_abandoned(abandoned.iter().map(|commit| commit.position));
+                record.accepted_paths.extend(&readded_paths);
+            })
         };
         let (_, accepted) = ServedRecords::update_stored(&self.check.storage, &url, accept).await?;
         accepted.ok_or(IndexingError::ServedRecordChanged)

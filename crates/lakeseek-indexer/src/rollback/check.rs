@@ -1,6 +1,8 @@
 //! Decides whether an index may follow one state of its table.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use lakeseek_metadata::{
     Approval, IndexPaths, ServedRecord, ServedRecords, TableRef, VersionError, VersionManifest,
@@ -8,10 +10,13 @@ use lakeseek_metadata::{
 };
 use lakeseek_storage::Storage;
 use lakeseek_table::{
-    Ancestry, Descent, FileTracker, Restoration, RestorationOptions, TableReader, TableState,
+    Ancestry, CommitBound, Descent, FileTracker, PathHash, RestorationOptions, SnapshotPosition,
+    TableReader, TableState,
 };
 use lakeseek_types::Version;
 
+use super::hold::{Cause, Hold};
+use super::removed_paths::RemovedPaths;
 use crate::IndexConfig;
 use crate::error::Result;
 use crate::tracker_store::TrackerStore;
@@ -34,6 +39,13 @@ pub(super) fn decide_action(descent: Descent) -> Decision {
     }
 }
 
+/// The files of one version.
+#[derive(Clone)]
+pub(super) struct ServedFiles {
+    pub manifest: Arc<VersionManifest>,
+    pub tracker: FileTracker,
+}
+
 pub(super) struct RollbackCheck {
     pub reader: TableReader,
     pub storage: Storage,
@@ -42,7 +54,7 @@ pub(super) struct RollbackCheck {
     requires_proof_of_descent: bool,
     temporary_directory: PathBuf,
     /// Kept during a hold, in which every commit repeats the comparison.
-    served_files: Option<(VersionManifest, FileTracker)>,
+    served_files: Option<ServedFiles>,
 }
 
 impl RollbackCheck {
@@ -107,10 +119,14 @@ impl RollbackCheck {
         &self,
         table: &TableState,
         approval: Option<Approval>,
+        abandoned: Option<CommitBound>,
     ) -> Result<Descent> {
         Ok(match approval.map(|approval| approval.snapshot) {
             Some(Some(approved)) => {
-                let ancestry = self.reader.trace_ancestry(table, approved.into()).await?;
+                let ancestry = self
+                    .reader
+                    .trace_ancestry(table, approved.into(), abandoned)
+                    .await?;
                 ancestry.descent
             }
             Some(None) if table.snapshot.is_none() => Descent::Descends,
@@ -118,34 +134,86 @@ impl RollbackCheck {
         })
     }
 
-    /// Returns the ancestry of `table` if it may not follow the snapshot of `record`.
+    /// The rule, for the leader and the operator alike. `is_approved` says that `table` descends from
+    /// an approval, and `is_observed` that the caller knows every version that was served.
     pub async fn find_hold(
         &mut self,
         table: &TableState,
+        records: &ServedRecords,
+        is_approved: bool,
+        is_observed: bool,
+    ) -> Result<Option<Hold>> {
+        let table_ref = self.build_table_ref(table);
+        let record = records.find(&table_ref);
+        let unchecked = records
+            .iter_unaccepted(is_approved)
+            .filter(|other| other.table == table_ref);
+        let unapproved = record.filter(|record| !is_approved || !record.readded_paths.is_empty());
+        let comparisons: Vec<_> = (unchecked.map(|other| (other, Cause::Unchecked)))
+            .chain(unapproved.map(|record| (record, Cause::Served)))
+            .collect();
+        let first_commit_ms =
+            (table.iter_history().last()).map_or(i64::MAX, |first| first.timestamp_ms);
+        if records.is_replaced(&table_ref, first_commit_ms, is_approved) {
+            return Ok(Some(Hold::without_snapshot(Cause::ReplacedTable)));
+        }
+        for (record, cause) in comparisons {
+            if let Some(hold) = self.compare_with_record(table, record, cause).await? {
+                return Ok(Some(hold));
+            }
+        }
+        self.served_files = None;
+        if !is_observed && let Some(commit) = find_logged_rollback(table, record) {
+            let ancestry = self.reader.trace_ancestry(table, commit, None).await?;
+            return Ok(Some(Hold {
+                cause: Cause::Logged,
+                ancestry,
+                version: None,
+            }));
+        }
+        Ok(None)
+    }
+
+    async fn compare_with_record(
+        &mut self,
+        table: &TableState,
         record: &ServedRecord,
-    ) -> Result<Option<Ancestry>> {
+        cause: Cause,
+    ) -> Result<Option<Hold>> {
+        let has_readded_files = !record.readded_paths.is_empty();
+        let cause = if has_readded_files {
+            Cause::ReaddedFiles
+        } else {
+            cause
+        };
         if record.is_incomplete {
             // Whichever commit was served, a history with every commit since the last known one has it.
             let known = record.snapshot.filter(|known| table.has_ancestor(known.id));
-            let start = known.map_or(0, |known| known.sequence_number);
-            return Ok((!table.has_every_commit_after(start)).then(Ancestry::from_unknown_snapshot));
-        }
-        let Some(served) = record.snapshot else {
-            return Ok(None);
-        };
-        let ancestry = self.reader.trace_ancestry(table, served.into()).await?;
-        let is_held = match decide_action(ancestry.descent) {
-            Decision::Follow => false,
-            Decision::Hold => true,
-            Decision::CompareFiles if self.has_append_base(table, record, &ancestry).await? => {
-                false
+            if !table.has_every_commit_after(known.map_or(0, |known| known.sequence_number)) {
+                return Ok(Some(Hold::without_snapshot(Cause::DamagedRecord)));
             }
-            Decision::CompareFiles => self.may_restore_rows(table, record, &ancestry).await?,
-        };
-        if !is_held {
-            self.served_files = None;
         }
-        Ok(is_held.then_some(ancestry))
+        let Some(served) = record.snapshot.filter(|_| !record.is_incomplete) else {
+            return Ok(has_readded_files.then(|| Hold::without_snapshot(cause)));
+        };
+        let ancestry = self
+            .reader
+            .trace_ancestry(table, served.into(), record.abandoned)
+            .await?;
+        let is_held = match decide_action(ancestry.descent) {
+            Decision::Hold => true,
+            _ if has_readded_files => self.may_restore_rows(table, record, &ancestry).await?,
+            Decision::Follow => false,
+            Decision::CompareFiles => {
+                !self.has_append_base(table, record, &ancestry).await?
+                    && self.may_restore_rows(table, record, &ancestry).await?
+            }
+        };
+        Ok(is_held.then_some(Hold {
+            cause,
+            ancestry,
+            version: Some(record.version),
+        }))
     }
 
     /// Returns whether an unknown history can hide at most a rollback of appends.
@@ -159,7 +227,11 @@ impl RollbackCheck {
         Ok(match base.filter(|_| ancestry.has_unknown_base()) {
             None => false,
             Some(Approval { snapshot: None }) => true,
-            base => self.compare_with_approval(table, base).await? == Descent::Descends,
+            base => {
+                self.compare_with_approval(table, base, record.abandoned)
+                    .await?
+                    == Descent::Descends
+            }
         })
     }
 
@@ -172,48 +244,66 @@ impl RollbackCheck {
         // Neither a denied read nor the expiry of a rollback that was seen counts as a deleted history.
         let assumes_rollback = self.requires_proof_of_descent
             || ancestry.denied_path.is_some()
-            || record.hold_message.is_some();
-        let restoration = self
-            .find_restoration(table, record.version, ancestry, assumes_rollback, false)
-            .await?;
-        Ok(match restoration {
-            Some((_, restoration)) => !restoration.files.is_empty(),
-            None if ancestry.descent == Descent::Unknown => assumes_rollback,
-            None => !ancestry.has_only_new_rows(),
-        })
-    }
-
-    /// Returns `None` if the objects of `served_version` are lost.
-    pub async fn find_restoration(
-        &mut self,
-        table: &TableState,
-        served_version: Version,
-        ancestry: &Ancestry,
-        assumes_rollback: bool,
-        lists_every_file: bool,
-    ) -> Result<Option<(&VersionManifest, Restoration)>> {
-        let loaded = self.served_files.as_ref();
-        if loaded.is_none_or(|(manifest, _)| manifest.version != served_version) {
-            self.served_files = self.load_served_files(served_version).await?;
+            || record.hold_message.is_some()
+            || record.was_held;
+        if (self.served_files.as_ref())
+            .is_none_or(|served| served.manifest.version != record.version)
+        {
+            self.served_files = self.load_served_files(record.version).await?;
         }
-        let Some((manifest, tracker)) = &self.served_files else {
-            return Ok(None);
+        let Some(served) = &self.served_files else {
+            return Ok(match ancestry.descent {
+                _ if !record.readded_paths.is_empty() => true,
+                Descent::Unknown => assumes_rollback,
+                _ => !ancestry.has_only_new_rows(),
+            });
         };
         let options = RestorationOptions {
-            key_field_id: manifest.definition.key_field_id,
+            key_field_id: served.manifest.definition.key_field_id,
             assumes_rollback,
-            lists_every_file,
+            lists_every_file: false,
+            readded_paths: &record.readded_paths,
         };
-        let restoration = tracker
-            .find_restoration(&self.reader, table, ancestry, options)
-            .await?;
-        Ok(Some((manifest, restoration)))
+        let restoration = served
+            .tracker
+            .find_restoration(&self.reader, table, ancestry, options);
+        Ok(!restoration.await?.files.is_empty())
     }
 
-    async fn load_served_files(
+    /// Lists the files of `next`, a tracker of `table`, whose addition since `served` restores
+    /// removed rows, and which no operator has accepted.
+    pub async fn find_readded_paths(
         &self,
-        version: Version,
-    ) -> Result<Option<(VersionManifest, FileTracker)>> {
+        table: &TableState,
+        record: Option<&ServedRecord>,
+        removed: &RemovedPaths,
+        served: Option<&ServedFiles>,
+        next: &FileTracker,
+    ) -> Result<BTreeSet<PathHash>> {
+        let empty = FileTracker::default();
+        let same_table = served.filter(|served| served.manifest.table_uuid == table.table_uuid);
+        let [tracker, base] =
+            [served, same_table].map(|files| files.map_or(&empty, |files| &files.tracker));
+        let mut added = base.compare_paths(next).added;
+        let mut paths = tracker.select_paths_with_deletes(&added);
+        added.retain(|path| removed.contains(path));
+        added = &added - &tracker.select_tracked_paths(&added);
+        // After a loss or restore, `served` lacks the files whose return was accepted meanwhile.
+        let served_version = served.map(|served| served.manifest.version);
+        if !added.is_empty()
+            && let Some(record) = record
+                .filter(|record| Some(record.version) > served_version && !record.is_incomplete)
+            && let Some(snapshot) = record.snapshot
+        {
+            added = &added - &self.reader.list_snapshot_paths(table, snapshot.id).await?;
+        }
+        paths.append(&mut added);
+        paths.retain(|path| record.is_none_or(|record| !record.accepted_paths.contains(path)));
+        Ok(paths)
+    }
+
+    /// Returns `None` if the objects of `version` are lost.
+    pub async fn load_served_files(&self, version: Version) -> Result<Option<ServedFiles>> {
         let url = self.paths.manifest_url(version);
         let Some(manifest) = read_intact_object::<VersionManifest>(&self.storage, &url).await?
         else {
@@ -226,37 +316,32 @@ impl RollbackCheck {
         };
         match store.load_tracker(&manifest.tracker_log).await {
             Err(error) if error.is_index_damage() => Ok(None),
-            tracker => Ok(Some((manifest, tracker?))),
+            tracker => Ok(Some(ServedFiles {
+                manifest: manifest.into(),
+                tracker: tracker?,
+            })),
         }
     }
 }
 
-/// Says why the index holds, and how that ends.
-pub(super) fn describe_hold(record: &ServedRecord, ancestry: &Ancestry) -> String {
-    let served_id = record.snapshot.map_or(0, |snapshot| snapshot.id);
-    let cause = match (ancestry.descent, &ancestry.denied_path) {
-        _ if record.is_incomplete => {
-            "the record of the served snapshot is damaged, and the table's \
-            history lacks commits, so it may hide a rollback that restored removed rows"
-                .into()
-        }
-        (Descent::Behind, _) => {
-            format!("the table was rolled back to a state before the served snapshot {served_id}")
-        }
-        (Descent::Forked, _) => format!(
-            "the table was rolled back from the served snapshot {served_id}, and removed rows may return"
-        ),
-        (_, Some(path)) => format!(
-            "access to {path} is denied, so it is unknown whether the table descends from the served \
-             snapshot {served_id}"
-        ),
-        _ => format!(
-            "the table's history since the served snapshot {served_id} is deleted, so it may hide a \
-             rollback that restored removed rows"
-        ),
-    };
-    format!(
-        "{cause}; later commits, including deletes, are not indexed meanwhile; review \
-         `lakeseek accept-rollback --dry-run`, then run `lakeseek accept-rollback`"
-    )
+/// Returns the newest commit that was rolled back after `record` was written, if that matters.
+pub(super) fn find_logged_rollback(
+    table: &TableState,
+    record: Option<&ServedRecord>,
+) -> Option<SnapshotPosition> {
+    let known = record.and_then(|record| {
+        let approved = record.approval.and_then(|approval| approval.snapshot);
+        let commits = record
+            .snapshot
+            .into_iter()
+            .chain(approved)
+            .map(SnapshotPosition::from);
+        CommitBound::combine(commits.map(CommitBound::from).chain(record.abandoned))
+    });
+    let mut commits = table.list_abandoned_commits(&[]);
+    commits.retain(|commit| {
+        !commit.is_superseded_append && !known.is_some_and(|known| known.covers(&commit.position))
+    });
+    let positions = commits.into_iter().map(|commit| commit.position);
+    positions.max_by_key(|position| (position.sequence_number, position.timestamp_ms))
 }

@@ -1,6 +1,7 @@
 //! The leader's side of the rollback rule: checks every polled state of the table before any step is
 //! planned from it, and records every version before it is activated.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,12 +12,15 @@ use lakeseek_metadata::{
     load_local_records, load_peer_records,
 };
 use lakeseek_storage::Storage;
-use lakeseek_table::{Descent, TableState};
+use lakeseek_table::{Descent, FileTracker, PathHash, TableState};
 use lakeseek_types::Version;
 use tokio::time::{Instant, sleep_until};
 
-use super::check::{RollbackCheck, describe_hold};
+use super::check::{RollbackCheck, ServedFiles, find_logged_rollback};
+use super::hold::{Cause, Hold};
+use super::removed_paths::RemovedPaths;
 use crate::error::{IndexingError, Result};
+use crate::tracker_store::TrackerCopies;
 use crate::{IndexConfig, RollbackPolicy};
 
 /// Running nodes notice a lost index store and merge their records into it within this time.
@@ -34,8 +38,18 @@ pub(crate) struct RollbackGuard {
     records: ServedRecords,
     /// A version that some record must reach; see [`RollbackCheck::load_records`].
     served_version: Option<Version>,
-    /// The table of the last check, and the version of its record.
-    checked: Option<(TableRef, Option<Version>)>,
+    /// The table of the last check, and its [`ServedRecords::list_checked_versions`].
+    checked: Option<(TableRef, Vec<Version>)>,
+    /// Whether a version was published after those had been checked.
+    is_check_published: bool,
+    has_published: bool,
+    /// Whether the version of the last `check_files` removes a file or adds a delete.
+    removes_rows: bool,
+    /// Whether the table's snapshot log has passed a check. Later rollbacks undo only commits that
+    /// this leader has recorded, or that nobody has served.
+    is_observed: bool,
+    /// Loaded for the first publication.
+    removed_paths: Option<RemovedPaths>,
     polled_table: Option<Arc<TableState>>,
     /// The last state that passed the check.
     approval: Option<Approval>,
@@ -69,6 +83,11 @@ impl RollbackGuard {
             head,
             policy: config.rollback_policy,
             checked: None,
+            is_check_published: false,
+            has_published: false,
+            removes_rows: true,
+            is_observed: false,
+            removed_paths: None,
             polled_table: None,
             approval: None,
             unbroken_since: 0,
@@ -86,10 +105,12 @@ impl RollbackGuard {
     }
 
     /// Fails if the index must not follow `table`. Later steps have versions above `last_version`.
+    /// `is_announced` says that a node has unchecked records.
     pub async fn check_table(
         &mut self,
         table: &Arc<TableState>,
         last_version: Version,
+        is_announced: bool,
     ) -> Result<()> {
         self.polled_table = Some(table.clone());
         let table_ref = self.check.build_table_ref(table);
@@ -107,95 +128,193 @@ impl RollbackGuard {
         if is_other_table {
             self.merge_peer_records().await;
         }
-        if is_held || is_other_table {
+        if is_held || is_other_table || is_announced || lacks_record {
             let served_version = self.served_version;
             self.update_records(|records| records.record_lost_version(&table_ref, served_version))
                 .await?;
         }
-        let record = self.records.find(&table_ref).cloned();
-        let checked = Some((table_ref, record.as_ref().map(|record| record.version)));
+        let checked = Some((
+            table_ref.clone(),
+            self.records.list_checked_versions(&table_ref),
+        ));
         if self.checked != checked {
-            (self.checked, self.approval) = (checked, None);
+            (self.checked, self.approval, self.is_check_published) = (checked, None, false);
             (self.unbroken_since, self.outdated_until) = (last_version, last_version);
         } else if let Some(hold) = self.get_hold()
             && Instant::now() < self.next_hold_check_at
-            && known_approval == record.as_ref().map(|record| record.approval)
+            && known_approval == self.find_record(table).map(|record| record.approval)
         {
             return Err(hold);
         }
         if self.policy == RollbackPolicy::Hold {
-            self.check_descent(table, record, last_version).await?;
+            self.check_descent(table, last_version).await?;
         }
         let snapshot = table.snapshot.as_ref().map(SnapshotRef::from);
         self.approval = Some(Approval { snapshot });
-        self.save_approval().await
+        self.save_approval(table, snapshot).await
     }
 
-    async fn check_descent(
-        &mut self,
-        table: &TableState,
-        record: Option<ServedRecord>,
-        last_version: Version,
-    ) -> Result<()> {
+    async fn check_descent(&mut self, table: &TableState, last_version: Version) -> Result<()> {
         let started_at = Instant::now();
-        let approval = self.approval.or_else(|| record.as_ref()?.approval);
-        let descent = self.check.compare_with_approval(table, approval).await?;
-        if descent == Descent::Descends {
-            return Ok(());
+        let record = self.find_record(table);
+        let approval = self.approval.or_else(|| record?.approval);
+        let abandoned = record.and_then(|record| record.abandoned);
+        self.is_observed = self.is_observed || find_logged_rollback(table, record).is_none();
+        let descent = self
+            .check
+            .compare_with_approval(table, approval, abandoned)
+            .await?;
+        let is_approved = descent == Descent::Descends;
+        if !is_approved {
+            self.unbroken_since = last_version;
+            if descent != Descent::Unknown {
+                self.outdated_until = last_version;
+            }
         }
-        self.unbroken_since = last_version;
-        if descent != Descent::Unknown {
-            self.outdated_until = last_version;
-        }
-        let Some(record) = record else {
-            return Ok(());
-        };
-        let Some(ancestry) = self.check.find_hold(table, &record).await? else {
+        let Some(hold) = self
+            .check
+            .find_hold(table, &self.records, is_approved, self.is_observed)
+            .await?
+        else {
             return Ok(());
         };
         self.next_hold_check_at = started_at + started_at.elapsed() * HOLD_CHECK_DELAY_RATIO;
+        self.start_hold(table, hold, BTreeSet::new(), last_version)
+            .await
+    }
+
+    /// Stores `hold`, and returns it as the error.
+    async fn start_hold(
+        &mut self,
+        table: &TableState,
+        hold: Hold,
+        readded_paths: BTreeSet<PathHash>,
+        last_version: Version,
+    ) -> Result<()> {
         (self.approval, self.outdated_until) = (None, last_version);
-        let message = describe_hold(&record, &ancestry);
-        if record.hold_message.as_ref() != Some(&message) {
+        let (table_ref, message) = (self.check.build_table_ref(table), hold.to_string());
+        let stored = self
+            .find_record(table)
+            .and_then(|record| record.hold_message.as_ref());
+        if stored != Some(&message) {
             self.update_records(|records| {
+                let earlier_paths = records.find_or_insert(&table_ref).readded_paths.clone();
                 records.clear_holds();
-                if let Some(stored) = records.find_mut(&record.table) {
-                    stored.hold_message = Some(message.clone());
-                }
+                let record = records.find_or_insert(&table_ref);
+                record.readded_paths = &(&earlier_paths | &readded_paths) - &record.accepted_paths;
+                (record.hold_message, record.was_held) = (Some(message.clone()), true);
             })
             .await?;
         }
         Err(IndexingError::Rollback(message))
     }
 
-    /// Stores the end of a hold at once, and an approval that has not led to a version when it is due.
-    async fn save_approval(&mut self) -> Result<()> {
-        let (Some((table_ref, version)), approval) = (self.checked.clone(), self.approval) else {
+    /// Stores at once the end of a hold, of unchecked records and of a harmless rollback. Stores an
+    /// approval of `snapshot` that has not led to a version when it is due.
+    async fn save_approval(
+        &mut self,
+        table: &TableState,
+        snapshot: Option<SnapshotRef>,
+    ) -> Result<()> {
+        let (Some((table_ref, versions)), approval) = (self.checked.clone(), self.approval) else {
             return Ok(());
         };
-        let is_unsaved = self.records.find(&table_ref).is_some_and(|record| {
-            let saved = record
+        let record = self.records.find(&table_ref);
+        let get_saved = |record: &ServedRecord| {
+            record
                 .approval
-                .map_or(record.snapshot, |saved| saved.snapshot);
-            Some(saved) != approval.map(|approval| approval.snapshot)
-        });
-        if !is_unsaved {
+                .map_or(record.snapshot, |saved| saved.snapshot)
+        };
+        if record.is_none_or(|record| get_saved(record) == snapshot) {
             self.saved_at = Instant::now();
         }
+        let is_served = |record: &ServedRecord| {
+            record.snapshot == snapshot && Some(record.version) == self.records.get_newest_version()
+        };
+        let clears_unchecked = !self.records.list_unchecked().is_empty()
+            && (self.is_check_published || record.is_some_and(is_served));
+        let has_new_rollback = record.is_some() && find_logged_rollback(table, record).is_some();
         if self.records.get_hold_message().is_none()
+            && !clears_unchecked
+            && !has_new_rollback
             && self.saved_at.elapsed() < APPROVAL_SAVE_INTERVAL
         {
             return Ok(());
         }
-        self.update_records(|records| {
-            records.clear_holds();
-            let record = records.find_mut(&table_ref);
-            if let Some(record) = record.filter(|record| Some(record.version) == version) {
-                record.approval = approval;
+        let checked_versions = self
+            .update_records(|records| {
+                if records.list_checked_versions(&table_ref) != versions {
+                    return versions.clone();
+                }
+                records.clear_holds();
+                if clears_unchecked {
+                    records.clear_unchecked();
+                }
+                if let Some(record) = records.find_mut(&table_ref) {
+                    record.approval = approval;
+                    if has_new_rollback {
+                        record.add_abandoned(
+                            table
+                                .list_abandoned_commits(&[])
+                                .iter()
+                                .map(|commit| commit.position),
+                        );
+                    }
+                }
+                records.list_checked_versions(&table_ref)
+            })
+            .await?;
+        (self.checked, self.saved_at) = (Some((table_ref, checked_versions)), Instant::now());
+        Ok(())
+    }
+
+    /// Fails if a version with the files of `next` would restore rows that `served` or an earlier
+    /// version has removed. Otherwise stores the files that it removes. Later
+    /// steps have versions above `last_version`.
+    pub async fn check_files(
+        &mut self,
+        served: Option<&Arc<VersionManifest>>,
+        trackers: &TrackerCopies,
+        next: &FileTracker,
+        last_version: Version,
+    ) -> Result<()> {
+        let table = self
+            .polled_table
+            .clone()
+            .ok_or(IndexingError::ServedRecordChanged)?;
+        let served =
+            match served.map(|manifest| (manifest.clone(), trackers.get(&manifest.tracker_log))) {
+                Some((manifest, Some(tracker))) => Some(ServedFiles { manifest, tracker }),
+                Some((manifest, None)) => self.check.load_served_files(manifest.version).await?,
+                None => None,
+            };
+        let check = &self.check;
+        let removed = match &mut self.removed_paths {
+            Some(removed) => removed,
+            unloaded => unloaded.insert(RemovedPaths::load(&check.storage, &check.paths).await?),
+        };
+        if self.policy == RollbackPolicy::Hold {
+            let record = self.records.find(&check.build_table_ref(&table));
+            let paths = check
+                .find_readded_paths(&table, record, removed, served.as_ref(), next)
+                .await?;
+            if !paths.is_empty() {
+                let hold = Hold::without_snapshot(Cause::ReaddedFiles);
+                return self.start_hold(&table, hold, paths, last_version).await;
             }
-        })
-        .await?;
-        self.saved_at = Instant::now();
+        }
+        let tracker = served.map(|served| served.tracker).unwrap_or_default();
+        let mut changes = tracker.compare_paths(next);
+        changes.removed.extend(
+            tracker
+                .list_untracked_removals(&check.reader, &table, next)
+                .await?,
+        );
+        self.removes_rows = changes.adds_deletes || !changes.removed.is_empty();
+        let file_count = next.get_totals().data_file_count as usize;
+        removed
+            .add_paths(&check.storage, changes.removed, last_version, file_count)
+            .await?;
         Ok(())
     }
 
@@ -218,27 +337,35 @@ impl RollbackGuard {
             // A node with a newer record may have started during the build.
             self.merge_peer_records().await;
         }
-        if let Some(table) = &self.polled_table {
+        if let Some(table) = self.polled_table.as_ref().filter(|_| !self.removes_rows) {
             let previous = self.records.find(&record.table);
             record.set_append_base(previous, |first, last| table.has_only_appends(first, last));
         }
-        let checked = self.checked.clone();
-        let is_recorded = self
+        let (checked, has_published) = (self.checked.clone(), self.has_published);
+        let versions = self
             .update_records(|records| {
-                let version = records.find(&record.table).map(|stored| stored.version);
-                // The second case is a write whose reply was lost.
-                let is_checked = checked == Some((record.table.clone(), version))
-                    || version == Some(record.version);
-                if is_checked {
+                let versions = records.list_checked_versions(&record.table);
+                let (table, checked_versions) = checked.as_ref()?;
+                if *table == record.table && *checked_versions == versions {
+                    if !has_published {
+                        records.skip_to_version(record.version);
+                    }
                     records.insert(record.clone());
+                    return Some(records.list_checked_versions(table));
                 }
-                is_checked
+                // The reply to the write may have been lost.
+                let is_known = |version: &Version| {
+                    *version == record.version || checked_versions.contains(version)
+                };
+                (versions.first() == Some(&record.version) && versions.iter().all(is_known))
+                    .then(|| versions.clone())
             })
             .await?;
-        if !is_recorded {
-            return Err(IndexingError::ServedRecordChanged);
-        }
-        self.checked = Some((record.table, Some(record.version)));
+        self.checked = Some((
+            record.table,
+            versions.ok_or(IndexingError::ServedRecordChanged)?,
+        ));
+        (self.has_published, self.is_check_published) = (true, true);
         (self.approval, self.saved_at) = (record.approval, Instant::now());
         Ok(())
     }

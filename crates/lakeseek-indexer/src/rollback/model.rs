@@ -1,16 +1,19 @@
 //! A model check of the rollback rule, with the production `compare_history`, `decide_action` and
 //! `ServedRecords`.
 //!
-//! The table has one row, which a commit can erase. Writers commit, rewrite, roll back, delete the
-//! history, create the table again and register the first table's old metadata, at any time. Up to
-//! two faults hit the index: a leader that crashes during a publication, a lost or restored index
-//! store, and a lost or restored disk. Two faults may not destroy every copy of the newest record,
-//! which no rule survives. No operator accepts anything, so the erased row must never return.
+//! The table has one row, which one commit appends and another can erase. Writers commit, rewrite,
+//! roll back, delete the history, create the table again and register the first table's old
+//! metadata, at any time. Up to two faults hit the index: a leader that crashes during a
+//! publication, a lost or restored index store, and a lost or restored disk. The node with the disk
+//! can miss the store's fault and any later publications, which is a second fault. Two faults may
+//! not destroy every copy of the newest record. The operator accepts only states without the erased
+//! row, so that node must never return it. To bound the states, the faults hit a table whose first
+//! commit has the row, and the acceptances one that gets it later.
 
 use std::iter::successors;
 
 use lakeseek_metadata::{Approval, ServedRecord, ServedRecords, SnapshotRef, TableRef};
-use lakeseek_table::{Descent, History, SnapshotPosition, compare_history};
+use lakeseek_table::{CommitBound, Descent, History, SnapshotPosition, compare_history};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use super::check::{Decision, decide_action};
@@ -30,6 +33,10 @@ enum Defect {
     IgnoresDisk,
     /// Keeps `append_base` across any commit.
     IgnoresOperations,
+    ForgetsAbandonedCommits,
+    FollowsReplacedTable,
+    /// Lets a record with a higher version replace one of which its leader did not know.
+    DiscardsLateRecords,
 }
 
 /// Its id and sequence number are its index plus one.
@@ -37,6 +44,7 @@ enum Defect {
 struct Snapshot {
     parent_index: Option<usize>,
     has_row: bool,
+    is_erased: bool,
     /// The snapshot that wrote the row's file.
     file_index: usize,
     is_append: bool,
@@ -58,13 +66,23 @@ struct State {
     /// An earlier content of the store and the disk.
     backup: Option<ServedRecords>,
     fault_count: u8,
+    /// Whether the node with `disk` is stopped or paused.
+    is_node_away: bool,
+    /// Whether the leader's next version is its first.
+    is_new_leader: bool,
+    /// The newest served snapshot.
     served_index: Option<usize>,
-    is_violated: bool,
+    /// Of the active version; `None` for the second table.
+    active_index: Option<usize>,
+    has_served_erasure: bool,
+    /// Snapshots may go backwards after an acceptance.
+    has_accepted: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Action {
     Append,
+    AppendRow,
     Erase,
     Compact,
     /// Also represents registering an older metadata file, which lists expired snapshots again.
@@ -73,11 +91,17 @@ enum Action {
     Recreate,
     Poll,
     ContinuePublication,
+    Accept,
+    /// Also ends the node's absence.
     CopyToDisk,
     BackUp,
     CrashLeader,
-    LoseStore,
-    RestoreStore,
+    LoseStore {
+        is_node_away: bool,
+    },
+    RestoreStore {
+        is_node_away: bool,
+    },
     LoseDisk,
     RestoreDisk,
 }
@@ -122,15 +146,16 @@ impl State {
             .collect()
     }
 
-    fn build_history(&self) -> History {
+    fn build_history(&self, abandoned: Option<CommitBound>) -> History {
         let indexes = self.list_known_indexes();
         let parent_index = self.snapshots[indexes[indexes.len() - 1]].parent_index;
         let to_position = |index| SnapshotPosition::from(build_snapshot_ref(index));
         History {
             commits: indexes.into_iter().map(to_position).collect(),
-            earlier_ancestor_ids: Vec::from_iter(parent_index.map(|index| index as i64 + 1)),
+            parent_id: parent_index.map(|index| index as i64 + 1),
             is_complete: parent_index.is_none(),
-            fork_id: None,
+            abandoned,
+            ..History::default()
         }
     }
 
@@ -142,35 +167,65 @@ impl State {
             .any(|commit| commit.parent_index.map(|index| index as i64 + 1) == first_id)
     }
 
-    fn descends_from(&self, base: Approval) -> bool {
-        let compare = |base: SnapshotRef| compare_history(base.into(), &self.build_history());
+    fn descends_from(&self, base: Approval, abandoned: Option<CommitBound>) -> bool {
+        let compare =
+            |base: SnapshotRef| compare_history(base.into(), &self.build_history(abandoned));
         (base.snapshot).is_none_or(|base| compare(base) == Descent::Descends)
     }
 
     /// Represents `FileTracker::find_restoration`, which sees files but not their rows.
-    fn may_restore_row(&self, served_index: usize, descent: Descent) -> bool {
+    fn may_restore_row(
+        &self,
+        served_index: usize,
+        descent: Descent,
+        abandoned: Option<CommitBound>,
+    ) -> bool {
         let served = self.snapshots[served_index];
         let has_other_file = |snapshot: &Snapshot| {
             snapshot.has_row && !(served.has_row && served.file_index == snapshot.file_index)
         };
-        let base_index = self
-            .list_known_indexes()
-            .into_iter()
-            .find(|index| *index <= served_index);
+        let base_index = self.list_known_indexes().into_iter().find(|index| {
+            *index <= served_index
+                || abandoned.is_some_and(|bound| bound.covers(&build_snapshot_ref(*index).into()))
+        });
         has_other_file(&self.snapshots[self.current_index])
             && (descent == Descent::Unknown
                 || base_index.is_some_and(|index| has_other_file(&self.snapshots[index])))
     }
 
     fn activate_record(&mut self, record: &ServedRecord) {
-        let Some(snapshot) = record.snapshot else {
-            return;
+        let index = record.snapshot.map(|snapshot| snapshot.id as usize - 1);
+        self.has_served_erasure |= match index {
+            Some(index) => self.snapshots[index].is_erased,
+            None => self
+                .active_index
+                .is_some_and(|active| self.snapshots[active].has_row),
         };
-        let index = snapshot.id as usize - 1;
-        self.is_violated |= self.served_index.is_some_and(|served| {
-            index < served || self.snapshots[index].has_row && !self.snapshots[served].has_row
-        });
-        self.served_index = Some(index);
+        (self.active_index, self.served_index) = (index, self.served_index.max(index));
+    }
+
+    /// The node reads the stored records before it answers from a version of a new leader.
+    fn has_unchecked_records(&self) -> bool {
+        let mut records = self.disk.clone();
+        records.merge_copy(&self.stored);
+        !records.list_unchecked().is_empty()
+    }
+
+    fn is_active_wrong(&self) -> bool {
+        self.active_index.is_some_and(|index| {
+            Some(index) < self.served_index && !self.has_accepted
+                || self.has_served_erasure && self.snapshots[index].has_row
+        })
+    }
+
+    fn damage_store(&mut self, content: ServedRecords, is_node_away: bool) -> Option<()> {
+        if is_node_away {
+            self.fault_count =
+                Some(self.fault_count + 1).filter(|count| *count <= MAX_FAULT_COUNT)?;
+            // A running leader would know the records.
+            (self.is_node_away, self.is_new_leader, self.publication) = (true, true, None);
+        }
+        self.damage_copy(false, content)
     }
 
     /// Applies a fault to one copy, if the other keeps everything that this one had.
@@ -192,37 +247,82 @@ struct RollbackModel {
 }
 
 impl RollbackModel {
-    fn poll_table(&self, state: &mut State) -> Option<()> {
-        if state.publication.is_some() || state.last_version == MAX_VERSION {
+    /// Represents `RollbackCheck::find_hold`.
+    fn is_held(&self, state: &State) -> bool {
+        let (records, table) = (&state.stored, build_table_ref(state.is_recreated));
+        let get_abandoned = |record: &ServedRecord| {
+            record
+                .abandoned
+                .filter(|_| self.defect != Some(Defect::ForgetsAbandonedCommits))
+        };
+        let is_approved = |record: &ServedRecord| {
+            (record.approval).is_some_and(|approval| {
+                approval.snapshot.is_some() && state.descends_from(approval, get_abandoned(record))
+            })
+        };
+        let forbids_table = |record: &ServedRecord| {
+            let Some(served) = record.snapshot.filter(|_| record.table == table) else {
+                return false;
+            };
+            let abandoned = get_abandoned(record);
+            let descent = compare_history(served.into(), &state.build_history(abandoned));
+            let follows_unknown = self.defect == Some(Defect::FollowsUnknown)
+                || record
+                    .append_base
+                    .is_some_and(|base| state.descends_from(base, abandoned));
+            match decide_action(descent) {
+                Decision::Follow => false,
+                Decision::CompareFiles if descent == Descent::Unknown && follows_unknown => false,
+                Decision::CompareFiles => {
+                    state.may_restore_row(served.id as usize - 1, descent, abandoned)
+                }
+                Decision::Hold => true,
+            }
+        };
+        let is_approved = records.find(&table).is_some_and(is_approved);
+        let unapproved = records.find(&table).filter(|_| !is_approved);
+        self.defect != Some(Defect::FollowsReplacedTable)
+            && records.is_replaced(&table, 0, is_approved)
+            || records
+                .iter_unaccepted(is_approved)
+                .chain(unapproved)
+                .any(forbids_table)
+    }
+
+    fn accept_table(&self, state: &mut State) -> Option<()> {
+        let restores_row = state.has_served_erasure && state.snapshots[state.current_index].has_row;
+        if state.publication.is_some() || state.is_recreated || restores_row || !self.is_held(state)
+        {
             return None;
         }
-        if self.defect != Some(Defect::IgnoresDisk) {
+        let snapshot = build_snapshot_ref(state.current_index);
+        state
+            .stored
+            .accept_snapshot(&build_table_ref(false), Some(snapshot));
+        state.has_accepted = true;
+        Some(())
+    }
+
+    fn poll_table(&self, state: &mut State) -> Option<()> {
+        if state.publication.is_some() {
+            return None;
+        }
+        if self.defect != Some(Defect::IgnoresDisk) && !state.is_node_away {
             state.stored.merge_copy(&state.disk);
         }
-        let table = build_table_ref(state.is_recreated);
-        let previous = state.stored.find(&table);
-        let served = previous.and_then(|record| record.snapshot);
-        let snapshot = (!state.is_recreated).then(|| build_snapshot_ref(state.current_index));
-        if previous.is_some_and(|record| record.snapshot == snapshot) {
+        if self.is_held(state) {
             return Some(());
         }
-        if let Some(served) = served {
-            let descent = compare_history(served.into(), &state.build_history());
-            let base = previous.and_then(|record| record.append_base);
-            let has_base =
-                descent == Descent::Unknown && base.is_some_and(|base| state.descends_from(base));
-            let is_held = match decide_action(descent) {
-                _ if descent == Descent::Unknown && self.defect == Some(Defect::FollowsUnknown) => {
-                    false
-                }
-                Decision::Follow => false,
-                Decision::CompareFiles if has_base => false,
-                Decision::CompareFiles => state.may_restore_row(served.id as usize - 1, descent),
-                Decision::Hold => true,
-            };
-            if is_held {
-                return Some(());
-            }
+        let table = build_table_ref(state.is_recreated);
+        let index = (!state.is_recreated).then_some(state.current_index);
+        let (previous, snapshot) = (state.stored.find(&table), index.map(build_snapshot_ref));
+        if state.active_index == index && previous.is_some_and(|record| record.snapshot == snapshot)
+        {
+            state.stored.clear_unchecked();
+            return Some(());
+        }
+        if state.last_version == MAX_VERSION {
+            return None;
         }
         state.last_version += 1;
         let mut record = ServedRecord::new(table, state.last_version, snapshot);
@@ -239,6 +339,11 @@ impl RollbackModel {
             if self.defect == Some(Defect::KeepsOneRecord) {
                 (state.stored, state.disk) = Default::default();
             }
+            if std::mem::take(&mut state.is_new_leader)
+                && self.defect != Some(Defect::DiscardsLateRecords)
+            {
+                state.stored.skip_to_version(record.version);
+            }
             state.stored.insert(record.clone());
         } else {
             state.activate_record(&record);
@@ -252,8 +357,12 @@ impl RollbackModel {
             Some(state.fault_count + 1).filter(|count| *count <= MAX_FAULT_COUNT)?;
         match action {
             Action::CrashLeader => state.publication.take().map(drop),
-            Action::LoseStore => state.damage_copy(false, ServedRecords::default()),
-            Action::RestoreStore => state.damage_copy(false, state.backup.clone()?),
+            Action::LoseStore { is_node_away } => {
+                state.damage_store(ServedRecords::default(), is_node_away)
+            }
+            Action::RestoreStore { is_node_away } => {
+                state.damage_store(state.backup.clone()?, is_node_away)
+            }
             Action::LoseDisk => state.damage_copy(true, ServedRecords::default()),
             _ => state.damage_copy(true, state.backup.clone()?),
         }
@@ -265,10 +374,11 @@ impl Model for RollbackModel {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State {
+        Vec::from([true, false].map(|has_row| State {
             snapshots: vec![Snapshot {
                 parent_index: None,
-                has_row: true,
+                has_row,
+                is_erased: false,
                 file_index: 0,
                 is_append: true,
                 is_expired: false,
@@ -280,18 +390,25 @@ impl Model for RollbackModel {
             disk: ServedRecords::default(),
             publication: None,
             backup: None,
-            fault_count: 0,
+            fault_count: if has_row { 0 } else { MAX_FAULT_COUNT },
             served_index: None,
-            is_violated: false,
-        }]
+            active_index: None,
+            has_served_erasure: false,
+            has_accepted: false,
+            is_node_away: false,
+            is_new_leader: false,
+        }))
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         use Action::*;
-        actions.extend([Append, Erase, Compact, DeleteHistory, Recreate]);
+        actions.extend([Append, AppendRow, Erase, Compact, DeleteHistory, Recreate]);
         actions.extend((0..state.snapshots.len()).map(RollBack));
-        actions.extend([Poll, ContinuePublication, CopyToDisk, BackUp]);
-        actions.extend([CrashLeader, LoseStore, RestoreStore, LoseDisk, RestoreDisk]);
+        actions.extend([Poll, ContinuePublication, Accept, CopyToDisk, BackUp]);
+        actions.extend([CrashLeader, LoseDisk, RestoreDisk]);
+        for is_node_away in [false, true] {
+            actions.extend([LoseStore { is_node_away }, RestoreStore { is_node_away }]);
+        }
     }
 
     fn next_state(&self, last_state: &State, action: Action) -> Option<State> {
@@ -300,6 +417,7 @@ impl Model for RollbackModel {
         let changes_table = matches!(
             action,
             Action::Append
+                | Action::AppendRow
                 | Action::Erase
                 | Action::Compact
                 | Action::RollBack(_)
@@ -312,8 +430,14 @@ impl Model for RollbackModel {
         let has_row = state.snapshots[state.current_index].has_row;
         match action {
             Action::Append => state.commit_snapshot(|snapshot, _| snapshot.is_append = true)?,
+            Action::AppendRow if state.snapshots.iter().any(|other| other.has_row) => return None,
+            Action::AppendRow => state.commit_snapshot(|snapshot, index| {
+                (snapshot.is_append, snapshot.has_row, snapshot.file_index) = (true, true, index)
+            })?,
             Action::Erase | Action::Compact if !has_row => return None,
-            Action::Erase => state.commit_snapshot(|snapshot, _| snapshot.has_row = false)?,
+            Action::Erase => state.commit_snapshot(|snapshot, _| {
+                (snapshot.has_row, snapshot.is_erased) = (false, true)
+            })?,
             Action::Compact => {
                 state.commit_snapshot(|snapshot, index| snapshot.file_index = index)?
             }
@@ -329,10 +453,26 @@ impl Model for RollbackModel {
             Action::Recreate => state.is_recreated = true,
             Action::Poll => self.poll_table(&mut state)?,
             Action::ContinuePublication => self.continue_publication(&mut state)?,
-            Action::CopyToDisk => state.disk.merge_copy(&state.stored),
+            Action::Accept if state.snapshots[0].has_row => return None,
+            Action::Accept => self.accept_table(&mut state)?,
+            Action::CopyToDisk if state.fault_count == MAX_FAULT_COUNT && !state.is_node_away => {
+                return None;
+            }
+            Action::CopyToDisk => {
+                state.disk.merge_copy(&state.stored);
+                state.is_node_away = false;
+            }
             Action::BackUp if state.backup.is_some() || state.fault_count > 0 => return None,
             Action::BackUp => state.backup = Some(state.stored.clone()),
             _ => Self::inject_fault(&mut state, action)?,
+        }
+        // Represents the condition of `RollbackGuard::record_version`.
+        if let Some((record, false)) = &last_state.publication
+            && state.publication == last_state.publication
+            && state.stored.list_checked_versions(&record.table)
+                != last_state.stored.list_checked_versions(&record.table)
+        {
+            state.publication = None;
         }
         if state.fault_count == MAX_FAULT_COUNT {
             // Merges states that differ only in a backup that can no longer be restored.
@@ -343,7 +483,9 @@ impl Model for RollbackModel {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(SAFETY, |_, state: &State| !state.is_violated),
+            Property::always(SAFETY, |_, state: &State| {
+                !state.is_active_wrong() || state.is_node_away || state.has_unchecked_records()
+            }),
             Property::sometimes("a fork is followed after two faults", |_, state: &State| {
                 let has_fork =
                     |index: usize| state.snapshots[index].parent_index == Some(0) && index > 1;
@@ -376,6 +518,9 @@ fn the_model_check_finds_each_defect() {
         Defect::RecordsAfterActivation,
         Defect::IgnoresDisk,
         Defect::IgnoresOperations,
+        Defect::ForgetsAbandonedCommits,
+        Defect::FollowsReplacedTable,
+        Defect::DiscardsLateRecords,
     ] {
         let counterexample = check_model(Some(defect)).discovery(SAFETY);
         assert!(counterexample.is_some(), "{defect:?}");

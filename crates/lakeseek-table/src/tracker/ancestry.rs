@@ -3,12 +3,12 @@
 //! The sources are the table's metadata, its current manifest list, its earlier metadata files, its
 //! manifests, and the headers of the manifest lists of expired snapshots.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use futures::TryStreamExt;
 use lakeseek_storage::{Storage, StorageError};
 
-use super::descent::{Descent, History, SnapshotPosition, compare_history};
+use super::descent::{CommitBound, Descent, History, SnapshotPosition, compare_history};
 use crate::catalog::{CatalogError, read_metadata_file};
 use crate::manifest::{ManifestFile, load_manifest_list, parse_list_header, stream_manifests};
 use crate::metadata::ManifestSource;
@@ -25,7 +25,8 @@ pub struct Ancestry {
     pub descent: Descent,
     /// A file that might have decided `Descent::Unknown`, but to which access was denied.
     pub denied_path: Option<String>,
-    pub(super) served: SnapshotPosition,
+    pub served: SnapshotPosition,
+    pub(super) abandoned: Option<CommitBound>,
     /// The commits that were made after the served snapshot, newest first.
     pub(super) new_commits: Vec<Snapshot>,
     /// The snapshot on which those were built, if it is known and the table was not empty.
@@ -43,6 +44,7 @@ impl Ancestry {
                 sequence_number: 0,
                 timestamp_ms: 0,
             },
+            abandoned: None,
             new_commits: Vec::new(),
             base: None,
         }
@@ -59,12 +61,74 @@ impl Ancestry {
     }
 }
 
+/// A commit that was in the table's history until a rollback.
+pub struct AbandonedCommit {
+    pub position: SnapshotPosition,
+    /// Whether it is an append, and the table has had a later commit since. Its rollback then
+    /// neither restores a row nor leads to an older snapshot.
+    pub is_superseded_append: bool,
+}
+
+impl TableState {
+    /// Lists the commits that the snapshot log shows to be rolled back, and those that lead only to
+    /// one of `served_ids`.
+    pub fn list_abandoned_commits(&self, served_ids: &[i64]) -> Vec<AbandonedCommit> {
+        let ancestor_ids: HashSet<_> = (self.iter_history())
+            .flat_map(|commit| [Some(commit.snapshot_id), commit.parent_snapshot_id])
+            .flatten()
+            .collect();
+        let mut others: HashMap<_, _> = (self.other_snapshots.iter())
+            .map(|other| (other.snapshot_id, other))
+            .collect();
+        let current =
+            (self.snapshot.as_ref()).map(|current| CommitBound::from(current.to_position()));
+        // Expiry can also detach a snapshot, but only one from before the oldest known ancestor.
+        let log = &self.snapshot_log;
+        let start = log
+            .iter()
+            .position(|entry| ancestor_ids.contains(&entry.snapshot_id));
+        let logged = log.iter().enumerate().map(|(index, entry)| {
+            (
+                entry.snapshot_id,
+                start.is_some_and(|start| start < index).then_some(entry),
+            )
+        });
+        let (mut commits, mut attached_ids) = (Vec::new(), ancestor_ids.clone());
+        for (tip_id, later_entry) in logged.chain(served_ids.iter().map(|id| (*id, None))) {
+            let chain = Vec::from_iter(std::iter::successors(others.remove(&tip_id), |commit| {
+                others.remove(&commit.parent_snapshot_id?)
+            }));
+            let fork_id = chain.last().and_then(|oldest| oldest.parent_snapshot_id);
+            if later_entry.is_none() && !fork_id.is_some_and(|id| attached_ids.contains(&id)) {
+                continue;
+            }
+            if chain.is_empty() && attached_ids.insert(tip_id) {
+                commits.extend(later_entry.map(|entry| AbandonedCommit {
+                    position: *entry,
+                    is_superseded_append: false,
+                }));
+            }
+            for commit in chain {
+                let position = commit.to_position();
+                attached_ids.insert(commit.snapshot_id);
+                commits.push(AbandonedCommit {
+                    position,
+                    is_superseded_append: commit.is_append
+                        && current.is_some_and(|current| current.covers(&position)),
+                });
+            }
+        }
+        commits
+    }
+}
+
 impl TableReader {
     /// Reads nothing if the metadata of `state` decides the result.
     pub async fn trace_ancestry(
         &self,
         state: &TableState,
         mut served: SnapshotPosition,
+        abandoned: Option<CommitBound>,
     ) -> Result<Ancestry, TableError> {
         if let Some(listed) = state.find_snapshot(served.snapshot_id) {
             served.sequence_number = listed.sequence_number;
@@ -73,6 +137,7 @@ impl TableReader {
             storage: &self.storage,
             state,
             served,
+            abandoned,
             snapshots: state.iter_history().cloned().collect(),
             inherited_ids: Vec::new(),
             is_complete: false,
@@ -88,6 +153,7 @@ impl TableReader {
             descent,
             denied_path: search.denied_path.filter(|_| descent == Descent::Unknown),
             served,
+            abandoned,
             new_commits,
             base: earlier_commits.into_iter().next(),
         })
@@ -98,6 +164,7 @@ struct AncestrySearch<'a> {
     storage: &'a Storage,
     state: &'a TableState,
     served: SnapshotPosition,
+    abandoned: Option<CommitBound>,
     /// The current snapshot, its parent, and so on.
     snapshots: Vec<Snapshot>,
     /// Other snapshots that are proven ancestors.
@@ -109,11 +176,11 @@ struct AncestrySearch<'a> {
 
 impl AncestrySearch<'_> {
     fn build_history(&self) -> History {
-        let mut earlier_ancestor_ids = self.inherited_ids.clone();
-        earlier_ancestor_ids.extend(self.get_missing_parent_id());
         History {
             commits: self.snapshots.iter().map(Snapshot::to_position).collect(),
-            earlier_ancestor_ids,
+            parent_id: self.get_missing_parent_id(),
+            earlier_ancestor_ids: self.inherited_ids.clone(),
+            abandoned: self.abandoned,
             is_complete: self.is_complete,
             fork_id: self.fork_id,
         }

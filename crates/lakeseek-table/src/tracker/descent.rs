@@ -11,17 +11,51 @@ pub struct SnapshotPosition {
     pub timestamp_ms: i64,
 }
 
+/// Covers a set of commits. It has both orders, because a restored catalog issues sequence numbers
+/// again, and writers' clocks differ.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CommitBound {
+    pub(super) sequence_number: i64,
+    timestamp_ms: i64,
+}
+
+impl From<SnapshotPosition> for CommitBound {
+    fn from(commit: SnapshotPosition) -> Self {
+        Self {
+            sequence_number: commit.sequence_number,
+            timestamp_ms: commit.timestamp_ms,
+        }
+    }
+}
+
+impl CommitBound {
+    pub fn combine(bounds: impl IntoIterator<Item = Self>) -> Option<Self> {
+        bounds.into_iter().reduce(|left, right| Self {
+            sequence_number: left.sequence_number.max(right.sequence_number),
+            timestamp_ms: left.timestamp_ms.max(right.timestamp_ms),
+        })
+    }
+
+    pub fn covers(&self, commit: &SnapshotPosition) -> bool {
+        commit.sequence_number <= self.sequence_number && commit.timestamp_ms <= self.timestamp_ms
+    }
+}
+
 /// What is known about the ancestry of a table's current snapshot.
 #[derive(Clone, Debug, Default)]
 pub struct History {
     /// The current snapshot, its parent, and so on.
     pub commits: Vec<SnapshotPosition>,
-    /// Ancestors of which only the id is known, such as the parent of the last of `commits`.
+    /// The parent of the last of `commits`.
+    pub parent_id: Option<i64>,
+    /// Other ancestors of which only the id is known.
     pub earlier_ancestor_ids: Vec<i64>,
     /// Whether the table was empty before the last of `commits`.
     pub is_complete: bool,
     /// The nearest ancestor of the served snapshot that may be in `commits`, if the table lists it.
     pub fork_id: Option<i64>,
+    /// The commits that earlier rollbacks undid. They are never new, even after the served snapshot.
+    pub abandoned: Option<CommitBound>,
 }
 
 /// How a table relates to the snapshot that was last served.
@@ -39,6 +73,26 @@ pub enum Descent {
 
 /// Only ancestry proves descent. Sequence numbers and timestamps can only disprove it.
 pub fn compare_history(served: SnapshotPosition, history: &History) -> Descent {
+    let descent = compare_ancestors(served, history);
+    let Some(abandoned) = history.abandoned.filter(|_| descent == Descent::Descends) else {
+        return descent;
+    };
+    let commits = &history.commits;
+    let served_index = commits
+        .iter()
+        .position(|commit| commit.snapshot_id == served.snapshot_id);
+    let later_commits = &commits[..served_index.unwrap_or(commits.len())];
+    let has_gap = served_index.is_none() && history.parent_id != Some(served.snapshot_id);
+    if later_commits.iter().any(|commit| abandoned.covers(commit)) {
+        Descent::Forked
+    } else if has_gap && abandoned.covers(&served) {
+        Descent::Unknown
+    } else {
+        Descent::Descends
+    }
+}
+
+fn compare_ancestors(served: SnapshotPosition, history: &History) -> Descent {
     let commits = &history.commits;
     if let Some(same) = commits
         .iter()
@@ -50,7 +104,9 @@ pub fn compare_history(served: SnapshotPosition, history: &History) -> Descent {
             false => Descent::Unknown,
         };
     }
-    if history.earlier_ancestor_ids.contains(&served.snapshot_id) {
+    if history.parent_id == Some(served.snapshot_id)
+        || history.earlier_ancestor_ids.contains(&served.snapshot_id)
+    {
         return Descent::Descends;
     }
     let new_commit_count = history.count_new_commits(served);
@@ -74,6 +130,7 @@ impl History {
     pub(super) fn count_new_commits(&self, served: SnapshotPosition) -> usize {
         let is_new = |commit: &&SnapshotPosition| {
             Some(commit.snapshot_id) != self.fork_id
+                && !self.abandoned.is_some_and(|bound| bound.covers(commit))
                 && match served.sequence_number {
                     0 => commit.timestamp_ms > served.timestamp_ms,
                     number => commit.sequence_number > number,
@@ -113,7 +170,7 @@ mod tests {
                 commits: ids.iter().copied().map(position).collect(),
                 earlier_ancestor_ids: earlier_ids.into(),
                 is_complete,
-                fork_id: None,
+                ..History::default()
             };
             assert_eq!(compare_history(position(5), &history), expected, "{ids:?}");
         }

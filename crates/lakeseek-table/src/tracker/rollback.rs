@@ -1,10 +1,12 @@
 //! Finds the files in which removed rows may return, if an index follows a table that is not known
 //! to descend from the served snapshot.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
-use super::{Ancestry, Descent, DiffOptions, FileTracker, TrackerChange};
+use super::state::FileIdentity;
+use super::{Ancestry, Descent, DiffOptions, FileTracker, PathHash, TrackerChange};
+use crate::files::hash_path;
 use crate::manifest::ManifestEntry;
 use crate::{DeleteFile, FileScan, FileTask, Snapshot, TableError, TableReader, TableState};
 
@@ -12,13 +14,15 @@ use crate::{DeleteFile, FileScan, FileTask, Snapshot, TableError, TableReader, T
 const FIRST_UNUSED_FILE_ID: u64 = 1 << 62;
 
 #[derive(Clone, Copy, Debug)]
-pub struct RestorationOptions {
+pub struct RestorationOptions<'a> {
     pub key_field_id: i32,
     /// Whether `Descent::Unknown` counts as a rollback that later commits have hidden. Otherwise
     /// only a removed file that is live again, or a dropped delete, is reported.
     pub assumes_rollback: bool,
     /// If false, the search may end once it has found a file.
     pub lists_every_file: bool,
+    /// Files with removed rows that a commit since the served snapshot is known to have added again.
+    pub readded_paths: &'a BTreeSet<PathHash>,
 }
 
 /// What following a table would bring back.
@@ -47,9 +51,9 @@ impl FileTracker {
         reader: &TableReader,
         state: &TableState,
         ancestry: &Ancestry,
-        options: RestorationOptions,
+        options: RestorationOptions<'_>,
     ) -> Result<Restoration, TableError> {
-        let divergence = Divergence::new(ancestry, options.assumes_rollback);
+        let divergence = Divergence::new(self, ancestry, options);
         let mut diff_options = build_diff_options(options.key_field_id, FIRST_UNUSED_FILE_ID);
         if divergence.assumes_rollback && !options.lists_every_file {
             diff_options.max_new_file_count = 1;
@@ -87,10 +91,12 @@ impl Restoration {
             Err(error) if error.is_not_found() => Vec::new(),
             change => change?.tasks,
         };
-        Ok(tasks
-            .into_iter()
-            .filter_map(FileTask::into_new_file)
-            .collect())
+        // A file of both snapshots is indexed again if it has gained a delete.
+        let mut scans = Vec::from_iter(tasks.into_iter().filter_map(FileTask::into_new_file));
+        let hash_scan = |scan: &FileScan| hash_path(&scan.file.path) as PathHash;
+        let kept_paths = tracker.select_tracked_paths(&scans.iter().map(hash_scan).collect());
+        scans.retain(|scan| !kept_paths.contains(&hash_scan(scan)));
+        Ok(scans)
     }
 }
 
@@ -105,6 +111,9 @@ fn build_diff_options(key_field_id: i32, next_file_id: u64) -> DiffOptions {
 /// Classifies the files of a snapshot that is not known to descend from the served one.
 #[derive(Default)]
 pub(super) struct Divergence<'a> {
+    served_tracker: Option<&'a FileTracker>,
+    readded_paths: BTreeSet<PathHash>,
+    /// Of the served snapshot, or of a later one that was abandoned.
     served_sequence_number: i64,
     /// The known commits since the served snapshot, by id.
     new_commits: HashMap<i64, &'a Snapshot>,
@@ -117,10 +126,13 @@ pub(super) struct Divergence<'a> {
 }
 
 impl<'a> Divergence<'a> {
-    fn new(ancestry: &'a Ancestry, assumes_rollback: bool) -> Self {
+    fn new(tracker: &'a FileTracker, ancestry: &'a Ancestry, options: RestorationOptions) -> Self {
         let has_gap = ancestry.descent == Descent::Unknown;
         Self {
-            served_sequence_number: ancestry.served.sequence_number,
+            served_tracker: Some(tracker),
+            readded_paths: options.readded_paths.clone(),
+            served_sequence_number: (ancestry.served.sequence_number)
+                .max(ancestry.abandoned.map_or(0, |bound| bound.sequence_number)),
             new_commits: ancestry
                 .new_commits
                 .iter()
@@ -128,18 +140,28 @@ impl<'a> Divergence<'a> {
                 .collect(),
             base: ancestry.base.as_ref().filter(|_| !has_gap),
             has_gap,
-            assumes_rollback: has_gap && assumes_rollback,
+            assumes_rollback: has_gap && options.assumes_rollback,
         }
     }
 
     /// Returns whether a file that the index lacks was written no later than the served snapshot,
     /// which means that it had been removed.
     pub fn is_readded(&self, entry: &ManifestEntry) -> bool {
+        let path = FileIdentity::from_entry(entry).path_hash;
+        let serves_every_row = |tracker: &FileTracker| {
+            let paths = tracker.select_tracked_paths(&[path].into());
+            !paths.is_empty() && tracker.select_paths_with_deletes(&paths).is_empty()
+        };
         match self.find_commit(entry) {
-            Some(commit) => commit.is_cherry_pick,
-            None if self.has_gap => entry
-                .file_sequence_number
-                .is_some_and(|number| (1..=self.served_sequence_number).contains(&number)),
+            _ if self.readded_paths.contains(&path) => true,
+            Some(commit) => {
+                commit.is_cherry_pick && !self.served_tracker.is_some_and(serves_every_row)
+            }
+            // Without a sequence number, as in format version 1, nothing shows that the file is new.
+            None if self.has_gap => {
+                (entry.file_sequence_number).unwrap_or(entry.file.sequence_number)
+                    <= self.served_sequence_number
+            }
             None => true,
         }
     }
@@ -176,7 +198,8 @@ impl<'a> Divergence<'a> {
     /// another may have rewritten them.
     pub fn may_rewrite_cherry_pick(&self) -> bool {
         let commits = || self.new_commits.values();
-        commits().any(|commit| commit.is_cherry_pick) && commits().any(|commit| !commit.is_append)
+        (!self.readded_paths.is_empty() || commits().any(|commit| commit.is_cherry_pick))
+            && commits().any(|commit| !commit.is_append)
     }
 
     fn find_commit(&self, entry: &ManifestEntry) -> Option<&Snapshot> {

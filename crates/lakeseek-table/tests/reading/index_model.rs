@@ -63,7 +63,7 @@ impl IndexModel {
             return (Descent::Descends, Vec::new());
         };
         let reader = self.create_reader();
-        let ancestry = reader.trace_ancestry(state, *served).await.unwrap();
+        let ancestry = reader.trace_ancestry(state, *served, None).await.unwrap();
         if ancestry.descent == Descent::Descends {
             return (ancestry.descent, Vec::new());
         }
@@ -71,6 +71,7 @@ impl IndexModel {
             key_field_id: self.options.key_field_id,
             assumes_rollback,
             lists_every_file: true,
+            readded_paths: &Default::default(),
         };
         let restoration = tracker.find_restoration(&reader, state, &ancestry, options);
         (ancestry.descent, restoration.await.unwrap().files)

@@ -1,0 +1,79 @@
+"""Erases a key, undoes that in the table, and expects the index to hold."""
+
+from pathlib import Path
+
+from pyiceberg.table import Table
+
+from harness.cluster import Cluster, Node, wait_until_blocked
+from harness.lake import assert_table_is_served, generate_history
+from harness.processes import run_command, wait_until
+from harness.table_files import (
+    commit_files,
+    compact_table,
+    expire_old_snapshots,
+    get_snapshot_id,
+    write_equality_deletes,
+)
+
+ERASED_KEY = 3
+
+
+def erase_key(table: Table) -> int:
+    """Return the id of the snapshot before the erasure."""
+    snapshot_id = get_snapshot_id(table)
+    commit_files(table, [write_equality_deletes(table, [{"listener_id": ERASED_KEY}])])
+    return snapshot_id
+
+
+def roll_back_table(table: Table, snapshot_id: int) -> None:
+    table.manage_snapshots().rollback_to_snapshot(snapshot_id).commit()
+
+
+def delete_old_metadata_files(table: Table) -> None:
+    for entry in table.metadata.metadata_log:
+        table.io.delete(entry.metadata_file)
+
+
+def erase_history(table: Table) -> None:
+    """Leave no file, manifest or metadata file that names the current snapshot."""
+    compact_table(table)
+    table.append(generate_history(9))
+    expire_old_snapshots(table)
+    delete_old_metadata_files(table)
+
+
+def lose_index_store(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.expect_error("the head was lost")
+    (tmp_path / "index").rename(tmp_path / "lost")
+
+
+def wait_for_local_record(cluster: Cluster) -> None:
+    def has_record() -> bool:
+        paths = cluster.directory.glob("node-0/heads/*/indexes/history/head")
+        return any(b"LSSR" in path.read_bytes() for path in paths)
+
+    wait_until(has_record, "the served record on the node's disk")
+
+
+def run_accept_rollback(cluster: Cluster, *options: str) -> str:
+    return str(run_command("accept-rollback", "--config", cluster.config_path, *options).stdout)
+
+
+def assert_key_is_not_returned(node: Node) -> None:
+    response = node.send_get("/v1/indexes/history/rows", key=ERASED_KEY, timeout_ms=500)
+    assert not response.json().get("rows")
+
+
+def assert_acceptance_is_required(cluster: Cluster, leader: Node, table: Table) -> None:
+    """`leader` has an empty log before it decides, so an earlier leader's status does not count."""
+
+    def has_decided() -> bool:
+        assert_key_is_not_returned(leader)
+        return "accept-rollback" in leader.read_log()
+
+    wait_until(has_decided, "the leader's decision")
+    wait_until_blocked(leader, "rollback")
+    assert_key_is_not_returned(leader)
+    run_accept_rollback(cluster)
+    cluster.wait_for_snapshot(table, node=leader)
+    assert_table_is_served([leader], table)
