@@ -11,6 +11,7 @@ from harness.lake import (
     generate_history,
 )
 from harness.processes import wait_until
+from harness.rollbacks import run_accept_rollback
 from harness.table_files import (
     add_field_ids,
     commit_files,
@@ -139,6 +140,9 @@ def test_a_file_is_removed_and_added_again(
     assert [node.get_rows(key)["rows"] for key in (3, 4)] == [[], []]
     # The new sequence number is above that of the delete.
     commit_files(table, [task.file])
+    wait_until_blocked(node, "rollback")
+    assert [node.get_rows(key)["rows"] for key in (3, 4)] == [[], []]
+    run_accept_rollback(cluster)
     cluster.wait_for_snapshot(table)
     assert [node.get_rows(key)["rows"] for key in (3, 4)] == expected
 
