@@ -204,3 +204,53 @@ def test_a_delete_matches_a_partition_that_avro_stores_in_milliseconds(
     cluster = serve_table(table)
     assert read_rows(cluster, 1).num_rows == 0
     assert read_rows(cluster, 2)["created"].cast(pa.int64()).to_pylist() == list(partition[1])
+
+
+def test_wide_avro_deletes_apply(local_lake, serve_table):
+    table = local_lake.create_table(schema=Schema(KEY_FIELD))
+    table.append(pa.table({"id": [1, 2]}))
+    fields = [
+        {"name": f"c{field_id}", "type": ["null", "long"], "field-id": field_id}
+        for field_id in range(1, 1_000)
+    ]
+    kind = {"content": DataFileContent.EQUALITY_DELETES, "equality_ids": [1]}
+    commit_files(table, [write_avro_deletes(table, fields, [{"c1": 1}], **kind)])
+    cluster = serve_table(table)
+    assert [read_rows(cluster, key).num_rows for key in (1, 2)] == [0, 1]
+
+
+def test_a_delete_applies_after_the_last_schema_with_its_column_is_removed(local_lake, serve_table):
+    table = local_lake.create_table(schema=Schema(KEY_FIELD, NestedField(2, "tag", StringType())))
+    table.append(pa.table({"id": [1, 2], "tag": ["a", "b"]}))
+    commit_files(table, [write_equality_deletes(table, [{"tag": "a"}])])
+    metadata = json.loads(read_object(table, table.metadata_location))
+    metadata["schemas"][0]["fields"].pop()
+    write_object(table, table.metadata_location, json.dumps(metadata).encode())
+    cluster = serve_table(table)
+    assert [read_rows(cluster, key).num_rows for key in (1, 2)] == [0, 1]
+
+
+def test_a_member_of_an_unknown_type_can_be_omitted(local_lake, serve_table):
+    rows = pa.table({"id": [1], "device": [{"kind": "phone", "model": 1}]})
+    table = local_lake.create_table(schema=rows.schema)
+    table.append(rows)
+    metadata = json.loads(read_object(table, table.metadata_location))
+    metadata["schemas"][0]["fields"][1]["type"]["fields"][1]["type"] = "vector(4)"
+    write_object(table, table.metadata_location, json.dumps(metadata).encode())
+    [node] = serve_table(table).nodes
+    assert node.get_rows(1, columns="device.kind")["rows"] == [{"device.kind": "phone"}]
+    for parameters in ({"columns": "device.kind,device"}, {"columns": "device.model"}, {}):
+        response = node.send_get("/v1/indexes/history/rows", key=1, **parameters)
+        assert response.json()["error"]["code"] == "unsupported_column"
+
+
+def test_entries_without_a_record_count_or_a_sequence_column_are_read(local_lake, serve_table):
+    table = local_lake.create_table(schema=Schema(KEY_FIELD))
+    rows = add_field_ids(table, pa.table({"id": [1]}))
+    commit_files(table, [write_file(table, rows, record_count=-1)])
+    path = table.current_snapshot().manifests(table.io)[0].manifest_path
+    manifest = fastavro.reader(io.BytesIO(read_object(table, path)))
+    schema = json.loads(manifest.metadata["avro.schema"])
+    schema["fields"] = [field for field in schema["fields"] if "sequence" not in field["name"]]
+    write_avro(table, path, schema, [entry | {"status": 0} for entry in manifest])
+    assert read_rows(serve_table(table), 1).num_rows == 1

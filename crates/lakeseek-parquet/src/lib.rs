@@ -4,6 +4,7 @@
 //! group's location. A lookup parses that schema with [`FileSchema`], selects columns to get a
 //! [`RowDecoder`], reads the ranges that the decoder lists, and decodes one key's rows from them.
 
+mod annotations;
 mod checkpoints;
 mod column_span;
 mod compression;
@@ -26,4 +27,4 @@ pub use scan::{
     BatchReader, Batches, ByteSource, FileScanner, MAX_SMALL_ROW_GROUP_BYTES, RowGroupScan,
     ScannedRowGroup, StorageSource,
 };
-pub use schema::FileSchema;
+pub use schema::{FileSchema, parse_footer_schema};

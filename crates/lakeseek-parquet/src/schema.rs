@@ -12,9 +12,9 @@ use bytes::Bytes;
 use lakeseek_types::varint::write_varint;
 use parquet::arrow::parquet_to_arrow_schema;
 use parquet::basic::{LogicalType, TimeUnit, Type as PhysicalType};
-use parquet::file::metadata::ParquetMetaDataReader;
 use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor, Type, TypePtr};
 
+use crate::annotations::decode_elements;
 use crate::compression::Codec;
 use crate::decode::{RowDecoder, catch_library_panic};
 use crate::error::{Result, decode_error, ensure_valid};
@@ -28,8 +28,6 @@ const FORMAT_VERSION: u8 = 1;
 const MAX_SCHEMA_DEPTH: usize = 100;
 /// Bounds the memory of null rows, which occupy a full value in Arrow and nothing in the file.
 const MAX_FIXED_LENGTH_BYTES: i32 = 64 << 10;
-/// The Thrift field header of `FileMetaData.schema`.
-const SCHEMA_FIELD_HEADER: u8 = 2 << 4 | thrift::LIST;
 
 /// How a leaf column is stored.
 #[derive(Clone, Copy, Debug)]
@@ -103,9 +101,8 @@ impl FileSchema {
             .map(|_| parse_codec_span(&mut reader))
             .collect::<Result<Arc<[_]>>>()?;
         check_schema_shape(reader.clone())?;
-        let footer = [&[SCHEMA_FIELD_HEADER], reader.remaining].concat();
         catch_library_panic(|| {
-            let stored = ParquetMetaDataReader::decode_schema(&footer)?;
+            let stored = decode_elements(reader.clone())?;
             let leaf_count = stored.num_columns();
             ensure_valid!(
                 codec_spans
@@ -180,6 +177,13 @@ impl FileSchema {
             )),
         }
     }
+}
+
+/// Returns the schema of the Thrift `footer`, in a form that the `parquet` crate's readers accept.
+pub fn parse_footer_schema(footer: &[u8]) -> Result<SchemaDescriptor> {
+    let reader = ByteReader::new(Footer::parse(footer, u64::MAX)?.schema);
+    check_schema_shape(reader.clone())?;
+    catch_library_panic(|| decode_elements(reader))
 }
 
 fn build_types(stored_root: &TypePtr) -> Result<(SchemaRef, TypePtr)> {

@@ -86,7 +86,12 @@ pub(crate) struct PartialPlan {
 
 impl ColumnPlan {
     pub fn new(manifest: &VersionManifest, selection: &Selection) -> Result<Self> {
-        let (schema, definition) = (&manifest.schema, &manifest.definition);
+        let definition = &manifest.definition;
+        let schema = &match selection {
+            // A refinement has checked the type of each member that it uses.
+            Selection::FieldIds(_) => Arc::new(manifest.schema.mask_unsupported_members()),
+            _ => manifest.schema.clone(),
+        };
         let mut field_ids = match selection {
             Selection::All => schema.field_ids(),
             Selection::Named(columns) => resolve_columns(schema, columns)?,
@@ -113,7 +118,9 @@ impl ColumnPlan {
             })?;
         Ok(Self {
             table_schema: schema.clone(),
-            schema_hash: xxh3_64(&postcard::to_stdvec(schema).expect("a schema is serializable")),
+            schema_hash: xxh3_64(
+                &postcard::to_stdvec(&manifest.schema).expect("a schema is serializable"),
+            ),
             included_sources: find_sources(manifest, &field_ids),
             covering_layouts: plan_layouts(manifest, &field_ids),
             decoded_field_ids: field_ids,

@@ -7,8 +7,8 @@ use serde_json::Value;
 
 use crate::schema::NANOSECONDS_PER_DAY;
 
-/// Bounds the work of decoding one value, and the recursion depth. Manifests have about 100 nodes.
-const MAX_NODE_COUNT: usize = 2_000;
+/// Bounds what uses of named records add to the work of decoding one value, and to the recursion depth.
+const MAX_REUSED_NODE_COUNT: usize = 2_000;
 
 #[derive(Clone, Debug)]
 pub(super) enum AvroType {
@@ -76,6 +76,8 @@ struct SchemaParser {
     named_types: HashMap<String, (AvroType, usize)>,
     /// Counts a named type at each use.
     node_count: usize,
+    /// The part of `node_count` that the schema's text does not spell out.
+    reused_node_count: usize,
 }
 
 impl SchemaParser {
@@ -101,7 +103,7 @@ impl SchemaParser {
                 (avro_type.clone(), self.node_count - first_node),
             );
         }
-        (self.node_count <= MAX_NODE_COUNT).then_some(avro_type)
+        (self.reused_node_count <= MAX_REUSED_NODE_COUNT).then_some(avro_type)
     }
 
     fn parse_by_name(&mut self, name: &str, attributes: &Value) -> Option<AvroType> {
@@ -132,6 +134,7 @@ impl SchemaParser {
             _ => {
                 let (avro_type, node_count) = self.named_types.get(strip_namespace(name))?;
                 self.node_count += node_count;
+                self.reused_node_count += node_count - 1;
                 avro_type.clone()
             }
         })

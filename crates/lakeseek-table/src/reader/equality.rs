@@ -17,7 +17,7 @@ use super::delete_file::extract_leaves;
 use super::parquet_file::{ParquetFile, ProjectedBatches};
 use super::row_group_filter::{RowGroupFilter, find_excluded_row_groups};
 use super::{TableReader, run_concurrently};
-use crate::schema::get_leaf;
+use crate::schema::{find_stored_path, get_leaf};
 use crate::{DataFile, DeleteFile, Field, FieldIds, TableError, TableSchema};
 
 /// The records of the delete files that are in memory together.
@@ -66,11 +66,10 @@ impl TableReader {
         }
         let mut positions = RoaringTreemap::new();
         for (field_ids, deletes) in by_field_ids {
-            let paths: Result<Vec<_>, _> = field_ids
-                .iter()
-                .map(|id| schema.find_leaf_path(*id))
-                .collect();
-            let paths = paths.map_err(|error| TableError::schema(&deletes[0].path, error))?;
+            let mut paths = Vec::new();
+            for field_id in field_ids {
+                paths.push(self.resolve_path(schema, deletes[0], *field_id).await?);
+            }
             let (mut large_deletes, mut remaining): (Vec<_>, Vec<_>) = deletes
                 .into_iter()
                 .partition(|delete| delete.record_count > MAX_GROUP_RECORD_COUNT);
@@ -98,6 +97,21 @@ impl TableReader {
             }
         }
         Ok(positions)
+    }
+
+    /// A delete applies even if its column was dropped, and the schemas that had it were removed.
+    async fn resolve_path(
+        &self,
+        schema: &TableSchema,
+        delete: &DeleteFile,
+        field_id: i32,
+    ) -> Result<Field, TableError> {
+        let error = match schema.find_leaf_path(field_id) {
+            Ok(path) => return Ok(path),
+            Err(error) => TableError::schema(&delete.path, error),
+        };
+        let file = ParquetFile::open_deletes(&self.storage, delete).await?;
+        find_stored_path(file.scanner.arrow_schema().fields(), field_id).ok_or(error)
     }
 
     /// Returns `None` if the file is large.

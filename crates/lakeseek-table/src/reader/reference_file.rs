@@ -10,7 +10,8 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
-use lakeseek_parquet::convert_to_raw_type;
+use lakeseek_parquet::format::footer::{TRAILER_BYTES, parse_trailer};
+use lakeseek_parquet::{DecodeError, convert_to_raw_type, parse_footer_schema};
 use lakeseek_runtime::{MemoryBudget, Reservation};
 use lakeseek_storage::{Storage, StorageError};
 use lakeseek_types::{Key, KeyColumn};
@@ -21,7 +22,8 @@ use parquet::arrow::arrow_reader::{
 use parquet::arrow::{FieldLevels, ProjectionMask, parquet_to_arrow_field_levels};
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{
-    ColumnChunkMetaData, FileMetaData, ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData,
+    ColumnChunkMetaData, FileMetaData, ParquetMetaData, ParquetMetaDataOptions,
+    ParquetMetaDataReader, RowGroupMetaData,
 };
 use parquet::file::reader::{ChunkReader, Length};
 use parquet::schema::types::SchemaDescriptor;
@@ -248,7 +250,18 @@ fn sum_uncompressed_bytes(group: &RowGroup, mask: &ProjectionMask) -> u64 {
 }
 
 fn load_metadata(source: &WindowedSource) -> Result<ArrowReaderMetadata, ParquetError> {
-    let stored = ParquetMetaDataReader::new().parse_and_finish(source)?;
+    let read_tail = |length: usize| {
+        let start = source.len().checked_sub(length as u64);
+        source.get_bytes(
+            start.ok_or_else(|| ParquetError::EOF("the footer is truncated".into()))?,
+            length,
+        )
+    };
+    let convert_error = |error: DecodeError| ParquetError::General(error.to_string());
+    let footer = read_tail(parse_trailer(&read_tail(TRAILER_BYTES)?).map_err(convert_error)?)?;
+    let schema = parse_footer_schema(&footer).map_err(convert_error)?;
+    let options = ParquetMetaDataOptions::new().with_schema(schema.into());
+    let stored = ParquetMetaDataReader::decode_metadata_with_options(&footer, Some(&options))?;
     let header = stored.file_metadata();
     let root = convert_to_raw_type(&header.schema_descr().root_schema_ptr())?;
     let schema = Arc::new(SchemaDescriptor::new(root));

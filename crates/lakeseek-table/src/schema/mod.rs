@@ -8,6 +8,7 @@ mod matching;
 mod primitives;
 mod projection;
 mod stored_ids;
+mod stored_path;
 mod types;
 mod variant;
 
@@ -20,6 +21,7 @@ pub(crate) use constants::{convert_scalars, parse_integer_text};
 pub(crate) use json::SchemaJson;
 pub(crate) use matching::is_same_name;
 pub use projection::Projection;
+pub(crate) use stored_path::find_stored_path;
 pub(crate) use types::NANOSECONDS_PER_DAY;
 pub use types::{Field, FieldIds, FieldType};
 
@@ -113,6 +115,14 @@ impl TableSchema {
             .collect()
     }
 
+    /// Gives the type `unknown` to the members that contain an unsupported type, so that their
+    /// siblings can be read. Their values become null, and must not be returned.
+    pub fn mask_unsupported_members(&self) -> Self {
+        let mut schema = self.clone();
+        schema.fields.iter_mut().for_each(mask_unsupported_members);
+        schema
+    }
+
     /// Returns the schema of the batches that `plan_projection` gives for `field_ids`.
     pub fn build_arrow_schema(&self, field_ids: &[i32]) -> Result<SchemaRef, SchemaError> {
         build_arrow_schema(&self.select_fields(field_ids)?, FieldIds::Omit)
@@ -195,6 +205,17 @@ impl TableSchema {
             .chain(self.dropped_leaf_paths.iter().cloned())
             .find(|path| get_leaf(path).id == field_id)
             .ok_or(SchemaError::UnknownField { field_id })
+    }
+}
+
+fn mask_unsupported_members(field: &mut Field) {
+    if let FieldType::Struct(members) = &mut field.field_type {
+        for member in members {
+            mask_unsupported_members(member);
+            if member.to_arrow(FieldIds::Omit).is_err() {
+                *member = Field::optional(member.id, &member.name, FieldType::Unknown);
+            }
+        }
     }
 }
 

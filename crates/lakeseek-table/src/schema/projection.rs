@@ -272,6 +272,15 @@ impl Planner {
                 });
                 Conversion::Nested(plans.collect::<Result<_, _>>()?)
             }
+            (DataType::Struct(_), DataType::Map(..)) if is_unannotated_map(&stored_children) => {
+                let entries = get_child_fields(stored_children[0].data_type());
+                self.plan_conversion(
+                    field,
+                    expected,
+                    &DataType::Map(entries[0].clone(), false),
+                    mapping,
+                )?
+            }
             _ if stored == expected => Conversion::Unchanged,
             _ => Conversion::Primitive(PrimitiveConversion::plan(stored, expected).ok_or_else(
                 || SchemaError::IncompatibleType {
@@ -282,6 +291,13 @@ impl Planner {
             )?),
         })
     }
+}
+
+/// Without its annotation, a map appears as a struct whose only member is the list of its entries.
+fn is_unannotated_map(members: &[FieldRef]) -> bool {
+    matches!(members, [list] if !list.is_nullable()
+        && matches!(list.data_type(), DataType::List(entry) if !entry.is_nullable()
+            && matches!(entry.data_type(), DataType::Struct(pair) if pair.len() == 2)))
 }
 
 fn count_leaves(columns: &[FieldRef]) -> usize {
@@ -434,12 +450,16 @@ impl FieldPlan {
                     nulls,
                 )?)
             }
-            (DataType::Map(entry, _), DataType::Map(..)) => {
-                let map = array.as_map();
-                let entries = convert_struct(map.entries())?;
+            (DataType::Map(entry, _), DataType::Map(..) | DataType::Struct(_)) => {
+                let list = array.as_struct_opt().map(|group| group.column(0).as_list());
+                let (offsets, entries) = match list {
+                    Some(list) => (list.offsets(), list.values().as_struct()),
+                    None => (array.as_map().offsets(), array.as_map().entries()),
+                };
+                let entries = convert_struct(entries)?;
                 Arc::new(MapArray::try_new(
                     entry.clone(),
-                    map.offsets().clone(),
+                    offsets.clone(),
                     entries,
                     nulls,
                     false,

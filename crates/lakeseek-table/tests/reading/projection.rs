@@ -317,3 +317,23 @@ fn uuid_columns_carry_the_arrow_extension_name() {
         .unwrap();
     assert_eq!(schema.field(0).extension_type_name(), Some("arrow.uuid"));
 }
+
+#[test]
+fn a_map_without_its_annotation_is_read_as_a_map() {
+    let entries = StructArray::from(build_batch_without_ids(&["key", "value"]));
+    let entry = arrow::datatypes::Field::new("key_value", entries.data_type().clone(), false);
+    let list = ListArray::new(
+        entry.into(),
+        OffsetBuffer::from_lengths([1]),
+        Arc::new(entries),
+        None,
+    );
+    let group = RecordBatch::try_from_iter([("key_value", Arc::new(list) as ArrayRef)]).unwrap();
+    let map = json!({
+        "type": "map", "key-id": 2, "key": "int", "value-id": 3, "value": "long", "value-required": false,
+    });
+    assert_eq!(
+        project_column(map, StructArray::from(group)).unwrap(),
+        "{1: 2}"
+    );
+}
