@@ -88,7 +88,7 @@ def test_other_catalog_with_the_same_address_needs_acceptance(
         node.start()
         wait_until(lambda: "accept-source" in node.send_get("/ready").text, "a refusal")
         assert node.send_get(ROWS_PATH, key=7).status_code == 503
-        run_command("accept-source", "history", "--url", node.url)
+        run_command("accept-source", "history", "--config", cluster.config_path)
         cluster.wait_until_ready()
         assert_table_is_served([node], table)
 

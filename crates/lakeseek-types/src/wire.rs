@@ -367,6 +367,10 @@ pub struct LoadedSource {
     pub table: String,
     pub reference: String,
     pub table_uuid: String,
+    /// Where the caller found the catalog, as the refusal of a node prints it. By default, an
+    /// accepted address keeps its value, and a new one gets that of the first node to lead with it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub resolved: Option<String>,
 }
 
 /// The answer of `POST /v1/indexes/{index}/accept-source`.

@@ -48,7 +48,12 @@ pub(super) async fn accept_source(
                 reference: source.reference,
             };
             watcher
-                .accept_address(&address, None, &source.table_uuid, replace)
+                .accept_address(
+                    &address,
+                    source.resolved.as_deref(),
+                    &source.table_uuid,
+                    replace,
+                )
                 .await
         }
     };
