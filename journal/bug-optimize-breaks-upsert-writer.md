@@ -6,7 +6,7 @@
 
 **Cause.** The check saw only live equality deletes whose bounds matched a data file, and ignored the other signs of upserts.
 
-**Fix.** The newest equality delete comes from the delete manifests, and a later global one does not hide it. Without one, every sign that `--repartition` knows applies to any move out of a partitioned spec. A delete in the current spec shows that the writer has restarted.
+**Fix.** The newest equality delete comes from the delete manifests, and a later global one does not hide it. Without one, every sign that `--repartition` knows applies to any move out of a partitioned spec. A delete in the current spec shows that the writer has restarted. `advise` omits Spark's scripts if they could move such a table's files.
 
 **Tests.** `test_every_upsert_sign_keeps_files_in_their_spec_until_the_writer_has_restarted`.
 

@@ -352,6 +352,20 @@ def test_no_script_overwrites_the_table_with_the_rows_that_pyiceberg_reads(
         assert "rewrite_data_files" in output and "overwrite(" not in output
 
 
+@pytest.mark.parametrize(
+    ("transforms", "has_script"),
+    [(["month"], True), (["day"], False), (["month", "bucket[1]"], False)],
+)
+def test_no_script_moves_files_out_of_the_spec_of_an_upsert_writer(
+    lake: Lake, tmp_path: Path, transforms: list[str], has_script: bool
+) -> None:
+    table = lake.create_table(properties={"write.upsert.enabled": "true"})
+    for column, transform in zip(["played_at", "listener_id"], transforms, strict=False):
+        table.update_spec().add_field(column, transform).commit()
+        table.append(generate_history(1, 20))
+    assert ("CALL " in get_report(write_config(lake, tmp_path))) == has_script
+
+
 def test_no_script_rewrites_main_for_an_index_of_a_branch(lake: Lake, tmp_path: Path) -> None:
     table = lake.create_table()
     table.append(generate_history(1))

@@ -1,12 +1,15 @@
 """`lakeseek write` appends each input's values once, to the place that readers use, or refuses."""
 
+import subprocess
+
+import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import tomli_w
 from harness.lake import Lake, generate_history
 from harness.optimizer import count_rows
-from harness.processes import run_command
+from harness.processes import BINARY, run_command
 from harness.table_files import write_object
 
 ROWS = generate_history(1, 10)
@@ -156,3 +159,42 @@ def test_an_append_lists_its_new_files_before_the_manifests_that_it_merged(
         (0, 8),
     ]
     lake.assert_rows(pa.concat_tables([ROWS] * 9))
+
+
+@pytest.mark.parametrize("name", ["link.parquet", "000001_0"])
+def test_no_input_of_a_directory_is_skipped_silently(optimized_lake, name):
+    lake, path = optimized_lake, optimized_lake.write_input(ROWS)
+    lake.create_table()
+    path.with_name("notes.txt").write_text("This is no input.")
+    if name == "link.parquet":
+        path.with_name(name).symlink_to("absent")
+    else:
+        pq.write_table(ROWS, path.with_name(name))
+    assert name in lake.run_failing("write", "history", path.parent)
+    path.with_name(name).rename(path.with_name(f"_{name}"))
+    assert lake.run_json("write", "history", path.parent)["row_count"] == len(ROWS)
+
+
+def test_a_committed_write_succeeds_although_it_cannot_print(optimized_lake):
+    lake = optimized_lake
+    lake.create_table()
+    command = [BINARY, "write", "history", lake.write_input(ROWS), "--config", lake.config_path]
+    with open("/dev/full", "w") as output:
+        result = subprocess.run(command, stdout=output, stderr=subprocess.PIPE, text=True)
+    assert result.returncode == 0 and "appended 10 rows" in result.stderr
+
+
+@pytest.mark.parametrize("transform", ["year", "month", "day", "hour"])
+def test_distant_times_get_their_own_partition_or_are_refused(optimized_lake, transform):
+    lake, table = optimized_lake, optimized_lake.create_table()
+    table.update_spec().add_field("played_at", transform).commit()
+    times = np.array([-(2**63) + 10**12, -1, 951_782_400 * 10**6, 2**63 - 1], "datetime64[us]")
+    column = pa.array(times.astype(np.int64), ROWS["played_at"].type)
+    path = lake.write_input(ROWS.slice(0, len(times)).set_column(1, "played_at", column))
+    result = run_command("write", "history", path, "--config", lake.config_path, check=False)
+    if transform == "hour":
+        assert "too distant" in result.stderr and not table.refresh().snapshots()
+    else:
+        unit = f"datetime64[{transform[0].upper()}]"
+        expected = times.astype(unit).astype(np.int64).tolist()
+        assert sorted(file.partition[0] for file in lake.list_live_files()) == expected

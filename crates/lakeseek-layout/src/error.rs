@@ -82,6 +82,8 @@ pub enum LayoutError {
     Scan(#[from] lakeseek_parquet::ScanError),
     #[error(transparent)]
     Write(#[from] crate::writer::WriteError),
+    #[error("a time is too distant from 1970 for the 32 bits of partition field {0:?}")]
+    PartitionOverflow(String),
     #[error("cannot sort rows: {0}")]
     Arrow(#[from] arrow::error::ArrowError),
     #[error("cannot apply the partition spec: {0}")]

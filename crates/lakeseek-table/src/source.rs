@@ -142,4 +142,9 @@ impl TableSource {
         });
         Ok(state)
     }
+
+    /// Returns the metadata JSON of the last successful load.
+    pub fn get_loaded_metadata(&self) -> Option<bytes::Bytes> {
+        Some(self.last_loaded.lock().as_ref()?.table.metadata.clone())
+    }
 }

@@ -63,6 +63,8 @@ pub struct AdviseOptions {
     pub timed_read_count: usize,
     /// The limit on the scans of sampled files.
     pub memory_bytes: u64,
+    /// From [`crate::optimize::describe_upsert_risk`].
+    pub upsert_risk: Option<String>,
 }
 
 /// Samples `table`, and predicts the cost of lookups in its layout and in the recommended ones.

@@ -47,7 +47,7 @@ impl Recipes {
         configuration: &TableConfiguration,
         bucket_count: u32,
     ) -> Self {
-        let spark = match find_spark_risk(table) {
+        let spark = match find_spark_risk(options, table) {
             Some(spark_omission_reason) => SparkAdvice::Omitted {
                 spark_omission_reason,
             },
@@ -61,11 +61,22 @@ impl Recipes {
     }
 }
 
-fn find_spark_risk(table: &TableState) -> Option<String> {
+fn find_spark_risk(options: &AdviseOptions, table: &TableState) -> Option<String> {
     let reference = &table.reference;
-    (reference != "main").then(|| {
-        format!("rewrite_data_files rewrites the branch main, and the index follows {reference}")
-    })
+    if reference != "main" {
+        return Some(format!(
+            "rewrite_data_files rewrites the branch main, and the index follows {reference}"
+        ));
+    }
+    // The deletes of an unpartitioned spec apply to every file.
+    let changes_spec = ShortPartitions::find(table).is_some()
+        || (table.partition_specs.iter())
+            .any(|(id, fields)| *id != table.default_spec_id && !fields.is_empty());
+    let risk = options.upsert_risk.as_ref().filter(|_| changes_spec)?;
+    Some(format!(
+        "it can move files to another partition spec. {}",
+        risk.trim_end_matches('.')
+    ))
 }
 
 impl SparkRecipes {

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, Date32Array, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, Date32Array, Int32Array, RecordBatch};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type, Schema, TimeUnit};
 use arrow::temporal_conversions::{MICROSECONDS_IN_DAY, NANOSECONDS_IN_DAY};
+use chrono::{DateTime, Datelike, TimeDelta};
 use iceberg::arrow::arrow_primitive_to_literal;
 use iceberg::spec::{Literal, PartitionField, PrimitiveLiteral, TableMetadata, Transform, Type};
 use iceberg::transform::{BoxedTransformFunction, create_transform_function};
@@ -84,10 +85,8 @@ impl Partitioner {
     pub(super) fn compute_columns(&self, rows: &RecordBatch) -> Result<Vec<ArrayRef>> {
         let compute_column = |field: &BoundField| {
             let mut source = rows.column(field.source_index).clone();
-            if let (Transform::Day, DataType::Timestamp(unit, _)) =
-                (field.field.transform, source.data_type())
-            {
-                return compute_days(&source, *unit);
+            if let Some(periods) = compute_periods(&source, &field.field)? {
+                return Ok(periods);
             }
             // Arrow resolves zone names, even "UTC", only with a time zone database.
             if let DataType::Timestamp(unit, Some(_)) = source.data_type() {
@@ -131,16 +130,35 @@ impl Partitioner {
     }
 }
 
-/// The `iceberg` crate assigns the last second of a day before 1970 to the next day.
-fn compute_days(timestamps: &ArrayRef, unit: TimeUnit) -> Result<ArrayRef> {
-    let units_per_day = match unit {
-        TimeUnit::Nanosecond => NANOSECONDS_IN_DAY,
-        _ => MICROSECONDS_IN_DAY,
+/// Returns `None` unless `field` has a time transform. The `iceberg` crate assigns the last second
+/// of a day before 1970 to the next day. For distant times, it returns null or overflows.
+fn compute_periods(source: &ArrayRef, field: &PartitionField) -> Result<Option<ArrayRef>> {
+    let units_per_day = match source.data_type() {
+        DataType::Date32 => 1,
+        DataType::Timestamp(TimeUnit::Microsecond, _) => MICROSECONDS_IN_DAY,
+        DataType::Timestamp(TimeUnit::Nanosecond, _) => NANOSECONDS_IN_DAY,
+        _ => return Ok(None),
     };
-    let days: Date32Array = cast(timestamps, &DataType::Int64)?
-        .as_primitive::<Int64Type>()
-        .unary(|value| value.div_euclid(units_per_day) as i32);
-    Ok(Arc::new(days))
+    let values = cast(source, &DataType::Int64)?;
+    let values = values.as_primitive::<Int64Type>();
+    let count_days = |value: i64| value.div_euclid(units_per_day) as i32;
+    let periods: Int32Array = match field.transform {
+        Transform::Year => values.unary(|value| count_months(count_days(value)).div_euclid(12)),
+        Transform::Month => values.unary(|value| count_months(count_days(value))),
+        Transform::Day => return Ok(Some(Arc::<Date32Array>::new(values.unary(count_days)))),
+        Transform::Hour if units_per_day > 1 => values
+            .try_unary(|value| i32::try_from(value.div_euclid(units_per_day / 24)))
+            .map_err(|_| LayoutError::PartitionOverflow(field.name.clone()))?,
+        _ => return Ok(None),
+    };
+    Ok(Some(Arc::new(periods)))
+}
+
+/// Converts days since 1970 to months. The Gregorian calendar repeats every 400 years.
+fn count_months(days: i32) -> i32 {
+    const DAYS_PER_CYCLE: i32 = 146_097;
+    let date = DateTime::UNIX_EPOCH + TimeDelta::days(days.rem_euclid(DAYS_PER_CYCLE).into());
+    (days.div_euclid(DAYS_PER_CYCLE) * 400 + date.year() - 1970) * 12 + date.month0() as i32
 }
 
 /// Dates and times appear as numbers: the `iceberg` crate's formatting panics on some of them.

@@ -80,10 +80,17 @@ impl TableWriter {
             snapshot,
             written_paths,
         } = self.stage_snapshot(progress.commit).await?;
-        let requirement = TableRequirement::RefSnapshotIdMatch {
+        let mut requirements = vec![TableRequirement::RefSnapshotIdMatch {
             r#ref: self.branch.clone(),
             snapshot_id: snapshot.parent_snapshot_id(),
-        };
+        }];
+        if let Some(definition) = &progress.change.read_definition {
+            requirements.extend(definition.list_requirements());
+            // Staging can take long, and the requirements omit a part of the definition.
+            if self.accepts_outdated_base() {
+                definition.check_current(self.reopen().await?.metadata())?;
+            }
+        }
         // The builder's updates preserve the retention settings of the branch.
         let updates = self
             .metadata
@@ -112,7 +119,7 @@ impl TableWriter {
         let result = tokio::select! {
             biased;
             error = withdrawal => Err(error),
-            result = self.send_updates(vec![requirement], updates) => Ok(result),
+            result = self.send_updates(requirements, updates) => Ok(result),
         };
         let result = match result {
             Ok(result) => result,

@@ -19,8 +19,13 @@ pub enum CommitError {
     #[error("file {0} is not live in the current snapshot")]
     FileNotLive(String),
     /// Plan the change again from the current snapshot.
-    #[error("the snapshot with read_sequence_number {read_sequence_number} was rolled back")]
-    RolledBack { read_sequence_number: i64 },
+    #[error("snapshot {read_snapshot_id}, which was read, is not a listed ancestor of the branch")]
+    RolledBack { read_snapshot_id: i64 },
+    /// Read and write the rows again.
+    #[error(
+        "the schema, name mapping, partition spec or format version changed after rows were read"
+    )]
+    DefinitionChanged,
     /// Plan the change again from the current snapshot.
     #[error("delete file {delete_path} was committed after data file {data_path} was read")]
     ConcurrentDelete {

@@ -74,7 +74,7 @@ pub(super) fn parse_metadata(
 }
 
 /// The schema fields of the result are packed. Rows take their defaults from the stored JSON.
-fn decode_metadata(bytes: &[u8]) -> serde_json::Result<TableMetadata> {
+pub(crate) fn decode_metadata(bytes: &[u8]) -> serde_json::Result<TableMetadata> {
     // The snapshots can have megabytes, so they are copied as text.
     let mut members: BTreeMap<String, Box<RawValue>> = serde_json::from_slice(bytes)?;
     for name in ["schema", "schemas"] {

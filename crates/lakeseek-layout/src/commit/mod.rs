@@ -9,6 +9,7 @@ mod attempts;
 mod carry_over;
 mod change;
 mod compatibility;
+mod definition_version;
 mod deletion;
 mod deletion_vector;
 mod encode;
@@ -27,6 +28,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 pub use change::{FileContent, NewFile, SnapshotChange, TableDefinition};
+pub use definition_version::DefinitionVersion;
 pub use deletion::FileKind;
 pub use encode::EncodedFile;
 pub use error::{CommitError, GuardError};
@@ -43,6 +45,7 @@ use lakeseek_storage::Storage;
 use lakeseek_table::catalog::{Catalog, CatalogError, CommitOutcome, LoadedTable, MetadataCommit};
 use lakeseek_table::{TableError, TableState};
 use manifest_store::{DEFAULT_CACHE_BYTES, ManifestStore};
+pub(crate) use metadata::decode_metadata;
 use metadata::{parse_metadata, parse_references};
 use snapshot::PendingCommit;
 

@@ -70,6 +70,9 @@ pub(super) async fn validate_change(
     removals: &Removals<'_>,
     searched: &mut SearchedManifests,
 ) -> Result<HashSet<String>, CommitError> {
+    if let Some(definition) = &change.read_definition {
+        definition.check_current(metadata)?;
+    }
     check_no_rollback(metadata, parent, change)?;
     let mut added_paths = HashSet::new();
     for file in &change.added_files {
@@ -156,27 +159,26 @@ fn find_named_files(
         .collect()
 }
 
-/// Fails if the snapshot that the writer read is no longer an ancestor of the current one, since
-/// the writer may have applied deletes that were rolled back.
+/// Fails unless the snapshot that the writer read is a proven ancestor of the current one, since
+/// the writer may have applied deletes that were rolled back. Sequence numbers prove nothing: they
+/// repeat after an earlier metadata file is registered.
 fn check_no_rollback(
     metadata: &TableMetadata,
     parent: Option<&SnapshotRef>,
     change: &SnapshotChange,
 ) -> Result<(), CommitError> {
-    let Some(read_sequence_number) = change.read_sequence_number else {
+    let Some(read_snapshot_id) = change.read_snapshot_id else {
         return Ok(());
     };
     let ancestors = std::iter::successors(parent, |snapshot| {
         metadata.snapshot_by_id(snapshot.parent_snapshot_id()?)
     });
-    let mut sequence_numbers = ancestors
+    let mut ids = ancestors
         .take(metadata.snapshots().len())
-        .map(|snapshot| snapshot.sequence_number());
-    match sequence_numbers.find(|&number| number <= read_sequence_number) {
-        Some(number) if number < read_sequence_number => Err(CommitError::RolledBack {
-            read_sequence_number,
-        }),
-        _ => Ok(()),
+        .flat_map(|snapshot| [Some(snapshot.snapshot_id()), snapshot.parent_snapshot_id()]);
+    match ids.any(|id| id == Some(read_snapshot_id)) {
+        true => Ok(()),
+        false => Err(CommitError::RolledBack { read_snapshot_id }),
     }
 }
 

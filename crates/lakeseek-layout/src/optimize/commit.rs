@@ -5,6 +5,7 @@
 //! | An append | None |
 //! | A delete file for an input | Its rows are found in the new files, and deleted there by position |
 //! | The removal of an input, or a rollback of one of its deletes | The rewrite is discarded |
+//! | Another schema, name mapping, partition spec or format version | All rewrites are discarded |
 //!
 //! The table writer validates the result against commits that are later still.
 
@@ -19,7 +20,9 @@ use super::OptimizeReport;
 use super::rewrite::{InputFile, Rewrite};
 use super::view::InputView;
 use crate::clustering::OutputFile;
-use crate::commit::{CommitError, EncodedFile, NewFile, SnapshotChange, TableWriter};
+use crate::commit::{
+    CommitError, DefinitionVersion, EncodedFile, NewFile, SnapshotChange, TableWriter,
+};
 use crate::error::{LayoutError, Result};
 use crate::job::Job;
 
@@ -28,11 +31,13 @@ const CONCURRENT_FILES: usize = 16;
 const DELETION_VECTOR_FORMAT_VERSION: u8 = 3;
 
 /// Commits those of `rewrites` that are still valid, and counts the others as discarded.
+/// `definition` is that with which they were planned.
 pub(super) async fn commit_rewrites(
     table: &mut TableWriter,
     reader: &TableReader,
     job: &Job,
     rewrites: Vec<Rewrite>,
+    definition: &DefinitionVersion,
 ) -> Result<OptimizeReport> {
     let inputs: Vec<_> = rewrites
         .iter()
@@ -41,8 +46,9 @@ pub(super) async fn commit_rewrites(
         .collect();
     for _ in 0..MAX_ATTEMPTS {
         table.refresh().await?;
+        definition.check_current(table.metadata())?;
         let view = InputView::load(table, reader, &inputs).await?;
-        let (change, mut report) = ChangeBuilder {
+        let (mut change, mut report) = ChangeBuilder {
             view: &view,
             reader,
             job,
@@ -52,6 +58,7 @@ pub(super) async fn commit_rewrites(
         if change.removed_paths.is_empty() {
             return Ok(report);
         }
+        change.read_definition = Some(definition.clone());
         match job.commit(table, &change).await {
             Ok(snapshot) => {
                 tracing::info!(
@@ -96,6 +103,8 @@ impl ChangeBuilder<'_> {
                 .values()
                 .all(|file| file.first_row_id.is_none()),
             read_sequence_number: Some(self.view.get_sequence_number()),
+            read_snapshot_id: (self.view.state.snapshot.as_ref())
+                .map(|snapshot| snapshot.snapshot_id),
             unaffected_manifests: self.view.unaffected_manifests.clone(),
             summary_properties: crate::job::build_summary_properties(),
             ..SnapshotChange::default()

@@ -130,6 +130,7 @@ impl Optimizer {
             removed_paths: dangling_paths.difference(&used_paths).cloned().collect(),
             read_sequence_number: (state.snapshot.as_ref())
                 .map(|snapshot| snapshot.sequence_number),
+            read_snapshot_id: state.snapshot.as_ref().map(|snapshot| snapshot.snapshot_id),
             unaffected_manifests: data_manifests,
             summary_properties: build_summary_properties(),
             ..SnapshotChange::default()

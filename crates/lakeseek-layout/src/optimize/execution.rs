@@ -16,7 +16,7 @@ use super::rewrite::{Rewrite, Rewriter, build_output_schema};
 use super::window::RunKey;
 use super::{OptimizeReport, Optimizer, RunState, commit, repair};
 use crate::clustering::parse_run_id;
-use crate::commit::FormatVersion;
+use crate::commit::{CommitError, DefinitionVersion};
 use crate::error::{LayoutError, Result};
 use crate::job::{Job, RunningJob};
 use crate::verification::Verifier;
@@ -122,6 +122,10 @@ impl Optimizer {
         };
         rewrites.tasks.shutdown().await;
         running.finish(&mut self.table).await;
+        if let Err(LayoutError::Commit(CommitError::DefinitionChanged)) = result {
+            total.discarded_group_count += 1;
+            return Ok(());
+        }
         result
     }
 
@@ -157,7 +161,7 @@ impl Optimizer {
         let commit_delay = interval.map_or(COMMIT_DELAY, |interval| COMMIT_DELAY.min(interval / 4));
         let (mut plan_time, later_capacity) =
             (Instant::now(), Capacity::new(state.max_group_bytes / 4));
-        let target_ids = self.get_target_ids();
+        let definition = DefinitionVersion::new(self.table.metadata());
         loop {
             let plan_delay = interval.map_or(Duration::MAX, |interval| {
                 interval.saturating_sub(plan_time.elapsed())
@@ -187,31 +191,20 @@ impl Optimizer {
             }
             if !finished.is_empty() {
                 let (table, job) = (&mut self.table, &rewrites.job);
-                *report += commit::commit_rewrites(table, &self.reader, job, finished).await?;
+                *report += commit::commit_rewrites(table, &self.reader, job, finished, &definition)
+                    .await?;
             }
             // The pass must end, so only its first groups prolong it.
             interval.take_if(|_| rewrites.first_permits.strong_count() == 0);
             if interval.is_some_and(|interval| plan_time.elapsed() >= interval) {
                 let groups = self.plan_later_groups(rewrites, start, state).await;
-                // The rewriter would drop a column, or row lineage, that was added since.
-                interval.take_if(|_| self.get_target_ids() != target_ids);
-                if interval.is_some() {
-                    rewrites.spawn_groups(groups, &later_capacity);
-                }
+                definition.check_current(self.table.metadata())?;
+                rewrites.spawn_groups(groups, &later_capacity);
                 plan_time = Instant::now();
             }
         }
         repair::drop_empty_manifests(&mut self.table, &rewrites.job).await?;
         first_error.map_or(Ok(()), Err)
-    }
-
-    fn get_target_ids(&self) -> (i32, i32, FormatVersion) {
-        let metadata = self.table.metadata();
-        (
-            metadata.current_schema_id(),
-            metadata.default_partition_spec_id(),
-            metadata.format_version(),
-        )
     }
 
     /// Plans the small groups that later appends call for, so that a long merge does not let those

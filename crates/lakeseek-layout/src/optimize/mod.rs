@@ -59,6 +59,7 @@ use schedule::RewriteSchedule;
 use settings::TableSurvey;
 pub(crate) use tiers::{MAX_RUN_COUNT, TIER_RATIO};
 use upserts::EqualityDeletes;
+pub use upserts::describe_upsert_risk;
 use window::RunKey;
 pub use writers::describe_conflicting_writer;
 
@@ -255,7 +256,9 @@ impl Optimizer {
                     });
                 }
                 Ok(()) => {
-                    tracing::info!("another writer replaced input files; planning again");
+                    tracing::info!(
+                        "another writer changed the inputs or their definition; planning again"
+                    );
                     conflict_count += 1;
                     state.max_group_bytes = limit.min((largest_bytes / 2).max(MIN_GROUP_BYTES));
                 }

@@ -8,7 +8,7 @@ use lakeseek_table::Partition;
 use super::ChangeReview;
 use super::plan::FileGroup;
 use super::writers::is_true;
-use crate::commit::TableWriter;
+use crate::commit::{TableWriter, decode_metadata};
 use crate::error::Result;
 
 const UPSERT_RISK: &str = "An upsert writer keeps the spec with which it started, so its \
@@ -106,6 +106,16 @@ impl EqualityDeletes {
             .into_iter()
             .filter_map(|(is_present, sign)| is_present.then_some(sign))
             .collect()
+    }
+}
+
+/// Returns the risk of moving the files of the table with `metadata_json` to another spec.
+pub fn describe_upsert_risk(metadata_json: &[u8]) -> Option<String> {
+    match decode_metadata(metadata_json) {
+        Ok(metadata) => EqualityDeletes::default().describe_upsert_signs(&metadata),
+        Err(error) => Some(format!(
+            "The table's writers are unknown ({error}). {UPSERT_RISK}"
+        )),
     }
 }
 

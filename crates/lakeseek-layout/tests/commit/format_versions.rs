@@ -72,6 +72,7 @@ async fn a_deletion_vector_replaces_only_one_that_was_read() {
         let vector = EncodedFile::from_deletion_vector(&data.path, &(0..position_count).collect());
         SnapshotChange {
             read_sequence_number: Some(table.metadata().last_sequence_number()),
+            read_snapshot_id: table.metadata().current_snapshot_id(),
             ..SnapshotChange::from_added_files(vec![upload_file(table, vector).await])
         }
     };

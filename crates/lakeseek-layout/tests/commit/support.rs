@@ -210,6 +210,7 @@ pub fn plan_rewrite(table: &TableWriter, removed: &[&NewFile], added: &NewFile) 
         removed_paths: removed.iter().map(|file| file.path.clone()).collect(),
         is_rewrite: true,
         read_sequence_number: Some(table.metadata().last_sequence_number()),
+        read_snapshot_id: table.metadata().current_snapshot_id(),
         ..SnapshotChange::from_added_files(vec![added.clone()])
     }
 }

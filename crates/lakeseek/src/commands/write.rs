@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use lakeseek_layout::append::{ClusteredAppend, check_new_table_columns, define_table};
@@ -11,6 +11,7 @@ use lakeseek_layout::commit::{CommitError, TableWriter};
 use lakeseek_layout::optimize::{review_commits, review_path_mappings};
 use lakeseek_storage::{Location, Storage, join_url, strip_file_scheme};
 use lakeseek_table::catalog::CatalogError;
+use walkdir::WalkDir;
 
 use super::table_writing::{WritingArguments, cancel_on_signal, format_size, show_progress};
 use crate::progress::Progress;
@@ -103,7 +104,11 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             format_size(report.added_bytes),
         ),
     };
-    Ok(writeln!(io::stdout(), "{text}")?)
+    // A failure status would make a scheduler append the rows again.
+    if let Err(error) = writeln!(io::stdout(), "{text}") {
+        tracing::warn!(%error, "cannot print the result: {text}");
+    }
+    Ok(())
 }
 
 /// Makes a local location absolute, because readers have other working directories.
@@ -139,12 +144,40 @@ async fn list_input_files(storage: &Storage, input: &str) -> anyhow::Result<(Str
     }
     let objects = storage.list_verified(&url).await?;
     let url = url.trim_end_matches('/');
-    let suffixes = objects
-        .iter()
-        .map(|object| object.url[url.len()..].to_owned());
-    let suffixes = Vec::from_iter(suffixes.filter(|suffix| is_data_file(suffix)));
+    check_links(storage, url)?;
+    let mut suffixes = Vec::new();
+    for object in objects {
+        let suffix = &object.url[url.len()..];
+        if is_data_file(suffix) {
+            suffixes.push(suffix.to_owned());
+        } else if object.size >= 4 && !suffix.split('/').any(is_hidden) {
+            ensure!(
+                storage.get_range(&object.url, 0..4).await? != "PAR1",
+                "{} is a Parquet file without the suffix .parquet; name the files to append, or hide it with the prefix _",
+                object.url
+            );
+        }
+    }
     ensure!(!suffixes.is_empty(), "{input} holds no *.parquet file");
     Ok((url.to_owned(), suffixes))
+}
+
+/// Fails for a broken link below a local `directory_url`, which its listing omits.
+fn check_links(storage: &Storage, directory_url: &str) -> anyhow::Result<()> {
+    if let Location::Local(path) = Location::from_url(storage.config(), directory_url) {
+        let is_visible = |path: &Path| {
+            path.file_name()
+                .is_none_or(|name| !is_hidden(&name.to_string_lossy()))
+        };
+        let entries = WalkDir::new(path).follow_links(true).into_iter();
+        let mut errors = (entries
+            .filter_entry(|entry| entry.depth() == 0 || is_visible(entry.path())))
+        .filter_map(Result::err);
+        if let Some(error) = errors.find(|error| error.path().is_none_or(is_visible)) {
+            bail!("cannot list {directory_url}: {error}");
+        }
+    }
+    Ok(())
 }
 
 /// Is equal for all names of a file.
@@ -180,9 +213,11 @@ fn check_distinct_files(storage: &Storage, urls: &[String]) -> anyhow::Result<()
 
 /// Engines keep logs and the output of failed tasks under names that start with `_` or `.`, such as
 /// `_temporary`. A partition directory may also start with `_`.
+fn is_hidden(name: &str) -> bool {
+    name.starts_with('.') || name.starts_with('_') && !name.contains('=')
+}
+
 fn is_data_file(relative_path: &str) -> bool {
-    let is_hidden =
-        |name: &str| name.starts_with('.') || name.starts_with('_') && !name.contains('=');
     relative_path.ends_with(".parquet") && !relative_path.split('/').any(is_hidden)
 }
 

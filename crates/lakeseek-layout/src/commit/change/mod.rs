@@ -13,7 +13,7 @@ use iceberg::spec::{
     TableMetadataBuilder, Transform,
 };
 
-use super::CommitError;
+use super::{CommitError, DefinitionVersion};
 use crate::writer::FileSummary;
 
 /// A table to create.
@@ -257,6 +257,10 @@ pub struct SnapshotChange {
     /// the commit fails instead of restoring a row that a later snapshot deleted. A rewrite gives
     /// this sequence number to its data files, so later equality deletes still apply to them.
     pub read_sequence_number: Option<i64>,
+    /// The id of that snapshot. If it is set, the commit fails unless the branch descends from it.
+    pub read_snapshot_id: Option<i64>,
+    /// If it is set, the commit fails unless the table still has this definition.
+    pub read_definition: Option<DefinitionVersion>,
     /// Data manifests that are known to list no file that the change removes or refers to. The
     /// commit does not read them.
     pub unaffected_manifests: HashSet<String>,

@@ -10,6 +10,7 @@ use anyhow::ensure;
 use bytesize::ByteSize;
 use lakeseek_indexer::{IndexConfig, open_table_source, resolve_column_names};
 use lakeseek_layout::advise::{Advice, AdviseOptions, advise_table};
+use lakeseek_layout::optimize::describe_upsert_risk;
 use lakeseek_layout::writer::WriterOptions;
 use lakeseek_server::config::Config;
 use lakeseek_storage::{ReadPurpose, ReadUsage, ReaderConfig, Storage};
@@ -132,6 +133,7 @@ fn build_options(
         sample_bytes: sample_size.as_u64(),
         timed_read_count: timed_read_count as usize,
         memory_bytes: 2 << 30,
+        upsert_risk: None,
     }
 }
 
@@ -156,6 +158,8 @@ async fn load_advice(
     if options.columns.is_empty() {
         options.columns = index.included_columns;
     }
+    options.upsert_risk =
+        (source.get_loaded_metadata()).and_then(|json| describe_upsert_risk(&json));
     Ok(advise_table(&storage, &table, options).await?)
 }
 
