@@ -163,6 +163,28 @@ def test_vended_credentials_follow_a_reload(start_cluster, rest_lake, gateway, v
     wait_until(lambda: node.send_get("/v1/indexes/history/rows", key=2).ok, "the node's own keys")
 
 
+@pytest.mark.parametrize("origin", ["write.data.path", "storage-credentials"])
+def test_new_directory_is_read_with_vended_credentials_at_once(
+    start_cluster, rest_lake, gateway, vending, origin
+):
+    table, gateway.vended_lifetime_ms = rest_lake.create_table(), 3_600_000
+    cluster = start_cluster(vending.config)
+    server = cluster.add_node("--roles", "serve")
+    cluster.wait_until_ready()
+    if origin == "write.data.path":
+        table.transaction().set_properties({origin: "s3://lake/imports"}).commit_transaction()
+    else:
+        add_reply_members(
+            vending.proxy, "metadata", {origin: [{"prefix": "s3://lake/imports", "config": {}}]}
+        )
+        # Only this writer sees the property.
+        table.metadata.properties["write.data.path"] = "s3://lake/imports"
+    table.append(generate_history(1, row_count=200, listener_count=4))
+    assert all("/imports/" in task.file.file_path for task in table.scan().plan_files())
+    cluster.wait_for_snapshot(table)
+    assert_table_is_served([server], table, listener_count=4)
+
+
 def test_vending_needs_no_snapshots_parameter(start_cluster, rest_lake, vending):
     table = rest_lake.create_table()
     vending.proxy.intercept_request = lambda request: "snapshots=" in request.path and (400, {}, {})

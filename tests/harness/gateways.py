@@ -128,6 +128,7 @@ class CatalogGateway(MockServer):
         self.access_token = "access-token-0"
         self.vended_key_id = "TEMPORARY0"
         self.vended_endpoint = None
+        self.vended_lifetime_ms = 3000
         self.vending_field = None
         super().__init__(self.authorize_request)
 
@@ -165,7 +166,9 @@ class CatalogGateway(MockServer):
             "s3.access-key-id": key_id,
             "s3.secret-access-key": TEMPORARY_KEYS[key_id],
             "s3.session-token": f"session-{key_id}",
-            "s3.session-token-expires-at-ms": str(int(time.time() * 1000) + 3000),
+            "s3.session-token-expires-at-ms": str(
+                int(time.time() * 1000) + self.vended_lifetime_ms
+            ),
         }
         config = {"s3.endpoint": self.vended_endpoint}
         if self.vending_field == "config":

@@ -44,6 +44,9 @@ pub struct VersionManifest {
     pub unreadable_files: Arc<[UnreadableFile]>,
     #[serde(default)]
     pub reindexing: Reindexing,
+    /// Identifies the directories for which the catalog had vended credentials to the leader.
+    #[serde(default)]
+    pub vended_hash: Option<u64>,
 }
 
 impl StoredFormat for VersionManifest {

@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use lakeseek_metadata::{ConfiguredDefinition, SourceWatcher, VersionLog, VersionManifest};
+use lakeseek_table::catalog::CredentialCheck;
 
 use crate::error::{ErrorCode, Result};
 
@@ -11,11 +12,16 @@ use crate::error::{ErrorCode, Result};
 pub struct IndexBinding {
     configured: ConfiguredDefinition,
     source: Arc<SourceWatcher>,
+    credentials: Arc<CredentialCheck>,
 }
 
 impl IndexBinding {
     pub fn new(configured: ConfiguredDefinition, source: Arc<SourceWatcher>) -> Self {
-        Self { configured, source }
+        Self {
+            configured,
+            credentials: CredentialCheck::new(source.table_source.clone()),
+            source,
+        }
     }
 
     /// Consults the record of the index's source only if `manifest` is of another address.
@@ -26,6 +32,9 @@ impl IndexBinding {
     ) -> Result<()> {
         (versions.record_gate.check_version(manifest.version).await)
             .map_err(|error| ErrorCode::NotReady.with_message(error))?;
+        self.credentials
+            .wait_for_directories(manifest.vended_hash)
+            .await;
         let definition = &manifest.definition;
         if !definition.configured.has_same_source(&self.configured)
             || self.source.has_other_resolution()

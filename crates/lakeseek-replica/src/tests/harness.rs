@@ -254,6 +254,7 @@ impl TestLeader {
         let mut live_file_changes = LiveFileChanges::default();
         live_file_changes.record_change(&self.model.live_files, &RoaringTreemap::new());
         let manifest = VersionManifest {
+            vended_hash: None,
             covering: Default::default(),
             unclustered_files: Default::default(),
             unreadable_files: Default::default(),

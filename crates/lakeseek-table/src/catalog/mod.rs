@@ -6,6 +6,7 @@
 //! once a second one equals it.
 
 mod config;
+mod credential_check;
 mod error;
 mod glue;
 mod http;
@@ -31,6 +32,7 @@ use lakeseek_storage::Storage;
 use parking_lot::Mutex;
 
 pub use config::{CatalogConfig, GlueCatalogConfig, RestCatalogConfig, SqlCatalogConfig};
+pub use credential_check::CredentialCheck;
 pub use error::CatalogError;
 use glue::GlueCatalog;
 pub use loaded_table::LoadedTable;
