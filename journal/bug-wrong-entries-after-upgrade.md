@@ -10,4 +10,4 @@
 
 **Test.** `tests/test_upgrade_audit.py`, with indexes that 0.2.0 writes.
 
-**Cost.** During an upgrade each node reads the file tracker and the manifests, and for some tables all footers, and needs the catalog to start answering. A file that an earlier leader misreads after a node's first inspection is found by the next one, which starts when the version is pending but may end after it is active.
+**Cost.** During an upgrade each node reads the file tracker and the manifests, and for some tables all footers, and needs the catalog to start answering. Lookups of an earlier leader's new version wait up to 1 s for its inspection. If that takes longer, a file that this version misreads is served until the inspection ends: waiting without a bound would refuse nearly all lookups of a large table with frequent commits.

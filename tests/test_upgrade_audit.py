@@ -5,6 +5,7 @@ import signal
 import pyarrow as pa
 import pytest
 from harness.cluster import Cluster, Node
+from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.misleading_tables import (
     BUCKETED_KEYS,
     TABLE_CASES,
@@ -92,3 +93,19 @@ def test_rows_that_a_repair_dropped_are_refused_and_then_restored(local_lake, st
     assert "an earlier release may have" in node.send_get(path, key=row_counts.index(1)).text
     leader.stop(signal.SIGTERM)
     assert set(wait_until(lambda: count_bucketed_rows(node), "the audit")) == {2}
+
+
+@mark_known_issue("lookups wait only 1 s for the inspection of an earlier leader's new version")
+def test_error_of_an_earlier_leader_is_refused_during_a_slow_inspection(
+    lake, emulator, start_cluster
+):
+    steps = start_table_case(lake, "renamed_key")
+    cluster = start_cluster(build_keyed_config(lake, "renamed_key"), node_count=0)
+    add_previous_node(cluster)
+    node = cluster.add_node()
+    cluster.wait_until_ready()
+    emulator.add_fault({"type": "error", "status": 503}, suffix=".parquet")
+    wait_for_table(node, next(steps))
+    values = read_case_values(node, "renamed_key")
+    with expect_known_issue():
+        assert values is None

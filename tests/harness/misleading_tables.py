@@ -234,8 +234,8 @@ def count_bucketed_rows(node: Node) -> list[int] | None:
     return [response.json()["row_count"] for response in responses] if all(responses) else None
 
 
-def repair_first_shard(lake: Lake, cluster: Cluster) -> list[int]:
-    """Delete every copy of a shard of bucket 0, and return the row counts after its repair."""
+def delete_first_shard(lake: Lake, cluster: Cluster) -> None:
+    """Delete every copy of the shard of key 1, which is in bucket 0."""
     [node], store = cluster.nodes, Path(lake.root.removeprefix("file://"), "index")
     [manifest] = wait_until(lambda: list(store.glob("**/shards/0-of-*/manifest")), "a merge")
     node.stop()
@@ -244,4 +244,9 @@ def repair_first_shard(lake: Lake, cluster: Cluster) -> list[int]:
     shutil.rmtree(cluster.directory / "node-0/segments")
     cluster.expect_error("no node has a copy")
     node.start()
-    return wait_until(lambda: count_bucketed_rows(node), "the repair")
+
+
+def repair_first_shard(lake: Lake, cluster: Cluster) -> list[int]:
+    """Return the row counts after the loss and the repair of that shard."""
+    delete_first_shard(lake, cluster)
+    return wait_until(lambda: count_bucketed_rows(cluster.nodes[0]), "the repair")

@@ -4,7 +4,7 @@ use std::ops::{AddAssign, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lakeseek_cluster::rpc::methods::RUN_BATCH_METHOD;
+use lakeseek_cluster::rpc::methods::{LEGACY_BATCH_METHOD, RUN_BATCH_METHOD};
 use lakeseek_index::SegmentRef;
 use lakeseek_metadata::{CoveredFiles, FileIdSet, GenerationPaths, IndexDefinition};
 use lakeseek_table::{FileScan, FileTask, TableSchema};
@@ -25,6 +25,8 @@ pub(crate) const WORKER_REVISION: u8 = 1;
 pub(crate) const TASK_OVERHEAD_BYTES: u64 = 256 << 10;
 /// The cost of a row in the same unit, which dominates in narrow tables.
 const ROW_COST_BYTES: u64 = 16;
+/// The cost of applying one delete file to one data file. It limits a batch to 2^20 of those.
+const DELETE_COST_BYTES: u64 = 1 << 10;
 /// Below this, another batch would add a request and a segment without saving time.
 const MIN_BATCH_COST_BYTES: u64 = 8 << 20;
 /// Above this, a slot gets more batches, which evens out the workers' loads and the progress.
@@ -49,7 +51,24 @@ pub(crate) struct TaskContext {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct BatchRequest {
     pub context: TaskContext,
+    #[serde(with = "crate::task_encoding")]
     pub tasks: Vec<FileTask>,
+}
+
+/// From a leader of release 0.2.0 or earlier.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LegacyBatchRequest {
+    pub context: TaskContext,
+    pub tasks: Vec<FileTask>,
+}
+
+impl WorkerRequest for LegacyBatchRequest {
+    const METHOD: u8 = LEGACY_BATCH_METHOD;
+    type Output = BatchOutput;
+
+    fn estimate_cost_bytes(&self) -> u64 {
+        estimate_cost_bytes(&self.tasks)
+    }
 }
 
 impl WorkerRequest for BatchRequest {
@@ -121,7 +140,9 @@ pub(crate) fn estimate_cost_bytes(tasks: &[FileTask]) -> u64 {
         FileTask::ResolveDeletes { deletes, .. } => deletes.scan.file.size_bytes / 8,
         FileTask::LoadKeyDeletes { file, .. } => file.record_count.saturating_mul(64),
     };
-    let overhead = TASK_OVERHEAD_BYTES * tasks.len() as u64;
+    let delete_count: usize = tasks.iter().map(|task| task.get_deletes().len()).sum();
+    let overhead =
+        TASK_OVERHEAD_BYTES * tasks.len() as u64 + DELETE_COST_BYTES * delete_count as u64;
     tasks
         .iter()
         .map(estimate_task)

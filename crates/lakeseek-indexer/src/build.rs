@@ -445,6 +445,9 @@ impl Build {
             Some(_) => self.state.record_purge(plan, output),
             None => (self.state).record_step(plan, output, &tracker, &writer.index.config),
         }
+        if writer.context.cluster.get_format_level() >= FormatLevel::V0_3 {
+            self.state.share_row_deletes();
+        }
         writer.retain_tracker(&self.state.tracker_log, &tracker);
         (self.tracker, self.needs_checkpoint) = (tracker, false);
         Ok(())

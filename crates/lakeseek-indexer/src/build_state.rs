@@ -48,7 +48,7 @@ pub(crate) struct BuildState {
     pub unreadable_files: Vec<UnreadableFile>,
     #[serde(default)]
     pub reindexing: Reindexing,
-    /// The tracked files that an interrupted step did not index.
+    /// The tracked files that a step has deferred, or did not index before an interruption.
     #[serde(default)]
     pub pending_files: FileIdSet,
     /// Whether `deltas` can hold values that a completed step has removed.
@@ -247,6 +247,10 @@ impl BuildState {
         }
         self.unclustered_files.finish_step(&plan.removed_file_ids.0);
         self.pending_files.0 -= &plan.removed_file_ids.0;
+        // The diff has left these for a later step.
+        let planned_count = plan.tasks.iter().filter(|task| task.is_new_file()).count();
+        let first_deferred_id = plan.added_file_ids.start + planned_count as u64;
+        (self.pending_files.0).insert_range(first_deferred_id..plan.added_file_ids.end);
         for task in plan.iter_remaining_tasks(&output) {
             if let FileTask::IndexFile { file_id, .. } = task {
                 self.pending_files.0.insert(*file_id);
@@ -257,8 +261,8 @@ impl BuildState {
         self.deltas.extend(output.deltas);
         self.added_files.0.insert_range(plan.added_file_ids.clone());
         self.removed_files.0 |= &plan.removed_file_ids.0;
+        plan.reindexing.apply_to(self);
         self.record_failures(plan, output.failures, tracker);
-        plan.reindexing.apply_to(&mut self.reindexing);
         let checked_files = &mut self.reindexing.checked_files.0;
         *checked_files |= output.checked_files.0 | &plan.removed_file_ids.0;
         checked_files.optimize();

@@ -5,11 +5,11 @@
 //! failure confirms it if the file is archived or its bytes are at fault. A file that the store
 //! reports as missing or denied must keep failing for a while, with the table's manifests readable.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use lakeseek_metadata::{MissingWork, UnreadableFile, v1};
+use lakeseek_metadata::{FileIdSet, MissingWork, UnreadableFile, v1};
 use lakeseek_table::{FileExtent, FileTask, FileTracker, Retries, TaskId};
 use lakeseek_types::BodyError;
 use serde::de::DeserializeOwned;
@@ -38,6 +38,22 @@ pub(crate) struct TaskFailure {
 }
 
 impl TaskFailure {
+    /// Returns `error` unless a file of the table caused it. The leader needs no deletes of `task`.
+    pub fn from_error(mut task: FileTask, error: TaskError) -> Result<Self, TaskError> {
+        let Some(path) = error.blocking_file else {
+            return Err(error);
+        };
+        for deletes in task.get_delete_lists_mut() {
+            *deletes = Vec::new();
+        }
+        Ok(Self {
+            task,
+            path: path.into(),
+            message: error.message,
+            may_be_transient: error.may_be_transient,
+        })
+    }
+
     /// Returns the tasks whose data file was missing, from an object of format version 1.
     pub fn from_deferred_tasks<Frozen: Serialize + DeserializeOwned>(
         version: u8,
@@ -96,14 +112,27 @@ impl BuildState {
             .map(|failure| failure.task.get_id())
             .collect();
         let previous = self.unreadable_files.clone();
-        self.unreadable_files.retain(|file| {
-            let task_id = file.get_task_id();
-            let is_in_table = match &task_id {
-                TaskId::DataFile(file_id) => !plan.removed_file_ids.0.contains(*file_id),
-                TaskId::KeyDeletes(file) => tracker.has_delete_file(file),
-            };
-            is_in_table && (!plan.retried_tasks.contains(&task_id) || failed_ids.contains(&task_id))
-        });
+        let is_missing =
+            |task_id| !plan.retried_tasks.contains(&task_id) || failed_ids.contains(&task_id);
+        let is_in_table = |file_id| !plan.removed_file_ids.0.contains(file_id);
+        self.unreadable_files
+            .retain_mut(|file| match &mut file.missing_work {
+                MissingWork::Rows { file_id, .. } | MissingWork::RowDeletes { file_id } => {
+                    is_in_table(*file_id) && is_missing(TaskId::DataFile(*file_id))
+                }
+                MissingWork::SharedRowDeletes { file_ids } => {
+                    let ids = file_ids.0.iter().filter(|id| is_in_table(*id));
+                    // A retry that fails adds its file again.
+                    file_ids.0 = ids
+                        .filter(|id| !plan.retried_tasks.contains(&TaskId::DataFile(*id)))
+                        .collect();
+                    !file_ids.0.is_empty()
+                }
+                MissingWork::KeyDeletes { file, .. } => {
+                    tracker.has_delete_file(file) && is_missing(TaskId::KeyDeletes(file.clone()))
+                }
+                MissingWork::LostRecords { file_id, .. } => is_in_table(*file_id),
+            });
         self.add_failures(failures, &plan.extents, &previous, plan.polled_at_unix_ms);
     }
 
@@ -117,10 +146,8 @@ impl BuildState {
     ) {
         let previous: HashMap<_, _> = previous.iter().map(|file| (&file.path, file)).collect();
         let files = &mut self.unreadable_files;
-        let indexes: HashMap<_, _> = files
-            .iter()
-            .map(UnreadableFile::get_task_id)
-            .zip(0..)
+        let mut indexes: HashMap<_, _> = (files.iter().zip(0..))
+            .filter_map(|(file, index)| Some((get_task_id(&file.missing_work)?, index)))
             .collect();
         for failure in failures {
             let task_id = failure.task.get_id();
@@ -142,18 +169,79 @@ impl BuildState {
                 self.removed_files.0.insert(file_id);
             }
             match indexes.get(&task_id) {
-                // The earlier record covers at least the same work.
                 Some(&index) => {
-                    let missing_work = files[index].missing_work.clone();
+                    let missing_work =
+                        merge_missing_work(files[index].missing_work.clone(), file.missing_work);
                     files[index] = UnreadableFile {
                         missing_work,
                         ..file
                     };
                 }
-                None => files.push(file),
+                None => {
+                    indexes.insert(task_id, files.len());
+                    files.push(file);
+                }
             }
         }
     }
+
+    /// Keeps one record for each delete file whose row deletes are missing, however many data files
+    /// it may apply to.
+    pub(crate) fn share_row_deletes(&mut self) {
+        let mut shared = BTreeMap::<_, (UnreadableFile, FileIdSet)>::new();
+        self.unreadable_files.retain(|file| {
+            let file_ids = match &file.missing_work {
+                MissingWork::RowDeletes { file_id } => [*file_id].into(),
+                MissingWork::SharedRowDeletes { file_ids } => file_ids.0.clone(),
+                _ => return true,
+            };
+            let entry = shared.entry(file.path.clone());
+            let (record, all_ids) = entry.or_insert_with(|| (file.clone(), FileIdSet::default()));
+            record.is_confirmed |= file.is_confirmed;
+            all_ids.0 |= file_ids;
+            false
+        });
+        for (record, mut file_ids) in shared.into_values() {
+            file_ids.0.optimize();
+            let missing_work = MissingWork::SharedRowDeletes { file_ids };
+            self.unreadable_files.push(UnreadableFile {
+                missing_work,
+                ..record
+            });
+        }
+    }
+}
+
+/// Returns the task that is to do `work`, if there is exactly one.
+fn get_task_id(work: &MissingWork) -> Option<TaskId> {
+    match work {
+        MissingWork::Rows { file_id, .. } | MissingWork::RowDeletes { file_id } => {
+            Some(TaskId::DataFile(*file_id))
+        }
+        MissingWork::KeyDeletes { file, .. } => Some(TaskId::KeyDeletes(file.clone())),
+        MissingWork::SharedRowDeletes { .. } | MissingWork::LostRecords { .. } => None,
+    }
+}
+
+/// Combines two failures of one task. For a data file, the earlier covers at least the same work.
+fn merge_missing_work(mut earlier: MissingWork, later: MissingWork) -> MissingWork {
+    if let MissingWork::KeyDeletes {
+        file_id_limit,
+        extent,
+        ..
+    } = &mut earlier
+        && let MissingWork::KeyDeletes {
+            file_id_limit: later_limit,
+            extent: later_extent,
+            ..
+        } = later
+    {
+        *file_id_limit = later_limit.max(*file_id_limit);
+        if !extent.has_key_bounds() {
+            *extent = later_extent;
+        }
+    }
+    earlier
 }
 
 /// The timers of one build. A new leader starts with a retry of every file.
@@ -190,6 +278,11 @@ impl RetrySchedule {
                 MissingWork::Rows { file_id, .. } => retries.unindexed_files.insert(*file_id),
                 MissingWork::RowDeletes { file_id } => retries.unresolved_files.insert(*file_id),
                 MissingWork::KeyDeletes { file, .. } => retries.key_deletes.insert(file.clone()),
+                MissingWork::LostRecords { file_id, .. } => retries.lost_files.insert(*file_id),
+                MissingWork::SharedRowDeletes { file_ids } => {
+                    retries.unresolved_files.extend(&file_ids.0);
+                    continue;
+                }
             };
         }
         Ok(retries)

@@ -34,6 +34,7 @@ mod session;
 mod sort_columns;
 mod status;
 mod step;
+mod task_encoding;
 #[cfg(test)]
 mod tests;
 mod tracker_store;

@@ -44,6 +44,7 @@ const MAX_INLINE_BYTES: usize = 16 << 20;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StepPlan {
     pub context: TaskContext,
+    #[serde(with = "crate::task_encoding::stored")]
     pub tasks: Vec<FileTask>,
     /// Ranges of `tasks`.
     pub batches: Vec<Range<usize>>,

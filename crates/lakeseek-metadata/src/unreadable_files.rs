@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 
-use lakeseek_table::{DeleteFile, FileExtent, TaskId};
+use lakeseek_index::PositionRange;
+use lakeseek_table::{DeleteFile, FileExtent};
 use lakeseek_types::{FileId, Key, OrderRange, ProbeHit};
 use serde::{Deserialize, Deserializer, Serialize};
 
-/// One indexing task that failed because of a data file or a delete file.
+use crate::FileIdSet;
+
+/// Indexing work that failed because of a data file or a delete file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct UnreadableFile {
     pub path: Arc<str>,
@@ -41,21 +44,24 @@ pub enum MissingWork {
         file_id_limit: FileId,
         extent: FileExtent,
     },
+    /// `RowDeletes` of several files. Needs format level 4.
+    SharedRowDeletes { file_ids: FileIdSet },
+    /// The records of an indexed file in gaps. The file stays live for other keys, until it can be
+    /// indexed again. Needs format level 4.
+    LostRecords {
+        file_id: FileId,
+        extent: FileExtent,
+        ranges: Vec<PositionRange>,
+    },
 }
 
 impl UnreadableFile {
-    pub fn get_task_id(&self) -> TaskId {
-        match &self.missing_work {
-            MissingWork::Rows { file_id, .. } | MissingWork::RowDeletes { file_id } => {
-                TaskId::DataFile(*file_id)
-            }
-            MissingWork::KeyDeletes { file, .. } => TaskId::KeyDeletes(file.clone()),
-        }
-    }
-
     /// Returns whether [`Self::affects_lookup`] needs its `hits`.
     pub fn depends_on_hits(&self) -> bool {
-        !matches!(self.missing_work, MissingWork::Rows { .. })
+        !matches!(
+            self.missing_work,
+            MissingWork::Rows { .. } | MissingWork::LostRecords { .. }
+        )
     }
 
     /// Returns whether `hits`, the entries of `key` in `range`, may lack rows or hold deleted ones.
@@ -64,6 +70,12 @@ impl UnreadableFile {
             MissingWork::Rows { extent, .. } => extent.may_contain(key, range),
             MissingWork::RowDeletes { file_id } => {
                 hits.iter().any(|hit| hit.entry.file_id == *file_id)
+            }
+            MissingWork::SharedRowDeletes { file_ids } => {
+                (hits.iter()).any(|hit| file_ids.0.contains(hit.entry.file_id))
+            }
+            MissingWork::LostRecords { extent, ranges, .. } => {
+                ranges.iter().any(|range| range.contains_key(key)) && extent.may_contain(key, range)
             }
             MissingWork::KeyDeletes {
                 file,

@@ -184,7 +184,7 @@ impl IndexReader<'_> {
         keys: Vec<Key>,
     ) -> Result<Vec<KeyHistory>> {
         let state = request.state;
-        if state.lacks_audit_findings() {
+        if !state.manifest.reindexing.audit.is_complete() {
             let activity = "checking the files that an earlier release indexed";
             let wait = async {
                 state.wait_for_audit_findings().await;

@@ -62,6 +62,10 @@ impl FileExtent {
         extent
     }
 
+    pub fn has_key_bounds(&self) -> bool {
+        self.key_bounds.is_some()
+    }
+
     pub fn get_recorded_bucket(&self) -> Option<KeyBucket> {
         let (count, index) = self.key_bucket?;
         Some(KeyBucket {

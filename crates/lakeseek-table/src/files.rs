@@ -125,8 +125,22 @@ pub enum TaskId {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NewDeletes {
     pub scan: FileScan,
-    /// Positions that the index already knows to be deleted, from the deletes that these replace.
+    /// The deletes by position that these replace, and that the index has applied. Without them,
+    /// it only records those positions again.
+    #[serde(skip)]
+    pub(crate) replaced_deletes: Vec<Arc<DeleteFile>>,
+    /// Their positions, which a leader of release 0.2.0 sends instead.
     pub(crate) known_positions: RowSet,
+}
+
+impl From<FileScan> for NewDeletes {
+    fn from(scan: FileScan) -> Self {
+        Self {
+            scan,
+            replaced_deletes: Vec::new(),
+            known_positions: RowSet::default(),
+        }
+    }
 }
 
 impl FileTask {
@@ -141,6 +155,26 @@ impl FileTask {
 
     pub fn is_new_file(&self) -> bool {
         matches!(self, Self::IndexFile { .. })
+    }
+
+    /// Returns the deletes that the task applies to its data file.
+    pub fn get_deletes(&self) -> &[Arc<DeleteFile>] {
+        match self {
+            Self::IndexFile { scan, .. } => &scan.deletes,
+            Self::ResolveDeletes { deletes, .. } => &deletes.scan.deletes,
+            _ => &[],
+        }
+    }
+
+    /// Returns those, and the deletes that they replace.
+    pub fn get_delete_lists_mut(&mut self) -> Vec<&mut Vec<Arc<DeleteFile>>> {
+        match self {
+            Self::IndexFile { scan, .. } => vec![&mut scan.deletes],
+            Self::ResolveDeletes { deletes, .. } => {
+                vec![&mut deletes.scan.deletes, &mut deletes.replaced_deletes]
+            }
+            _ => Vec::new(),
+        }
     }
 
     /// Returns the scan of an `IndexFile` task.

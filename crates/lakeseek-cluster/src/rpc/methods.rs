@@ -12,9 +12,11 @@ pub const REPAIR_SHARD_METHOD: u8 = 20;
 pub const ANNOUNCE_DAMAGE_METHOD: u8 = 21;
 pub const REPORT_BLOCKS_METHOD: u8 = 22;
 
-pub const RUN_BATCH_METHOD: u8 = FIRST_BULK_METHOD;
+/// Only leaders of release 0.2.0 and earlier call it.
+pub const LEGACY_BATCH_METHOD: u8 = FIRST_BULK_METHOD;
 pub const MERGE_DELTAS_METHOD: u8 = 33;
 pub const PURGE_DELTAS_METHOD: u8 = 34;
+pub const RUN_BATCH_METHOD: u8 = 35;
 pub const COUNT_COPIES_METHOD: u8 = 56;
 pub const LIST_LOADABLE_METHOD: u8 = 57;
 pub const RESTORE_VERSION_METHOD: u8 = 58;

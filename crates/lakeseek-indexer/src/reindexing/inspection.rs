@@ -29,8 +29,13 @@ impl FileInspector<'_> {
     ) -> Result<Vec<InspectedFile>> {
         let (file_ids, end) = list_first_ids(self.tracker, range, max_count);
         range.start = end;
+        self.inspect_files(&file_ids).await
+    }
+
+    /// `file_ids` ascend.
+    pub async fn inspect_files(&self, file_ids: &[FileId]) -> Result<Vec<InspectedFile>> {
         let files =
-            (self.tracker).inspect_files(self.reader, self.table, &self.inspection, &file_ids);
+            (self.tracker).inspect_files(self.reader, self.table, &self.inspection, file_ids);
         Ok(Box::pin(files).await?)
     }
 }

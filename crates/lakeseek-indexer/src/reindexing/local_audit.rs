@@ -3,14 +3,16 @@
 //! A leader of an earlier release runs no such audit, and goes on misreading files. So the node
 //! inspects each version itself, and its findings only grow.
 
+use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
 use lakeseek_metadata::{VersionManifest, VersionState};
 use lakeseek_runtime::RetryPolicy;
 use lakeseek_table::{InspectionCause, TableReader};
-use lakeseek_types::FileId;
-use tokio::time::{Instant, sleep};
+use lakeseek_types::{FileId, Version};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::inspection::{
     FileInspector, MAX_INSPECTED_FILE_COUNT, build_inspection, is_skipped_without_proof,
@@ -18,7 +20,10 @@ use super::inspection::{
 use crate::tracker_store::TrackerStore;
 use crate::{IndexHandle, IndexerContext};
 
-/// The pause after a repeated inspection, as a multiple of its duration.
+/// If a repeated inspection takes longer, lookups go on with the earlier findings. Otherwise frequent
+/// commits would stop a large, intact index for the whole upgrade.
+const INSPECTION_TIMEOUT: Duration = Duration::from_secs(1);
+/// The pause after such an inspection, as a multiple of its duration.
 const PAUSE_FACTOR: u32 = 4;
 
 struct LocalAudit {
@@ -37,13 +42,26 @@ pub(crate) async fn run_local_audit(context: Arc<IndexerContext>, index: IndexHa
 
         inspected: None,
     };
+    let set_last_version = |version| {
+        (versions.audit_findings)
+            .send_modify(|findings| findings.get_or_insert_default().last_version = version)
+    };
     loop {
         let current = listed.borrow_and_update().clone();
-        // The first findings must cover the active version.
-        let (is_repeated, started_at) =
-            (versions.audit_findings.borrow().is_some(), Instant::now());
-        if let Some(state) = current.pending.filter(|_| is_repeated).or(current.active) {
-            if let Err(error) = audit.inspect_version(&state).await {
+        if let Some(state) = current.active {
+            let is_repeated = versions.audit_findings.borrow().is_some();
+            let started_at = Instant::now();
+            let mut inspection = pin!(audit.inspect_version(&state));
+            let early_result = timeout(INSPECTION_TIMEOUT, &mut inspection).await;
+            let is_late = is_repeated && !matches!(early_result, Ok(Ok(())));
+            if is_late {
+                set_last_version(Version::MAX);
+            }
+            let result = match early_result {
+                Ok(result) => result,
+                Err(_) => inspection.await,
+            };
+            if let Err(error) = result {
                 if failure_count == 0 {
                     tracing::warn!(index = name, %error, "cannot check the files that an earlier release indexed");
                 }
@@ -52,11 +70,9 @@ pub(crate) async fn run_local_audit(context: Arc<IndexerContext>, index: IndexHa
                 continue;
             }
             failure_count = 0;
-            (versions.audit_findings).send_modify(|findings| _ = findings.get_or_insert_default());
-            if is_repeated {
-                sleep(started_at.elapsed() * PAUSE_FACTOR).await;
-            } else {
-                listed.mark_changed();
+            match is_late {
+                true => sleep(started_at.elapsed() * PAUSE_FACTOR).await,
+                false => set_last_version(state.manifest.version),
             }
         }
         if listed.changed().await.is_err() {

@@ -9,8 +9,9 @@ mod local_audit;
 
 use std::ops::Range;
 
-use lakeseek_metadata::{Audit, Reindexing, RepairPass};
-use lakeseek_table::{DataFile, FileTracker, InspectionCause, Retries, TableState};
+use lakeseek_cluster::FormatLevel;
+use lakeseek_metadata::{Audit, MissingWork, RepairPass, UnreadableFile};
+use lakeseek_table::{DataFile, FileTracker, InspectedFile, InspectionCause, Retries, TableState};
 use lakeseek_types::FileId;
 use serde::{Deserialize, Serialize};
 
@@ -23,10 +24,11 @@ use crate::batch::{TASK_OVERHEAD_BYTES, estimate_scan_cost_bytes};
 use crate::build_state::BuildState;
 use crate::error::Result;
 use crate::publication::IndexWriter;
+use crate::status::get_unix_time_ms;
 
 const MAX_FOOTER_COUNT: usize = 4096;
 
-/// What a step adds to [`Reindexing`].
+/// What a step adds to [`BuildState::reindexing`].
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) enum ReindexingProgress {
     #[default]
@@ -34,15 +36,23 @@ pub(crate) enum ReindexingProgress {
     Audit(Audit),
     Repair {
         next_file_id: FileId,
+        #[serde(default)]
+        unreadable_files: Vec<UnreadableFile>,
     },
 }
 
 impl ReindexingProgress {
-    pub fn apply_to(&self, reindexing: &mut Reindexing) {
+    pub fn apply_to(&self, state: &mut BuildState) {
         match self {
             Self::None => {}
-            Self::Audit(audit) => reindexing.audit = audit.clone(),
-            Self::Repair { next_file_id } => reindexing.advance_pass(*next_file_id),
+            Self::Audit(audit) => state.reindexing.audit = audit.clone(),
+            Self::Repair {
+                next_file_id,
+                unreadable_files,
+            } => {
+                state.reindexing.advance_pass(*next_file_id);
+                state.unreadable_files.extend_from_slice(unreadable_files);
+            }
         }
     }
 }
@@ -59,7 +69,7 @@ pub(crate) struct ReindexingPlanner<'a> {
 
 impl ReindexingPlanner<'_> {
     /// Adds the files that the table's schema affects, and the next part of the work of
-    /// [`Reindexing`], to `retries`.
+    /// [`BuildState::reindexing`], to `retries`.
     pub async fn plan_work(&self, retries: &mut Retries) -> Result<ReindexingProgress> {
         let (reindexing, previous) = (&self.state.reindexing, &self.state.schema);
         let audit = &reindexing.audit;
@@ -74,6 +84,12 @@ impl ReindexingPlanner<'_> {
         if is_new_schema {
             self.select_remapped_files(retries).await?;
         }
+        let lost_ids = retries.lost_files.drain().collect();
+        self.select_readable_files(lost_ids, retries).await?;
+        // More work would keep the version from being published.
+        if !self.state.pending_files.0.is_empty() {
+            return Ok(ReindexingProgress::None);
+        }
         Ok(
             match (audit.get_remaining_ids(), reindexing.find_running_pass()) {
                 (None, _) => ReindexingProgress::Audit(
@@ -83,9 +99,7 @@ impl ReindexingPlanner<'_> {
                     let next_file_id = self.select_misread_files(file_ids, retries).await?;
                     ReindexingProgress::Audit(audit.with_remaining_ids(next_file_id..file_ids.end))
                 }
-                (_, Some(pass)) => ReindexingProgress::Repair {
-                    next_file_id: self.select_lost_files(pass, retries).await?,
-                },
+                (_, Some(pass)) => self.select_lost_files(pass, retries).await?,
                 (_, None) => ReindexingProgress::None,
             },
         )
@@ -144,11 +158,16 @@ impl ReindexingPlanner<'_> {
         let suspects = files
             .into_iter()
             .map(|file| (file.file_id, Some(file.file)));
-        Ok((self.select_within_budget(suspects, retries)).unwrap_or(file_ids.start))
+        let (selected_ids, next_file_id) = self.select_within_budget(suspects);
+        retries.unindexed_files.extend(selected_ids);
+        Ok(next_file_id.unwrap_or(file_ids.start))
     }
 
-    /// Returns the id at which the next step continues.
-    async fn select_lost_files(&self, pass: &RepairPass, retries: &mut Retries) -> Result<FileId> {
+    async fn select_lost_files(
+        &self,
+        pass: &RepairPass,
+        retries: &mut Retries,
+    ) -> Result<ReindexingProgress> {
         let max_count = self.writer.context.thresholds.max_step_file_count;
         let (candidates, end) = self.list_candidates(&pass.file_ids, max_count).await?;
         let shards = Vec::from_iter(pass.ranges.iter().map(|range| range.find_enclosing_shard()));
@@ -162,7 +181,48 @@ impl ReindexingPlanner<'_> {
             (file.as_ref().and_then(find_bucket))
                 .is_none_or(|bucket| shards.iter().any(|shard| bucket.overlaps_shard(*shard)))
         });
-        Ok(self.select_within_budget(affected, retries).unwrap_or(end))
+        let (file_ids, next_file_id) = self.select_within_budget(affected);
+        let unreadable = self.select_readable_files(file_ids, retries).await?;
+        let unreadable_files = unreadable.into_iter().map(|inspected| UnreadableFile {
+            path: inspected.file.path,
+            message: inspected.read_error.unwrap_or_default(),
+            missing_work: MissingWork::LostRecords {
+                file_id: inspected.file_id,
+                extent: inspected.suspect_extent.unwrap_or_default(),
+                ranges: pass.ranges.clone(),
+            },
+            first_failure_unix_ms: get_unix_time_ms(),
+            is_confirmed: true,
+        });
+        Ok(ReindexingProgress::Repair {
+            next_file_id: next_file_id.unwrap_or(end),
+            unreadable_files: unreadable_files.collect(),
+        })
+    }
+
+    /// Adds those of `file_ids` to `retries` that are readable, and returns the others. Indexing one
+    /// of those again would only remove its records from the intact shards.
+    async fn select_readable_files(
+        &self,
+        mut file_ids: Vec<FileId>,
+        retries: &mut Retries,
+    ) -> Result<Vec<InspectedFile>> {
+        let mut unreadable = Vec::new();
+        if self.writer.context.cluster.get_format_level() >= FormatLevel::V0_3
+            && !file_ids.is_empty()
+        {
+            file_ids.sort_unstable();
+            let inspector = self.build_inspector(InspectionCause::Repair);
+            unreadable = inspector.inspect_files(&file_ids).await?;
+            unreadable.retain(|file| file.read_error.is_some());
+        }
+        file_ids.retain(|id| {
+            unreadable
+                .binary_search_by_key(id, |file| file.file_id)
+                .is_err()
+        });
+        retries.unindexed_files.extend(file_ids);
+        Ok(unreadable)
     }
 
     /// Returns the first files of `range`, ascending, and the end of the part that they fill.
@@ -191,12 +251,12 @@ impl ReindexingPlanner<'_> {
         Ok((candidates, end))
     }
 
-    /// Adds the first `candidates` to `retries`. Returns the id of the first one that is left.
+    /// Returns the ids of the first `candidates`, and the id of the first one that is left.
     fn select_within_budget(
         &self,
         candidates: impl Iterator<Item = Candidate>,
-        retries: &mut Retries,
-    ) -> Option<FileId> {
+    ) -> (Vec<FileId>, Option<FileId>) {
+        let mut file_ids = Vec::new();
         let totals = self.tracker.get_totals();
         let file_count = totals.data_file_count.max(1);
         let mean = (
@@ -207,15 +267,15 @@ impl ReindexingPlanner<'_> {
             * self.writer.dispatcher.count_slots().max(1) as u64;
         for (file_id, file) in candidates {
             if budget_bytes == 0 {
-                return Some(file_id);
+                return (file_ids, Some(file_id));
             }
             let (size_bytes, row_count) =
                 file.map_or(mean, |file| (file.size_bytes, file.record_count));
             let cost_bytes = estimate_scan_cost_bytes(size_bytes, row_count);
             budget_bytes =
                 budget_bytes.saturating_sub(cost_bytes.saturating_add(TASK_OVERHEAD_BYTES));
-            retries.unindexed_files.insert(file_id);
+            file_ids.push(file_id);
         }
-        None
+        (file_ids, None)
     }
 }

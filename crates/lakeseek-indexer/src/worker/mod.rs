@@ -3,6 +3,7 @@
 //! A batch is one tokio task, so it uses one core. Its files are read concurrently.
 
 mod clustering;
+mod delete_failures;
 mod file;
 mod grouping;
 mod key_shard;
@@ -31,10 +32,12 @@ use prometheus::{IntCounter, register_int_counter};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::delete_failures::{DeleteFailures, MAX_OMITTED_DELETE_COUNT};
 use self::sink::RecordSink;
 pub(crate) use self::sink::store_delta;
 use crate::batch::{
-    BatchOutput, BatchRequest, SLOT_COUNT_STATUS, WORKER_REVISION, estimate_cost_bytes,
+    BatchOutput, BatchRequest, LegacyBatchRequest, SLOT_COUNT_STATUS, WORKER_REVISION,
+    estimate_cost_bytes,
 };
 use crate::covering::CoveringPlan;
 use crate::dispatch::WorkerRequest;
@@ -118,7 +121,13 @@ impl Worker {
             priority: context.indexing_priority.clone(),
         });
         worker.update_slots();
-        worker.register_handler(context, Self::run_batch);
+        worker.register_handler(context, |worker, request| {
+            worker.run_batch(request, MAX_OMITTED_DELETE_COUNT)
+        });
+        // Such a leader expects only failures of the tasks that it has sent.
+        worker.register_handler(context, |worker, LegacyBatchRequest { context, tasks }| {
+            worker.run_batch(BatchRequest { context, tasks }, 0)
+        });
         worker.register_handler(context, |worker, request| worker.run_merge(request, None));
         worker.register_handler(context, |worker, PurgeRequest { merge, floor }| {
             worker.run_merge(merge, Some(floor))
@@ -188,6 +197,7 @@ impl Worker {
     async fn run_batch(
         self: Arc<Self>,
         mut request: BatchRequest,
+        max_omitted_count: usize,
     ) -> Result<BatchOutput, TaskError> {
         let format_level = self.cluster.get_format_level();
         // Release 0.1.0 reads neither shared directories nor the current covering rows.
@@ -213,6 +223,7 @@ impl Worker {
         let slot_count = usize::from(self.slots.lock().count);
         let large_file_storage =
             &file_storage.with_read_limit(MAX_LARGE_READS_PER_CORE * self.core_count / slot_count);
+        let delete_failures = &DeleteFailures::new(max_omitted_count);
         let run_within_budget = |task: FileTask| {
             let (worker, sink, budget) = (&self, &sink, &budget);
             async move {
@@ -228,19 +239,10 @@ impl Worker {
                     MIN_LARGE_FILE_BYTES.. => large_file_storage,
                     _ => file_storage,
                 };
-                match worker.run_task(&task, storage, sink).await {
-                    Err(TaskError {
-                        message,
-                        blocking_file: Some(path),
-                        may_be_transient,
-                    }) => Ok(Some(TaskFailure {
-                        task,
-                        path: path.into(),
-                        message,
-                        may_be_transient,
-                    })),
-                    result => result.map(|()| None),
-                }
+                let result = worker.run_task(&task, storage, sink, delete_failures).await;
+                result.or_else(|error| {
+                    TaskFailure::from_error(task, error).map(|failure| vec![failure])
+                })
             }
         };
         let outcomes = stream::iter(request.tasks)
@@ -252,18 +254,25 @@ impl Worker {
         Ok(output)
     }
 
+    /// Returns the failures of the deletes that the task has omitted.
     async fn run_task(
         &self,
         task: &FileTask,
         storage: &Storage,
         sink: &RecordSink<'_>,
-    ) -> Result<(), TaskError> {
-        match task {
+        delete_failures: &DeleteFailures,
+    ) -> Result<Vec<TaskFailure>, TaskError> {
+        let result = match task {
             FileTask::IndexFile { file_id, scan } => {
-                self.index_file(*file_id, scan, storage, sink).await
+                return self
+                    .index_file(*file_id, scan, storage, sink, delete_failures)
+                    .await;
             }
             FileTask::ResolveDeletes { file_id, deletes } => {
-                self.resolve_deletes(*file_id, deletes, sink).await
+                let resolution = self.resolve_deletes(*file_id, deletes, sink);
+                delete_failures
+                    .read_deletes(&deletes.scan, resolution)
+                    .await
             }
             FileTask::ScanRemovedFile { file, .. } => {
                 match removal::write_removed_rows(file, storage, sink).await {
@@ -287,7 +296,8 @@ impl Worker {
                 })
                 .await
             }
-        }
+        };
+        result.map(|()| Vec::new())
     }
 
     async fn index_file(
@@ -296,18 +306,24 @@ impl Worker {
         scan: &FileScan,
         storage: &Storage,
         sink: &RecordSink<'_>,
-    ) -> Result<(), TaskError> {
+        delete_failures: &DeleteFailures,
+    ) -> Result<Vec<TaskFailure>, TaskError> {
         let source = StorageSource::new(storage, &scan.file.path);
         let (scanner, deleted) = tokio::join!(
             FileScanner::open(source, Some(scan.file.size_bytes)),
-            self.table_reader
-                .load_deleted_positions(&sink.context.schema, scan)
+            delete_failures.load_readable_deletes(
+                &self.table_reader,
+                sink.context,
+                file_id,
+                scan.clone()
+            )
         );
         let scanner = scanner?.with_raw_values();
-        file::write_entries(&scanner, file_id, &scan.file, &deleted?, sink).await?;
+        let (deleted, failures) = deleted?;
+        file::write_entries(&scanner, file_id, &scan.file, &deleted, sink).await?;
         INDEXED_FILES.inc();
         INDEXED_BYTES.inc_by(scanner.size_bytes());
-        Ok(())
+        Ok(failures)
     }
 
     async fn resolve_deletes(
@@ -336,12 +352,5 @@ impl Worker {
 }
 
 fn estimate_task_delete_memory(task: &FileTask) -> u64 {
-    match task {
-        FileTask::IndexFile { scan, .. }
-        | FileTask::ResolveDeletes {
-            deletes: NewDeletes { scan, .. },
-            ..
-        } => estimate_delete_memory(&scan.deletes),
-        _ => 0,
-    }
+    estimate_delete_memory(task.get_deletes())
 }

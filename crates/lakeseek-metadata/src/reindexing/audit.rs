@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use lakeseek_table::FileExtent;
-use lakeseek_types::{FileId, Key, OrderRange};
+use lakeseek_types::{FileId, Key, OrderRange, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::VersionState;
@@ -80,6 +80,8 @@ impl Audit {
 /// What one node has found in the versions whose audit is incomplete.
 #[derive(Clone, Debug, Default)]
 pub struct AuditFindings {
+    /// Lookups of a later version wait for its inspection.
+    pub last_version: Version,
     pub affects_all_keys: bool,
     /// Whether a repair has skipped a file whose bucket is unproven.
     pub affects_repaired_keys: bool,
@@ -101,11 +103,16 @@ impl VersionState {
         !self.manifest.reindexing.audit.is_complete() && self.audit_findings.borrow().is_none()
     }
 
-    /// Waits while [`Self::lacks_audit_findings`].
+    /// Waits until this node has findings for this version, whose audit is incomplete.
     pub async fn wait_for_audit_findings(&self) {
-        if self.lacks_audit_findings() {
-            let _ = self.audit_findings.clone().wait_for(Option::is_some).await;
-        }
+        // A leader of this release adds no errors.
+        let has_current_leader = self.manifest.reindexing.audit.revision >= AUDIT_REVISION;
+        let covers_version = |findings: &Option<AuditFindings>| {
+            findings.as_ref().is_some_and(|findings| {
+                has_current_leader || self.manifest.version <= findings.last_version
+            })
+        };
+        let _ = self.audit_findings.clone().wait_for(covers_version).await;
     }
 
     /// Returns whether an earlier release may have left wrong entries of any key.

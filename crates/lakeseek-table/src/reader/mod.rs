@@ -88,6 +88,11 @@ impl TableReader {
         deletes: &NewDeletes,
     ) -> Result<BatchStream<BTreeMap<Key, RowSet>>, TableError> {
         let mut positions = self.load_deleted_positions(schema, &deletes.scan).await?;
+        match (self.load_positions(&deletes.scan.file, &deletes.replaced_deletes)).await {
+            // They may have expired since the diff.
+            Err(error) if error.get_unreadable_file().is_some() => {}
+            known_positions => positions -= known_positions?,
+        }
         for run in deletes.known_positions.runs() {
             positions.remove_range(run.clone());
         }

@@ -21,6 +21,9 @@ use crate::{
     DeleteFile, FileExtent, FileTask, Snapshot, TableError, TableReader, TableState, TaskId,
 };
 
+/// Bounds the deletes in the `IndexFile` tasks of a diff with retries, at 8 bytes each.
+const MAX_PLANNED_DELETE_COUNT: usize = 2_000_000;
+
 #[derive(Clone, Copy, Debug)]
 pub struct DiffOptions {
     pub key_field_id: i32,
@@ -40,6 +43,9 @@ pub struct Retries {
     /// Each gets a `ResolveDeletes` task for all of its deletes.
     pub unresolved_files: HashSet<FileId>,
     pub key_deletes: HashSet<Arc<DeleteFile>>,
+    /// Indexed files whose records a shard has lost. The diff ignores them: the caller moves the
+    /// readable ones to `unindexed_files`.
+    pub lost_files: HashSet<FileId>,
     /// Each is treated as if the table had rewritten it, so its unchanged files keep their ids.
     pub outdated_manifest_ids: HashSet<u128>,
 }
@@ -65,9 +71,10 @@ impl Retries {
 /// The work that brings an index from a tracker's state to a snapshot.
 pub struct TableChange {
     pub tasks: Vec<FileTask>,
-    /// Of the files of the `IndexFile` and `LoadKeyDeletes` tasks.
+    /// Of the files of the `IndexFile` tasks, and of the new and retried deletes on the key column.
     pub extents: HashMap<TaskId, FileExtent>,
-    /// The ids of the `IndexFile` tasks.
+    /// The ids of the `IndexFile` tasks. After `diff_with_retries` the last ones can lack a task, and
+    /// must be among the `Retries::unindexed_files` of the next diff.
     pub added_file_ids: Range<FileId>,
     /// Ascending.
     pub removed_file_ids: Vec<FileId>,
@@ -124,7 +131,7 @@ impl FileTracker {
             retries,
             ..context
         }
-        .plan_change()
+        .plan_change(MAX_PLANNED_DELETE_COUNT)
         .boxed()
         .await
     }
@@ -140,7 +147,7 @@ impl FileTracker {
             let context = self
                 .load_context(reader, state, options, divergence)
                 .await?;
-            context.plan_change().await
+            context.plan_change(usize::MAX).await
         }
         .boxed()
     }
@@ -203,7 +210,7 @@ impl DiffContext<'_> {
         self.tracker.manifests.get(&id).filter(|_| !is_outdated)
     }
 
-    async fn plan_change(&self) -> Result<TableChange, TableError> {
+    async fn plan_change(&self, max_delete_count: usize) -> Result<TableChange, TableError> {
         let deletes = DeleteDiff::compute(self).await?;
         let columns = EqualityColumns::resolve(
             &self.state.schema,
@@ -237,6 +244,10 @@ impl DiffContext<'_> {
             let extent = self.build_extent(&delete.bounds, &file.partition_values);
             plan.extents
                 .insert(TaskId::KeyDeletes(file.clone()), extent);
+            // New files need only the extent, in case they cannot read the delete.
+            if self.tracker.manifests.is_empty() {
+                continue;
+            }
             plan.tasks.push(FileTask::LoadKeyDeletes {
                 file,
                 file_id_limit: self.options.next_file_id,
@@ -248,13 +259,16 @@ impl DiffContext<'_> {
             .added_file_ids
             .clone()
             .zip(std::mem::take(&mut data.added));
+        let mut delete_count = 0;
         for (file_id, entry) in added {
+            if delete_count >= max_delete_count {
+                break;
+            }
             let extent = self.build_extent(&entry.bounds, &entry.file.partition_values);
             plan.extents.insert(TaskId::DataFile(file_id), extent);
-            plan.tasks.push(FileTask::IndexFile {
-                file_id,
-                scan: planner.build_scan(&entry),
-            });
+            let scan = planner.build_scan(&entry);
+            delete_count += scan.deletes.len();
+            plan.tasks.push(FileTask::IndexFile { file_id, scan });
         }
         Ok(self.assemble_change(deletes, data, plan))
     }
@@ -300,9 +314,6 @@ impl DiffContext<'_> {
 
     /// Lists the equality deletes on the key column that indexed files lack.
     fn list_key_deletes<'a>(&self, deletes: &'a DeleteDiff) -> Vec<&'a Arc<TrackedDelete>> {
-        if self.tracker.manifests.is_empty() {
-            return Vec::new();
-        }
         let mut listed: Vec<_> = deletes
             .added
             .iter()
@@ -377,18 +388,17 @@ impl DiffContext<'_> {
         data: &mut DataDiff,
         plan: &mut TaskPlan,
     ) -> Result<(), TableError> {
-        let affected = std::mem::take(&mut data.affected);
+        let (unindexed, affected): (Vec<_>, Vec<_>) = (data.affected.drain(..))
+            .partition(|file| self.retries.unindexed_files.contains(&file.tracked.id));
+        for file in unindexed {
+            data.reindex_file(self, file);
+        }
         let actions =
             run_concurrently(affected.iter().map(|file| planner.plan_action(&file.entry)));
         let actions: Vec<_> = actions.try_collect().await?;
         for (file, action) in affected.into_iter().zip(actions) {
             let file_id = file.tracked.id;
             match action {
-                FileAction::Keep | FileAction::ResolveDeletes(_)
-                    if self.retries.unindexed_files.contains(&file_id) =>
-                {
-                    data.reindex_file(self, file)
-                }
                 FileAction::Keep | FileAction::ResolveDeletes(_)
                     if self.retries.unresolved_files.contains(&file_id) =>
                 {

@@ -37,6 +37,8 @@ pub struct Inspection<'a> {
 pub enum InspectionCause<'a> {
     /// The files were indexed under the name mapping of this schema.
     MappingChange(&'a TableSchema),
+    /// The files are to be indexed again. Only the unreadable ones are suspect.
+    Repair,
     /// The files were indexed by release 0.2.0 or an earlier one.
     Upgrade {
         /// Whether the first builds of 0.1.0 are among those.
@@ -47,8 +49,10 @@ pub enum InspectionCause<'a> {
 pub struct InspectedFile {
     pub file_id: FileId,
     pub file: DataFile,
-    /// Set if the file must be indexed again.
+    /// Set if the file's records may be wrong.
     pub suspect_extent: Option<FileExtent>,
+    /// Why its footer is unreadable.
+    pub read_error: Option<String>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -126,7 +130,8 @@ impl FileTracker {
 impl Inspector<'_> {
     async fn inspect_files(&self, file_ids: &[FileId]) -> Result<Vec<InspectedFile>, TableError> {
         let entries = self.load_entries(file_ids).await?;
-        let manifests = self.tracker.iter_delete_manifests();
+        let is_repair = matches!(self.inspection.cause, InspectionCause::Repair);
+        let manifests = self.tracker.iter_delete_manifests().filter(|_| !is_repair);
         let deletes = DeleteIndex::new(manifests.flat_map(|manifest| &manifest.deletes));
         let mut footers = HashSet::new();
         if self.needs_footers() {
@@ -147,11 +152,12 @@ impl Inspector<'_> {
         let checks = Vec::from_iter(footers.into_iter().map(|footer| self.check_footer(footer)));
         let checks = stream::iter(checks).buffer_unordered(FOOTER_CONCURRENCY);
         let paths: Vec<_> = checks.try_collect().await?;
-        let mut suspect_paths: HashSet<_> = paths.into_iter().flatten().collect();
+        let mut suspect_paths: HashMap<_, _> = paths.into_iter().flatten().collect();
         let is_upgrade = matches!(self.inspection.cause, InspectionCause::Upgrade { .. });
         let mut missed_hashes = Some(HashSet::new());
         if is_upgrade {
-            suspect_paths.extend(self.list_inverted_deletes().await?);
+            let paths = self.list_inverted_deletes().await?;
+            suspect_paths.extend(paths.into_iter().map(|path| (path, None)));
             missed_hashes = self.list_missed_targets().await?;
         }
 
@@ -162,7 +168,7 @@ impl Inspector<'_> {
                     let is_inverted = |leaf: &Field| {
                         field_ids.contains(&leaf.id) && bounds.has_inverted_bounds(leaf)
                     };
-                    suspect_paths.contains(&delete.file.path)
+                    suspect_paths.contains_key(&delete.file.path)
                         || is_upgrade && leaves.any(is_inverted)
                 }
                 None => {
@@ -171,7 +177,7 @@ impl Inspector<'_> {
                             .is_none_or(|hashes| hashes.contains(&hash_path(&file.path)))
                 }
             };
-            suspect_paths.contains(&file.path)
+            suspect_paths.contains_key(&file.path)
                 || deletes.find_deletes(file).iter().any(may_be_missed)
         };
         let Inspection {
@@ -191,6 +197,7 @@ impl Inspector<'_> {
                     partition,
                 )
             }),
+            read_error: suspect_paths.get(&entry.file.path).cloned().flatten(),
             file: entry.file,
         });
         Ok(files.collect())
@@ -259,8 +266,11 @@ impl Inspector<'_> {
         }
     }
 
-    /// Returns the file's path if it may have been misread, or if it is unreadable.
-    async fn check_footer(&self, footer: Footer<'_>) -> Result<Option<Arc<str>>, TableError> {
+    /// Returns the file's path if it may have been misread, or with the error if it is unreadable.
+    async fn check_footer(
+        &self,
+        footer: Footer<'_>,
+    ) -> Result<Option<(Arc<str>, Option<String>)>, TableError> {
         let (path, size_bytes, partition_values) = match footer {
             Footer::Data(file) => (&file.path, Some(file.size_bytes), &file.partition_values),
             Footer::Deletes(file) => (&file.path, None, &file.partition_values),
@@ -274,7 +284,7 @@ impl Inspector<'_> {
             }) => return Ok(None),
             result => match result.map_err(TableError::from) {
                 Err(error) if error.get_unreadable_file().is_some() => {
-                    return Ok(Some(path.clone()));
+                    return Ok(Some((path.clone(), Some(error.to_string()))));
                 }
                 result => result?.with_raw_values(),
             },
@@ -296,6 +306,7 @@ impl Inspector<'_> {
             }
         };
         let is_suspect = match self.inspection.cause {
+            InspectionCause::Repair => false,
             InspectionCause::MappingChange(previous) => {
                 schema.remaps_file(previous, &fields, &file_schema)
             }
@@ -309,7 +320,7 @@ impl Inspector<'_> {
                         .any(|path| schema.has_misleading_leaf(path, &file_schema))
             }
         };
-        Ok(is_suspect.then(|| path.clone()))
+        Ok(is_suspect.then(|| (path.clone(), None)))
     }
 
     /// Lists the equality delete files with inverted bounds, by which release 0.2.0 excluded files.

@@ -7,8 +7,6 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use lakeseek_types::RowSet;
-
 use super::delete_index::{DeleteIndex, EqualityColumns};
 use super::state::TrackedDelete;
 use crate::manifest::ManifestEntry;
@@ -45,7 +43,7 @@ impl RetainedFilePlanner<'_> {
         // Not pruned: a checkpoint has no bounds, and file ids must not depend on whether one was loaded.
         let dropped_deletes = list_files(&subtract_deletes(&previous, &current));
 
-        let mut known_positions = RowSet::default();
+        let mut replaced_deletes = Vec::new();
         if !dropped_deletes.is_empty() {
             let is_equality = |delete: &Arc<DeleteFile>| delete.equality_field_ids().is_some();
             if dropped_deletes.iter().any(is_equality) {
@@ -77,18 +75,16 @@ impl RetainedFilePlanner<'_> {
             if dropped_positions.len() == current_positions.len() {
                 deletes.retain(is_equality);
             } else {
-                known_positions = dropped_positions.into_iter().collect();
+                replaced_deletes = dropped_deletes;
             }
         }
         if deletes.is_empty() {
             return Ok(FileAction::Keep);
         }
+        let file = file.clone();
         Ok(FileAction::ResolveDeletes(NewDeletes {
-            scan: FileScan {
-                file: file.clone(),
-                deletes,
-            },
-            known_positions,
+            replaced_deletes,
+            ..FileScan { file, deletes }.into()
         }))
     }
 
@@ -97,10 +93,7 @@ impl RetainedFilePlanner<'_> {
         let mut scan = self.build_scan(entry);
         scan.deletes
             .retain(|delete| delete.equality_field_ids() != Some(&[self.key_field_id]));
-        NewDeletes {
-            scan,
-            known_positions: RowSet::default(),
-        }
+        scan.into()
     }
 
     /// Returns the file with all deletes that can remove its rows in the new snapshot.

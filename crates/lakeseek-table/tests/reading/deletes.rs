@@ -195,3 +195,20 @@ async fn tracker_changes_do_not_store_erased_keys() {
     let bytes = table.index_and_check().await.tracker_change.encode();
     assert!(!bytes.windows(8).any(|window| window == key.to_le_bytes()));
 }
+
+#[tokio::test]
+async fn a_task_does_not_list_the_positions_of_a_replaced_vector() {
+    let mut table = TestTable::new();
+    let path = table.append_rows(&[(1, 1), (2, 2)]).await.path;
+    let mut positions = Vec::from_iter((0..20_000).step_by(2));
+    let replaced = table
+        .commit_file(Content::Vector(path.clone(), positions.clone()), &[])
+        .await;
+    table.index_and_check().await;
+    positions.insert(1, 1);
+    table
+        .commit_file(Content::Vector(path, positions), &[&replaced])
+        .await;
+    let tasks = table.index_and_check().await.tasks;
+    assert!(postcard::to_stdvec(&tasks).unwrap().len() < 1_000);
+}

@@ -84,8 +84,17 @@ impl IndexModel {
             assert!(self.files.remove(file_id).is_some());
         }
         for task in &change.tasks {
-            let task = postcard::from_bytes(&postcard::to_stdvec(task).unwrap()).unwrap();
-            self.run_task(state, task).await.unwrap();
+            // Requests carry the delete lists beside the task.
+            let mut decoded: FileTask =
+                postcard::from_bytes(&postcard::to_stdvec(task).unwrap()).unwrap();
+            for (list, sent) in decoded
+                .get_delete_lists_mut()
+                .into_iter()
+                .zip(task.clone().get_delete_lists_mut())
+            {
+                std::mem::swap(list, sent);
+            }
+            self.run_task(state, decoded).await.unwrap();
         }
         assert!(
             self.files
