@@ -4,6 +4,7 @@ import random
 import shutil
 import signal
 import threading
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -13,7 +14,7 @@ from typing import Any
 import pyarrow.compute as pc
 import pytest
 import requests
-from harness.cluster import Node, StartCluster
+from harness.cluster import Node, StartCluster, wait_until_blocked
 from harness.emulator import Emulator
 from harness.lake import (
     Lake,
@@ -289,3 +290,39 @@ def test_a_node_without_the_shard_reports_its_corrupt_values(
     # One placement in 100 gives this node every shard.
     assert refused_keys or not shards
     wait_until(lambda: not list_refused(refused_keys), "the repair")
+
+
+def test_a_gap_is_closed_during_a_rollback_hold(tmp_path, local_lake, start_cluster):
+    table = local_lake.create_table()
+    table.append(generate_history(1))
+    first_id = table.metadata.current_snapshot_id
+    table.delete("listener_id = 3")
+    cluster = start_cluster(local_lake.build_config() | {"purge_deadline": "16s"})
+    cluster.expect_error("no node has a copy")
+    [node], store = cluster.nodes, tmp_path / "index"
+    wait_until(lambda: len(list(store.glob("**/shards/*/manifest"))) == 4, "merged shards")
+    expected = [node.get_rows(key) for key in range(20)]
+    table.manage_snapshots().rollback_to_snapshot(first_id).commit()
+    rollback_time = time.monotonic()
+    wait_until_blocked(node, "rollback")
+    # It confirms the head to the next node, and holds no shard.
+    indexer = cluster.add_node("--roles", "index")
+    wait_until(indexer.is_ready, "the indexer")
+    node.stop(signal.SIGTERM)
+    for path in store.glob("**/shards/*/*.seg"):
+        path.unlink()
+
+    node = cluster.add_node("--roles", "serve")
+    for key, before in enumerate(expected):
+        path = "/v1/indexes/history/rows"
+        wait_until(lambda key=key, path=path: node.send_get(path, key=key), "the repair")
+        age_ms = (time.monotonic() - rollback_time) * 1000
+        answer = node.get_rows(key)
+        assert_same_rows(answer["rows"], before["rows"])
+        assert answer["snapshot_id"] == before["snapshot_id"] and answer["lag_ms"] > age_ms * 0.9
+    wait_until_blocked(node, "rollback")
+    arguments = ("accept-rollback", "--config", cluster.config_path)
+    assert run_command(*arguments, "--dry-run").stdout == "3\n"
+    run_command(*arguments)
+    cluster.wait_for_snapshot(table, node=node)
+    assert_table_is_served([node], table)

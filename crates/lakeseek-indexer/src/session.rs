@@ -25,6 +25,7 @@ use crate::error::{IndexingError, ROLLBACK, Result};
 use crate::garbage::{self, GarbageCollector};
 use crate::included::exclude_oversized_columns;
 use crate::publication::IndexWriter;
+use crate::rollback::repair_held_index;
 use crate::sort_columns::SortColumnResolver;
 use crate::status::{StatusReport, get_unix_time_ms};
 use crate::tracker_store::TrackerCopies;
@@ -348,9 +349,19 @@ impl Session {
             .get_statuses(&status_key)
             .is_empty();
         let guard = &mut self.writer.rollback_guard;
-        guard
+        let checked = guard
             .check_table(&poll.table, last_version, is_announced)
-            .await?;
+            .await;
+        if let (Err(IndexingError::Rollback(_)), Some(build)) = (&checked, &mut self.current) {
+            match repair_held_index(&mut self.writer, build, &poll).await {
+                Err(error @ IndexingError::Cluster(_)) => return Err(error),
+                Err(error) => {
+                    tracing::warn!(index = self.writer.index.config.name, %error, "cannot repair the held index")
+                }
+                Ok(()) => {}
+            }
+        }
+        checked?;
         let blocked = &mut self.report.status.blocked;
         blocked.take_if(|blocked| blocked.reason == ROLLBACK);
         for build in self.current.iter_mut().chain(&mut self.replacement) {
@@ -530,7 +541,6 @@ impl Session {
         let is_synced =
             served.snapshot == poll.get_snapshot() && served.schema == poll.table.schema;
         if is_synced {
-            self.report.synced = Some((served.version, poll.started_at_unix_ms));
             self.writer
                 .record_catalog_read(served.version, poll.started_at);
         }

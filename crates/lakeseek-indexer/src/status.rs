@@ -1,7 +1,6 @@
-//! What the leader tells every node about an index: its lag, its progress and what blocks it.
+//! What the leader tells every node about an index: its progress and what blocks it.
 
 use lakeseek_cluster::{HeadWatcher, IndexProgress};
-use lakeseek_types::Version;
 use lakeseek_types::wire::{ACCESS_REVOKED, BlockedStatus, IndexingProgress, READ_RESTRICTED};
 use serde::{Deserialize, Serialize};
 
@@ -36,8 +35,6 @@ impl IndexingStatus {
 #[derive(Default)]
 pub(crate) struct StatusReport {
     pub status: IndexingStatus,
-    /// A version, and a time in Unix milliseconds before which it reflects every commit.
-    pub synced: Option<(Version, u64)>,
     pub consecutive_failure_count: u32,
 }
 
@@ -112,8 +109,6 @@ impl StatusReport {
 
     pub fn to_progress(&self) -> IndexProgress {
         IndexProgress {
-            version: self.synced.map(|(version, _)| version),
-            synced_at_unix_ms: self.synced.map_or(0, |(_, time)| time),
             stale_reason: self
                 .status
                 .blocked
@@ -122,6 +117,7 @@ impl StatusReport {
             detail: serde_json::to_vec(&self.status)
                 .expect("the status is serializable")
                 .into(),
+            ..IndexProgress::default()
         }
     }
 }

@@ -43,6 +43,8 @@ pub(crate) struct RollbackGuard {
     /// Whether a version was published after those had been checked.
     is_check_published: bool,
     has_published: bool,
+    /// Whether the steps since the last check only repair the served snapshot.
+    is_repairing: bool,
     /// Whether the version of the last `check_files` removes a file or adds a delete.
     removes_rows: bool,
     /// Whether the table's snapshot log has passed a check. Later rollbacks undo only commits that
@@ -85,6 +87,7 @@ impl RollbackGuard {
             checked: None,
             is_check_published: false,
             has_published: false,
+            is_repairing: false,
             removes_rows: true,
             is_observed: false,
             removed_paths: None,
@@ -112,6 +115,9 @@ impl RollbackGuard {
         last_version: Version,
         is_announced: bool,
     ) -> Result<()> {
+        if std::mem::take(&mut self.is_repairing) {
+            self.outdated_until = last_version;
+        }
         self.polled_table = Some(table.clone());
         let table_ref = self.check.build_table_ref(table);
         let is_held = self.records.get_hold_message().is_some();
@@ -278,6 +284,9 @@ impl RollbackGuard {
         next: &FileTracker,
         last_version: Version,
     ) -> Result<()> {
+        if self.is_repairing {
+            return Ok(());
+        }
         let table = self
             .polled_table
             .clone()
@@ -323,6 +332,30 @@ impl RollbackGuard {
         step_version > self.outdated_until
     }
 
+    /// Permits versions with the snapshot of `served` until the next check. Returns false if a later
+    /// snapshot may have been served.
+    pub fn begin_repair(&mut self, served: &VersionManifest) -> bool {
+        self.is_repairing = is_last_served(&self.records, &ServedRecord::from(served));
+        self.is_repairing
+    }
+
+    /// Changes only the version of the stored record, so that its hold and approval stay.
+    async fn record_repair(&mut self, repaired: ServedRecord) -> Result<()> {
+        let has_published = self.has_published;
+        let update = self.update_records(|records| {
+            is_last_served(records, &repaired).then_some(())?;
+            if !has_published && records.get_newest_version() < Some(repaired.version) {
+                records.skip_to_version(repaired.version);
+            }
+            let record = records.find_mut(&repaired.table)?;
+            record.version = record.version.max(repaired.version);
+            Some(())
+        });
+        update.await?.ok_or(IndexingError::ServedRecordChanged)?;
+        self.has_published = true;
+        Ok(())
+    }
+
     /// Stores the record of `manifest`. Fails if a node has meanwhile restored a newer record than
     /// the one against which the step was checked.
     pub async fn record_version(
@@ -331,6 +364,9 @@ impl RollbackGuard {
         step_version: Version,
     ) -> Result<()> {
         let mut record = ServedRecord::from(manifest);
+        if self.is_repairing {
+            return self.record_repair(record).await;
+        }
         let approval = self.approval.filter(|_| step_version > self.unbroken_since);
         record.approval = approval.or(record.approval);
         if manifest.parent.is_none() {
@@ -396,4 +432,13 @@ impl RollbackGuard {
         self.records = records;
         Ok(output)
     }
+}
+
+fn is_last_served(records: &ServedRecords, served: &ServedRecord) -> bool {
+    records.list_unchecked().is_empty()
+        && records.find(&served.table).is_some_and(|record| {
+            Some(record.version) == records.get_newest_version()
+                && record.snapshot == served.snapshot
+                && !record.is_incomplete
+        })
 }

@@ -7,6 +7,7 @@
 mod acceptance;
 mod check;
 mod guard;
+mod held_repair;
 mod hold;
 #[cfg(test)]
 mod model;
@@ -15,3 +16,4 @@ mod restored_keys;
 
 pub use acceptance::PendingRollback;
 pub(crate) use guard::RollbackGuard;
+pub(crate) use held_repair::repair_held_index;

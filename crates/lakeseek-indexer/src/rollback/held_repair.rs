@@ -1,0 +1,68 @@
+//! Closes the gaps of a held index, by versions that keep its snapshot.
+
+use std::sync::Arc;
+
+use lakeseek_cluster::FormatLevel;
+use lakeseek_metadata::{TrackerLog, VersionManifest};
+use lakeseek_table::TableState;
+
+use crate::build::Build;
+use crate::build_state::BuildState;
+use crate::error::Result;
+use crate::publication::IndexWriter;
+use crate::session::TablePoll;
+
+/// Advances the repair in `build` once, unless the served snapshot has left the table of `poll`.
+pub(crate) async fn repair_held_index(
+    writer: &mut IndexWriter,
+    build: &mut Build,
+    poll: &TablePoll,
+) -> Result<()> {
+    let Some(served) = writer.served.clone() else {
+        return Ok(());
+    };
+    // Earlier releases take the time of every version for that of a catalog read.
+    let is_due = build.state.reindexing.find_running_pass().is_some()
+        && writer.context.cluster.get_format_level() >= FormatLevel::V0_3;
+    if !is_due || !writer.rollback_guard.begin_repair(&served) {
+        return Ok(());
+    }
+    let state = &build.state;
+    let keeps_snapshot = state.schema == served.schema
+        && state.definition == served.definition
+        && (state.plan.iter())
+            .all(|plan| plan.snapshot == served.snapshot && plan.context.schema == served.schema);
+    let table = select_served_state(writer, &state.tracker_log, &poll.table, &served);
+    let Some(table) = table.filter(|_| keeps_snapshot) else {
+        if !keeps_snapshot || state.has_steps() {
+            // It has work for later commits. Replicas report their gaps again.
+            *build = Build::open(writer, BuildState::from_parent(&served)).await?;
+        }
+        return Ok(());
+    };
+    let poll = TablePoll { table, ..*poll };
+    let plan = build.advance_to_table(writer, &poll).await?;
+    if let Some(mut plan) = plan.and_then(Arc::into_inner) {
+        // The version does not reflect the catalog.
+        plan.polled_at = None;
+        writer.publish_build(&mut build.state, &plan).await?;
+    }
+    Ok(())
+}
+
+/// Returns `table` as `served` has it, if the tracker of `log` is at that snapshot.
+fn select_served_state(
+    writer: &IndexWriter,
+    log: &TrackerLog,
+    table: &TableState,
+    served: &VersionManifest,
+) -> Option<Arc<TableState>> {
+    let mut table = writer
+        .tracker_copies
+        .get(log)?
+        .select_tracked_snapshot(table)?;
+    table.schema = served.schema.clone();
+    let is_served = table.table_uuid == served.table_uuid
+        && table.snapshot.as_ref().map(Into::into) == served.snapshot;
+    is_served.then(|| table.into())
+}
