@@ -152,3 +152,26 @@ def test_indexes_share_their_postgres_connections(postgres_catalog, start_cluste
         start_count = len(counts)
         wait_until(lambda: len(counts) > start_count + 100, "several polls of each index")
     assert 1 <= max(counts) <= 4
+
+
+def test_locked_catalog_table_does_not_accumulate_backends(
+    postgres_catalog, start_cluster, tmp_path
+):
+    lake = Lake(tmp_path, catalog_config=postgres_catalog)
+    lake.create_table()
+    config = build_jdbc_config(lake, "application_name=lakeseek")
+    config["indexes"] = [config["indexes"][0] | {"name": f"index-{n}"} for n in range(4)]
+    start_cluster(config)
+    all_process_ids = set()
+
+    def has_replaced_its_backends():
+        condition = "application_name = 'lakeseek' AND wait_event_type = 'Lock'"
+        query = f"SELECT pid FROM pg_stat_activity WHERE {condition}"
+        process_ids = run_statement(lake, query).scalars().all()
+        assert len(process_ids) <= 4
+        all_process_ids.update(process_ids)
+        return len(all_process_ids) > 4
+
+    with lake.catalog.engine.begin() as connection:
+        connection.exec_driver_sql("LOCK iceberg_tables")
+        wait_until(has_replaced_its_backends, "new connections after the timeouts")

@@ -128,21 +128,14 @@ impl Routes {
 }
 
 impl Storage {
-    /// Returns the origin of the requests for `url`, or `None` for a local file.
+    /// Returns the endpoint of the requests for `url`, or `None` for a local file.
     pub fn describe_endpoint(&self, url: &str) -> Option<String> {
         let ObjectUrl::Remote(object) = self.resolve_url(url).ok()? else {
             return None;
         };
         let clients = self.get_routes().map(|routes| routes.find_clients(&object));
-        Some(
-            match clients
-                .as_ref()
-                .and_then(|it| it.get_endpoint(object.service))
-            {
-                Some(endpoint) => endpoint.origin().ascii_serialization(),
-                None => "the standard endpoint".into(),
-            },
-        )
+        let endpoint = clients.and_then(|clients| clients.describe_endpoint(&object));
+        Some(endpoint.unwrap_or_else(|| "the standard endpoint".into()))
     }
 
     /// Returns whether `directory_url` is on S3 and has no `[storage.locations]` section of its own.

@@ -25,7 +25,7 @@ pub(super) struct AzureClients {
     builder: MicrosoftAzureBuilder,
     pub endpoint: Option<Url>,
     /// For URLs that name only a container.
-    default_account: Option<String>,
+    pub default_account: Option<String>,
     credentials: OnceLock<AzureCredentialProvider>,
 }
 

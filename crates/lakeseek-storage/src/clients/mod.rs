@@ -93,8 +93,21 @@ impl StoreClients {
         !self.config.trust_http_transport && is_plain_http(self.get_endpoint(service))
     }
 
+    /// Returns what selects the store of `object`, apart from its URL.
+    pub fn describe_endpoint(&self, object: &RemoteObject) -> Option<String> {
+        match self.get_endpoint(object.service) {
+            Some(url) => {
+                Some(url.origin().ascii_serialization() + url.path().trim_end_matches('/'))
+            }
+            None if object.service == Service::Azure && !object.bucket.contains('@') => {
+                Some(format!("account {}", self.azure.default_account.as_ref()?))
+            }
+            None => None,
+        }
+    }
+
     /// Returns `None` for the cloud's standard endpoints.
-    pub fn get_endpoint(&self, service: Service) -> Option<&Url> {
+    fn get_endpoint(&self, service: Service) -> Option<&Url> {
         match service {
             Service::S3 => self.s3.endpoint.as_ref(),
             Service::Gcs => self.gcs.endpoint.as_ref(),

@@ -3,7 +3,7 @@
 //! The driver ignores a parameter that it does not know, and logs its value.
 
 use reqwest::Url;
-use sqlx::postgres::PgConnectOptions;
+use sqlx::postgres::{PgConnectOptions, PgSslMode};
 
 use super::CatalogError;
 
@@ -50,7 +50,7 @@ pub(super) fn parse_postgres_uri(remainder: &str) -> Result<PostgresServer, Cata
     }
     let skips_validation = (parameters.iter())
         .any(|(name, value)| name == "sslfactory" && value.ends_with(".NonValidatingFactory"));
-    let (mut translated, mut requires_primary) = (Vec::new(), false);
+    let (mut translated, mut requires_primary, mut requires_tls) = (Vec::new(), false, false);
     for (name, value) in &parameters {
         // An explicit `sslmode` comes later, and so takes precedence.
         let mut set_default_mode = |mode: &str| translated.insert(0, ("sslmode", mode.to_owned()));
@@ -64,8 +64,8 @@ pub(super) fn parse_postgres_uri(remainder: &str) -> Result<PostgresServer, Cata
             }
             ("ssl", "false") => {}
             ("ssl", "" | "true") if !skips_validation => set_default_mode("verify-full"),
-            ("ssl", "" | "true") | ("requiressl", "1") => set_default_mode("require"),
-            ("channel_binding" | "channelBinding", "require") => set_default_mode("require"),
+            ("ssl", "" | "true") | ("requiressl", "1") => requires_tls = true,
+            ("channel_binding" | "channelBinding", "require") => requires_tls = true,
             ("ssl", mode) => set_default_mode(mode),
             ("target_session_attrs" | "targetServerType", target) => {
                 requires_primary = matches!(target, "read-write" | "primary" | "master");
@@ -81,6 +81,9 @@ pub(super) fn parse_postgres_uri(remainder: &str) -> Result<PostgresServer, Cata
     url.query_pairs_mut().clear().extend_pairs(translated);
     let options = url.as_str().parse::<PgConnectOptions>();
     let options = options.map_err(|error| reject(format!("is invalid: {error}")))?;
+    if requires_tls && matches!(options.get_ssl_mode(), PgSslMode::Allow | PgSslMode::Prefer) {
+        url.query_pairs_mut().append_pair("sslmode", "require");
+    }
     let socket = options.get_socket().map(|path| path.to_string_lossy());
     let host = socket.unwrap_or(options.get_host().into());
     Ok(PostgresServer {
@@ -110,6 +113,7 @@ mod tests {
                 "ssl=true&sslfactory=org.postgresql.ssl.NonValidatingFactory",
                 "sslmode=require",
             ),
+            ("channelBinding=require&ssl=true", "sslmode=verify-full"),
             ("ssl=false&user=a", "user=a"),
             ("currentSchema=a,+b", "options=-c+search_path%3Da%2C%5C+b"),
         ] {

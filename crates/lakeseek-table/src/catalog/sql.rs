@@ -6,7 +6,7 @@ use lakeseek_storage::Storage;
 use sqlx::any::AnyArguments;
 
 use super::metadata_files::{commit_metadata_file, read_changed_metadata};
-use super::sql_pool::SqlPool;
+use super::sql_pool::{QueryKind, SqlPool};
 use super::sql_uri::{Database, parse_database_uri};
 use super::verification::read_verified;
 use super::{
@@ -105,8 +105,9 @@ impl SqlCatalog {
                 .bind(name.namespace.to_owned())
                 .bind(name.table.to_owned())
                 .bind(self.name.clone());
-            self.pool
-                .run_query(|connection| Box::pin(query.fetch_all(connection)))
+            self.pool.run_query(QueryKind::Read, |connection| {
+                Box::pin(query.fetch_all(connection))
+            })
         };
         // The driver does not tell whether a connection uses TLS, and the query is cheap.
         let mut rows = read_verified(is_server, select_rows).await?;
@@ -186,9 +187,9 @@ impl SqlCatalog {
 
     /// Returns the number of affected rows.
     async fn execute_statement(&self, statement: Statement) -> Result<u64, CatalogError> {
-        let execution = self
-            .pool
-            .run_query(|connection| Box::pin(statement.execute(connection)));
+        let execution = self.pool.run_query(QueryKind::Write, |connection| {
+            Box::pin(statement.execute(connection))
+        });
         Ok(execution.await?.rows_affected())
     }
 

@@ -1,7 +1,10 @@
 //! The connections to the database of a SQL catalog.
 //!
-//! A query owns its connection, and returns it only after a success. So one that failed, timed out
-//! or was cancelled is closed. The driver's own pool would wait for its reply without a timeout.
+//! A query owns its connection, and returns it only after a success. So one that failed or timed
+//! out is closed. The driver's own pool would wait for its reply without a timeout.
+//!
+//! A PostgreSQL backend that waits for a lock does not notice a closed connection. So the server
+//! limits each read too, and a query counts against the pool until it ends, also if it is cancelled.
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
@@ -11,7 +14,7 @@ use std::time::Duration;
 use futures::future::{BoxFuture, join_all};
 use parking_lot::Mutex;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use sqlx::{AnyConnection, Connection};
+use sqlx::{AnyConnection, Connection, Executor};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
@@ -19,6 +22,9 @@ use super::CatalogError;
 use super::sql_uri::Database;
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(10);
+/// Its timeouts are below [`QUERY_TIMEOUT`]. They are local, because a pooler shares sessions.
+const BEGIN_READ: &str = "BEGIN; SET LOCAL statement_timeout = '8s';
+    SET LOCAL idle_in_transaction_session_timeout = '8s'";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
 /// Lets connections follow a change of DNS.
@@ -34,8 +40,14 @@ static SHARED_POOLS: Mutex<BTreeMap<Database, Weak<SqlPool>>> = Mutex::new(BTree
 
 pub(super) struct SqlPool {
     pub database: Database,
-    permits: Semaphore,
+    permits: Arc<Semaphore>,
     idle_connections: Mutex<Vec<OpenConnection>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum QueryKind {
+    Read,
+    Write,
 }
 
 struct OpenConnection {
@@ -68,7 +80,8 @@ impl SqlPool {
             permits: Semaphore::new(match database {
                 Database::Sqlite(_) => MAX_SQLITE_CONNECTION_COUNT,
                 Database::Postgres(_) => MAX_SERVER_CONNECTION_COUNT,
-            }),
+            })
+            .into(),
             database: database.clone(),
             idle_connections: Mutex::default(),
         });
@@ -79,21 +92,54 @@ impl SqlPool {
     }
 
     /// After an error, a statement may have been executed.
-    pub async fn run_query<T>(
+    pub async fn run_query<T: Send + 'static>(
+        self: &Arc<Self>,
+        kind: QueryKind,
+        start_query: impl FnOnce(&mut AnyConnection) -> BoxFuture<'_, sqlx::Result<T>> + Send + 'static,
+    ) -> Result<T, CatalogError> {
+        let acquisition = async {
+            (
+                self.permits.clone().acquire_owned().await,
+                self.take_connection().await,
+            )
+        };
+        let acquisition = timeout(CONNECT_TIMEOUT, acquisition).await;
+        let (permit, open) = acquisition.map_err(build_io_error)?;
+        let (pool, open) = (self.clone(), open?);
+        let task = tokio::spawn(async move {
+            let _permit = permit;
+            pool.use_connection(open, kind, start_query).await
+        });
+        task.await.map_err(build_io_error)?
+    }
+
+    async fn use_connection<T>(
         &self,
+        mut open: OpenConnection,
+        kind: QueryKind,
         start_query: impl FnOnce(&mut AnyConnection) -> BoxFuture<'_, sqlx::Result<T>>,
     ) -> Result<T, CatalogError> {
-        let acquisition = async { (self.permits.acquire().await, self.take_connection().await) };
-        let acquisition = timeout(CONNECT_TIMEOUT, acquisition).await;
-        let (_permit, open) = acquisition.map_err(build_io_error)?;
-        let mut open = open?;
-        let query = timeout(QUERY_TIMEOUT, start_query(&mut open.connection));
+        let has_transaction = kind == QueryKind::Read && open.file_version.is_none();
+        let query = timeout(QUERY_TIMEOUT, async {
+            if has_transaction {
+                open.connection.execute(BEGIN_READ).await?;
+            }
+            start_query(&mut open.connection).await
+        });
         let output = query.await.map_err(build_io_error)??;
         let get_inode = |version: FileVersion| version.device_and_inode;
         if self.read_file_version()?.map(get_inode) != open.file_version.map(get_inode) {
             return Err(build_io_error(
                 "the SQLite file was replaced during a query",
             ));
+        }
+        if has_transaction
+            && !matches!(
+                timeout(PING_TIMEOUT, open.connection.execute("COMMIT")).await,
+                Ok(Ok(_))
+            )
+        {
+            return Ok(output);
         }
         open.used_at = Instant::now();
         self.idle_connections.lock().push(open);
