@@ -1,10 +1,12 @@
 """After `purge_deadline`, no stored object holds a value that the table has removed."""
 
+import shutil
 import signal
 import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import pyarrow as pa
 import pytest
@@ -36,6 +38,7 @@ from history.records import (
     read_commits,
 )
 from pyiceberg.table import Table
+from pyiceberg.table.snapshots import Summary
 
 KEY_COUNT = 40
 LOSS_ERROR = "missing or corrupt"
@@ -68,6 +71,11 @@ def build_config(lake: Lake) -> dict[str, Any]:
     settings = {"included_columns": ["note"], "max_included_percent": 1_000}
     config = lake.build_config(key_column="key", order_column="number", **settings)
     return config | {"purge_deadline": "8s"}
+
+
+def wait_for_purge(list_copies: Callable[[], Any]) -> None:
+    """Allow the 8 s deadline, and 24 s for indexing the commit on a loaded machine."""
+    wait_until(lambda: not list_copies(), "the purge", timeout_seconds=32)
 
 
 def wait_for_value_object(text: bytes, store: Path) -> Path:
@@ -116,8 +124,8 @@ def test_the_values_of_a_dropped_column_leave_without_another_commit(
     [node] = start_cluster(build_config(lake)).nodes
     wait_for_value_object(b"first-of-7.", store)
     table.update_schema().delete_column("note").commit()
-    wait_until(lambda: not list_holders(b"first-of-", store), "the purge of the first file")
-    wait_until(lambda: not list_holders(b"filler-of-", store), "the purge of the second file")
+    wait_for_purge(lambda: list_holders(b"first-of-", store))
+    wait_for_purge(lambda: list_holders(b"filler-of-", store))
     rows = table.scan().to_arrow().to_pylist()
     assert_rows_are_served(node, "history", "key", rows, range(KEY_COUNT))
     assert node.read_log().count("building the index") == 1
@@ -152,7 +160,7 @@ def test_a_live_entry_keeps_nothing_of_a_deleted_row_or_a_dropped_column(
     def check_removal(remove_values: Callable[[], Any], *values: bytes) -> None:
         assert all(find_copies(value, cluster, store) for value in values)
         remove_values()
-        wait_until(lambda: not any(find_copies(v, cluster, store) for v in values), "the purge")
+        wait_for_purge(lambda: any(find_copies(v, cluster, store) for v in values))
         rows = table.refresh().scan("key < 3").to_arrow().to_pylist()
         assert_rows_are_served(node, "history", "key", rows, range(3))
 
@@ -191,10 +199,10 @@ def test_an_unpublished_rebuild_is_purged_or_discarded(
     if is_blocked:
         *_, previous_id, current_id = (snapshot.snapshot_id for snapshot in table.snapshots())
         table.manage_snapshots().set_current_snapshot(previous_id).commit()
-        wait_until(lambda: not list_holders(b"first-of-", store), "the end of the rebuild")
+        wait_for_purge(lambda: list_holders(b"first-of-", store))
         table.manage_snapshots().set_current_snapshot(current_id).commit()
     else:
-        wait_until(lambda: not list_holders(b"first-of-7.", store), "the purge")
+        wait_for_purge(lambda: list_holders(b"first-of-7.", store))
         assert list_holders(b"first-of-8.", store)
     assert node.read_log().count("first version of a generation") == 1
 
@@ -205,6 +213,80 @@ def test_an_unpublished_rebuild_is_purged_or_discarded(
         notes = [row["note"] for row in node.get_rows(key, columns="note")["rows"]]
         assert sorted(notes) == ([] if key == 7 else [f"first-of-{key}.", f"last-of-{key}."])
         assert node.get_rows(key)["row_count"] == len(notes)
+
+
+def start_hanging_build(lake, emulator, start_cluster, store):
+    """Return a table, and a cluster that has indexed one file and waits for the other."""
+    table = create_table_from_rows(lake, build_rows(range(KEY_COUNT), "last"))
+    [last_task] = table.scan().plan_files()
+    table.append(pa.concat_tables([build_rows(range(KEY_COUNT), "first"), build_filler_rows()]))
+    cluster = start_cluster(build_config(lake), node_count=0)
+    # The start check reads a file of the smallest manifest.
+    table.append(build_rows(range(1), "a"))
+    emulator.add_fault({"type": "hold_reply"}, suffix=last_task.file.file_path.rsplit("/")[-1])
+    cluster.add_node()
+    wait_until(lambda: list_holders(b"first-of-7.", store), "the build's first delta")
+    return table, cluster
+
+
+def test_a_hanging_rebuild_is_purged_after_each_delete(tmp_path, lake, emulator, start_cluster):
+    """The second delete has the operation `append`, and no counts."""
+    store = tmp_path / "s3/index"
+    table, _ = start_hanging_build(lake, emulator, start_cluster, store)
+    commit_files(table, [write_equality_deletes(table, [{"key": 7}])])
+    wait_for_purge(lambda: list_holders(b"first-of-7.", store))
+    wait_until(lambda: list_holders(b"first-of-8.", store), "the purged delta")
+    with mock.patch("harness.table_files.Summary", lambda _: Summary("append")):
+        commit_files(table, [write_equality_deletes(table, [{"key": 8}])])
+    wait_for_purge(lambda: list_holders(b"first-of-8.", store))
+
+
+def stop_stored_build(lake, emulator, start_cluster, store):
+    """A purge makes even a small build store its plan."""
+    table, cluster = start_hanging_build(lake, emulator, start_cluster, store)
+    commit_files(table, [write_equality_deletes(table, [{"key": 7}])])
+    wait_for_purge(lambda: list_holders(b"first-of-7.", store))
+    [node], [build_path] = cluster.nodes, store.glob("store/indexes/history/*/build")
+    wait_until(lambda: b"s3://index/store/" in build_path.read_bytes(), "a stored plan")
+    node.stop(signal.SIGTERM)
+    emulator.clear_faults()
+    return table, cluster
+
+
+def test_a_resumed_build_writes_nothing_to_the_store_that_it_was_copied_from(
+    tmp_path, lake, emulator, start_cluster
+):
+    store = tmp_path / "s3/index"
+    table, cluster = stop_stored_build(lake, emulator, start_cluster, store)
+    [node] = cluster.nodes
+    shutil.copytree(store / "store", tmp_path / "moved")
+    cluster.write_config(
+        cluster.config | {"index_store": str(tmp_path / "moved"), "purge_deadline": "1h"}
+    )
+    paths = set(store.rglob("*"))
+    node.start()
+    cluster.wait_for_snapshot(table)
+    assert set(store.rglob("*")) == paths
+    assert node.get_rows(8)["row_count"] == 2
+
+
+def test_a_resumed_build_ends_although_commits_arrive_faster_than_its_batches(
+    tmp_path, lake, emulator, start_cluster
+):
+    """The commits have the operation `overwrite`, and remove nothing."""
+    table, cluster = stop_stored_build(lake, emulator, start_cluster, tmp_path / "s3/index")
+    emulator.add_fault({"type": "delay_reply", "delay_ms": 3_000}, prefix="lake/history/data/")
+    [node] = cluster.nodes
+    cluster.write_config(cluster.config | {"purge_deadline": "1h"})
+    node.start()
+
+    def is_ready_after_commit():
+        with mock.patch("harness.table_files.Summary", lambda _: Summary("overwrite")):
+            commit_files(table)
+        time.sleep(0.3)
+        return node.is_ready()
+
+    wait_until(is_ready_after_commit, "the end of the build")
 
 
 def test_a_lost_value_object_stops_neither_purges_nor_other_keys(
@@ -226,7 +308,7 @@ def test_a_lost_value_object_stops_neither_purges_nor_other_keys(
     }
     delete_object(emulator, store, lost_path)
 
-    wait_until(lambda: not list_holders(b"first-of-7.", store), "the purge")
+    wait_for_purge(lambda: list_holders(b"first-of-7.", store))
     for key in set(range(KEY_COUNT)) - {7}:
         response = server.send_get("/v1/indexes/history/rows", key=key, columns="note")
         assert response.status_code == (503 if key in lost_keys else 200), response.text
@@ -248,7 +330,7 @@ def test_a_paused_node_does_not_repair_purged_values_back_into_the_store(
     server.process.send_signal(signal.SIGSTOP)
     commit_files(table, [write_equality_deletes(table, [{"key": 7}])])
     cluster.wait_for_snapshot(table)
-    wait_until(lambda: not list_holders(b"-of-7.", store), "the purge")
+    wait_for_purge(lambda: list_holders(b"-of-7.", store))
     indexer.stop()
     manifests = list(store.glob("**/shards/*-of-8/manifest"))
     for path in [*store.glob("**/shards/*/manifest"), *store.glob("**/shards/*/*.seg")]:
@@ -258,7 +340,7 @@ def test_a_paused_node_does_not_repair_purged_values_back_into_the_store(
     wait_until(lambda: all(path.exists() for path in manifests), "new shard manifests")
     assert LOSS_ERROR in server.read_log()
     # A merge that the pause interrupted can still upload its objects, but never commits them.
-    wait_until(lambda: not list_holders(b"-of-7.", store), "the garbage collection")
+    wait_for_purge(lambda: list_holders(b"-of-7.", store))
     indexer.start()
     check_rows_return(server, second_rows)
 

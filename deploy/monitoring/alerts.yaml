@@ -103,6 +103,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks the active version of {{ $value }} shards of {{ $labels.index }}."
           runbook: docs/operations.md#lakeseekshardslagging
+      - alert: LakeseekDeletionsFailing
+        expr: increase(lakeseek_failed_deletions_total[35m]) > 0
+        for: 1h
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot delete index objects, so erased values stay."
+          runbook: docs/operations.md#lakeseekdeletionsfailing
       - alert: LakeseekStorageFailing
         expr: >-
           sum by (job) (rate(lakeseek_storage_failures_total[5m]))

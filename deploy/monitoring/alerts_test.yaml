@@ -43,3 +43,12 @@ tests:
         eval_time: 60m
         exp_samples: [{ labels: '{index="history"}', value: 1 }]
       - { expr: 'ALERTS{alertname="LakeseekLayoutDegraded"}', eval_time: 80m, exp_samples: [] }
+  - name: one node's deletions keep failing, and another's fail once
+    interval: 1m
+    input_series:
+      - { series: 'lakeseek_failed_deletions_total{instance="a"}', values: 0+1x80 }
+      - { series: 'lakeseek_failed_deletions_total{instance="b"}', values: 0 1x80 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="LakeseekDeletionsFailing", alertstate="firing"})
+        eval_time: 70m
+        exp_samples: [{ labels: '{instance="a"}', value: 1 }]

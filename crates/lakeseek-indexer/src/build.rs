@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use lakeseek_cluster::FormatLevel;
 use lakeseek_metadata::{FileIdSet, read_intact_object};
+use lakeseek_replica::get_object_age;
 use lakeseek_table::{DiffOptions, FileTask, FileTracker, Retries, TableChange, TrackerChange};
 use lakeseek_types::Version;
 use lakeseek_types::wire::IndexingProgress;
@@ -101,24 +102,29 @@ impl Build {
         url: &str,
         is_relevant: impl FnOnce(&BuildState) -> bool,
     ) -> Result<Option<Self>> {
-        let Some(state) = read_intact_object(&writer.storage, url)
+        let Some(mut state) = read_intact_object(&writer.storage, url)
             .await?
             .filter(is_relevant)
         else {
             return Ok(None);
         };
-        if !has_all_deltas(
-            &writer.storage,
-            &writer.paths.generation(state.generation),
-            &state.deltas,
-        )
-        .await?
-        {
+        let paths = writer.paths.generation(state.generation);
+        // The index store may have been moved or copied since the plan was stored.
+        if let Some(plan) = state.plan.as_mut().and_then(Arc::get_mut) {
+            plan.context.paths = paths.clone();
+        }
+        let objects = writer.storage.list(&paths.deltas_url()).await?;
+        let idle_time = objects.iter().map(get_object_age).min().unwrap_or_default();
+        if !has_all_deltas(&writer.storage, &paths, &state.deltas).await? {
             return Ok(None);
         }
         match Self::open(writer, state).await {
             Err(error) if error.is_index_damage() => Ok(None),
-            result => result.map(Some),
+            result => {
+                let mut build = result?;
+                build.purge_schedule.backdate_progress(idle_time);
+                Ok(Some(build))
+            }
         }
     }
 
@@ -129,12 +135,24 @@ impl Build {
         writer: &mut IndexWriter,
         poll: &TablePoll,
     ) -> Result<Option<Arc<StepPlan>>> {
-        let is_purge_due = self.state.parent.is_none()
+        let mut is_purge_due = self.state.parent.is_none()
             && writer.context.cluster.get_format_level() >= FormatLevel::V0_2
             && self.purge_schedule.is_due(writer.context.purge_deadline);
         match self.state.plan {
             None if is_purge_due && self.state.needs_purge => self.plan_purge(writer, poll).await?,
-            None => self.plan_step(writer, poll).await?,
+            None => {
+                self.plan_step(writer, poll).await?;
+                if is_purge_due
+                    && self
+                        .state
+                        .plan
+                        .as_ref()
+                        .is_some_and(|plan| !plan.removes_values)
+                {
+                    self.purge_schedule.skip_purge();
+                    is_purge_due = false;
+                }
+            }
             Some(_) => {}
         }
         let Some(plan) = self.state.plan.clone() else {

@@ -156,6 +156,11 @@ impl BuildState {
         self.iter_step_versions().next().is_some()
     }
 
+    /// Returns false if an object at `get_url` is that of an earlier build.
+    pub fn may_be_stored(&self) -> bool {
+        !self.step_versions.is_empty() || self.plan.as_ref().is_some_and(|plan| plan.is_durable)
+    }
+
     pub fn iter_step_versions(&self) -> impl Iterator<Item = Version> {
         self.step_versions
             .iter()

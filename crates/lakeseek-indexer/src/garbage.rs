@@ -45,6 +45,9 @@ impl GarbageCollector {
         let mut roots = Roots::new(writer.get_last_version());
         for build in builds {
             roots.add_build(build.generation, build.iter_step_versions());
+            if build.may_be_stored() {
+                roots.add_url(build.get_url(writer));
+            }
         }
         let previous = match self.last_pass.take() {
             Some(pass) => pass.await.unwrap_or_default(),
@@ -55,9 +58,12 @@ impl GarbageCollector {
         // An inherited version is needed only while a build continues it.
         let parent = builds.iter().find_map(|build| build.parent);
         let active_version = writer.get_active_version().or(parent);
+        let has_pending_version = writer.has_pending_version();
         let pass = async move {
             if let Some(version) = active_version {
                 let state = log.load(version).await?;
+                roots.max_shard_count =
+                    (!has_pending_version).then_some(1 << state.manifest.shard_bits);
                 roots
                     .add_active_version(&storage, &paths, &log, &state)
                     .await?;

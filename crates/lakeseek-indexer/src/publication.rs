@@ -120,6 +120,10 @@ impl IndexWriter {
         self.publisher.get_state().active
     }
 
+    pub fn has_pending_version(&self) -> bool {
+        self.publisher.get_state().pending.is_some()
+    }
+
     /// Returns the version that the next one of its generation continues.
     pub fn get_base_version(&self) -> Option<Version> {
         self.get_active_version().or(self.inherited_version)
@@ -279,9 +283,16 @@ impl IndexWriter {
         *build = BuildState::from_parent(&manifest);
         self.served = Some(Arc::new(manifest));
         if plan.is_durable {
-            self.storage.delete(&stored_build_url).await?;
+            self.delete_build(&stored_build_url).await;
         }
         Ok(())
+    }
+
+    /// A failure leaves the object to garbage collection, and must not stop indexing.
+    pub async fn delete_build(&self, url: &str) {
+        if let Err(error) = self.storage.delete(url).await {
+            tracing::debug!(index = self.index.config.name, %error, "cannot delete a stored build");
+        }
     }
 
     async fn build_manifest(

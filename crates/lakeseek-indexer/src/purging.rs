@@ -102,13 +102,12 @@ impl PurgePlan {
 }
 
 impl StepPlan {
-    /// Returns whether the build will need a purge after this step or the next one.
+    /// Returns whether the build may need a purge after this step or the next one. Only the next
+    /// diff shows whether later commits have removed rows, whatever their summaries say.
     pub fn may_hold_removed_values(&self, poll: &TablePoll) -> bool {
-        let [planned_id, polled_id] =
-            [self.snapshot, poll.get_snapshot()].map(|snapshot| Some(snapshot?.id));
         self.removes_values
             || self.context.schema != poll.table.schema
-            || !poll.table.has_only_appends(planned_id, polled_id)
+            || self.snapshot != poll.get_snapshot()
     }
 }
 
@@ -127,13 +126,14 @@ impl BuildState {
 pub(crate) struct PurgeSchedule {
     /// `None` in a resumed build that this leader has not purged.
     purged_at: Option<Instant>,
-    /// Whether a file has been indexed since then. Otherwise purges could keep a build from ending.
+    /// Whether a file has been indexed since then. Otherwise purges are half as frequent.
     has_indexed_files: bool,
     progressed_at: Instant,
+    earlier_idle_time: Duration,
     /// The table's files that the build lacked at its last purge.
     remaining_file_count: u64,
-    /// Doubles whenever that number has not fallen, so that a build catches up with any commits.
-    interval_factor: u32,
+    /// Whether that number has once failed to fall, which has the same effect.
+    is_behind: bool,
 }
 
 impl PurgeSchedule {
@@ -142,32 +142,47 @@ impl PurgeSchedule {
             purged_at: (!is_resumed).then(Instant::now),
             has_indexed_files: is_resumed,
             progressed_at: Instant::now(),
+            earlier_idle_time: Duration::ZERO,
             remaining_file_count: u64::MAX,
-            interval_factor: 1,
+            is_behind: false,
         }
     }
 
     pub fn is_due(&self, purge_deadline: Duration) -> bool {
-        let interval = (purge_deadline / PURGES_PER_DEADLINE).saturating_mul(self.interval_factor);
-        self.has_indexed_files && self.purged_at.is_none_or(|time| time.elapsed() >= interval)
+        let factor = if self.is_behind || !self.has_indexed_files {
+            2
+        } else {
+            1
+        };
+        let interval = purge_deadline / PURGES_PER_DEADLINE * factor;
+        self.purged_at.is_none_or(|time| time.elapsed() >= interval)
     }
 
     /// Returns whether a failing build must be given up, because it cannot be purged in time.
     pub fn is_overdue(&self, purge_deadline: Duration) -> bool {
-        self.progressed_at.elapsed() >= purge_deadline / 2
+        self.earlier_idle_time + self.progressed_at.elapsed() >= purge_deadline / 2
+    }
+
+    /// Counts `idle_time` from before this leader resumed the build.
+    pub fn backdate_progress(&mut self, idle_time: Duration) {
+        self.earlier_idle_time = idle_time;
     }
 
     pub fn record_indexed_files(&mut self) {
         (self.has_indexed_files, self.progressed_at) = (true, Instant::now());
+        self.earlier_idle_time = Duration::ZERO;
     }
 
     pub fn record_purge(&mut self, remaining_file_count: u64) {
-        if remaining_file_count >= self.remaining_file_count {
-            self.interval_factor = self.interval_factor.saturating_mul(2);
-        }
+        self.is_behind |= remaining_file_count >= self.remaining_file_count;
         self.remaining_file_count = remaining_file_count;
         (self.has_indexed_files, self.progressed_at) = (false, Instant::now());
-        self.purged_at = Some(self.progressed_at);
+        (self.purged_at, self.earlier_idle_time) = (Some(self.progressed_at), Duration::ZERO);
+    }
+
+    /// Starts the next interval after a diff has shown that there is nothing to purge.
+    pub fn skip_purge(&mut self) {
+        (self.purged_at, self.has_indexed_files) = (Some(Instant::now()), false);
     }
 }
 
@@ -179,7 +194,9 @@ mod tests {
     async fn purges_get_rarer_only_while_the_build_falls_behind() {
         let deadline = Duration::from_secs(40);
         let mut schedule = PurgeSchedule::new(false);
-        for (remaining_file_count, interval_seconds) in [(900, 10), (899, 10), (899, 20), (5, 20)] {
+        for (remaining_file_count, interval_seconds) in
+            [(900, 10), (899, 10), (899, 20), (899, 20), (5, 20)]
+        {
             schedule.record_purge(remaining_file_count);
             schedule.record_indexed_files();
             tokio::time::advance(Duration::from_secs(interval_seconds - 1)).await;

@@ -6,13 +6,16 @@
 use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
+use bytes::Bytes;
 use lakeseek_cluster::Cluster;
 use lakeseek_metadata::{SourceRecord, StoredFormat, is_index_object};
-use lakeseek_replica::delete_objects;
-use lakeseek_storage::{Storage, StorageError};
+use lakeseek_replica::{delete_objects, get_object_age};
+use lakeseek_storage::{ObjectInfo, Storage, StorageError};
 use tokio::time::{Instant, sleep};
 
 use crate::agreement::build_status_key;
+
+const LEADERSHIP_POLL_INTERVAL: Duration = Duration::from_secs(10);
 
 /// By index name, the objects in the directories of its incarnations.
 type UrlsByIndex = BTreeMap<String, Vec<String>>;
@@ -24,30 +27,49 @@ pub(crate) async fn collect_removed_indexes(
     indexes_url: String,
     purge_deadline: Duration,
 ) {
-    let mut removed_since = BTreeMap::new();
+    let interval = (purge_deadline / 8).max(Duration::from_secs(1));
+    let mut next_pass_at = Instant::now();
     loop {
-        sleep((purge_deadline / 8).max(Duration::from_secs(1))).await;
+        sleep(interval.min(LEADERSHIP_POLL_INTERVAL)).await;
         let leader = cluster.get_leader();
-        if leader.is_some_and(|leader| leader.node.id != cluster.node().id) {
-            removed_since.clear();
+        if leader.is_some_and(|leader| leader.node.id != cluster.node().id)
+            || Instant::now() < next_pass_at
+        {
             continue;
         }
+        next_pass_at = Instant::now() + interval;
         let run_pass = async {
             storage
                 .delete_staged_files(&indexes_url, purge_deadline / 2, is_index_object)
                 .await?;
-            let removed = select_removed(&cluster, list_objects(&storage, &indexes_url).await?);
-            removed_since.retain(|name, _| removed.contains_key(name));
-            for (name, urls) in removed {
-                let since = removed_since
-                    .entry(name.clone())
-                    .or_insert_with(Instant::now);
-                if since.elapsed() >= purge_deadline / 2 {
-                    tracing::warn!(
-                        index = name,
-                        "deleting an index that no node is configured with"
-                    );
-                    delete_objects(&storage, urls).await?;
+            let objects = storage.list(&indexes_url).await?;
+            let urls_by_index = group_objects(&storage, &indexes_url, &objects).await?;
+            let find_object = |url: &str| objects.iter().find(|object| object.url == url);
+            for name in urls_by_index.keys() {
+                if let Some(marker) = find_object(&format!("{indexes_url}/{name}/unconfigured"))
+                    && !cluster.get_statuses(&build_status_key(name)).is_empty()
+                {
+                    storage.delete(&marker.url).await?;
+                }
+            }
+            for (name, urls) in select_removed(&cluster, urls_by_index) {
+                let marker_url = format!("{indexes_url}/{name}/unconfigured");
+                // Every leader of the index writes its head, also one that does not know the marker.
+                let head = find_object(&format!("{indexes_url}/{name}/head"));
+                let is_current = |marker: &&ObjectInfo| {
+                    head.is_none_or(|head| head.last_modified <= marker.last_modified)
+                };
+                match find_object(&marker_url).filter(is_current) {
+                    None => storage.put(&marker_url, Bytes::new()).await?,
+                    Some(marker) if get_object_age(marker) >= purge_deadline / 2 => {
+                        tracing::warn!(
+                            index = name,
+                            "deleting an index that no node is configured with"
+                        );
+                        delete_objects(&storage, urls).await?;
+                        storage.delete(&marker_url).await?;
+                    }
+                    Some(_) => {}
                 }
             }
             Ok::<_, StorageError>(())
@@ -58,21 +80,25 @@ pub(crate) async fn collect_removed_indexes(
     }
 }
 
-async fn list_objects(storage: &Storage, indexes_url: &str) -> Result<UrlsByIndex, StorageError> {
+async fn group_objects(
+    storage: &Storage,
+    indexes_url: &str,
+    objects: &[ObjectInfo],
+) -> Result<UrlsByIndex, StorageError> {
     let mut urls_by_index = UrlsByIndex::new();
-    for object in storage.list(indexes_url).await? {
+    for object in objects {
         let parts: Vec<_> = object.url[indexes_url.len() + 1..].splitn(3, '/').collect();
         if let [name, incarnation, _] = parts[..] {
             let urls = urls_by_index.entry(name.into()).or_default();
             let is_own = incarnation.len() == 16 && u64::from_str_radix(incarnation, 16).is_ok();
-            urls.extend(is_own.then_some(object.url));
+            urls.extend(is_own.then(|| object.url.clone()));
         } else if let [name, "source"] = parts[..] {
             let bytes = storage.get(&object.url).await?;
             let urls = urls_by_index.entry(name.into()).or_default();
             urls.extend(
                 bytes
                     .starts_with(&SourceRecord::MAGIC)
-                    .then_some(object.url),
+                    .then(|| object.url.clone()),
             );
         }
     }

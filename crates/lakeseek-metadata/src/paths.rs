@@ -3,7 +3,9 @@
 //! ```text
 //! indexes/NAME/head
 //! indexes/NAME/served                                       the last served snapshots
+//! indexes/NAME/removed/VERSION-*                            hashes of removed data files' paths
 //! indexes/NAME/source                                       the accepted addresses of the table
+//! indexes/NAME/unconfigured                                 written when no node had the index
 //! indexes/NAME/INCARNATION/build                            an unpublished generation
 //! indexes/NAME/INCARNATION/versions/VERSION                 version manifests
 //! indexes/NAME/INCARNATION/GENERATION/checkpoints/VERSION.* live file ids and file tracker state
@@ -30,7 +32,13 @@ pub fn find_read_usage(url: &str, purpose: ReadPurpose) -> ReadUsage {
 /// Returns whether nodes own `path`, which is relative to [`build_indexes_url`].
 pub fn is_index_object(path: &str) -> bool {
     match Vec::from_iter(path.splitn(3, '/'))[..] {
-        [_, "head" | "served" | "source" | "watermark"] => true,
+        [
+            _,
+            "head" | "served" | "source" | "unconfigured" | "watermark",
+        ] => true,
+        [_, "removed", name] => name
+            .split_once('-')
+            .is_some_and(|(_, suffix)| is_incarnation(suffix)),
         [_, incarnation, _] => is_incarnation(incarnation),
         _ => false,
     }
@@ -66,6 +74,13 @@ pub enum ObjectKind {
     Versioned {
         generation: Version,
         version: Version,
+    },
+    /// The stored state of an unpublished generation or commit. Its plan has key bounds.
+    Build,
+    /// An object of one of `shard_count` shards.
+    Shard {
+        generation: Version,
+        shard_count: u32,
     },
     /// Any other object of a generation.
     Unversioned {
@@ -124,7 +139,8 @@ impl IndexPaths {
         if incarnation != self.incarnation {
             return Some(ObjectKind::OtherIncarnation);
         }
-        Some(match (parts.next()?, parts.next()?) {
+        Some(match (parts.next()?, parts.next().unwrap_or_default()) {
+            ("build", "") | (_, "build") => ObjectKind::Build,
             ("versions", version) => ObjectKind::Manifest {
                 version: version.parse().ok()?,
             },
@@ -132,6 +148,11 @@ impl IndexPaths {
                 generation: generation.parse().ok()?,
                 version: parts.next()?.split(['-', '.']).next()?.parse().ok()?,
             },
+            (generation, "shards") => ObjectKind::Shard {
+                generation: generation.parse().ok()?,
+                shard_count: parts.next()?.rsplit('-').next()?.parse().ok()?,
+            },
+            (_, "") => return None,
             (generation, _) => ObjectKind::Unversioned {
                 generation: generation.parse().ok()?,
             },

@@ -24,7 +24,6 @@ impl IndexBinding {
         }
     }
 
-    /// Consults the record of the index's source only if `manifest` is of another address.
     pub(crate) async fn check_version(
         &self,
         versions: &VersionLog,
@@ -32,6 +31,11 @@ impl IndexBinding {
     ) -> Result<()> {
         (versions.record_gate.check_version(manifest.version).await)
             .map_err(|error| ErrorCode::NotReady.with_message(error))?;
+        self.check_settings(manifest).await
+    }
+
+    /// Consults the record of the index's source only if `manifest` is of another address.
+    pub(crate) async fn check_settings(&self, manifest: &VersionManifest) -> Result<()> {
         self.credentials
             .wait_for_directories(manifest.vended_hash)
             .await;

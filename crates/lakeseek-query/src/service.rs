@@ -97,10 +97,7 @@ impl IndexService {
     /// Returns why this node refuses the last active version, if that has other settings.
     pub async fn explain_mismatch(&self) -> Option<LookupError> {
         let manifest = self.versions.get_last_active()?;
-        self.binding
-            .check_version(&self.versions, &manifest)
-            .await
-            .err()
+        self.binding.check_settings(&manifest).await.err()
     }
 
     pub fn describe_snapshot(&self, state: &VersionState) -> SnapshotInfo {

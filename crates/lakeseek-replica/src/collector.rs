@@ -10,16 +10,18 @@
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lakeseek_cluster::read_head;
 use lakeseek_index::included::get_segment_name;
 use lakeseek_metadata::{IndexPaths, ObjectKind, VersionLog, VersionState};
-use lakeseek_storage::{Storage, StorageError};
+use lakeseek_storage::{ObjectInfo, Storage, StorageError};
 use lakeseek_types::Version;
 use tokio::time::{Instant, sleep};
 
 use crate::manifest::read_merged_version;
+use crate::metrics::METRICS;
 use crate::prober::Prober;
 
 const DELETE_CONCURRENCY: usize = 32;
@@ -34,14 +36,17 @@ pub struct Roots {
     step_versions: HashSet<Version>,
     /// Later generations may be unpublished builds that the collector does not know.
     last_generation: Option<Version>,
+    /// Shards of a higher count belong to a split that a restore has undone. Only the leader knows
+    /// that no split is being published.
+    pub max_shard_count: Option<u32>,
     urls: HashSet<String>,
 }
 
 /// The outcome of [`Roots::collect_garbage`].
 #[derive(Default)]
 pub struct Collection {
-    /// Unreferenced, but not deleted yet.
-    pub remaining_urls: HashSet<String>,
+    /// Unreferenced, but not deleted yet. Each has its modification time, because some URLs are reused.
+    remaining_objects: HashSet<(String, i64)>,
     /// Of all listed objects.
     pub size_bytes: u64,
 }
@@ -57,6 +62,10 @@ impl Roots {
     pub fn add_build(&mut self, generation: Version, steps: impl Iterator<Item = Version>) {
         self.generations.insert(generation);
         self.step_versions.extend(steps);
+    }
+
+    pub fn add_url(&mut self, url: String) {
+        self.urls.insert(url);
     }
 
     /// Adds what is needed to load `state` and to bring every shard up to it.
@@ -97,17 +106,17 @@ impl Roots {
     ) -> Result<Collection, StorageError> {
         let objects = storage.list(paths.index_url()).await?;
         let size_bytes = objects.iter().map(|object| object.size).sum();
-        let urls = objects.into_iter().map(|object| object.url);
-        let (confirmed_urls, remaining_urls): (HashSet<_>, _) = urls
-            .filter(|url| {
+        let (confirmed, remaining_objects): (HashSet<_>, _) = (objects.into_iter())
+            .map(|object| (object.url, object.last_modified.timestamp_micros()))
+            .filter(|(url, _)| {
                 paths
                     .classify_url(url)
                     .is_some_and(|kind| self.is_garbage(url, kind))
             })
-            .partition(|url| previous.remaining_urls.contains(url));
-        delete_objects(storage, Vec::from_iter(confirmed_urls)).await?;
+            .partition(|object| previous.remaining_objects.contains(object));
+        delete_objects(storage, confirmed.into_iter().map(|(url, _)| url).collect()).await?;
         Ok(Collection {
-            remaining_urls,
+            remaining_objects,
             size_bytes,
         })
     }
@@ -115,7 +124,16 @@ impl Roots {
     fn is_garbage(&self, url: &str, kind: ObjectKind) -> bool {
         match kind {
             ObjectKind::OtherIncarnation => true,
-            ObjectKind::Versioned { generation, .. } | ObjectKind::Unversioned { generation }
+            ObjectKind::Build => self.last_generation.is_none() && !self.urls.contains(url),
+            ObjectKind::Shard {
+                generation,
+                shard_count,
+            } if self.generations.contains(&generation) => self
+                .max_shard_count
+                .is_some_and(|max_count| shard_count > max_count),
+            ObjectKind::Shard { generation, .. }
+            | ObjectKind::Versioned { generation, .. }
+            | ObjectKind::Unversioned { generation }
                 if self.last_generation.is_some_and(|last| generation > last) =>
             {
                 false
@@ -125,7 +143,7 @@ impl Roots {
                     && !self.step_versions.contains(&version)
                     && !self.urls.contains(get_segment_name(url).unwrap_or(url))
             }
-            ObjectKind::Unversioned { generation } => {
+            ObjectKind::Shard { generation, .. } | ObjectKind::Unversioned { generation } => {
                 generation <= self.last_version && !self.generations.contains(&generation)
             }
         }
@@ -138,31 +156,54 @@ pub async fn delete_objects(storage: &Storage, urls: Vec<String>) -> Result<(), 
         .map(Ok)
         .try_for_each_concurrent(DELETE_CONCURRENCY, delete_object)
         .await
+        .inspect_err(|_| METRICS.failed_deletions.inc())
+}
+
+/// Returns the time since `object` was written. Unlike a timer, it outlasts restarts.
+pub fn get_object_age(object: &ObjectInfo) -> Duration {
+    (lakeseek_runtime::get_wall_time() - object.last_modified)
+        .to_std()
+        .unwrap_or_default()
 }
 
 /// Collects garbage whenever this node is a replica of the first shard.
 pub(crate) async fn collect_as_replica(prober: Arc<Prober>) {
     let (timings, mut previous) = (prober.resources.timings, Collection::default());
-    let mut indexer_seen_at = Instant::now();
+    let (started_at, mut indexer_seen_at) = (Instant::now(), None);
     loop {
         sleep(timings.collection_interval).await;
         let placement = prober.placement.load_full();
         if placement.members.iter().any(|node| node.roles.index) {
-            indexer_seen_at = Instant::now();
+            indexer_seen_at = Some(Instant::now());
         }
         let mut shards = placement.local_shards.values();
         if !shards.any(|local| local.shard.index == 0) {
             continue;
         }
-        // A rebuild holds the keys that were erased since it began, and only an indexer can end it.
-        let keeps_builds = indexer_seen_at.elapsed() < timings.abandonment_delay;
-        match run_replica_pass(&prober, keeps_builds, &previous).await {
+        let pass = async {
+            // A build holds the keys that were erased since it began, and only an indexer can end it.
+            let absence = match indexer_seen_at {
+                Some(time) => Instant::elapsed(&time),
+                None => read_head_age(&prober).await?.max(started_at.elapsed()),
+            };
+            run_replica_pass(&prober, absence < timings.abandonment_delay, &previous).await
+        };
+        match pass.await {
             Ok(collection) => previous = collection,
             Err(error) => {
                 tracing::warn!(index = prober.index_name, %error, "garbage collection failed; it will be retried");
             }
         }
     }
+}
+
+/// A leader writes `head` at least every 30 s.
+async fn read_head_age(prober: &Prober) -> Result<Duration, StorageError> {
+    let paths = IndexPaths::new(&prober.resources.context.index_store, &prober.index_name, 0);
+    let url = format!("{}/head", paths.index_url());
+    let objects = prober.resources.storage.list(paths.index_url()).await?;
+    let head = objects.iter().find(|object| object.url == url);
+    Ok(head.map(get_object_age).unwrap_or_default())
 }
 
 async fn run_replica_pass(

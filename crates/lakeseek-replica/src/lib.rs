@@ -45,7 +45,7 @@ mod tests;
 mod timings;
 mod values;
 
-pub use collector::{Collection, Roots, delete_objects};
+pub use collector::{Collection, Roots, delete_objects, get_object_age};
 pub use context::ReplicaContext;
 pub use disk::{WRITE_BUFFER_BYTES, create_unlinked_file};
 pub use error::{ProbeError, ReplicaError};

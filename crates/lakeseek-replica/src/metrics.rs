@@ -28,6 +28,7 @@ pub(crate) struct Metrics {
     pub merged_bytes: IntCounter,
     pub written_value_bytes: IntCounter,
     pub maintenance_errors: IntCounter,
+    pub failed_deletions: IntCounter,
     pub cache_corruptions: IntCounter,
     pub segment_bytes: IntGaugeVec,
     pub lagging_shards: IntGaugeVec,
@@ -64,6 +65,10 @@ impl Metrics {
             repairs: register_int_counter!(
                 "lakeseek_shard_repairs_total",
                 "Shards with a lost or corrupt object that this node wrote anew from its copy."
+            )?,
+            failed_deletions: register_int_counter!(
+                "lakeseek_failed_deletions_total",
+                "Garbage collection passes that could not delete an index object."
             )?,
             merges: register_int_counter!(
                 "lakeseek_merges_total",

@@ -182,10 +182,26 @@ impl Supervisor {
         let resources = &self.prober.resources;
         let node_id = resources.context.cluster.node().id;
         let is_placed = has_version && self.placement.members.iter().any(|node| node.id == node_id);
-        if Instant::now() < self.next_sweep
-            || !is_placed && self.started_at.elapsed() < resources.timings.abandonment_delay
-        {
+        if Instant::now() < self.next_sweep {
             return;
+        }
+        // The marker's age includes the earlier runs in which the node was never placed.
+        let marker_path = self.index_directory.join("unplaced");
+        if is_placed {
+            let _ = std::fs::remove_dir(&marker_path);
+        } else {
+            let _ = std::fs::create_dir(&marker_path);
+            let marked_at = marker_path
+                .metadata()
+                .and_then(|metadata| metadata.modified());
+            let now = std::time::SystemTime::from(lakeseek_runtime::get_wall_time());
+            let age = marked_at
+                .ok()
+                .and_then(|time| now.duration_since(time).ok())
+                .unwrap_or_default();
+            if age.max(self.started_at.elapsed()) < resources.timings.abandonment_delay {
+                return;
+            }
         }
         self.next_sweep = Instant::now() + resources.timings.release_delay;
         let is_used = |path: &Path| {

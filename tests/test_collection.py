@@ -1,0 +1,60 @@
+"""Whatever no version or running build needs leaves the index store, across restarts."""
+
+import signal
+import time
+
+from harness.lake import HISTORY_INDEX, assert_table_is_served
+from harness.processes import wait_until
+
+
+def test_outdated_builds_and_the_shards_of_a_lost_split_are_deleted(
+    tmp_path, local_lake, local_table, start_cluster
+):
+    cluster = start_cluster(local_lake.build_config() | {"purge_deadline": "8s"})
+    [checkpoints] = (tmp_path / "index/store/indexes/history").glob("*/*/checkpoints")
+    generation = checkpoints.parent
+    shard = generation / "shards/7-of-16"
+    paths = [
+        generation / "build",
+        generation.parent / "build",
+        shard / "manifest",
+        shard / "1-0.seg",
+    ]
+    shard.mkdir(parents=True)
+    for path in paths:
+        path.write_bytes(b"an erased key")
+    wait_until(lambda: not any(path.exists() for path in paths), "the collection", 60)
+    assert_table_is_served(cluster.nodes, local_table)
+
+
+def test_a_removed_index_is_deleted_although_no_leader_lasts_half_the_deadline(
+    tmp_path, local_lake, local_table, start_cluster
+):
+    config = local_lake.build_config() | {"purge_deadline": "12s"}
+    cluster = start_cluster(config | {"indexes": [HISTORY_INDEX | {"name": "removed"}]})
+    [node], directory = cluster.nodes, tmp_path / "index/store/indexes/removed"
+    cluster.write_config(config)
+    assert (directory / "source").exists()
+
+    def is_deleted_after_restart():
+        node.stop(signal.SIGTERM)
+        if not (directory / "source").exists() and not any(directory.rglob("*.seg")):
+            return True
+        node.start()
+        time.sleep(4)
+        return False
+
+    wait_until(is_deleted_after_restart, "the deletion", 90)
+
+
+def test_a_denied_deletion_is_counted(emulator, lake, history_table, start_cluster):
+    cluster = start_cluster(lake.build_config() | {"purge_deadline": "8s"})
+    emulator.add_fault({"type": "error", "status": 403}, method="DELETE", prefix="index/")
+    history_table.delete("listener_id = 3")
+
+    def has_failed():
+        lines = cluster.nodes[0].send_get("/metrics").text.splitlines()
+        samples = [line for line in lines if line.startswith("lakeseek_failed_deletions_total")]
+        return any(not sample.endswith(" 0") for sample in samples)
+
+    wait_until(has_failed, "the metric of the alert", 60)
