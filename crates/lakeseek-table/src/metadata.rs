@@ -73,6 +73,7 @@ pub struct Snapshot {
     /// The totals come from the snapshot summary, which is optional.
     pub total_size_bytes: Option<u64>,
     pub total_data_file_count: Option<u64>,
+    pub(crate) total_delete_file_count: Option<u64>,
     pub total_record_count: Option<u64>,
     /// Whether its summary says `append`, and counts no removed file and no delete file.
     pub(crate) is_append: bool,
@@ -186,6 +187,7 @@ struct SummaryJson {
     source_snapshot_id: Value,
     total_files_size: Value,
     total_data_files: Value,
+    total_delete_files: Value,
     total_records: Value,
     deleted_data_files: Value,
     added_delete_files: Value,
@@ -505,6 +507,7 @@ impl SnapshotJson {
             timestamp_ms: self.timestamp_ms,
             total_size_bytes: parse_number(&summary.total_files_size),
             total_data_file_count: parse_number(&summary.total_data_files),
+            total_delete_file_count: parse_number(&summary.total_delete_files),
             total_record_count: parse_number(&summary.total_records),
             is_append: summary.is_append(),
             is_cherry_pick: !summary.source_snapshot_id.is_null(),

@@ -14,6 +14,7 @@ use lakeseek_table::{InspectionCause, TableReader};
 use lakeseek_types::{FileId, Version};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::MAX_FOOTER_COUNT;
 use super::inspection::{
     FileInspector, MAX_INSPECTED_FILE_COUNT, build_inspection, is_skipped_without_proof,
 };
@@ -114,8 +115,12 @@ impl LocalAudit {
         findings.affects_all_keys |=
             !(tracker.find_outdated_manifests(&reader, &table).await?).is_empty();
 
+        // Reading all footers of a large table is left to the leader.
+        let totals = tracker.get_totals();
         let cause = InspectionCause::Upgrade {
             includes_first_builds: audit.includes_first_builds(),
+            finds_corruption: previous.is_none()
+                && totals.data_file_count + totals.delete_file_count <= MAX_FOOTER_COUNT as u64,
         };
         let mut inspection = build_inspection(
             cause,

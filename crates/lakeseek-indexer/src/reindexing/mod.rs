@@ -148,6 +148,7 @@ impl ReindexingPlanner<'_> {
         let (reindexing, mut file_ids) = (&self.state.reindexing, file_ids.clone());
         let inspector = self.build_inspector(InspectionCause::Upgrade {
             includes_first_builds: reindexing.audit.includes_first_builds(),
+            finds_corruption: true,
         });
         let mut files = inspector
             .inspect_next_files(&mut file_ids, MAX_FOOTER_COUNT)

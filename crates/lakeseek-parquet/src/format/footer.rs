@@ -58,7 +58,7 @@ pub fn parse_trailer(tail: &[u8]) -> Result<usize> {
 impl<'a> Footer<'a> {
     /// Parses a footer that starts at file offset `footer_offset`.
     pub fn parse(bytes: &'a [u8], footer_offset: u64) -> Result<Self> {
-        let mut footer = Self::default();
+        let (mut footer, mut row_count, mut has_row_groups) = (Self::default(), None, false);
         ByteReader::new(bytes).read_struct(|reader, field_id, field_type| {
             match (field_id, field_type) {
                 (2, LIST) => {
@@ -67,13 +67,21 @@ impl<'a> Footer<'a> {
                     footer.schema = &start[..start.len() - reader.remaining.len()];
                     Ok(())
                 }
+                (3, I64) => reader.read_zigzag().map(|count| row_count = Some(count)),
                 (4, LIST) => {
+                    has_row_groups = true;
                     reader.read_struct_list(|reader| footer.parse_row_group(reader, footer_offset))
                 }
                 (8, STRUCT) => Err(make_encryption_error()),
                 _ => reader.skip_field(field_type),
             }
         })?;
+        // Damage can end the Thrift struct early. Some writers record too few rows, but none too many.
+        let end = footer.row_groups.last().map_or(0, |group| group.rows.end);
+        ensure_valid!(
+            has_row_groups && row_count.is_some_and(|count| count <= end as i64),
+            "the footer lacks num_rows, or the row groups for that many rows"
+        );
         Ok(footer)
     }
 
@@ -83,7 +91,7 @@ impl<'a> Footer<'a> {
         let leaf_count = previous.map_or(0, |group| group.chunks.len());
         let mut chunks = Vec::with_capacity(leaf_count);
         let mut codecs = Vec::with_capacity(leaf_count);
-        let mut row_count = 0_u32;
+        let mut row_count = None::<u32>;
         reader.read_struct(
             |reader, field_id, field_type| match (field_id, field_type) {
                 (1, LIST) => reader.read_struct_list(|reader| {
@@ -92,10 +100,12 @@ impl<'a> Footer<'a> {
                     codecs.push(codec);
                     Ok(())
                 }),
-                (3, I64) => reader.read_integer().map(|count| row_count = count),
+                (3, I64) => reader.read_integer().map(|count| row_count = Some(count)),
                 _ => reader.skip_field(field_type),
             },
         )?;
+        let row_count =
+            row_count.ok_or_else(|| decode_error!(Corrupt, "a row group has no num_rows"))?;
         if row_count == 0 {
             return Ok(());
         }

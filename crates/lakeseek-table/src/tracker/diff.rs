@@ -126,14 +126,16 @@ impl FileTracker {
             .extend(&retries.outdated_manifest_ids);
         context.removed_manifest_ids.sort_unstable();
         context.removed_manifest_ids.dedup();
-        DiffContext {
+        let change = DiffContext {
             order_field_id,
             retries,
             ..context
         }
         .plan_change(MAX_PLANNED_DELETE_COUNT)
         .boxed()
-        .await
+        .await?;
+        self.check_file_counts(state, &change)?;
+        Ok(change)
     }
 
     pub(super) fn plan_diff<'a>(

@@ -15,8 +15,8 @@ use crate::files::hash_path;
 use crate::manifest::{ManifestEntry, ManifestFile, load_manifest_list, stream_manifests};
 use crate::schema::get_leaf;
 use crate::{
-    DataFile, DeleteFile, Field, FileExtent, Partition, TableError, TableReader, TableSchema,
-    TableState,
+    DataFile, DeleteFile, DeleteKind, Field, FileExtent, Partition, TableError, TableReader,
+    TableSchema, TableState,
 };
 
 const FOOTER_CONCURRENCY: usize = 128;
@@ -43,6 +43,8 @@ pub enum InspectionCause<'a> {
     Upgrade {
         /// Whether the first builds of 0.1.0 are among those.
         includes_first_builds: bool,
+        /// Whether to read every footer, because those releases accepted some corrupt ones.
+        finds_corruption: bool,
     },
 }
 
@@ -134,7 +136,14 @@ impl Inspector<'_> {
         let manifests = self.tracker.iter_delete_manifests().filter(|_| !is_repair);
         let deletes = DeleteIndex::new(manifests.flat_map(|manifest| &manifest.deletes));
         let mut footers = HashSet::new();
-        if self.needs_footers() {
+        let finds_corruption = matches!(
+            self.inspection.cause,
+            InspectionCause::Upgrade {
+                finds_corruption: true,
+                ..
+            }
+        );
+        if finds_corruption || self.needs_footers() {
             for (file_id, ManifestEntry { file, .. }) in &entries {
                 let is_new = *file_id >= self.inspection.first_footer_id;
                 footers.extend(is_new.then_some(Footer::Data(file)));
@@ -144,7 +153,10 @@ impl Inspector<'_> {
                     .map(|delete| &*delete.file);
                 footers.extend(
                     files
-                        .filter(|file| file.equality_field_ids().is_some())
+                        .filter(|file| {
+                            file.equality_field_ids().is_some()
+                                || finds_corruption && file.kind == DeleteKind::Position
+                        })
                         .map(Footer::Deletes),
                 );
             }
@@ -256,6 +268,7 @@ impl Inspector<'_> {
         match self.inspection.cause {
             InspectionCause::Upgrade {
                 includes_first_builds: false,
+                ..
             } => {
                 schema.may_have_misread_fields(&self.fields)
                     || partition_fields.any(|field| {
@@ -284,7 +297,8 @@ impl Inspector<'_> {
             }) => return Ok(None),
             result => match result.map_err(TableError::from) {
                 Err(error) if error.get_unreadable_file().is_some() => {
-                    return Ok(Some((path.clone(), Some(error.to_string()))));
+                    let is_suspect = error.get_storage_error().is_none() || self.needs_footers();
+                    return Ok(is_suspect.then(|| (path.clone(), Some(error.to_string()))));
                 }
                 result => result?.with_raw_values(),
             },
@@ -312,6 +326,7 @@ impl Inspector<'_> {
             }
             InspectionCause::Upgrade {
                 includes_first_builds,
+                ..
             } => {
                 let partition = Partition::decode(partition_values).unwrap_or_default();
                 includes_first_builds && is_legacy

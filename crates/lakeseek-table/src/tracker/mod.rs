@@ -16,6 +16,7 @@ mod descent;
 mod diff;
 mod encoding;
 mod inspection;
+mod list_check;
 mod listing;
 mod paths;
 mod reconstruction;
