@@ -5,6 +5,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+import requests
 import tomli_w
 from harness.cluster import Node
 from harness.gateways import forward_request
@@ -12,6 +13,18 @@ from harness.lake import assert_table_is_served, generate_history
 from harness.mock_server import MockServer
 from harness.processes import BINARY, run_command, wait_until
 from harness.table_files import add_field_ids, commit_files, write_equality_deletes, write_file
+
+INCLUDED_COLUMNS = {"included_columns": ["track_id", "ms_played"], "max_included_percent": 1_000}
+
+
+def wait_for_value_object(node, key):
+    """Return the URL of the shard's object that has the included values of `key`."""
+
+    def list_urls():
+        reads = node.get_rows(key, explain="true")["explain"]["reads"]
+        return [read["path"] for read in reads if "/shards/" in read["path"]]
+
+    return wait_until(list_urls, "a value object")[0]
 
 
 def write_files(table, file_count):
@@ -144,3 +157,50 @@ def test_machine_identity_is_not_requested_for_another_endpoint(
         (tmp_path / "lakeseek.toml").write_text(tomli_w.dumps(config))
         run_command("check", "--config", tmp_path / "lakeseek.toml", check=False)
     assert (identity_requests, set(authorizations)) == ([], {None})
+
+
+def test_file_that_one_indexer_may_not_read_is_indexed_by_another(
+    emulator, lake, history_table, start_cluster
+):
+    denied_paths = []
+
+    def deny_data_files(request):
+        if request.path.endswith(".parquet"):
+            denied_paths.append(request.path)
+            return 403, b"", {}
+        return forward_request(request, emulator.url)
+
+    def has_denied_a_new_file():
+        [file] = write_files(history_table, 1)
+        commit_files(history_table, [file])
+        cluster.wait_for_snapshot(history_table)
+        assert cluster.nodes[0].get_index_status()["unreadable_files"] == []
+        return file.file_path.removeprefix("s3:/") in denied_paths
+
+    cluster = start_cluster(lake.build_config())
+    with MockServer(deny_data_files) as store:
+        cluster.write_config(build_proxied_config(lake, store))
+        cluster.add_node("--roles", "index")
+        wait_until(has_denied_a_new_file, "a batch on the denied indexer")
+
+
+def test_gap_is_repaired_although_deletions_are_denied(
+    emulator, lake, history_table, start_cluster, tmp_path
+):
+    cluster = start_cluster(lake.build_config(**INCLUDED_COLUMNS))
+    cluster.expect_error("an index object is missing or corrupt")
+    [node] = cluster.nodes
+    url = wait_for_value_object(node, key=1)
+    requests.delete(url.replace("s3:/", emulator.url), timeout=120).raise_for_status()
+    emulator.add_fault({"type": "error", "status": 403}, method="DELETE", suffix="/damaged")
+
+    def is_reported():
+        node.send_get("/v1/indexes/history/rows", key=1, explain="true")
+        return list((tmp_path / "s3/index").rglob("damaged"))
+
+    wait_until(is_reported, "the damage report")
+    node.stop()
+    node.start()
+    history_table.append(generate_history(2))
+    cluster.wait_for_snapshot(history_table)
+    wait_until(lambda: node.send_get("/v1/indexes/history/rows", key=1).ok, "the repair")

@@ -16,7 +16,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::batch::{SLOT_COUNT_STATUS, WORKER_REVISION};
+use crate::batch::{BatchOutput, BatchRequest, SLOT_COUNT_STATUS, WORKER_REVISION};
 use crate::error::TaskError;
 
 const MAX_FAILED_ATTEMPTS: u32 = 4;
@@ -25,6 +25,7 @@ const BASE_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const STALLED_BYTES_PER_SECOND: f64 = 10e6;
 /// An attempt is abandoned after this many stall timeouts.
 const ATTEMPT_TIMEOUT_FACTOR: u32 = 100;
+const MIN_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a node that failed or stalled is chosen last.
 const SUSPICION_PERIOD: Duration = Duration::from_secs(20);
 const DEFAULT_SLOT_COUNT: usize = 2;
@@ -95,6 +96,41 @@ impl Dispatcher {
 
     /// Runs `request`, on another node after each failure or stall.
     pub async fn run_request<R: WorkerRequest>(&self, request: &R) -> Result<R::Output, TaskError> {
+        Ok(self.run_on_any_worker(request).await?.1)
+    }
+
+    /// Like [`Self::run_request`]. If tasks fail, the cause may be the worker's credentials or
+    /// network, so a second node repeats the batch, and the result with fewer failures counts. It
+    /// repeats all tasks, because a failed one may have written some of its records.
+    pub async fn run_batch(&self, request: &BatchRequest) -> Result<BatchOutput, TaskError> {
+        let started_at = Instant::now();
+        let (first_id, first_output) = self.run_on_any_worker(request).await?;
+        if first_output.failures.is_empty() {
+            return Ok(first_output);
+        }
+        self.suspect_worker(first_id);
+        // The leader has read the table's manifests, so it is one of the two.
+        let (leader_id, mut excluded) = (self.cluster.node().id, vec![first_id]);
+        if first_id != leader_id {
+            excluded.extend((self.table.lock().workers.keys()).filter(|id| **id != leader_id));
+        }
+        let Some(assignment) = self.assign_worker(&[], &excluded) else {
+            return Ok(first_output);
+        };
+        let timeout = MIN_CONFIRMATION_TIMEOUT + 4 * started_at.elapsed();
+        match self.run_attempt(assignment, request, timeout).await {
+            (_, Ok(output)) if output.failures.len() < first_output.failures.len() => Ok(output),
+            (second_id, _) => {
+                self.suspect_worker(second_id);
+                Ok(first_output)
+            }
+        }
+    }
+
+    async fn run_on_any_worker<R: WorkerRequest>(
+        &self,
+        request: &R,
+    ) -> Result<(NodeId, R::Output), TaskError> {
         let cost_seconds = request.estimate_cost_bytes() as f64 / STALLED_BYTES_PER_SECOND;
         let stall_timeout = BASE_STALL_TIMEOUT + Duration::from_secs_f64(cost_seconds.min(3600.0));
         let mut attempts = FuturesUnordered::new();
@@ -113,7 +149,7 @@ impl Dispatcher {
             // The timeout grows fast, so that a batch that is slow everywhere occupies few nodes.
             let wait = stall_timeout * 4_u32.pow(running_nodes.len().clamp(1, 5) as u32 - 1);
             match timeout(wait, attempts.next()).await {
-                Ok(Some((_, Ok(output)))) => return Ok(output),
+                Ok(Some((node_id, Ok(output)))) => return Ok((node_id, output)),
                 Ok(Some((node_id, Err(error)))) => {
                     failure_count += 1;
                     if failure_count == MAX_FAILED_ATTEMPTS {

@@ -248,7 +248,7 @@ impl StepRun {
                     context: self.plan.context.clone(),
                     tasks: self.plan.get_batch(batch_index).to_vec(),
                 };
-                running.spawn(async move { (batch_index, dispatcher.run_request(&request).await) });
+                running.spawn(async move { (batch_index, dispatcher.run_batch(&request).await) });
             }
             // The timeout puts nodes that have joined to work before a batch completes.
             match tokio::time::timeout(Duration::from_secs(1), running.join_next()).await {

@@ -116,8 +116,10 @@ pub(crate) async fn handle_damage_report(
     if let Ok(DamageReport { url, is_gap: false }) = DamageReport::decode(&report_url, &bytes) {
         return Ok(Some(url));
     }
-    // Replicas repeat a report until a version acts on it.
-    storage.delete(&report_url).await?;
+    // Replicas repeat a report until a version acts on it. One that stays is handled again.
+    if let Err(error) = storage.delete(&report_url).await {
+        tracing::debug!(%error, "cannot delete the damage report");
+    }
     let gaps = read_gaps(storage, &paths, served.shard_bits).await?;
     let gap_count = build.reindexing.schedule_gaps(gaps);
     if gap_count > 0 {
