@@ -10,4 +10,4 @@
 
 **Tests.** `test_an_answer_from_another_node_at_a_discovered_address_is_discarded` and `test_an_idle_client_sends_no_lookup_to_another_node_at_a_discovered_address`.
 
-**Cost.** One header, and one round trip after idleness. An address that changes hands within 5 s can still receive one request, whose answer is discarded.
+**Cost.** One header, and one round trip after idleness. An address that changes hands within 5 s can still receive one request, whose answer is discarded. A node that restarts without `--data-dir` has a new id, so a client uses it only after a known node or a configured URL has listed it.

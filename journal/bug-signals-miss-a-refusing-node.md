@@ -8,6 +8,6 @@
 
 **Fix.** The gauges come from the index's status. Only a mismatch of columns is exempt in `/ready`, and a reloaded index only until it has been ready. `check` plans the memory. A reload checks an index with another table or column like a new one.
 
-**Tests.** The last four tests of `tests/test_reload.py`.
+**Tests.** `test_a_misspelled_name_in_an_existing_index_changes_nothing` and the three after it in `tests/test_reload.py`.
 
 **Cost.** A scrape takes up to 2 s longer while an index cannot answer.

@@ -6,7 +6,7 @@
 
 **Cause.** Both scripts used `Path.as_uri()`, which percent-encodes, whereas Iceberg paths are not encoded. The `=` of a partition directory was enough to make no path match. The script also took every Parquet file below `lake/` that one scan did not plan as unused, which includes delete files, other branches and other tables.
 
-**Fix.** The warehouse is a plain path. The cleanup lists no directory. It deletes the files that the table's snapshots named before the expiry, and that no snapshot of any table in the catalog names after it. A path that does not match now keeps a file. `f"file://{path}"` was rejected, because PyIceberg cuts such a URL at `#`.
+**Fix.** The warehouse is a plain path. The cleanup lists no directory. It deletes the files that the table's snapshots named before the expiry, and that no snapshot of any table in the catalog names after it. It compares file names: a first version compared paths, and an independent check had it delete a file that another table had imported as `file://PATH`. `f"file://{path}"` was rejected, because PyIceberg cuts such a URL at `#`.
 
 **Tests.** `test_tutorial` in a directory with a space, `é`, `#` and `%20`, and `test_tutorial_cleanup_keeps_the_live_files_of_all_tables`, in `tests/test_documentation.py`.
 

@@ -81,6 +81,8 @@ def test_csv_keeps_text_as_text(local_lake, start_cluster):
     )
     local_lake.create_table(schema=rows.schema).append(rows)
     [node] = start_cluster(local_lake.build_config()).nodes
+    output = run_get(node.url, "--format=csv", "--columns==name").stdout
+    assert len(list(csv.DictReader(output.splitlines(keepends=True)))) == len(numbers)
     lines = map("5,{},{}\n".format, numbers, fields_by_text.values())
     assert run_get(node.url, "--format=csv").stdout == "listener_id,played_at,'=name\n" + "".join(
         lines

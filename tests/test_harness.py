@@ -33,6 +33,25 @@ def test_a_skipped_test_fails_only_in_ci(source: str, tmp_path: Path) -> None:
         assert (result.returncode != 0) == is_ci
 
 
+@pytest.mark.parametrize(
+    ("body", "is_accepted"),
+    [("with expect_known_issue(): assert False", True), ("assert False", False), ("pass", False)],
+)
+def test_a_known_issue_must_fail_in_its_assertion(
+    body: str, is_accepted: bool, tmp_path: Path
+) -> None:
+    shutil.copy(REPOSITORY / "tests/conftest.py", tmp_path)
+    header = "from harness.known_issues import *\n@mark_known_issue('a bug')\ndef test_bug():"
+    (tmp_path / "test_bug.py").write_text(f"{header}\n    {body}")
+    environment = {
+        "CI": "true",
+        "PYTHONPATH": f"{REPOSITORY}/tests:{REPOSITORY}/clients/python/src",
+    }
+    command = [sys.executable, "-m", "pytest", "--basetemp", tmp_path / "temporary"]
+    result = subprocess.run(command, cwd=tmp_path, env=os.environ | environment)
+    assert (result.returncode == 0) == is_accepted
+
+
 def test_teardown_fails_on_an_unexpected_error(tmp_path: Path, local_lake: Lake) -> None:
     local_lake.create_table()
     cluster = Cluster(tmp_path, local_lake.build_config())

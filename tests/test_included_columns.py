@@ -379,3 +379,19 @@ def test_page_directories_of_unsorted_files_are_stored_in_one_shard(
     base_bytes = wait_until(lambda: measure_segments("history"), "the merged shards")
     assert wait_until(lambda: measure_segments("sharded"), "the merged shards") < 2 * base_bytes
     assert_rows_are_served(cluster.nodes[0], "sharded", "listener_id", rows, [])
+
+
+def test_a_cursor_ignores_the_values_of_a_dropped_column(
+    local_lake: Lake, start_cluster: StartCluster
+) -> None:
+    table = local_lake.create_table()
+    table.append(generate_history(1))
+    cluster = start_cluster(local_lake.build_config(**ALL_COLUMNS))
+    [node] = cluster.nodes
+    table.update_schema().delete_column("track_id").commit()
+    wait_until(lambda: node.get_index_status()["included_columns"] == ["ms_played"], "the drop")
+    first_page = node.get_rows(7, limit=5)
+    compact_table(table)
+    cluster.wait_for_snapshot(table)
+    last_page = node.get_rows(7, cursor=first_page["next_cursor"])
+    assert_same_rows(first_page["rows"] + last_page["rows"], node.get_rows(7)["rows"])

@@ -1,5 +1,6 @@
 """Threads, signals and values of the Python client."""
 
+import copy
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -12,6 +13,7 @@ from harness.clients import NO_HEDGING, TIMEOUT_MS
 from harness.mock_server import MockServer
 from harness.processes import REPOSITORY, run_tool
 from harness.scripted_cluster import ScriptedCluster, build_empty_answer
+from lakeseek._keys import format_value
 
 SOURCE_DIRECTORY = REPOSITORY / "clients/python/src"
 SIGNAL_PROGRAM = """
@@ -112,3 +114,5 @@ def test_dicts_keep_nanoseconds():
     )
     assert (name, nested_time.nanosecond) == ("first", 789)
     assert nested_time == datetime(1970, 1, 1, 0, 0, 0, 1, UTC)
+    assert format_value(copy.deepcopy(nested_time)) == "1970-01-01T00:00:00.000001789+00:00"
+    assert format_value(row["time"]) == "1969-12-31T23:59:59.999999999Z"

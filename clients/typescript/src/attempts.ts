@@ -110,8 +110,10 @@ export class AttemptGroup {
     if (stage >= BUDGETED_HEDGE_STAGE || !node) {
       const elapsedMs = performance.now() - this.#scheduleStartMs;
       const isUsual = elapsedMs < OUTLIER_LATENCY_RATIO * this.dispatcher.meanLatencyMs;
-      const isOptional = (stage === BUDGETED_HEDGE_STAGE || isUsual) && node?.isAvailable === true;
-      this.#startAttempt(this.#selectNode(), isOptional ? "optional" : "failover");
+      let kind: AttemptKind = "failover";
+      if (node?.isAvailable && stage === BUDGETED_HEDGE_STAGE) kind = "optional";
+      else if (node?.isAvailable && isUsual) kind = "refundable";
+      this.#startAttempt(this.#selectNode(), kind);
       return;
     }
     if (stage === HEALTH_CHECK_STAGE) {
@@ -177,12 +179,12 @@ export class AttemptGroup {
       pendingCount >= MAX_PENDING_PER_LOAD_BALANCER ||
       sendTimeMs >= this.#deadlineMs ||
       this.#triedNodes.length >= this.dispatcher.settings.maxAttempts ||
-      (kind === "optional" && node.isShedding()) ||
+      (["optional", "refundable"].includes(kind) && node.isShedding()) ||
       !this.dispatcher.budget.admitAttempt(kind);
     if (isForbidden) return undefined;
     const attempt = { node, controller: new AbortController() };
     const outcome = this.dispatcher
-      .runAttempt(node, this.request, sendTimeMs, attempt.controller.signal)
+      .runAttempt(node, this.request, sendTimeMs, attempt.controller.signal, kind)
       .then(
         (response) => ({ attempt, response }),
         (error: unknown) => ({ attempt, error }),

@@ -146,11 +146,11 @@ impl<'a> AttemptGroup<'a> {
         let node = self.tried_nodes.last().expect("an attempt is pending");
         if stage >= BUDGETED_HEDGE_STAGE {
             let outlier_latency = self.dispatcher.get_mean_latency() * OUTLIER_LATENCY_RATIO;
-            let is_outlier =
-                stage > BUDGETED_HEDGE_STAGE && self.schedule_start.elapsed() >= outlier_latency;
-            let kind = match !is_outlier && node.is_available.load(Relaxed) {
-                true => AttemptKind::Optional,
-                false => AttemptKind::Failover,
+            let kind = match stage {
+                _ if !node.is_available.load(Relaxed) => AttemptKind::Failover,
+                BUDGETED_HEDGE_STAGE => AttemptKind::Optional,
+                _ if self.schedule_start.elapsed() < outlier_latency => AttemptKind::Refundable,
+                _ => AttemptKind::Failover,
             };
             self.start_attempt(self.select_node(), kind);
             return;
@@ -249,7 +249,8 @@ impl<'a> AttemptGroup<'a> {
             || pending_count >= MAX_PENDING_PER_LOAD_BALANCER
             || send_time >= self.deadline
             || self.tried_nodes.len() >= dispatcher.config.max_attempts
-            || (kind == AttemptKind::Optional && node.is_shedding())
+            || (matches!(kind, AttemptKind::Optional | AttemptKind::Refundable)
+                && node.is_shedding())
             || !dispatcher.budget.admit_attempt(kind)
         {
             return None;
@@ -262,7 +263,7 @@ impl<'a> AttemptGroup<'a> {
             }
             let result = node.send_request(request, &progress).await;
             if matches!(&result, Ok(response) if response.status().is_success()) {
-                dispatcher.record_success(send_time.elapsed());
+                dispatcher.record_success(send_time.elapsed(), kind);
             }
             (node, result)
         };

@@ -112,7 +112,8 @@ async fn serve_until_signal(
         reconfiguration.handle_signals(reload_signals),
     ));
     // The node serves whether or not its standard output works.
-    let _ = writeln!(std::io::stdout(), "listening on {}", cluster.node().url);
+    let url = cluster.node().url.clone();
+    std::thread::spawn(move || writeln!(std::io::stdout(), "listening on {url}"));
     let leave_on_signal = async {
         stop_signal.await;
         tracing::info!("draining");

@@ -23,7 +23,11 @@ pub fn write_csv_record(
     cells: impl Iterator<Item = Option<String>>,
 ) -> io::Result<()> {
     let fields = cells.map(|cell| cell.map(format_field).unwrap_or_default());
-    writeln!(output, "{}", Vec::from_iter(fields).join(","))
+    match Vec::from_iter(fields).join(",") {
+        // Readers skip a blank line.
+        line if line.is_empty() => writeln!(output, "\"\""),
+        line => writeln!(output, "{line}"),
+    }
 }
 
 fn format_field(mut text: String) -> String {

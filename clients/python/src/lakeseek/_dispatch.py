@@ -53,7 +53,7 @@ class Dispatcher:
         return await AttemptGroup(self, request, preferred_nodes).wait_for_response()
 
     async def run_attempt(
-        self, node: Node, request: Request, send_time: float
+        self, node: Node, request: Request, send_time: float, kind: AttemptKind
     ) -> Response | RefusedError | UnavailableError:
         if (delay_seconds := send_time - time.monotonic()) > 0:
             await asyncio.sleep(delay_seconds)
@@ -66,7 +66,7 @@ class Dispatcher:
             return parse_refusal(response)
         latency_ms = (time.monotonic() - send_time) * 1000
         self.mean_latency_ms += (latency_ms - self.mean_latency_ms) / 16
-        self.budget.record_answer()
+        self.budget.record_answer(kind)
         return response
 
     def get_hedge_delay_seconds(self) -> float:
@@ -146,8 +146,12 @@ class AttemptGroup:
         if stage >= BUDGETED_HEDGE_STAGE:
             elapsed_ms = (time.monotonic() - self._schedule_start) * 1000
             is_usual = elapsed_ms < OUTLIER_LATENCY_RATIO * self._dispatcher.mean_latency_ms
-            is_optional = (stage == BUDGETED_HEDGE_STAGE or is_usual) and node.is_available
-            self._start_attempt(self._select_node(), "optional" if is_optional else "failover")
+            kind: AttemptKind = "failover"
+            if node.is_available and stage == BUDGETED_HEDGE_STAGE:
+                kind = "optional"
+            elif node.is_available and is_usual:
+                kind = "refundable"
+            self._start_attempt(self._select_node(), kind)
             return
         if stage == HEALTH_CHECK_STAGE:
             node.start_health_check()
@@ -201,11 +205,11 @@ class AttemptGroup:
             or pending_count >= MAX_PENDING_PER_LOAD_BALANCER
             or send_time >= self._deadline
             or len(self._tried_nodes) >= dispatcher.settings.max_attempts
-            or (kind == "optional" and node.is_shedding())
+            or (kind in ("optional", "refundable") and node.is_shedding())
             or not dispatcher.budget.admit_attempt(kind)
         ):
             return None
-        task = asyncio.create_task(dispatcher.run_attempt(node, self._request, send_time))
+        task = asyncio.create_task(dispatcher.run_attempt(node, self._request, send_time, kind))
         node.track_task(task)
         self._pending[task] = node
         self._tried_nodes.append(node)

@@ -1,7 +1,7 @@
 """Converts Arrow columns to Python values."""
 
 from datetime import UTC, datetime, timedelta
-from typing import Any
+from typing import Any, SupportsIndex
 
 import pyarrow as pa
 
@@ -13,6 +13,15 @@ class NanosecondDatetime(datetime):
 
     nanosecond = 0
     """The nanoseconds after `microsecond`, as in `pandas.Timestamp`."""
+
+    def isoformat(self, sep: str = "T", timespec: str = "auto") -> str:
+        if not self.nanosecond or timespec != "auto":
+            return super().isoformat(sep, timespec)
+        text, length = super().isoformat(sep, "microseconds"), len("1970-01-01T00:00:00.000000")
+        return f"{text[:length]}{self.nanosecond:03}{text[length:]}"
+
+    def __reduce_ex__(self, protocol: SupportsIndex) -> tuple[Any, ...]:
+        return *super().__reduce_ex__(protocol), vars(self)
 
 
 def convert_column(column: "pa.ChunkedArray[Any]") -> list[Any]:

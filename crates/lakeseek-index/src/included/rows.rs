@@ -153,7 +153,7 @@ impl RowBuffer {
     }
 
     /// Sets every value at `column_indexes`, which count the order values as 0, to null.
-    pub(super) fn clear_columns(&mut self, column_indexes: &[usize]) {
+    pub fn clear_columns(&mut self, column_indexes: &[usize]) {
         for index in column_indexes {
             if let Some(column) = self.columns.get_mut(*index) {
                 column.fill(Cell::Null);

@@ -184,6 +184,10 @@ impl KeyScan {
             result.map_err(|error| ErrorCode::DataMismatch.with_message(error))?;
             decoded_bytes = buffer.count_memory_bytes() as u64;
         }
+        if self.digest.is_some() {
+            // A merge or a compaction clears a dropped column at any time.
+            buffer.clear_columns(&values.state.manifest.definition.list_retired_columns());
+        }
         Ok(buffer)
     }
 

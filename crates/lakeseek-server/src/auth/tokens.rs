@@ -28,8 +28,8 @@ static PLACEHOLDER: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(
         r"(?x)
         \$\{.*\} | \$\(.*\) | \{\{.*\}\} | ^(<.*>|\[.*\]|\{.*\}|%.*%|__.*__)$ | ^[a-z]+://
-        | ^\$(?i:env:)?[A-Za-z_]+[0-9]*$ | ^[A-Z]+(_[A-Z]+)+$
-        | ^[A-Za-z][\w.-]*:$ | ^[A-Za-z]+(_[A-Z]+|[_-][a-z]+)+=$ | ^[=*~+_-]{3,}.*[=*~+_-]{3}$
+        | ^\$(?i:env:)?([A-Za-z_]+[0-9]*|\w+_\w+)$ | ^[A-Z]+(\d{1,2}[A-Z]*)?(_[A-Z]+(\d{1,2}[A-Z]*)?)+=?$ | ^(vault|arn|env|file):[\w:/\#.-]+$
+        | ^[A-Za-z][\w.-]*:$ | ^[a-z0-9]+([_-][a-z]+)+=$ | ^([=*~]{2}|[+_-]{3}).*[=*~+_-]{2}$
         | \*{4} | \.{3} | (?i:x{8})
         | (?i:change.?me|replace.?(me|this|with)|placeholder|your.?(\w+.)?(token|secret)|token.?here)",
     )
@@ -210,6 +210,10 @@ mod tests {
             "00000000-0000-0000-0000-000000000000",
             "===recommendations===",
             "recommendations:",
+            "==recommendations==",
+            "$K8S_LAKESEEK_TOKEN",
+            "K8S_LAKESEEK_TOKEN=",
+            "vault:secret/data/lakeseek#token",
             "APPLICATION_TOKEN=",
             "APPLICATION_TOKEN=\"\"",
             "\"$APPLICATION_TOKEN\"",

@@ -50,11 +50,6 @@ static DURATION: LazyLock<HistogramVec> = LazyLock::new(|| {
     .expect("the metric name is unique")
 });
 
-/// Omits answers from the result cache, which show nothing about the store.
-pub(super) fn count_answers(index: &str) -> u64 {
-    LOOKUPS.with_label_values(&[index, "ok"]).get()
-}
-
 pub(super) async fn handle_lookup(
     api: &Api,
     caller: &Caller,
@@ -149,6 +144,9 @@ async fn answer_and_encode(
                 encode_content(content, format, batch_keys.as_deref(), max_bytes, memory)
             };
             let output = service.finish_lookup(query, result, encode).await?;
+            if is_cacheable {
+                api.refusals.record_answer(index);
+            }
             if is_cacheable && output.body.len() <= max_bytes {
                 api.results.record_miss(
                     answer.fingerprint,

@@ -1,6 +1,8 @@
 //! The recent refusals of each index that were not the caller's fault, for the status and the log.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use lakeseek_query::{ErrorCode, LookupError};
@@ -9,7 +11,6 @@ use lakeseek_types::wire::RecentRefusals;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::lookups::count_answers;
 use super::request_id::RequestId;
 use super::response::get_status;
 
@@ -23,14 +24,16 @@ const RECOVERY_DELAY: Duration = Duration::from_secs(3);
 pub struct RefusalLog {
     /// By index, oldest first.
     intervals: Mutex<BTreeMap<String, VecDeque<Interval>>>,
+    /// Spares answers the lock while no index is refusing.
+    awaits_answer: AtomicBool,
 }
 
 struct Interval {
     start: Instant,
     count: u64,
     first_error: LookupError,
-    /// The index's answers until `start`.
-    answer_count: u64,
+    /// Whether a lookup has read rows since the last refusal.
+    has_later_answer: bool,
 }
 
 impl RefusalLog {
@@ -48,12 +51,31 @@ impl RefusalLog {
         }
     }
 
+    /// Records a lookup that has read rows. Others show nothing about the store.
+    pub(super) fn record_answer(&self, index: &str) {
+        if !self.awaits_answer.load(Relaxed) {
+            return;
+        }
+        let mut indexes = self.intervals.lock();
+        if let Some(interval) = indexes.get_mut(index).and_then(VecDeque::back_mut) {
+            interval.has_later_answer = true;
+        }
+        let is_refusing =
+            |interval: &Interval| !interval.has_later_answer && interval.start.elapsed() < WINDOW;
+        (self.awaits_answer).store(
+            indexes.values().filter_map(VecDeque::back).any(is_refusing),
+            Relaxed,
+        );
+    }
+
     /// Returns whether the refusal starts an interval.
     fn count_refusal(&self, index: &str, error: &LookupError) -> bool {
         let (now, mut indexes) = (Instant::now(), self.intervals.lock());
+        self.awaits_answer.store(true, Relaxed);
         let current = indexes.get_mut(index).and_then(VecDeque::back_mut);
         if let Some(interval) = current.filter(|interval| now - interval.start < INTERVAL) {
             interval.count += 1;
+            interval.has_later_answer = false;
             return false;
         }
         let intervals = indexes.entry(index.into()).or_default();
@@ -62,7 +84,7 @@ impl RefusalLog {
             start: now,
             count: 1,
             first_error: error.clone(),
-            answer_count: count_answers(index),
+            has_later_answer: false,
         });
         true
     }
@@ -74,7 +96,7 @@ impl RefusalLog {
         let last_interval = intervals.back()?;
         let error = &last_interval.first_error;
         // The status itself shows whether the index is still not ready.
-        let has_ended = count_answers(index) > last_interval.answer_count
+        let has_ended = last_interval.has_later_answer
             || matches!(
                 error.code,
                 ErrorCode::NotReady | ErrorCode::VersionUnavailable

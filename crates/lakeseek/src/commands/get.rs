@@ -53,7 +53,7 @@ pub struct Arguments {
     /// Continue after an earlier page.
     #[arg(long, allow_hyphen_values = true)]
     cursor: Option<String>,
-    /// The output format. In csv, null is an empty field, an empty string is "", and text that a spreadsheet would evaluate starts with an added apostrophe. json has every value unchanged.
+    /// The output format. In csv, null is an empty field unless it is the only one, an empty string is "", and text that a spreadsheet would evaluate starts with an added apostrophe. json has every value unchanged.
     #[arg(long, default_value = "table")]
     format: OutputFormat,
     /// Show the probe, each read and hedge, and their timing.

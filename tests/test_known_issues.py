@@ -1,0 +1,173 @@
+"""Known issues of lookups and of a node's resources. The README describes each."""
+
+import random
+
+import numpy as np
+import pyarrow as pa
+import pytest
+from harness.cluster import wait_until_blocked
+from harness.issuer import Issuer
+from harness.known_issues import expect_known_issue, mark_known_issue
+from harness.lake import generate_history
+from harness.processes import wait_until
+from harness.table_files import (
+    add_field_ids,
+    commit_files,
+    compact_table,
+    write_file,
+    write_position_deletes,
+)
+from lakeseek._keys import hash_key
+
+INDEX_PATH = "/v1/indexes/history"
+ALL_COLUMNS = {"included_columns": ["track_id", "ms_played"], "max_included_percent": 1_000}
+
+
+def start_with_value_objects(lake, start_cluster):
+    config = lake.build_config(sum_columns=["ms_played"], **ALL_COLUMNS)
+    cluster = start_cluster(config | {"purge_deadline": "8s"})
+    wait_until(lambda: cluster.nodes[0].get_rows(0, explain="true")["explain"]["reads"], "a merge")
+    return cluster
+
+
+@pytest.mark.long
+@mark_known_issue("indexing reserves memory by the stored size of files")
+def test_indexing_of_included_values_stays_within_max_memory(lake, emulator, start_cluster):
+    numbers = np.arange(10_000)
+    text = pa.array(["x" * 2_400]).take(np.zeros_like(numbers))
+    rows = pa.table({"listener_id": numbers, "played_at": numbers, "text": text})
+    table = lake.create_table(schema=rows.schema)
+    commit_files(table, [write_file(table, add_field_ids(table, rows)) for _ in range(24)])
+    emulator.send_control(
+        "PUT", "profile", {"latency": {"type": "uniform", "min_ms": 50, "max_ms": 51}}
+    )
+    config = lake.build_config(included_columns=["text"], max_included_percent=1_000)
+    [node] = start_cluster(config | {"limits": {"max_memory": "256MiB"}}).nodes
+    with expect_known_issue():
+        assert node.read_peak_memory_mib() < 256
+
+
+@mark_known_issue("a node with a new order_column is not ready until all indexers have it")
+def test_a_rollout_can_change_the_order_column(local_lake, start_cluster):
+    local_lake.create_table().append(generate_history(1))
+    cluster = start_cluster(local_lake.build_config())
+    cluster.write_config(local_lake.build_config(order_column="ms_played"))
+    node = cluster.add_node("--roles", "serve")
+    wait_until_blocked(node, "configuration_mismatch")
+    with expect_known_issue():
+        wait_until(node.is_ready, "readiness", timeout_seconds=5)
+
+
+@mark_known_issue("without key_columns, a key claim follows a change of key_column")
+def test_a_key_claim_keeps_its_column(local_lake, start_cluster):
+    local_lake.create_table().append(generate_history(1))
+    with Issuer() as issuer:
+        auth = {"auth": {"jwt": [issuer.build_config()]}}
+        cluster = start_cluster(local_lake.build_config() | auth)
+        [node] = cluster.nodes
+        node.stop()
+        cluster.write_config(local_lake.build_config(key_column="ms_played") | auth)
+        node.start()
+        cluster.wait_until_ready()
+        response = node.send_get(
+            f"{INDEX_PATH}/rows", token=issuer.create_token(), key=7, timeout_ms=60_000
+        )
+    with expect_known_issue():
+        assert response.status_code == 403
+
+
+@mark_known_issue("only loaded versions are compared with a cursor")
+def test_a_new_node_continues_a_cursor_after_a_compaction(local_lake, start_cluster):
+    table = local_lake.create_table()
+    table.append(generate_history(1))
+    cluster = start_cluster(local_lake.build_config())
+    cursor = cluster.nodes[0].get_rows(7, limit=5)["next_cursor"]
+    compact_table(table)
+    cluster.wait_for_snapshot(table)
+    node = cluster.add_node("--roles", "serve")
+    cluster.wait_until_ready()
+    response = node.send_get(f"{INDEX_PATH}/rows", key=7, cursor=cursor, timeout_ms=60_000)
+    with expect_known_issue():
+        assert response.ok
+
+
+@mark_known_issue("above 4,096 included rows, a cursor covers only the rows before it")
+def test_any_change_of_a_long_history_ends_a_cursor(local_lake, start_cluster):
+    table = local_lake.create_table()
+    table.append(generate_history(1, 6_000, listener_count=1).sort_by("played_at"))
+    cluster = start_with_value_objects(local_lake, start_cluster)
+    [node], [task] = cluster.nodes, table.scan().plan_files()
+    cursor = node.get_rows(0, limit=5)["next_cursor"]
+    commit_files(table, [write_position_deletes(table, [(task.file.file_path, 5_999)])])
+    cluster.wait_for_snapshot(table)
+    response = node.send_get(f"{INDEX_PATH}/rows", key=0, limit=5, cursor=cursor)
+    with expect_known_issue():
+        assert response.status_code == 409
+
+
+@mark_known_issue("a dropped included column stays in the estimate of the included bytes")
+def test_a_dropped_column_leaves_the_included_bytes(local_lake, start_cluster):
+    rows = generate_history(1).append_column(
+        "payload", [[random.randbytes(200) for _ in range(2_000)]]
+    )
+    table = local_lake.create_table(schema=rows.schema)
+    table.append(rows)
+    config = local_lake.build_config(
+        included_columns=["ms_played", "payload"], max_included_percent=1_000
+    )
+    [node] = start_cluster(config).nodes
+    initial_bytes = node.get_index_status()["included_bytes"]
+    table.update_schema().delete_column("payload").commit()
+    wait_until(lambda: node.get_index_status()["included_columns"] == ["ms_played"], "the drop")
+    included_bytes = wait_until(lambda: node.get_index_status()["included_bytes"], "the status")
+    with expect_known_issue():
+        assert included_bytes < initial_bytes / 2
+
+
+@mark_known_issue("summary reads all included values of its key")
+def test_a_summary_of_included_columns_takes_no_read(local_lake, start_cluster):
+    local_lake.create_table().append(generate_history(1, 6_000, listener_count=1))
+    [node] = start_with_value_objects(local_lake, start_cluster).nodes
+    answer = node.get_json(f"{INDEX_PATH}/summary", key=0, explain="true")
+    with expect_known_issue():
+        assert answer["explain"]["reads"] == []
+
+
+@mark_known_issue("the HTTP library refuses a long URL before lakeseek sees it")
+def test_a_long_url_gets_a_refusal_with_a_request_id(local_lake, start_cluster):
+    local_lake.create_table()
+    [node] = start_cluster(local_lake.build_config()).nodes
+    response = node.send_get(f"{INDEX_PATH}/rows", key=7, filter="x" * 66_000)
+    with expect_known_issue():
+        assert "lakeseek-request-id" in response.headers
+
+
+@mark_known_issue("a page directory is stored in only one shard")
+def test_a_lost_shard_refuses_only_its_own_keys(local_lake, start_cluster, tmp_path):
+    table = local_lake.create_table()
+    for seed in range(8):
+        rows = generate_history(seed, listener_count=500)
+        table.update_schema().union_by_name(pa.schema({"payload": pa.binary()})).commit()
+        table.append(
+            rows.append_column("payload", [[random.randbytes(1_000) for _ in range(len(rows))]])
+        )
+    cluster = start_cluster(
+        local_lake.build_config(min_shard_count=4, **ALL_COLUMNS) | {"purge_deadline": "8s"}
+    )
+    store = tmp_path / "index"
+    wait_until(
+        lambda: len({path.parent for path in store.rglob("shards/*/*.seg")}) == 4, "the merges"
+    )
+    wait_until(lambda: not list(store.rglob("deltas/*.seg")), "the collection of the deltas")
+    cluster.nodes[0].stop()
+    for path in store.rglob("shards/[123]-of-4/*.seg"):
+        path.unlink()
+    cluster.expect_error("shard|segment")
+    node = cluster.add_node("--roles", "serve")
+    key = next(key for key in range(500) if hash_key({"type": "long"}, str(key)) % 4 == 0)
+    wait_until(
+        lambda: node.send_get(f"{INDEX_PATH}/rows", key=key, columns="ms_played").ok,
+        "the intact shard",
+    )
+    with expect_known_issue():
+        assert node.send_get(f"{INDEX_PATH}/rows", key=key).ok
