@@ -6,7 +6,7 @@
 
 **Cause.** Paging depended on any node's status. `lag_exceeded` was retried as one node's fault. A hedge after 6 delays counted as a failover, although the delay is capped below the mean latency. PyArrow converts nanoseconds only with pandas.
 
-**Fix.** Python, TypeScript and `mcp` try the page and handle the 400, as Rust does. Retries after `lag_exceeded` draw on the 10% budget. A later hedge before 8 times the mean latency does too, with an overdraft, and is refunded if it brings the answer. A first version had no refund, and an independent check lost a quarter of its answers to one hung node. `to_dicts` returns a `datetime` with `nanosecond`, which bounds and pickles keep.
+**Fix.** Python, TypeScript and `mcp` try the page and handle the 400, as Rust does. Retries after `lag_exceeded` draw on the 10% budget. So do hedges before 1.5 times the mean latency. With 8 times, an independent check lost a quarter of its answers to one hung node. A refund for winning hedges did not repair that, because the losing ones used up the budget. `to_dicts` returns a `datetime` with `nanosecond`, which bounds and pickles keep.
 
 **Tests.** `test_paging_does_not_depend_on_a_status`, `test_lag_refusals_leave_the_budget_for_failover`, `test_hedges_stay_within_the_budget_if_all_lookups_are_slow` and `test_dicts_keep_nanoseconds`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Each had its own rule.
 
-**Fix.** The gauges come from the index's status. Only a mismatch of columns is exempt in `/ready`, and a reloaded index only until it has been ready. `check` plans the memory. A reload checks an index with another table or column like a new one.
+**Fix.** The gauges come from the index's status. Only a mismatch of columns is exempt in `/ready`, and a reloaded index only until it has been ready. The reproduction waited for `/ready` at each restart, so it was adapted to accept that the rollout stops. `check` plans the memory. A reload checks an index with another table or column like a new one.
 
 **Tests.** `test_a_misspelled_name_in_an_existing_index_changes_nothing` and the three after it in `tests/test_reload.py`.
 

@@ -270,26 +270,26 @@ def send_rounds(cluster, client, round_count):
     for round_index in range(1 + round_count):
         if round_index == 1:
             cluster.lookups.clear()
-        client.call_method("get_rows_concurrently", "long", keys, timeout_ms=8_000)
+        client.call_method("get_rows_concurrently", "long", keys, timeout_ms=30_000)
     return len(cluster.lookups) - round_count * len(keys)
 
 
 def iterate_slow_clients(create_client, urls):
-    """Their timeout caps the hedge delay at 100 ms. Under load, a mock can miss a health check, and
+    """Their timeout caps the hedge delay at 400 ms. Under load, a mock can miss a health check, and
     then rightly gets failovers, so a test may need another client."""
-    return (create_client(urls, routing=False, timeout_ms=1_000) for _ in range(8))
+    return (create_client(urls, routing=False, timeout_ms=4_000) for _ in range(8))
 
 
 def test_hedges_stay_within_the_budget_if_all_lookups_are_slow(cluster, create_client):
-    cluster.answer_lookup = lambda _: time.sleep(1)
+    cluster.answer_lookup = lambda _: time.sleep(4)
     clients = iterate_slow_clients(create_client, cluster.urls[:4])
-    # The initial budget allows 20, the overdraft 50, and the answers 16.
-    assert any(send_rounds(cluster, client, 3) <= 86 for client in clients)
+    # The initial budget allows 20, and the answers 16.
+    assert any(send_rounds(cluster, client, 3) <= 36 for client in clients)
 
 
 def test_a_hung_node_of_a_slow_cluster_costs_no_answer(cluster, create_client):
     def delay_lookup(lookup):
-        cluster.has_ended.wait(1 if lookup.node_index else 10)
+        cluster.has_ended.wait(1.2 if lookup.node_index else None)
 
     def gets_all_answers(client):
         with contextlib.suppress(lakeseek.UnavailableError):

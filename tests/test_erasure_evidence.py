@@ -161,3 +161,24 @@ def test_open_segments_count_after_their_files_are_deleted(local_lake, table, st
     shutil.rmtree(directory, ignore_errors=True)
     [node] = verify_key(cluster, KEY)["nodes"]
     assert node["copies"]["record_count"] > 0
+
+
+def test_a_node_whose_record_was_lost_is_listed_until_it_is_forgotten(
+    local_lake, table, start_cluster, tmp_path
+):
+    cluster = start_cluster(build_config(local_lake), node_count=2)
+    node, stopped_node = cluster.nodes
+    node_id = stopped_node.get_json("/v1/status")["node_id"]
+    known_nodes = cluster.directory / "node-0/known-nodes"
+    wait_until(
+        lambda: known_nodes.exists() and str(node_id) in known_nodes.read_text(), "the member"
+    )
+    stopped_node.stop()
+    node.stop()
+    shutil.rmtree(tmp_path / "index/store/cluster/nodes")
+    node.start()
+    wait_until(node.is_ready, "the restart")
+    wait_until(lambda: len(verify_key(cluster, KEY)["nodes"]) == 2, "both nodes")
+    assert verify_key(cluster, KEY)["result"] == "unknown"
+    for arguments in (["--forget-node", node_id], []):
+        assert [item["url"] for item in verify_key(cluster, KEY, *arguments)["nodes"]] == [node.url]

@@ -181,3 +181,10 @@ def test_waiting_requests_hold_memory_and_idle_connections_do_not(serve_files):
         body = json.dumps({"keys": keys, "min_version": 2**62, "timeout_ms": 60_000})
         waiting_connection.request("POST", f"{INDEX_PATH}/rows:batch", body)
         wait_until(lambda: get_reserved_bytes(node) >= len(body), "the request's reservation", 50)
+
+
+def test_the_plans_of_many_selections_are_bounded(serve_files):
+    node = serve_files([build_rows([1], **{f"column{index}": [1] for index in range(1_500)})])
+    for index in range(700):
+        assert post_lookup(node, key=1, columns=f"column{index}")["row_count"] == 1
+    assert node.read_peak_memory_mib() < MAX_MEMORY_MIB

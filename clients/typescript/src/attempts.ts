@@ -18,7 +18,7 @@ import type { Request, Response } from "./transport.js";
 // crates/lakeseek-client/src/attempts.rs explains these constants.
 const TIMER_SCHEDULE = [1, 1.3, 2, 6, 18, 54];
 const [HEALTH_CHECK_STAGE, UNRESPONSIVE_STAGE, BUDGETED_HEDGE_STAGE] = [0, 1, 2];
-const OUTLIER_LATENCY_RATIO = 8;
+const OUTLIER_LATENCY_RATIO = 1.5;
 const MAX_PENDING_PER_LOAD_BALANCER = 3;
 const IMMEDIATE_ATTEMPT_COUNT = 4;
 const DEFAULT_RETRY_AFTER_MS = 1_000;
@@ -110,10 +110,8 @@ export class AttemptGroup {
     if (stage >= BUDGETED_HEDGE_STAGE || !node) {
       const elapsedMs = performance.now() - this.#scheduleStartMs;
       const isUsual = elapsedMs < OUTLIER_LATENCY_RATIO * this.dispatcher.meanLatencyMs;
-      let kind: AttemptKind = "failover";
-      if (node?.isAvailable && stage === BUDGETED_HEDGE_STAGE) kind = "optional";
-      else if (node?.isAvailable && isUsual) kind = "refundable";
-      this.#startAttempt(this.#selectNode(), kind);
+      const isOptional = (stage === BUDGETED_HEDGE_STAGE || isUsual) && node?.isAvailable === true;
+      this.#startAttempt(this.#selectNode(), isOptional ? "optional" : "failover");
       return;
     }
     if (stage === HEALTH_CHECK_STAGE) {
@@ -179,12 +177,12 @@ export class AttemptGroup {
       pendingCount >= MAX_PENDING_PER_LOAD_BALANCER ||
       sendTimeMs >= this.#deadlineMs ||
       this.#triedNodes.length >= this.dispatcher.settings.maxAttempts ||
-      (["optional", "refundable"].includes(kind) && node.isShedding()) ||
+      (kind === "optional" && node.isShedding()) ||
       !this.dispatcher.budget.admitAttempt(kind);
     if (isForbidden) return undefined;
     const attempt = { node, controller: new AbortController() };
     const outcome = this.dispatcher
-      .runAttempt(node, this.request, sendTimeMs, attempt.controller.signal, kind)
+      .runAttempt(node, this.request, sendTimeMs, attempt.controller.signal)
       .then(
         (response) => ({ attempt, response }),
         (error: unknown) => ({ attempt, error }),

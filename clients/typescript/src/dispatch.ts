@@ -3,7 +3,7 @@
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { AttemptGroup } from "./attempts.js";
-import { type AttemptKind, RetryBudget } from "./budget.js";
+import { RetryBudget } from "./budget.js";
 import type { Node } from "./node.js";
 import { Router, type Topology } from "./routing.js";
 import type { Settings } from "./settings.js";
@@ -38,7 +38,6 @@ export class Dispatcher {
     request: Request,
     sendTimeMs: number,
     signal: AbortSignal,
-    kind: AttemptKind,
   ): Promise<Response> {
     if (this.#isClosed) throw new Error("the client is closed");
     const delayMs = sendTimeMs - performance.now();
@@ -46,7 +45,7 @@ export class Dispatcher {
     const response = await node.sendRequest(request, signal);
     if (response.status !== 200) throw parseRefusal(response);
     this.meanLatencyMs += (performance.now() - sendTimeMs - this.meanLatencyMs) / 16;
-    this.budget.recordAnswer(kind);
+    this.budget.recordAnswer();
     return response;
   }
 

@@ -31,8 +31,9 @@ const TIMER_SCHEDULE: [f64; 6] = [1.0, 1.3, 2.0, 6.0, 18.0, 54.0];
 const HEALTH_CHECK_STAGE: usize = 0;
 const UNRESPONSIVE_STAGE: usize = 1;
 const BUDGETED_HEDGE_STAGE: usize = 2;
-/// Few requests can take this many times the mean latency, so their later hedges count as failovers.
-const OUTLIER_LATENCY_RATIO: u32 = 8;
+/// A later hedge counts as a failover from this many times the mean latency. It comes earlier only
+/// if the timeout caps the hedge delay, and would then end too late anyway.
+const OUTLIER_LATENCY_RATIO: f64 = 1.5;
 /// Each request through a load balancer may reach another node.
 const MAX_PENDING_PER_LOAD_BALANCER: usize = 3;
 /// Later attempts back off.
@@ -145,12 +146,15 @@ impl<'a> AttemptGroup<'a> {
         self.stage += 1;
         let node = self.tried_nodes.last().expect("an attempt is pending");
         if stage >= BUDGETED_HEDGE_STAGE {
-            let outlier_latency = self.dispatcher.get_mean_latency() * OUTLIER_LATENCY_RATIO;
-            let kind = match stage {
-                _ if !node.is_available.load(Relaxed) => AttemptKind::Failover,
-                BUDGETED_HEDGE_STAGE => AttemptKind::Optional,
-                _ if self.schedule_start.elapsed() < outlier_latency => AttemptKind::Refundable,
-                _ => AttemptKind::Failover,
+            let outlier_latency = self
+                .dispatcher
+                .get_mean_latency()
+                .mul_f64(OUTLIER_LATENCY_RATIO);
+            let is_outlier =
+                stage > BUDGETED_HEDGE_STAGE && self.schedule_start.elapsed() >= outlier_latency;
+            let kind = match !is_outlier && node.is_available.load(Relaxed) {
+                true => AttemptKind::Optional,
+                false => AttemptKind::Failover,
             };
             self.start_attempt(self.select_node(), kind);
             return;
@@ -249,8 +253,7 @@ impl<'a> AttemptGroup<'a> {
             || pending_count >= MAX_PENDING_PER_LOAD_BALANCER
             || send_time >= self.deadline
             || self.tried_nodes.len() >= dispatcher.config.max_attempts
-            || (matches!(kind, AttemptKind::Optional | AttemptKind::Refundable)
-                && node.is_shedding())
+            || (kind == AttemptKind::Optional && node.is_shedding())
             || !dispatcher.budget.admit_attempt(kind)
         {
             return None;
@@ -263,7 +266,7 @@ impl<'a> AttemptGroup<'a> {
             }
             let result = node.send_request(request, &progress).await;
             if matches!(&result, Ok(response) if response.status().is_success()) {
-                dispatcher.record_success(send_time.elapsed(), kind);
+                dispatcher.record_success(send_time.elapsed());
             }
             (node, result)
         };

@@ -19,9 +19,6 @@ pub(crate) enum AttemptKind {
     Failover,
     /// One that load or lag can cause, on all nodes at once. These are limited to a tenth of the answers.
     Optional,
-    /// A later hedge that a slow cluster and a hung node can both cause. It costs like an optional
-    /// one, but has half the overdraft, and costs like a failover if it brings the answer.
-    Refundable,
 }
 
 pub(crate) struct RetryBudget(AtomicI64);
@@ -31,13 +28,9 @@ impl RetryBudget {
         Self(INITIAL_TOKENS.into())
     }
 
-    pub fn record_answer(&self, kind: AttemptKind) {
-        let tokens = match kind {
-            AttemptKind::Refundable => TOKENS_PER_OPTIONAL_ATTEMPT,
-            _ => 1,
-        };
+    pub fn record_answer(&self) {
         if self.0.load(Relaxed) < MAX_TOKENS {
-            self.0.fetch_add(tokens, Relaxed);
+            self.0.fetch_add(1, Relaxed);
         }
     }
 
@@ -47,7 +40,6 @@ impl RetryBudget {
             AttemptKind::Free => return true,
             AttemptKind::Failover => (1, -MAX_TOKENS),
             AttemptKind::Optional => (TOKENS_PER_OPTIONAL_ATTEMPT, 0),
-            AttemptKind::Refundable => (TOKENS_PER_OPTIONAL_ATTEMPT, -MAX_TOKENS / 2),
         };
         let subtract_cost = |tokens: i64| Some(tokens - cost).filter(|left| *left >= min_tokens);
         self.0.fetch_update(Relaxed, Relaxed, subtract_cost).is_ok()

@@ -11,7 +11,7 @@ use rand::seq::SliceRandom;
 use tokio::time::Instant;
 
 use crate::attempts::{AttemptGroup, NodeResponse};
-use crate::budget::{AttemptKind, RetryBudget};
+use crate::budget::RetryBudget;
 use crate::response::decode_json;
 use crate::routing::{KeyFrequencies, RoutingTable};
 use crate::transport::{ApiRequest, Transport};
@@ -105,9 +105,9 @@ impl Dispatcher {
             .max(self.config.min_hedge_delay)
     }
 
-    pub fn record_success(&self, latency: Duration, kind: AttemptKind) {
+    pub fn record_success(&self, latency: Duration) {
         let mean_us = (self.mean_latency_us.load(Relaxed) * 15 + latency.as_micros() as u64) / 16;
         self.mean_latency_us.store(mean_us, Relaxed);
-        self.budget.record_answer(kind);
+        self.budget.record_answer();
     }
 }

@@ -38,7 +38,9 @@ pub use lakeseek_types::StoredFormat;
 pub use live_files::{FileIdSet, LiveFileChanges, LiveFiles};
 pub use log::{ListedVersions, VersionLog, VersionState};
 pub use manifest::{IndexTotals, MAX_SHARD_COUNT, SnapshotRef, TrackerLog, VersionManifest};
-pub use node_records::{CountRequest, NodeCopies, NodeRecord, forget_node, list_nodes};
+pub use node_records::{
+    CountRequest, NodeCopies, NodeRecord, forget_node, list_forgotten_nodes, list_nodes,
+};
 pub use paths::{
     GenerationPaths, IndexPaths, ObjectKind, build_indexes_url, find_read_usage, is_index_object,
 };

@@ -3,6 +3,9 @@
 //! The member list forgets a stopped node within seconds, but its disk still holds keys. So each
 //! node also writes `cluster/nodes/ID`, which stays until the disk is known to be gone.
 
+use std::collections::HashSet;
+
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use lakeseek_storage::{Storage, join_url};
 use lakeseek_types::{BodyError, Key, NodeId, StoredFormat};
@@ -15,7 +18,7 @@ use crate::v1;
 const CONCURRENCY: usize = 64;
 
 /// A node whose data directory may hold keys.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct NodeRecord {
     pub id: NodeId,
     pub url: String,
@@ -81,12 +84,30 @@ pub async fn list_nodes(
     reads.buffered(CONCURRENCY).try_collect().await
 }
 
+/// Its empty objects tell a forgotten node from one whose record a restore has dropped.
+fn build_forgotten_url(index_store: &str) -> String {
+    join_url(index_store, "cluster/forgotten-nodes")
+}
+
+pub async fn list_forgotten_nodes(
+    storage: &Storage,
+    index_store: &str,
+) -> Result<HashSet<NodeId>, VersionError> {
+    let objects = storage.list(&build_forgotten_url(index_store)).await?;
+    Ok(objects
+        .iter()
+        .filter_map(|object| object.url.rsplit('/').next()?.parse().ok())
+        .collect())
+}
+
 /// Declares that the data directory of `node_id` no longer exists.
 pub async fn forget_node(
     storage: &Storage,
     index_store: &str,
     node_id: NodeId,
 ) -> Result<(), VersionError> {
+    let marker_url = format!("{}/{node_id}", build_forgotten_url(index_store));
+    storage.put(&marker_url, Bytes::new()).await?;
     Ok(storage
         .delete(&build_record_url(index_store, node_id))
         .await?)

@@ -11,10 +11,11 @@ use lakeseek_storage::{Location, StorageConfig};
 
 const GROUP_AND_OTHERS: u32 = 0o077;
 const STICKY: u32 = 0o1000;
-/// The entries that release 0.1.0 created with the user's umask. `node-id` is restricted last.
-const DATA_DIRECTORY_ENTRIES: [&str; 6] = [
+/// Release 0.1.0 created its entries with the user's umask. `node-id` is restricted last.
+const DATA_DIRECTORY_ENTRIES: [&str; 7] = [
     "checkpoints",
     "heads",
+    "known-nodes",
     "merges",
     "segments",
     "watermarks",

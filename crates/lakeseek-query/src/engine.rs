@@ -10,10 +10,13 @@ use tokio::runtime::Handle;
 use crate::QueryLimits;
 use crate::admission::{Admission, Pressure};
 use crate::decode_queue::DecodeQueue;
+use crate::executor::PlanKey;
 use crate::fetch::Fetcher;
 use crate::large_lookups::LargeLookupQueue;
 use crate::load_controller::LoadController;
 use crate::load_monitor::LoadMonitor;
+use crate::plan::{ColumnPlan, FilePlanCache};
+use crate::plan_cache::PlanCache;
 
 pub struct QuerySettings {
     pub latency_target: Duration,
@@ -28,6 +31,8 @@ pub struct QueryEngine {
     /// Also bounds the probes that hold a reservation, which can far exceed their output.
     pub(crate) large_lookups: Arc<LargeLookupQueue>,
     pub(crate) decode_queue: Arc<DecodeQueue>,
+    pub(crate) column_plans: PlanCache<PlanKey, ColumnPlan>,
+    pub(crate) file_plans: Arc<FilePlanCache>,
 }
 
 impl QueryEngine {
@@ -50,7 +55,10 @@ impl QueryEngine {
             readers: readers.clone(),
         };
         tokio::spawn(exit_on_panic(monitor.run(controller)));
+        let lookup_bytes = settings.memory.get_max_reservation();
         Arc::new(Self {
+            column_plans: PlanCache::new(lookup_bytes / 32),
+            file_plans: PlanCache::new(lookup_bytes / 8).into(),
             large_lookups: LargeLookupQueue::new(background.metrics().num_workers()),
             decode_queue: queue.clone(),
             fetcher: Fetcher::new(readers, queue, admission, background, &settings),

@@ -8,7 +8,6 @@ use lakeseek_metadata::{VersionLog, VersionState, find_read_usage};
 use lakeseek_replica::Prober;
 use lakeseek_storage::{ReadPurpose, ReadUsage};
 use lakeseek_types::Version;
-use quick_cache::sync::Cache;
 
 use crate::aggregate::execute_aggregate;
 use crate::continuation::Continuation;
@@ -23,10 +22,9 @@ use crate::rows::execute_rows;
 use crate::summary::execute_summary;
 use crate::{IndexBinding, Operation, Query, QueryEngine};
 
-const PLAN_CAPACITY: usize = 1_024;
-
-/// The generation, the schema fingerprint, the columns, and [`Query::bypasses_values`].
-type PlanKey = (Version, u64, Selection, bool);
+/// The generation, the schema fingerprint, the columns, [`Query::bypasses_values`], and the index's
+/// fingerprint salt.
+pub(crate) type PlanKey = (Version, u64, Selection, bool, u128);
 
 /// Answers the lookups on one index.
 pub struct IndexService {
@@ -38,7 +36,6 @@ pub struct IndexService {
     pub(crate) binding: IndexBinding,
     /// Separates this index's fingerprints from those of other indexes.
     fingerprint_salt: u128,
-    plans: Cache<PlanKey, Arc<ColumnPlan>>,
     usage: OnceLock<ReadUsage>,
 }
 
@@ -63,7 +60,6 @@ impl IndexService {
             prober,
             binding,
             fingerprint_salt: lakeseek_runtime::random(),
-            plans: Cache::new(PLAN_CAPACITY),
             layout: LayoutMonitor::default(),
             usage: OnceLock::new(),
         }
@@ -122,12 +118,21 @@ impl IndexService {
             state.schema_fingerprint,
             selection,
             bypasses_values,
+            self.fingerprint_salt,
         );
-        let plan = self.plans.get_or_insert_with(&key, || {
-            let mut plan = ColumnPlan::new(&state.manifest, &key.2)?;
-            plan.included_sources.take_if(|_| bypasses_values);
-            Result::<_>::Ok(Arc::new(plan))
-        })?;
+        let plan = match self.engine.column_plans.get(&key) {
+            Some(plan) => plan,
+            None => {
+                let mut plan =
+                    ColumnPlan::new(&state.manifest, &key.2, self.engine.file_plans.clone())?;
+                plan.included_sources.take_if(|_| bypasses_values);
+                let (byte_count, plan) = (plan.estimate_bytes(&key.2), Arc::new(plan));
+                self.engine
+                    .column_plans
+                    .insert(key, plan.clone(), byte_count);
+                plan
+            }
+        };
         let create_usage = || find_read_usage(state.paths.url(), ReadPurpose::Lookup);
         query
             .usage

@@ -32,6 +32,7 @@ mod load_monitor;
 mod memory;
 mod paging;
 mod plan;
+mod plan_cache;
 mod prepare;
 mod probing;
 mod query;

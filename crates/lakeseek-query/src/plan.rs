@@ -5,21 +5,25 @@ use std::sync::Arc;
 
 use arrow::array::{Int64Array, RecordBatch};
 use arrow::datatypes::SchemaRef;
-use bytes::Bytes;
 use lakeseek_metadata::{IndexDefinition, VersionManifest};
 use lakeseek_parquet::{FileSchema, RowDecoder};
 use lakeseek_table::{Projection, TableSchema};
 use lakeseek_types::wire::Columns;
 use lakeseek_types::{FileRecord, KeyType, OrderType, read_order_values};
-use quick_cache::sync::Cache;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::error::{ErrorCode, Result};
 use crate::expression::ColumnPath;
 use crate::included::{ColumnSource, LayoutPlan, find_sources, plan_layouts};
+use crate::plan_cache::PlanCache;
 
-/// Distinct physical schemas that one plan keeps decoders for.
-const FILE_PLAN_CAPACITY: usize = 128;
+/// A parsed schema takes up to this many times its stored bytes.
+const SCHEMA_EXPANSION_RATIO: usize = 32;
+/// What a plan holds for each column that it decodes.
+const BYTES_PER_COLUMN: usize = 1 << 10;
+
+/// By the id of a column plan, and the hash of a physical schema.
+pub(crate) type FilePlanCache = PlanCache<(u128, u128), FilePlan>;
 
 /// The columns that a request needs.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -45,7 +49,9 @@ pub(crate) struct ColumnPlan {
     /// For each decoded column, if the index holds the values of all.
     pub included_sources: Option<Vec<ColumnSource>>,
     pub covering_layouts: Vec<LayoutPlan>,
-    file_plans: Cache<Bytes, Arc<FilePlan>>,
+    /// Identifies this plan in `file_plans`.
+    id: u128,
+    file_plans: Arc<FilePlanCache>,
 }
 
 #[derive(Clone, Copy)]
@@ -85,7 +91,11 @@ pub(crate) struct PartialPlan {
 }
 
 impl ColumnPlan {
-    pub fn new(manifest: &VersionManifest, selection: &Selection) -> Result<Self> {
+    pub fn new(
+        manifest: &VersionManifest,
+        selection: &Selection,
+        file_plans: Arc<FilePlanCache>,
+    ) -> Result<Self> {
         let definition = &manifest.definition;
         let schema = &match selection {
             // A refinement has checked the type of each member that it uses.
@@ -130,12 +140,27 @@ impl ColumnPlan {
             key_type,
             key_index,
             order_column,
-            file_plans: Cache::new(FILE_PLAN_CAPACITY),
+            id: lakeseek_runtime::random(),
+            file_plans,
         })
     }
 
+    /// Includes `selection`, which a cache keeps as the key.
+    pub fn estimate_bytes(&self, selection: &Selection) -> usize {
+        let selection_bytes = match selection {
+            Selection::Named(Columns::CommaSeparated(text)) => text.len(),
+            Selection::Named(Columns::List(names)) => names
+                .iter()
+                .map(|name| size_of::<String>() + name.len())
+                .sum(),
+            _ => 0,
+        };
+        selection_bytes + BYTES_PER_COLUMN * self.decoded_field_ids.len()
+    }
+
     pub fn plan_file(&self, file: &FileRecord) -> Result<Arc<FilePlan>> {
-        if let Some(plan) = self.file_plans.get(&file.physical_schema) {
+        let key = (self.id, xxh3_128(&file.physical_schema));
+        if let Some(plan) = self.file_plans.get(&key) {
             return Ok(plan);
         }
         let describe =
@@ -213,9 +238,11 @@ impl ColumnPlan {
             uses_partition,
             projection,
         });
-        // A copy, so that the cache does not retain the segment block that the record points into.
-        self.file_plans
-            .insert(Bytes::copy_from_slice(&file.physical_schema), plan.clone());
+        // Each column's decoder has a mask of all leaves.
+        let column_bytes = BYTES_PER_COLUMN + file.physical_schema.len() / 8;
+        let byte_count = SCHEMA_EXPANSION_RATIO * file.physical_schema.len()
+            + plan.column_decoders.len() * column_bytes;
+        self.file_plans.insert(key, plan.clone(), byte_count);
         Ok(plan)
     }
 

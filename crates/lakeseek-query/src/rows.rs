@@ -8,6 +8,7 @@ use arrow::compute::{concat_batches, take_record_batch};
 use crate::error::Result;
 use crate::fetch::{HitIndex, MAX_INLINE_RESULT_BYTES};
 use crate::history::KeyHistory;
+use crate::memory::ROW_COPY_COUNT;
 use crate::paging::Page;
 use crate::prepare::PreparedLookup;
 use crate::probing::IndexReader;
@@ -40,12 +41,17 @@ pub(crate) async fn execute_rows(
 
     // `shrunk_bytes` is what the last shrinking left, which includes columns that are no output.
     let (mut held_bytes, mut shrunk_bytes) = (0, 0);
+    let may_drop_rows = lookup.page.limit.is_some() || lookup.page.has_filter;
     let collect = |history: usize, batch: RecordBatch| {
         held_bytes += batch.get_array_memory_size();
         key_rows[history].batches.push(batch);
         // Allocated bytes overstate the answer, and `limit` may discard most of the rows.
-        if held_bytes / 2 > shrunk_bytes
-            && fetcher.limits.check_response_size(held_bytes / 2).is_err()
+        let is_large = || {
+            fetcher.limits.check_response_size(held_bytes / 2).is_err()
+                || may_drop_rows
+                    && ROW_COPY_COUNT * held_bytes as u64 > query.memory.get_max_round_bytes()
+        };
+        if held_bytes / 2 > shrunk_bytes && is_large()
             || query.memory.cover_rows(held_bytes).is_err()
         {
             let mut output_bytes = 0;

@@ -11,6 +11,7 @@ mod context;
 mod encode;
 mod http;
 mod indexes;
+mod known_nodes;
 mod node;
 mod node_options;
 mod node_registration;

@@ -11,6 +11,7 @@ use tokio::time::sleep;
 
 use crate::context::NodeContext;
 use crate::http::{Api, SharedApi};
+use crate::known_nodes::track_known_nodes;
 
 /// Restores the record after the index store was lost, or a running node was forgotten.
 const REGISTRATION_INTERVAL: Duration = Duration::from_mins(10);
@@ -19,6 +20,7 @@ const REGISTRATION_INTERVAL: Duration = Duration::from_mins(10);
 /// the nodes whose data directories this one has deleted.
 pub(crate) fn register_node(api: &SharedApi, replaced_node_ids: Vec<NodeId>) {
     let context = api.load().context.clone();
+    track_known_nodes(&context);
     context.background.spawn(exit_on_panic(maintain_record(
         context.clone(),
         replaced_node_ids,

@@ -26,7 +26,7 @@ from ._transport import Request, Response, Transport, parse_refusal
 TOPOLOGY_REFRESH_SECONDS = 3.0
 TIMER_SCHEDULE = [1.0, 1.3, 2.0, 6.0, 18.0, 54.0, math.inf]
 HEALTH_CHECK_STAGE, UNRESPONSIVE_STAGE, BUDGETED_HEDGE_STAGE = range(3)
-OUTLIER_LATENCY_RATIO = 8
+OUTLIER_LATENCY_RATIO = 1.5
 MAX_PENDING_PER_LOAD_BALANCER = 3
 IMMEDIATE_ATTEMPT_COUNT = 4
 DEFAULT_RETRY_AFTER_SECONDS = 1.0
@@ -53,7 +53,7 @@ class Dispatcher:
         return await AttemptGroup(self, request, preferred_nodes).wait_for_response()
 
     async def run_attempt(
-        self, node: Node, request: Request, send_time: float, kind: AttemptKind
+        self, node: Node, request: Request, send_time: float
     ) -> Response | RefusedError | UnavailableError:
         if (delay_seconds := send_time - time.monotonic()) > 0:
             await asyncio.sleep(delay_seconds)
@@ -66,7 +66,7 @@ class Dispatcher:
             return parse_refusal(response)
         latency_ms = (time.monotonic() - send_time) * 1000
         self.mean_latency_ms += (latency_ms - self.mean_latency_ms) / 16
-        self.budget.record_answer(kind)
+        self.budget.record_answer()
         return response
 
     def get_hedge_delay_seconds(self) -> float:
@@ -146,12 +146,8 @@ class AttemptGroup:
         if stage >= BUDGETED_HEDGE_STAGE:
             elapsed_ms = (time.monotonic() - self._schedule_start) * 1000
             is_usual = elapsed_ms < OUTLIER_LATENCY_RATIO * self._dispatcher.mean_latency_ms
-            kind: AttemptKind = "failover"
-            if node.is_available and stage == BUDGETED_HEDGE_STAGE:
-                kind = "optional"
-            elif node.is_available and is_usual:
-                kind = "refundable"
-            self._start_attempt(self._select_node(), kind)
+            is_optional = (stage == BUDGETED_HEDGE_STAGE or is_usual) and node.is_available
+            self._start_attempt(self._select_node(), "optional" if is_optional else "failover")
             return
         if stage == HEALTH_CHECK_STAGE:
             node.start_health_check()
@@ -205,11 +201,11 @@ class AttemptGroup:
             or pending_count >= MAX_PENDING_PER_LOAD_BALANCER
             or send_time >= self._deadline
             or len(self._tried_nodes) >= dispatcher.settings.max_attempts
-            or (kind in ("optional", "refundable") and node.is_shedding())
+            or (kind == "optional" and node.is_shedding())
             or not dispatcher.budget.admit_attempt(kind)
         ):
             return None
-        task = asyncio.create_task(dispatcher.run_attempt(node, self._request, send_time, kind))
+        task = asyncio.create_task(dispatcher.run_attempt(node, self._request, send_time))
         node.track_task(task)
         self._pending[task] = node
         self._tried_nodes.append(node)

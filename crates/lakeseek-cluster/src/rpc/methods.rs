@@ -20,3 +20,4 @@ pub const RUN_BATCH_METHOD: u8 = 35;
 pub const COUNT_COPIES_METHOD: u8 = 56;
 pub const LIST_LOADABLE_METHOD: u8 = 57;
 pub const RESTORE_VERSION_METHOD: u8 = 58;
+pub const LIST_KNOWN_NODES_METHOD: u8 = 59;

@@ -221,6 +221,10 @@ async fn read_request(
     // The body exists as received and as concatenated.
     let byte_count = 2 * body.size_hint().upper().unwrap_or(max_bytes).min(max_bytes);
     if byte_count > MAX_UNRESERVED_BODY_BYTES && !memory.try_resize_for_client(byte_count) {
+        // A client that is still sending would get a reset in place of the refusal.
+        let mut body = Limited::new(body, max_bytes as usize);
+        let discard_body = async { while let Some(Ok(_)) = body.frame().await {} };
+        let _ = tokio::time::timeout(BODY_TIMEOUT, discard_body).await;
         return Err(build_shortage_error());
     }
     let collect = Limited::new(body, max_bytes as usize).collect();

@@ -1,13 +1,14 @@
 //! Counts the copies of keys on every node that has ever joined the cluster.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lakeseek_cluster::rpc::Rpc;
-use lakeseek_cluster::rpc::methods::COUNT_COPIES_METHOD;
-use lakeseek_metadata::{CountRequest, NodeCopies, NodeRecord, list_nodes};
+use lakeseek_cluster::rpc::methods::{COUNT_COPIES_METHOD, LIST_KNOWN_NODES_METHOD};
+use lakeseek_metadata::{CountRequest, NodeCopies, NodeRecord, list_forgotten_nodes, list_nodes};
 use lakeseek_storage::Storage;
-use lakeseek_types::Key;
+use lakeseek_types::{Key, NodeId, NodeInfo};
 
 use crate::progress::Progress;
 
@@ -25,7 +26,9 @@ pub async fn count_node_copies(
     keys: &[Key],
 ) -> anyhow::Result<Vec<NodeCounts>> {
     let rpc = &Rpc::connect(storage.clone(), index_store).await?;
-    let nodes = list_nodes(storage, index_store).await?;
+    let mut nodes = list_nodes(storage, index_store).await?;
+    let forgotten_ids = list_forgotten_nodes(storage, index_store).await?;
+    nodes.extend(find_unrecorded_nodes(rpc, &nodes, forgotten_ids).await);
     let progress = &Progress::start(nodes.len() * keys.len(), "keys counted on nodes");
     let call_node = |node: NodeRecord| async move {
         let count_copies = async |key: &Key| {
@@ -61,4 +64,36 @@ pub async fn count_node_copies(
         .buffered(CONCURRENCY)
         .collect()
         .await)
+}
+
+/// Returns the nodes that the running ones remember, and that have neither a record nor `excluded_ids`.
+async fn find_unrecorded_nodes(
+    rpc: &Rpc,
+    records: &[NodeRecord],
+    mut excluded_ids: HashSet<NodeId>,
+) -> Vec<NodeRecord> {
+    excluded_ids.extend(records.iter().map(|record| record.id));
+    let calls = stream::iter(records).map(|record| {
+        rpc.call_typed(
+            &record.rpc_address,
+            LIST_KNOWN_NODES_METHOD,
+            &(),
+            CALL_TIMEOUT,
+        )
+    });
+    let replies: Vec<Result<Vec<NodeInfo>, _>> = calls.buffered(CONCURRENCY).collect().await;
+    // A node that does not answer makes the result unknown when its copies are counted.
+    let nodes = replies
+        .into_iter()
+        .flatten()
+        .flatten()
+        .filter(|node| excluded_ids.insert(node.id));
+    let build_record = |node: NodeInfo| NodeRecord {
+        id: node.id,
+        host: node.url.clone(),
+        url: node.url,
+        rpc_address: node.rpc_address,
+        ..NodeRecord::default()
+    };
+    nodes.map(build_record).collect()
 }

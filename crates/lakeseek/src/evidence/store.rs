@@ -105,7 +105,7 @@ impl StoredIndex {
     ) -> anyhow::Result<StoreSearch> {
         let list_staged_paths = || {
             self.storage
-                .list_staged_files(&self.indexes_url, is_index_object)
+                .list_staged_files(&self.indexes_url, may_hold_keys)
         };
         let earlier_staged_paths = list_staged_paths().await?;
         let (mut copies, mut listed_urls) = (HashMap::<_, Vec<_>>::new(), HashSet::new());
@@ -263,6 +263,11 @@ pub async fn load_active_manifest(
     };
     let url = IndexPaths::new(index_store, name, incarnation).manifest_url(version);
     Ok(Some(Arc::new(read_object(storage, &url).await?)))
+}
+
+/// Only the objects below an incarnation can.
+fn may_hold_keys(path: &str) -> bool {
+    is_index_object(path) && path.matches('/').count() > 1
 }
 
 fn count_keys(
