@@ -9,7 +9,8 @@
 **Fix.** The TLS key separates clusters, so a copy gets a new one:
 
 - The key's record lists the locations (URL and endpoint) at which nodes have found it. A node at another location replaces the key. For a second address of one store this is a rotation, which a connection now survives by repeating its handshake.
-- Equal locations can be different stores, such as `http://minio:9000` in two namespaces. So a starting node also asks listed members for the nonce of their leader object, and replaces the key if it differs from that of two equal reads of its own.
+- Equal locations can be different stores, such as `http://minio:9000` in two namespaces. So a starting node also writes a nonce, asks listed members to read it, and replaces the key if one reads another. The first attempt compared the leader objects, which are equal just after a copy.
+- A running node replaces a stored key that is no successor of its own. An independent check had refreshed a copy under a running node, which then loaded the original's key.
 
 Commands wait for a write of the leader object, take the member list, and check `/health` without a token. Repair requests compare incarnation and generation.
 
@@ -19,4 +20,4 @@ Commands wait for a write of the leader object, take the member list, and check 
 
 **Tests.** `tests/test_cluster_identity.py`, and `node_on_a_copy_at_the_same_location_gets_another_key` in the socket tests.
 
-**Cost.** One optional field and one RPC method. The first upgraded node rotates the key. A start takes up to 1 s longer if listed members are silent, and commands with `--config` wait up to 1 s, or for an election.
+**Cost.** One optional field, one small object and one RPC method. The first upgraded node rotates the key. A start takes up to 1 s longer if listed members are silent, and commands with `--config` wait up to 1 s, or for an election.

@@ -14,4 +14,4 @@
 
 **Tests.** `partitions.rs` in the cluster simulation, and the model of the start check.
 
-**Cost.** After a store outage or pause of over 45 s, an index that is behind its table or has no catalog is held. A new indexer with a silent member delays commits by up to 46 s. A store with a latency above 1.5 s, formerly 2.5 s, causes repeated holds. `cluster/members` has two more optional fields.
+**Cost.** After a store outage or pause of over 45 s, an index that is behind its table or has no catalog is held. A new indexer with a silent member delays commits by up to 46 s. If it replaces the only node and the table has changed, it also refuses lookups: for 53 s, against 6 s before (measured). A store with a latency above 1.5 s, formerly 2.5 s, causes repeated holds. `cluster/members` has two more optional fields.

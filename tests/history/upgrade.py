@@ -13,12 +13,11 @@ from pathlib import Path
 
 from harness.processes import BINARY, set_test_environment, wait_until
 
-from history.availability import NO_FAULT
 from history.checker import check_history, exit_with_report
 from history.deployment import NODE_ROLES, Deployment, ProxiedNode
 from history.faults import run_fault
 from history.faults.processes import kill_leader, pause_leader_and_server, stop_nodes
-from history.records import read_fault_periods, read_operations
+from history.records import FaultPeriod, read_fault_periods, read_operations
 
 FORMAT_LEVEL = 4
 DOWNGRADE_SECONDS = 60
@@ -68,6 +67,7 @@ def upgrade_nodes(deployment: Deployment, has_faults: bool) -> float:
 
 def downgrade_and_upgrade_again(deployment: Deployment) -> float:
     """The earlier binary must read and continue all that this one has written."""
+    start_time = time.monotonic()
     for program in (deployment.node_program[0], BINARY):
         for node in deployment.nodes:
             last_time = time.monotonic()
@@ -75,6 +75,9 @@ def downgrade_and_upgrade_again(deployment: Deployment) -> float:
                 node.program = [program]
             wait_until(node.is_ready, "the restarted node")
         deployment.wait_for_new_commit()
+    # The earlier binary stops before its first garbage collection.
+    period = FaultPeriod("downgrade", start_time, time.monotonic(), delays_purge=True)
+    deployment.fault_log.append_record(period)
     return last_time
 
 
@@ -94,7 +97,8 @@ def upgrade_cluster(deployment: Deployment, has_downgrade: bool = False) -> None
     for _ in range(2):
         deployment.wait_for_new_commit()
     assert list_generations(deployment) == generations, "the index was rebuilt"
-    faults = [fault for fault in read_fault_periods(deployment.directory) if fault.name != NO_FAULT]
+    periods, lags_ms = read_fault_periods(deployment.directory), []
+    faults = [period for period in periods if period.max_unavailable_nodes]
     for operation in read_operations(deployment.directory):
         # The checker bounds the refusals during a fault.
         is_exempt = operation.start_time < start_time or any(
@@ -102,6 +106,9 @@ def upgrade_cluster(deployment: Deployment, has_downgrade: bool = False) -> None
             for fault in faults
         )
         assert is_exempt or operation.status != 503, operation
+        lags_ms.append(operation.lag_ms or 0)
+    # A node may answer before its first heartbeat tells it the lag.
+    assert sum(lag_ms > 3_600_000 for lag_ms in lags_ms) < len(lags_ms) / 100
 
 
 def main() -> None:

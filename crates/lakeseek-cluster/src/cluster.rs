@@ -134,6 +134,7 @@ impl Cluster {
             coordinator: watch::Sender::default(),
             minimum_epoch: 0.into(),
             progress_histories: Default::default(),
+            earlier_release_clock: Default::default(),
             format_level: 0.into(),
             relay_failures: Default::default(),
             known_indexers: Default::default(),

@@ -175,15 +175,24 @@ async fn node_on_a_copy_at_the_same_location_gets_another_key() {
     while storage.get(&members_url).await.is_err() {
         sleep(Duration::from_millis(20)).await;
     }
-    for object in storage.list(STORE_URL).await.unwrap() {
-        let bytes = storage.get(&object.url).await.unwrap();
-        copy.put(&object.url, bytes).await.unwrap();
-    }
     let nodes = find_running_nodes(&storage, STORE_URL).await.unwrap();
     assert_eq!(nodes, [server.node().clone()]);
 
-    let result = call_node(&start_node(&copy).await, &server, ECHO_METHOD, "a").await;
-    assert!(matches!(result, Err(RpcError::Unreachable { .. })));
+    // The second copy overwrites the store of a running node.
+    let mut client = None;
+    for _ in 0..2 {
+        for object in storage.list(STORE_URL).await.unwrap() {
+            let bytes = storage.get(&object.url).await.unwrap();
+            copy.put(&object.url, bytes).await.unwrap();
+        }
+        if client.is_none() {
+            client = Some(start_node(&copy).await);
+        }
+        for method in [ECHO_METHOD, FIRST_BULK_METHOD] {
+            let result = call_node(client.as_ref().unwrap(), &server, method, "a").await;
+            assert!(matches!(result, Err(RpcError::Unreachable { .. })));
+        }
+    }
 }
 
 #[tokio::test]

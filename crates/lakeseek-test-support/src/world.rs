@@ -444,6 +444,15 @@ impl Store for Process {
         }
         let (before, after) = world.sample_store_delays();
         sleep(before).await;
+        if world
+            .conditions
+            .lock()
+            .nodes_without_store
+            .contains(&self.node)
+        {
+            sleep(after).await;
+            return Err("the store is unreachable".into());
+        }
         let object = world.objects.lock().get(path).cloned();
         sleep(after).await;
         self.check_store_connection()?;

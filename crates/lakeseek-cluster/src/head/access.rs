@@ -201,8 +201,15 @@ impl HeadTracker {
     /// Returns the head that this node read too recently for a whole publication to have followed.
     fn get_recent_head(&self) -> Option<Head> {
         let (head, started_at) = (*self.last_read.lock())?;
+        // A held head may be a backup. Every node holds a first version, so there the nodes that know
+        // a later one must reject the replacement, as earlier releases do not.
+        let min_level = match (self.is_held(), head.active) {
+            (false, _) => FormatLevel::V0_2,
+            (true, None) => FormatLevel::V0_3,
+            (true, Some(_)) => return None,
+        };
         let is_recent = self.context.now() <= started_at + LEASE_PERIOD
-            && self.context.get_format_level() >= FormatLevel::V0_2;
+            && self.context.get_format_level() >= min_level;
         is_recent.then_some(head)
     }
 

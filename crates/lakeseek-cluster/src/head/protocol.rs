@@ -223,7 +223,10 @@ impl Head {
     /// Returns whether the protocol can lead from `earlier` to `self` in zero or more writes.
     pub fn descends_from(&self, earlier: &Self) -> bool {
         if (self.incarnation, self.fencing_token) != (earlier.incarnation, earlier.fencing_token) {
-            return self.first_sequence > earlier.get_highest_number();
+            // A replacement may have taken its version from a backup.
+            let newest = self.pending.or(self.active);
+            return self.first_sequence > earlier.get_highest_number()
+                && newest.is_none_or(|newest| Some(newest.version) >= earlier.active_version());
         }
         self == earlier
             || (self.sequence > earlier.sequence

@@ -358,8 +358,12 @@ impl HeadTracker {
         }
         let now = self.context.now();
         self.count_unleased_time(now);
-        if let Some(version) = observation.head.active_version() {
-            self.progress.record_activation(version);
+        if let Some(active) = observation.head.active {
+            self.progress
+                .record_activation(active.version, active.synced_at_unix_ms);
+            if let Some(clock) = *self.context.earlier_release_clock.lock() {
+                self.progress.record_age_by_wall_clock(clock);
+            }
         }
         self.pauses.lock().record_activity(now);
         let is_accepted = self.update_view(|known| CheckedView::merge(known, observation, now));

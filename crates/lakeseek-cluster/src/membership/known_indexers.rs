@@ -18,6 +18,9 @@ use crate::{BootTime, FormatLevel};
 const PROPAGATION_PERIOD: Duration = Duration::from_secs(10);
 /// A node whose heartbeats or renewals are further apart may have been expired in between.
 const MAX_LISTING_INTERVAL: Duration = Duration::from_secs(3);
+/// Until the coordinator has stored the removal of an indexer, or stopped accepting heartbeats, the
+/// store says that this node lists that indexer.
+const REMOVAL_STORAGE_PERIOD: Duration = Duration::from_secs(4);
 const MAX_FORMER_INDEXER_COUNT: usize = 1024;
 
 #[derive(Serialize, Deserialize)]
@@ -87,9 +90,19 @@ impl KnownIndexers {
         self.listed_at = None;
     }
 
-    pub(super) fn record_members(&mut self, members: &[NodeInfo], now: BootTime) {
+    pub(super) fn record_members(
+        &mut self,
+        members: &[NodeInfo],
+        now: BootTime,
+        is_coordinator: bool,
+    ) {
+        let delay = if is_coordinator {
+            Duration::ZERO
+        } else {
+            REMOVAL_STORAGE_PERIOD
+        };
         for indexer in self.indexers.values_mut() {
-            indexer.known_until.get_or_insert(now);
+            indexer.known_until.get_or_insert(now + delay);
         }
         for node in members.iter().filter(|node| node.roles.index) {
             self.insert_indexer(node, now).known_until = None;

@@ -18,6 +18,7 @@ mod store_check;
 mod sync_times;
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -175,6 +176,8 @@ pub(crate) struct Membership {
     pub status: watch::Sender<Status>,
     pub progress: watch::Sender<ProgressByIndex>,
     leader_reads: Mutex<LeaderReads>,
+    /// Whether an earlier release wrote the last leader object that this node read.
+    has_earlier_coordinator: AtomicBool,
     last_read_losses: Mutex<Vec<LostMember>>,
     /// Reports that change a stale reason. They enter `progress` once the leader object has them,
     /// because nodes fall back to that object when the leader fails.
@@ -207,6 +210,7 @@ impl Membership {
             status: watch::Sender::new(FormatLevel::CURRENT.to_status()),
             progress: watch::Sender::default(),
             leader_reads: Mutex::default(),
+            has_earlier_coordinator: false.into(),
             last_read_losses: Mutex::default(),
             unstored_progress: Mutex::default(),
             successor: Mutex::default(),
@@ -221,7 +225,7 @@ impl Membership {
         }
         membership.publish_members();
         membership.register_notice_handler();
-        membership.register_nonce_handler();
+        membership.register_challenge_handler();
         membership.register_heartbeat_handlers();
         if context.node.roles.index {
             context.tasks.spawn(membership.clone().announce_joins());
@@ -265,7 +269,12 @@ impl Membership {
         nodes.insert(self.context.node.id, self.context.node.clone());
         MEMBER_COUNT.set(nodes.len() as i64);
         let nodes = Vec::from_iter(nodes.into_values());
-        (self.context.known_indexers.lock()).record_members(&nodes, self.context.now());
+        let is_coordinator = self.table.lock().renewed_at.is_some();
+        (self.context.known_indexers.lock()).record_members(
+            &nodes,
+            self.context.now(),
+            is_coordinator,
+        );
         send_if_different(&self.context.members, Arc::new(nodes));
     }
 }

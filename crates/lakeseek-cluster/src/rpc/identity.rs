@@ -5,8 +5,9 @@
 //! store is lost or the key is replaced. To rotate the key, delete the object and restart the nodes.
 //!
 //! The key also separates clusters. A copy of the store has the original's key and member list, so
-//! a node replaces the key unless the record names the location at which the node found it. For
-//! another address of the same store, that is an ordinary rotation.
+//! a node replaces the key unless the record names the location at which the node found it. A
+//! running node also replaces a key that is no successor of its own, since the store may have been
+//! overwritten by a copy. Where the store is in fact the same, each is an ordinary rotation.
 
 use std::io;
 use std::sync::{Arc, LazyLock};
@@ -34,7 +35,7 @@ const SERVER_NAME: &str = "node.lakeseek.invalid";
 const ALPN_PROTOCOL: &[u8] = b"lakeseek-rpc/1";
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const RELOAD_INTERVAL: Duration = Duration::from_millis(100);
-const MAX_LOCATION_COUNT: usize = 1024;
+const MAX_ORIGIN_COUNT: usize = 4096;
 
 static HANDSHAKE_FAILURES: LazyLock<IntCounter> = LazyLock::new(|| {
     register_int_counter!(
@@ -48,9 +49,10 @@ static HANDSHAKE_FAILURES: LazyLock<IntCounter> = LazyLock::new(|| {
 struct IdentityRecord {
     certificate_der: Vec<u8>,
     private_key_der: Vec<u8>,
-    /// The hashes of the locations at which nodes have found this store, newest first.
+    /// The hashes of the locations at which nodes have found this store, and of the certificates that
+    /// this one has replaced, newest first.
     #[serde(default)]
-    location_hashes: Vec<u64>,
+    origin_hashes: Vec<u64>,
 }
 
 impl StoredFormat for IdentityRecord {
@@ -63,6 +65,7 @@ impl Record for IdentityRecord {
 }
 
 struct TlsEndpoints {
+    certificate_hash: u64,
     acceptor: TlsAcceptor,
     connector: TlsConnector,
 }
@@ -90,7 +93,7 @@ impl Identity {
             location_hash: location.map(|location| xxh3_64(location.as_bytes())),
         };
         let identity = Arc::new(Self {
-            endpoints: ArcSwap::from_pointee(source.load_endpoints(false).await?),
+            endpoints: ArcSwap::from_pointee(source.load_endpoints(None, false).await?),
             source,
             reload_requested: Notify::new(),
         });
@@ -99,7 +102,7 @@ impl Identity {
     }
 
     pub async fn replace_key(&self) -> Result<(), ClusterError> {
-        let endpoints = self.source.load_endpoints(true).await?;
+        let endpoints = self.source.load_endpoints(None, true).await?;
         self.endpoints.store(Arc::new(endpoints));
         Ok(())
     }
@@ -107,7 +110,8 @@ impl Identity {
     async fn reload_on_request(self: Arc<Self>) {
         loop {
             self.reload_requested.notified().await;
-            match self.source.load_endpoints(false).await {
+            let own_hash = self.endpoints.load().certificate_hash;
+            match self.source.load_endpoints(Some(own_hash), false).await {
                 Ok(endpoints) => self.endpoints.store(Arc::new(endpoints)),
                 Err(error) => tracing::warn!(%error, "cannot reload the cluster's TLS identity"),
             }
@@ -148,32 +152,48 @@ impl Identity {
 }
 
 impl IdentitySource {
-    async fn load_endpoints(&self, replaces_key: bool) -> Result<TlsEndpoints, ClusterError> {
-        let load = || self.load_or_create_record(replaces_key);
+    async fn load_endpoints(
+        &self,
+        certificate_hash: Option<u64>,
+        replaces_key: bool,
+    ) -> Result<TlsEndpoints, ClusterError> {
+        // A caller that is no member replaces no key.
+        let hashes = [self.location_hash, self.location_hash.and(certificate_hash)];
+        let required_hashes = Vec::from_iter(hashes.into_iter().flatten());
+        let load = || self.load_or_create_record(&required_hashes, replaces_key);
         build_endpoints(RetryPolicy::TRANSIENT.run(load, |_| true).await?)
     }
 
     async fn load_or_create_record(
         &self,
+        required_hashes: &[u64],
         replaces_key: bool,
     ) -> Result<IdentityRecord, ClusterError> {
         // Nodes that start together, each at a location of its own, conflict many times.
         for delay in RetryPolicy::CONFLICT.list_delays() {
-            let (stored, etag) = self.store.read_verified_record(PATH).await?;
-            let mut location_hashes = match stored {
-                Some(record) if !replaces_key && self.is_listed_in(&record) => return Ok(record),
-                Some(record) => record.location_hashes,
-                None => Vec::new(),
-            };
-            location_hashes.splice(..0, self.location_hash);
-            location_hashes.truncate(MAX_LOCATION_COUNT);
+            let (stored, etag) = self
+                .store
+                .read_verified_record::<IdentityRecord>(PATH)
+                .await?;
+            let mut origin_hashes = Vec::new();
+            if let Some(record) = &stored {
+                origin_hashes.push(xxh3_64(&record.certificate_der));
+                origin_hashes.extend(&record.origin_hashes);
+            }
+            let mut missing_hashes = required_hashes.to_vec();
+            missing_hashes.retain(|hash| !origin_hashes.contains(hash));
+            if let Some(record) = stored.filter(|_| !replaces_key && missing_hashes.is_empty()) {
+                return Ok(record);
+            }
+            origin_hashes.splice(..0, missing_hashes);
+            origin_hashes.truncate(MAX_ORIGIN_COUNT);
             // The default validity period, 1975 to 4096, makes handshakes independent of wall clocks.
             let generated = rcgen::generate_simple_self_signed([SERVER_NAME.to_owned()])
                 .map_err(convert_error)?;
             let record = IdentityRecord {
                 certificate_der: generated.cert.der().to_vec(),
                 private_key_der: generated.signing_key.serialize_der(),
-                location_hashes,
+                origin_hashes,
             };
             let write = self.store.write_record(PATH, &record, etag);
             if write.await?.is_some() {
@@ -186,10 +206,6 @@ impl IdentitySource {
             "conditional writes keep conflicting",
         ))
     }
-
-    fn is_listed_in(&self, record: &IdentityRecord) -> bool {
-        (self.location_hash).is_none_or(|hash| record.location_hashes.contains(&hash))
-    }
 }
 
 /// Returns whether `error` of a handshake means that the peer has another key, or speaks no TLS.
@@ -199,6 +215,7 @@ pub(super) fn is_rejection(error: &io::Error) -> bool {
 
 fn build_endpoints(record: IdentityRecord) -> Result<TlsEndpoints, ClusterError> {
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let certificate_hash = xxh3_64(&record.certificate_der);
     let certificate = CertificateDer::from(record.certificate_der);
     let key = PrivatePkcs8KeyDer::from(record.private_key_der);
     let mut roots = RootCertStore::empty();
@@ -223,6 +240,7 @@ fn build_endpoints(record: IdentityRecord) -> Result<TlsEndpoints, ClusterError>
         .map_err(convert_error)?;
     client.alpn_protocols = vec![ALPN_PROTOCOL.to_vec()];
     Ok(TlsEndpoints {
+        certificate_hash,
         acceptor: Arc::new(server).into(),
         connector: Arc::new(client).into(),
     })

@@ -40,7 +40,7 @@ pub(crate) const LAST_SEEN_METHOD: u8 = 5;
 pub(crate) const HEAD_METHOD: u8 = 6;
 pub(crate) const NOTICE_METHOD: u8 = 7;
 pub(crate) const INDEXER_REPORT_METHOD: u8 = 8;
-pub(crate) const LEADER_NONCE_METHOD: u8 = 9;
+pub(crate) const CHALLENGE_METHOD: u8 = 9;
 pub(crate) const SYNC_AGES_METHOD: u8 = 10;
 
 /// Release 0.1.0 rejects an unknown method with these words too.

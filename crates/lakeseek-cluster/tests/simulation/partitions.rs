@@ -6,7 +6,7 @@ use lakeseek_types::Roles;
 use tokio::time::sleep;
 
 use crate::nodes::{INDEX, Simulation};
-use crate::restores::set_catalog_outage;
+use crate::restores::{assert_held, set_catalog_outage};
 use crate::scenarios::{SERVING_NODE, run_scenario};
 use crate::world::{Conditions, Objects};
 
@@ -24,9 +24,7 @@ async fn restore_and_reconnect(simulation: &Simulation, backup: Objects) {
     *simulation.world.objects.lock() = backup;
     simulation.world.auditor.lock().record_restore();
     *simulation.world.conditions.lock() = Conditions::default();
-    sleep(Duration::from_secs(60)).await;
-    let head = simulation.get_cluster(SERVING_NODE).open_head(INDEX);
-    assert_eq!(head.get_lease(), None);
+    assert_held(simulation, &[SERVING_NODE]).await;
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use lakeseek_cluster::{ClusterError, HeadWatcher};
+use lakeseek_test_support::auditor::decode_head;
 use lakeseek_types::Roles;
 use tokio::time::{Instant, sleep};
 
@@ -20,7 +21,7 @@ pub fn set_catalog_outage(simulation: &Simulation, is_down: bool) {
 }
 
 /// Requires that `nodes` stay held for a minute, and then say so at once.
-async fn assert_held(simulation: &Simulation, nodes: &[NodeIndex]) {
+pub async fn assert_held(simulation: &Simulation, nodes: &[NodeIndex]) {
     simulation.world.auditor.lock().lookups = Default::default();
     sleep(Duration::from_secs(60)).await;
     assert_eq!(simulation.world.auditor.lock().lookups.count_answers(), 0);
@@ -282,6 +283,36 @@ fn head_that_is_lost_during_a_publication_keeps_its_version_without_an_indexer()
         simulation.world.objects.lock().remove(HEAD_PATH);
         (simulation.wait_until("lease", 10, |_| head.get_lease() == pending)).await;
     });
+}
+
+#[test]
+fn restored_head_that_is_then_lost_is_not_served() {
+    for seed in 0..20 {
+        Simulation::run(seed, async |simulation| {
+            simulation.add_nodes(1, Roles::ALL);
+            simulation.add_nodes(1, SERVE_ONLY);
+            // In even seeds, the backup has only a pending version.
+            let is_backup_due = |simulation: &Simulation| {
+                let objects = simulation.world.objects.lock();
+                let head = objects.get(HEAD_PATH).map(|bytes| decode_head(bytes));
+                head.is_some_and(|head| [head.pending, head.active][seed as usize % 2].is_some())
+            };
+            simulation.wait_until("version", 30, is_backup_due).await;
+            let backup = simulation.take_backup();
+            sleep(Duration::from_secs(20)).await;
+            simulation.kill_node(0);
+            sleep(Duration::from_secs(30)).await;
+            simulation.set_node_state(1, ProcessState::Paused);
+            simulation.restore_store(&backup).await;
+            simulation.add_nodes(1, SERVE_ONLY);
+            sleep(Duration::from_millis(1500)).await;
+            simulation.world.objects.lock().remove(HEAD_PATH);
+            sleep(Duration::from_secs(5)).await;
+            simulation.set_node_state(1, ProcessState::Running);
+            sleep(Duration::from_secs(20)).await;
+            assert_eq!(open_head(simulation, 1).get_lease(), None);
+        });
+    }
 }
 
 #[test]
