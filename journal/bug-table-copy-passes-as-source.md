@@ -16,3 +16,7 @@
 **Tests.** `tests/test_source_identity.py`, and `test_upgrade_of_a_stopped_cluster_accepts_no_second_address_by_itself`, which replaces a test of the opposite.
 
 **Cost.** One more load at each start. A changed resolved address, and each further address in an upgrade from a development build, need `accept-source`.
+
+**Open.** One absolute path or host name can lead to a copy on another machine. Serving only reads the catalog, and a byte-for-byte copy gives the same replies, so no address tells them apart. `test_copy_at_the_same_absolute_path_is_refused` shows it.
+
+The reproductions of the upgrade waited for format level 3, and were rerun with level 4.

@@ -6,6 +6,7 @@ import signal
 import pytest
 from harness.cluster import wait_until_blocked
 from harness.gateways import FaultProxy
+from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import Lake, assert_table_is_served, generate_history
 from harness.processes import run_command, wait_until
 
@@ -166,3 +167,20 @@ def test_old_name_answers_after_a_rename_until_a_copy_takes_it(lake, history_tab
     table = lake.catalog.rename_table("ravel.plays", "ravel.history")
     first.wait_until_ready()
     assert_table_is_served([old_node], table)
+
+
+@mark_known_issue("a copy of the catalog at the same absolute path or host name is not recognized")
+def test_copy_at_the_same_absolute_path_is_refused(
+    local_lake, start_cluster, tmp_path, monkeypatch
+):
+    local_lake.create_table().append(generate_history(1))
+    # As on two machines, this path leads to another file in each process.
+    catalog = {"type": "sql", "uri": "sqlite:////proc/self/cwd/catalog.db"}
+    (tmp_path / "copy").mkdir()
+    shutil.copy(tmp_path / "catalog.db", tmp_path / "copy")
+    monkeypatch.chdir(tmp_path)
+    cluster = start_cluster(local_lake.build_config() | {"catalogs": {"lake": catalog}})
+    monkeypatch.chdir(tmp_path / "copy")
+    result = run_command("check", "--config", cluster.config_path, check=False)
+    with expect_known_issue():
+        assert "accept-source" in result.stdout
