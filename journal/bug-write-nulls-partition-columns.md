@@ -6,9 +6,9 @@
 
 **Cause.** Partition directories were listed but never parsed, and an absent optional column is filled with nulls before the rows are compared.
 
-**Fix.** An input is refused if any directory of its path names a table column that the file lacks. `--create` refuses any name in the given path that is neither a column nor a transform of one.
+**Fix.** An input is refused if any directory of its path, or of its link's target, names a table column that the file lacks. `--create` refuses any such name that is neither a column nor a transform of one.
 
-**Rejected.** Parsing the values would guess: the names have no time zone, and Spark spells null and the empty string alike.
+**Rejected.** A first version checked only the path as typed for `--create`, and missed `.` and links. Parsing the values would guess: the names have no time zone, and Spark spells null and the empty string alike.
 
 **Tests.** `test_a_column_that_only_directories_hold_is_refused`.
 

@@ -5,9 +5,11 @@ from datetime import date, datetime
 
 import pyarrow as pa
 import pytest
+from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import generate_history
 from harness.optimizer import count_rows, read_report
-from harness.processes import wait_until
+from harness.processes import run_command, wait_until
+from harness.table_files import add_field_ids, commit_files, write_file
 
 UPGRADE = {"action": "upgrade-format-version", "format-version": 3}
 
@@ -130,3 +132,15 @@ def test_merges_beside_a_long_one_keep_row_ids_after_an_upgrade(optimized_lake):
         has_planned.set()
         wait_until(lambda: len(lake.list_live_files()) == 1, "the last merge")
     assert read_lineage(lake) == expected
+
+
+@mark_known_issue("the `iceberg` crate cannot represent a record count of -1")
+def test_a_file_with_an_unknown_record_count_is_rewritten(optimized_lake):
+    lake, table = optimized_lake, optimized_lake.create_table()
+    commit_files(
+        table, [write_file(table, add_field_ids(table, generate_history(1, 10)), record_count=-1)]
+    )
+    result = run_command("optimize", "--rewrite-all", "--config", lake.config_path, check=False)
+    assert not lake.list_orphans()
+    with expect_known_issue():
+        assert result.returncode == 0, result.stderr

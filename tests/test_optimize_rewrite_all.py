@@ -5,7 +5,7 @@ import pyarrow.compute as pc
 import pytest
 from harness.lake import generate_history
 from harness.optimizer import count_rows
-from harness.table_files import commit_files, write_equality_deletes
+from harness.table_files import commit_files, write_equality_deletes, write_position_deletes
 from pyiceberg.manifest import DataFileContent
 
 
@@ -52,3 +52,11 @@ def test_equality_delete_files_are_removed_with_the_last_older_file(optimized_la
         assert count_rows(lake.read_with_duckdb()) == count_rows(expected)
     assert lake.list_live_files(DataFileContent.EQUALITY_DELETES) == []
     assert_only_live_rows(lake, expected)
+
+
+def test_a_position_delete_file_without_a_live_target_is_removed(optimized_lake):
+    lake, table = optimized_lake, optimized_lake.create_table()
+    table.append(generate_history(1, 10))
+    commit_files(table, [write_position_deletes(table, [("s3://lake/removed.parquet", 0)])])
+    lake.run_json("optimize", "--rewrite-all")
+    assert lake.list_live_files(DataFileContent.POSITION_DELETES) == []

@@ -1,10 +1,12 @@
 """`lakeseek optimize` keeps a growing table's reads bounded, at a bounded cost."""
 
 import io
+import itertools
 import random
 import statistics
 from collections import Counter
 from contextlib import ExitStack
+from subprocess import PIPE, Popen
 from typing import Any
 
 import numpy as np
@@ -14,7 +16,7 @@ import pytest
 from harness.cluster import StartCluster
 from harness.lake import HISTORY_SCHEMA
 from harness.optimizer import OptimizedLake, count_rows, measure_peak_resident_bytes, read_report
-from harness.processes import run_command, wait_until
+from harness.processes import BINARY, run_command, wait_until
 from harness.table_files import read_object
 from pyiceberg.types import LongType
 
@@ -255,3 +257,15 @@ def test_memory_stays_within_its_limit(
     assert process.returncode == (not is_possible)
     assert all("lakeseek-" in file.file_path for file in lake.list_live_files()) == is_possible
     assert not lake.list_orphans()
+
+
+def test_periodic_runs_continue_after_their_reader_has_gone(optimized_lake: OptimizedLake) -> None:
+    optimized_lake.create_table()
+    command = [BINARY, "optimize", "--interval", "100ms", "--config", optimized_lake.config_path]
+    with Popen(command, stdout=PIPE, stderr=PIPE, text=True) as process:
+        process.stdout.close()
+        warnings = list(
+            itertools.islice((line for line in process.stderr if "cannot print" in line), 2)
+        )
+        process.kill()
+    assert len(warnings) == 2

@@ -17,11 +17,15 @@ CREATION = ("--create", "s3://lake/history")
 
 
 @pytest.mark.parametrize("column", ["country", "Home Country"])
-def test_a_column_that_only_directories_hold_is_refused(optimized_lake, column):
+def test_a_column_that_only_directories_hold_is_refused(optimized_lake, column, monkeypatch):
     lake, rows = optimized_lake, ROWS.append_column(column, pa.array(["DE"] * len(ROWS)))
     name = column.lower().replace(" ", "%20")
     path = lake.write_input(ROWS, f"{name}=DE/part-0")
     inputs = [path, path.parent, path.parent.parent, f"file://{path.parent.parent}/"]
+    (lake.directory / "links").mkdir()
+    (lake.directory / "links/latest").symlink_to(path.parent)
+    monkeypatch.chdir(path.parent)
+    inputs += [".", "../../links", "../../links/latest"]
     for source in inputs:
         arguments = ["write", "history", source, *CREATION, "--config", lake.config_path]
         assert "partition directory" in run_command(*arguments, check=False).stderr
@@ -30,7 +34,7 @@ def test_a_column_that_only_directories_hold_is_refused(optimized_lake, column):
     for source in inputs:
         assert "partition directory" in lake.run_failing("write", "history", source)
     pq.write_table(rows, path)
-    lake.run_json("write", "history", path.parent.parent)
+    lake.run_json("write", "history", inputs[-1])
     assert count_rows(table.refresh().scan().to_arrow()) == count_rows(rows)
 
 

@@ -213,3 +213,14 @@ def test_repeating_a_write_of_unknown_outcome_appends_its_rows_once(optimized_la
     run_command(*arguments, check=False)
     with expect_known_issue():
         assert len(table.refresh().scan().to_arrow()) == len(ROWS)
+
+
+def test_a_killed_job_is_recovered_once_its_lease_duration_has_passed(optimized_lake):
+    lake = optimized_lake
+    lake.create_table().append(ROWS)
+    with lake.start_held_optimizer("--rewrite-all", "--lease-duration", "20s"):
+        assert lake.list_orphans()
+    lake.release_replies()
+    lake.emulator.clear_faults()
+    wait_until(lambda: lake.run_json("optimize") and not lake.list_orphans(), "the cleanup")
+    lake.assert_rows(ROWS)

@@ -174,7 +174,12 @@ impl<'a> ClusteredAppend<'a> {
     pub async fn add_parquet_file(&mut self, url: &str) -> Result<()> {
         let storage = self.table.storage().with_verified_reads();
         let scanner = FileScanner::open(StorageSource::new(&storage, url), None).await?;
-        check_directory_columns(url, &scanner.arrow_schema(), &self.converter.file_schema)?;
+        check_directory_columns(
+            &storage,
+            url,
+            &scanner.arrow_schema(),
+            &self.converter.file_schema,
+        )?;
         self.converter
             .convert_batch(&RecordBatch::new_empty(scanner.arrow_schema()))?;
         check_int96_precision(&scanner).await?;

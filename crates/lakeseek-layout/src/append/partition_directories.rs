@@ -5,6 +5,7 @@
 //! string alike, so the values cannot be restored exactly.
 
 use arrow::datatypes::Schema;
+use lakeseek_storage::{Location, Storage};
 use percent_encoding::percent_decode_str;
 
 use crate::error::{LayoutError, Result};
@@ -12,20 +13,21 @@ use crate::error::{LayoutError, Result};
 /// Iceberg names a partition field after its source column and one of these.
 const TRANSFORM_SUFFIXES: [&str; 6] = ["_year", "_month", "_day", "_hour", "_bucket", "_trunc"];
 
-/// Fails if a directory of `path` names a column of the table that the file lacks.
+/// Fails if a directory of `url` names a column of the table that the file lacks.
 pub(super) fn check_directory_columns(
-    path: &str,
+    storage: &Storage,
+    url: &str,
     file_schema: &Schema,
     table_schema: &Schema,
 ) -> Result<()> {
-    check_names(path, |name| {
+    check_names(storage, url, |name| {
         has_column(table_schema, name) && !has_column(file_schema, name)
     })
 }
 
-/// Fails if a directory of the input `path` names a column that a table with `schema` would lack.
-pub fn check_new_table_columns(path: &str, schema: &Schema) -> Result<()> {
-    check_names(path, |name| {
+/// Fails if a directory of the input `url` names a column that a table with `schema` would lack.
+pub fn check_new_table_columns(storage: &Storage, url: &str, schema: &Schema) -> Result<()> {
+    check_names(storage, url, |name| {
         let stem = name.trim_end_matches(|last: char| last.is_ascii_digit() || last == '_');
         let source_names = TRANSFORM_SUFFIXES
             .iter()
@@ -36,8 +38,14 @@ pub fn check_new_table_columns(path: &str, schema: &Schema) -> Result<()> {
     })
 }
 
-fn check_names(path: &str, is_lost: impl Fn(&str) -> bool) -> Result<()> {
-    let mut names = (path.rsplit('/').skip(1))
+fn check_names(storage: &Storage, url: &str, is_lost: impl Fn(&str) -> bool) -> Result<()> {
+    // The target of a link or a path mapping can have other directories.
+    let (Location::Local(target) | Location::Remote { path: target, .. }) =
+        Location::from_url(storage.config(), url);
+    let target = target.to_string_lossy();
+    let mut names = [url, &target]
+        .into_iter()
+        .flat_map(|path| path.rsplit('/').skip(1))
         .filter_map(|directory| directory.split_once('='))
         .map(|(name, _)| percent_decode_str(name).decode_utf8_lossy());
     match names.find(|name| is_lost(name)) {

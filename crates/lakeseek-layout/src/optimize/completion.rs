@@ -69,7 +69,7 @@ impl Optimizer {
         }
     }
 
-    /// Removes the delete files that are older than every data file, and returns the number of
+    /// Removes the delete files that apply to no data file, and returns the number of
     /// commits. A rewrite removes only those that can match its inputs, and others can hold a key.
     pub(super) async fn drop_dangling_deletes(&mut self) -> Result<u64> {
         for _ in 0..MAX_CONFLICTING_PASSES {
@@ -98,36 +98,37 @@ impl Optimizer {
 
     async fn plan_delete_removal(&self) -> Result<SnapshotChange> {
         let (state, mut oldest_number) = (self.table.parse_state()?, i64::MAX);
+        // A commit removes every entry of a path, and deletion vectors share theirs.
+        let (mut dangling_paths, mut used_paths) = (HashSet::new(), HashSet::new());
         let add_file = |_: &str, file: LiveFile| {
-            oldest_number = oldest_number.min(file.scan.file.sequence_number)
+            oldest_number = oldest_number.min(file.scan.file.sequence_number);
+            used_paths.extend(file.scan.deletes.iter().map(|delete| delete.path.clone()));
         };
         let data_manifests = (self
             .reader
             .visit_files(&state, BoundColumns::default(), add_file))
         .await?;
-        // A commit removes every entry of a path, and deletion vectors share theirs.
-        let (mut dangling_paths, mut used_paths) = (HashSet::new(), HashSet::new());
         let visit = self
             .table
             .visit_live_files(&[ManifestContentType::Deletes], |_, entry| {
-                let is_dangling =
-                    entry
+                let is_dangling = entry.content_type() != DataContentType::EqualityDeletes
+                    || entry
                         .sequence_number
-                        .is_some_and(|number| match entry.content_type() {
-                            DataContentType::EqualityDeletes => number <= oldest_number,
-                            _ => number < oldest_number,
-                        });
+                        .is_some_and(|number| number <= oldest_number);
                 let paths = if is_dangling {
                     &mut dangling_paths
                 } else {
                     &mut used_paths
                 };
-                paths.insert(entry.file_path().to_owned());
+                paths.insert(entry.file_path().into());
             });
         visit.await?;
         Ok(SnapshotChange {
             is_rewrite: true,
-            removed_paths: dangling_paths.difference(&used_paths).cloned().collect(),
+            removed_paths: dangling_paths
+                .difference(&used_paths)
+                .map(ToString::to_string)
+                .collect(),
             read_sequence_number: (state.snapshot.as_ref())
                 .map(|snapshot| snapshot.sequence_number),
             read_snapshot_id: state.snapshot.as_ref().map(|snapshot| snapshot.snapshot_id),

@@ -15,7 +15,9 @@ use lakeseek_layout::{Layout, LayoutError};
 use tokio::time::MissedTickBehavior;
 
 use super::confirmation::ConfirmationArguments;
-use super::table_writing::{WritingArguments, cancel_on_signal, format_size, show_progress};
+use super::table_writing::{
+    WritingArguments, cancel_on_signal, format_size, print_result, show_progress,
+};
 use crate::memory::read_resident_bytes;
 
 #[derive(clap::Args)]
@@ -196,7 +198,8 @@ fn print_report(table: &str, report: &OptimizeReport, is_json: bool) -> anyhow::
             format_size(report.added_bytes),
         ),
     };
-    Ok(writeln!(io::stdout(), "{text}")?)
+    print_result(&text);
+    Ok(())
 }
 
 fn describe_plan(table: &str, plan: &PlanSummary) -> String {

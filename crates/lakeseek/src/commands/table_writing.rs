@@ -1,5 +1,6 @@
 //! What `lakeseek optimize` and `lakeseek write` share: options, the table, progress and signals.
 
+use std::io::{self, Write};
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -236,6 +237,13 @@ pub async fn show_progress<T>(
         }
     });
     work.await
+}
+
+/// Reports committed work. An error would end `--interval`, or make a scheduler repeat an append.
+pub fn print_result(text: &str) {
+    if let Err(error) = writeln!(io::stdout(), "{text}") {
+        tracing::warn!(%error, "cannot print the result: {text}");
+    }
 }
 
 pub fn format_size(size_bytes: u64) -> impl std::fmt::Display {

@@ -1,9 +1,9 @@
 //! `lakeseek write`.
 
 use std::collections::HashMap;
-use std::io::{self, Write};
+use std::io;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use lakeseek_layout::append::{ClusteredAppend, check_new_table_columns, define_table};
@@ -13,7 +13,9 @@ use lakeseek_storage::{Location, Storage, join_url, strip_file_scheme};
 use lakeseek_table::catalog::CatalogError;
 use walkdir::WalkDir;
 
-use super::table_writing::{WritingArguments, cancel_on_signal, format_size, show_progress};
+use super::table_writing::{
+    WritingArguments, cancel_on_signal, format_size, print_result, show_progress,
+};
 use crate::progress::Progress;
 
 #[derive(clap::Args)]
@@ -40,11 +42,9 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut target = arguments.writing.find_table(Some(&arguments.index)).await?;
     let storage = target.catalog.storage();
-    let (mut urls, mut given_paths) = (Vec::new(), Vec::new());
+    let mut urls = Vec::new();
     for input in &arguments.inputs {
-        let (url, suffixes) = list_input_files(storage, input).await?;
-        urls.extend(suffixes.iter().map(|suffix| format!("{url}{suffix}")));
-        given_paths.extend(suffixes.iter().map(|suffix| format!("{input}{suffix}")));
+        urls.extend(list_input_files(storage, input).await?);
     }
     check_distinct_files(storage, &urls)?;
     let mut table = match (target.open().await, &arguments.create) {
@@ -67,9 +67,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
                 arguments.buckets,
             )
             .await?;
-            for path in &given_paths {
-                check_new_table_columns(path, &definition.schema)
-                    .with_context(|| format!("cannot append {path}"))?;
+            for url in &urls {
+                check_new_table_columns(storage, url, &definition.schema)
+                    .with_context(|| format!("cannot append {url}"))?;
             }
             TableWriter::create(&target.catalog, &target.name, definition).await?
         }
@@ -104,10 +104,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             format_size(report.added_bytes),
         ),
     };
-    // A failure status would make a scheduler append the rows again.
-    if let Err(error) = writeln!(io::stdout(), "{text}") {
-        tracing::warn!(%error, "cannot print the result: {text}");
-    }
+    print_result(&text);
     Ok(())
 }
 
@@ -125,31 +122,36 @@ fn resolve_location(location: &str) -> anyhow::Result<String> {
     }
 }
 
-/// Returns the URL of `input`, and what each of its files adds to that URL.
-async fn list_input_files(storage: &Storage, input: &str) -> anyhow::Result<(String, Vec<String>)> {
+/// Keeps links, whose names can be partition directories. Only those before a `..` are resolved,
+/// because storage would remove that component without following them.
+fn resolve_input_path(input: &str) -> io::Result<PathBuf> {
+    let path = std::path::absolute(input)?;
+    path.metadata()?;
+    path.components()
+        .try_fold(PathBuf::new(), |prefix, component| match component {
+            Component::ParentDir => prefix.join(component).canonicalize(),
+            _ => Ok(prefix.join(component)),
+        })
+}
+
+async fn list_input_files(storage: &Storage, input: &str) -> anyhow::Result<Vec<String>> {
     let (url, is_directory) = if input.contains("://") {
         (input.to_owned(), input.ends_with('/'))
     } else {
-        let target =
-            std::fs::canonicalize(input).with_context(|| format!("cannot open {input}"))?;
-        // A link's own path can have partition directories. Storage resolves `..` without links.
-        let path = match input.contains('=') && !input.split('/').any(|name| name == "..") {
-            true => std::path::absolute(input)?,
-            false => target,
-        };
+        let path = resolve_input_path(input).with_context(|| format!("cannot open {input}"))?;
         (path.to_string_lossy().into_owned(), path.is_dir())
     };
     if !is_directory {
-        return Ok((url, vec![String::new()]));
+        return Ok(vec![url]);
     }
     let objects = storage.list_verified(&url).await?;
     let url = url.trim_end_matches('/');
     check_links(storage, url)?;
-    let mut suffixes = Vec::new();
+    let mut urls = Vec::new();
     for object in objects {
         let suffix = &object.url[url.len()..];
         if is_data_file(suffix) {
-            suffixes.push(suffix.to_owned());
+            urls.push(object.url);
         } else if object.size >= 4 && !suffix.split('/').any(is_hidden) {
             ensure!(
                 storage.get_range(&object.url, 0..4).await? != "PAR1",
@@ -158,8 +160,8 @@ async fn list_input_files(storage: &Storage, input: &str) -> anyhow::Result<(Str
             );
         }
     }
-    ensure!(!suffixes.is_empty(), "{input} holds no *.parquet file");
-    Ok((url.to_owned(), suffixes))
+    ensure!(!urls.is_empty(), "{input} holds no *.parquet file");
+    Ok(urls)
 }
 
 /// Fails for a broken link below a local `directory_url`, which its listing omits.
