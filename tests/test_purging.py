@@ -15,9 +15,15 @@ from harness.answers import assert_rows_are_served
 from harness.cluster import Cluster, Node, StartCluster
 from harness.emulator import Emulator
 from harness.erasure import find_copies, list_holders
+from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import Lake
 from harness.processes import wait_until
-from harness.table_files import commit_files, write_equality_deletes, write_position_deletes
+from harness.table_files import (
+    commit_files,
+    write_equality_deletes,
+    write_object,
+    write_position_deletes,
+)
 from history.checker import check_history
 from history.deployment import INCLUDED_COLUMNS, Deployment
 from history.faults import PURGING_FAULTS, Fault, run_fault
@@ -289,6 +295,21 @@ def test_a_resumed_build_ends_although_commits_arrive_faster_than_its_batches(
     wait_until(is_ready_after_commit, "the end of the build")
 
 
+@mark_known_issue("the rows of an unreadable delete file are unknown, so their values stay")
+def test_the_values_of_an_unreadable_delete_file_are_purged(tmp_path, lake, start_cluster):
+    table, store = create_table(lake), tmp_path / "s3/index"
+    cluster = start_cluster(build_config(lake))
+    delete_file = write_equality_deletes(table, [{"key": 7}])
+    write_object(table, delete_file.file_path, bytes(delete_file.file_size_in_bytes))
+    commit_files(table, [delete_file])
+    cluster.wait_for_snapshot(table)
+    [node] = cluster.nodes
+    assert node.send_get("/v1/indexes/history/rows", key=7).status_code == 422
+    assert 'lakeseek_unreadable_files{index="history"} 1' in node.send_get("/metrics").text
+    with expect_known_issue():
+        wait_until(lambda: not list_holders(b"first-of-7.", store), "the purge", 12)
+
+
 def test_a_lost_value_object_stops_neither_purges_nor_other_keys(
     tmp_path: Path, lake: Lake, emulator: Emulator, start_cluster: StartCluster
 ) -> None:
@@ -391,7 +412,9 @@ def test_removed_values_leave_covering_rows_in_time(tmp_path: Path) -> None:
         (generate_row(2)[3], 73, None, True),
         (generate_note(1), 81, None, False),
         (generate_note(1), 83, None, True),
-        (generate_note(1), 83, FaultPeriod("repair", 30, 40, damages_index=True), True),
+        (generate_note(1), 83, FaultPeriod("repair", 30, 40, 1, damages_index=True), True),
+        (generate_note(1), 91, FaultPeriod("kill_cluster", 30, 40), False),
+        (generate_note(1), 93, FaultPeriod("kill_cluster", 30, 40), True),
         (generate_note(1), 83, FaultPeriod("outage", 30, 40, delays_purge=True), False),
         (generate_note(1), 101, FaultPeriod("outage", 30, 40, delays_purge=True), True),
     ],

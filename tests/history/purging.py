@@ -10,6 +10,7 @@ from pathlib import Path
 
 from harness.erasure import expand_frames, read_files
 
+from history.availability import NO_FAULT
 from history.records import (
     SCANS_FILE,
     Commit,
@@ -77,6 +78,16 @@ def find_removal_times(commits: list[Commit], operations: list[Operation]) -> di
     return removal_times
 
 
+def find_cutoff_time(scan_time: float, periods: list[FaultPeriod]) -> float:
+    """Go back by one deadline, without counting the faults that may stop every node."""
+    cutoff_time = scan_time - PURGE_DEADLINE_SECONDS
+    for period in sorted(periods, key=lambda period: -period.start_time):
+        stops_all_nodes = period.name != NO_FAULT and period.max_unavailable_nodes is None
+        if stops_all_nodes and period.start_time < scan_time and period.end_time > cutoff_time:
+            cutoff_time -= min(period.end_time, scan_time) - period.start_time
+    return cutoff_time
+
+
 def check_scans(
     scans: list[StoreScan], removal_times: dict[str, float], periods: list[FaultPeriod]
 ) -> tuple[int, list[str]]:
@@ -84,7 +95,7 @@ def check_scans(
     due_values: set[str] = set()
     messages = []
     for scan in scans:
-        cutoff_time = scan.start_time - PURGE_DEADLINE_SECONDS
+        cutoff_time = find_cutoff_time(scan.start_time, periods)
         if any(
             period.delays_purge
             and period.start_time < scan.start_time + SCAN_INTERVAL_SECONDS

@@ -42,7 +42,7 @@ MAX_UNAVAILABLE_NODES: dict[Fault, int] = {
     storage.hang_indexing_requests: 0,
 }
 INDEX_DAMAGING_MODULES = {"history.faults.index_store", "history.faults.long_outages"}
-# Purging keeps its deadline during these. After any other fault, the deadline starts again.
+# These interrupt merges and repairs, on which purging depends.
 PURGING_FAULTS: list[Fault] = [
     index_store.damage_value_objects,
     index_store.damage_shard_objects,
@@ -70,7 +70,8 @@ def run_fault(deployment: Deployment, inject_fault: Fault, overlap: bool = False
     print(f"{end_time - start_time:.1f} s, recovery {recovery_time - end_time:.1f} s", flush=True)
     limit = MAX_UNAVAILABLE_NODES.get(inject_fault)
     limit = None if limit is None else limit + overlap
-    delays_purge = overlap or inject_fault not in PURGING_FAULTS
+    # A backup brings purged values back, so their deadline starts again.
+    delays_purge = name.startswith("restore_backup")
     for period in (
         FaultPeriod(name, start_time, recovery_time, limit, damages_index, delays_purge),
         FaultPeriod(NO_FAULT, recovery_time, recovery_time + NO_FAULT_SECONDS),

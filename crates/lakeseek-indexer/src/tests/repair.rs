@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use lakeseek_query::ErrorCode;
 use lakeseek_test_support::wait_until;
 use lakeseek_test_support::world::{HEAD_PATH, World};
 use parking_lot::Mutex;
@@ -13,7 +14,7 @@ use super::auditor::Auditor;
 use super::node::TestNode;
 use super::table::{KEY_COUNT, TestTable};
 
-/// How long after the loss of the head lookups may be refused.
+/// How long after the loss of the head lookups may get `not_ready`.
 const MAX_HEAD_OUTAGE: Duration = Duration::from_secs(15);
 const REPAIR_PERIOD: Duration = Duration::from_secs(30);
 
@@ -74,9 +75,10 @@ impl Scenario {
                             Ok((snapshot, rows)) => {
                                 auditor.lock().check_answer(sent, key, snapshot, &rows)
                             }
-                            Err(_)
-                                if lost_at.is_some_and(|time| time.elapsed() < MAX_HEAD_OUTAGE) => {
-                            }
+                            Err(error)
+                                if error.code == ErrorCode::NotReady
+                                    && lost_at
+                                        .is_some_and(|time| time.elapsed() < MAX_HEAD_OUTAGE) => {}
                             Err(error) => refusals.lock().push(error.message),
                         }
                     }
@@ -133,8 +135,28 @@ async fn each_kind_of_object_is_repaired_while_the_table_is_idle() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_tenth_and_then_all_objects_are_repaired_between_commits() {
-    for seed in 0..2 {
+async fn objects_are_repaired_between_commits_with_seeds_0_to_3() {
+    damage_objects_between_commits(0..4).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn objects_are_repaired_between_commits_with_seeds_4_to_7() {
+    damage_objects_between_commits(4..8).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn objects_are_repaired_between_commits_with_seeds_8_to_11() {
+    damage_objects_between_commits(8..12).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn objects_are_repaired_between_commits_with_seeds_12_to_15() {
+    damage_objects_between_commits(12..16).await;
+}
+
+/// Damages a tenth of the objects, then half, and then all.
+async fn damage_objects_between_commits(seeds: std::ops::Range<u64>) {
+    for seed in seeds {
         let mut scenario = Scenario::start(seed).await;
         let world = scenario.table.world.clone();
         for (key, rate) in [(1, 0.1), (2, 0.5), (3, 1.0)] {
