@@ -14,4 +14,4 @@ The same comparison shows that a cherry-pick of a served file without deletes re
 
 **Limit.** The hashes are bounded, and have no copy on the disks. After a loss of the index store, only removals that the table's snapshots still show are known.
 
-**Tests.** The last three of `tests/test_rollback_evidence.py`.
+**Tests.** Those of `tests/test_rollback_evidence.py` that call `add_files`. One shows the limit, and is expected to fail.

@@ -8,6 +8,8 @@
 
 **Fix.** `sort_columns.rs` resolves the key and order columns for nodes and commands: by the latest manifest, then by the served record, which now has the field ids and is on every disk, then by the table's schemas. A name that several live columns have had is refused. `field_ids` settles it, because a new index on such a table would otherwise be impossible. `Optimizer` keeps field ids.
 
+A first version moved the index to an earlier holder of the name once its own column was dropped. An independent check found that.
+
 Sum and included columns need no refusal: an answer gives each value the current name of its column.
 
 **Cost.** A new index on a table with a reused name needs `field_ids`. The writing commands make three GETs to the index store, wait up to 10 s for it, and use the table's schemas alone if it cannot be read.

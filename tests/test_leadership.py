@@ -97,3 +97,18 @@ def test_a_leader_that_alone_cannot_read_the_files_steps_down(optimized_lake, st
         table.append(generate_history(1))
         wait_until(lambda: "transferring leadership" in cluster.nodes[0].read_log(), "a transfer")
         cluster.wait_for_snapshot(table, node=healthy_node)
+
+
+def test_a_leader_that_cannot_write_the_head_reports_a_block(
+    emulator, lake, history_table, start_cluster
+):
+    cluster = start_cluster(lake.build_config())
+    [node] = cluster.nodes
+    emulator.add_fault(
+        {"type": "error", "status": 403}, method="PUT", prefix="index/store/indexes/"
+    )
+    history_table.delete("listener_id = 3")
+    wait_until_blocked(node, "indexing_failed")
+    emulator.clear_faults()
+    cluster.wait_for_snapshot(history_table)
+    wait_until(lambda: not node.get_index_status()["blocked"], "the end of the block")

@@ -89,3 +89,21 @@ def test_a_reused_name_without_a_record_needs_a_field_id(local_lake, start_clust
     assert node.get_rows(OTHER_ID)["row_count"] == 2_000
     cluster.write_config(local_lake.build_config(field_ids={"listener_id": 1}))
     assert "of this index is field 5" in run_command("check", *config, check=False).stdout
+
+
+def test_a_dropped_column_is_not_replaced_by_an_earlier_one_of_its_name(local_lake, start_cluster):
+    table = create_table(local_lake)
+    table.update_schema().rename_column("ms_played", "legacy").commit()
+    table.update_schema().add_column("ms_played", LongType()).commit()
+    cluster = start_cluster(
+        local_lake.build_config(order_column="ms_played", field_ids={"ms_played": 5})
+    )
+    [node] = cluster.nodes
+    node.stop(signal.SIGTERM)
+    cluster.write_config(local_lake.build_config(order_column="ms_played"))
+    table.update_schema().delete_column("ms_played").commit()
+    table.delete("listener_id = 3")
+    node.start()
+    cluster.wait_for_snapshot(table)
+    assert node.get_index_status()["order_column"] is None
+    assert node.read_log().count("building the index") == 1

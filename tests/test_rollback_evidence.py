@@ -7,6 +7,7 @@ import signal
 import pyarrow.parquet as pq
 import pytest
 from harness.cluster import wait_until_blocked
+from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import assert_table_is_served, generate_history
 from harness.processes import wait_until
 from harness.rollbacks import (
@@ -306,7 +307,72 @@ def test_a_cherry_pick_of_a_served_file_needs_no_acceptance(
     table.add_files([url])
     properties = {"source-snapshot-id": str(get_snapshot_id(table))}
     cluster = start_cluster(local_lake.build_config())
+    cluster.nodes[0].stop(signal.SIGTERM)
     roll_back_table(table, first_id)
     table.add_files([url], snapshot_properties=properties)
+    table.delete("listener_id = 1")
+    cluster.nodes[0].start()
     cluster.wait_for_snapshot(table)
     assert_table_is_served(cluster.nodes, table)
+
+
+def test_a_rewrite_does_not_hide_the_cherry_pick_of_a_file_with_deletes(
+    tmp_path, local_lake, start_cluster
+):
+    table, url = local_lake.create_table(), write_input(tmp_path, 3)
+    commit_files(table)
+    first_id = get_snapshot_id(table)
+    table.add_files([url])
+    properties = {"source-snapshot-id": str(erase_key(table))}
+    cluster = start_cluster(local_lake.build_config())
+    cluster.nodes[0].stop(signal.SIGTERM)
+    roll_back_table(table, first_id)
+    table.add_files([url], snapshot_properties=properties)
+    compact_table(table)
+    cluster.nodes[0].start()
+    assert_acceptance_is_required(cluster, cluster.nodes[0], table)
+
+
+def wait_for_decision(node, table):
+    """Return whether the index holds."""
+
+    def get_decided_status():
+        status = node.get_index_status()
+        is_held = (status["blocked"] or {}).get("reason") == "rollback"
+        return (is_held or status.get("snapshot_id") == str(get_snapshot_id(table))) and status
+
+    return bool(wait_until(get_decided_status, "a hold or the new snapshot")["blocked"])
+
+
+@mark_known_issue("a deleted history looks the same with and without a rollback")
+def test_a_table_that_was_never_rolled_back_is_followed_without_its_history(
+    local_lake, local_table, start_cluster
+):
+    local_table.delete(f"listener_id = {ERASED_KEY}")
+    [node] = start_cluster(local_lake.build_config()).nodes
+    node.stop(signal.SIGTERM)
+    erase_history(local_table)
+    node.start()
+    is_held = wait_for_decision(node, local_table)
+    with expect_known_issue():
+        assert not is_held
+
+
+@mark_known_issue("only the index store and unexpired snapshots show which files were removed")
+def test_a_removed_file_is_remembered_after_an_expiry_and_a_lost_store(
+    tmp_path, local_lake, start_cluster
+):
+    table, url = local_lake.create_table(), write_input(tmp_path, 1)
+    table.add_files([url])
+    cluster = start_cluster(local_lake.build_config())
+    [node] = cluster.nodes
+    serve_erasure(cluster, table)
+    node.stop(signal.SIGTERM)
+    table.maintenance.expire_snapshots().by_id(table.snapshots()[0].snapshot_id).commit()
+    lose_index_store(cluster, tmp_path)
+    node.start()
+    cluster.wait_until_ready()
+    table.add_files([url])
+    is_held = wait_for_decision(node, table)
+    with expect_known_issue():
+        assert is_held

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) const ACCESS_DENIED: &str = "access_denied";
 pub(crate) const CATALOG_UNAVAILABLE: &str = "catalog_unavailable";
 pub(crate) const CONFIGURATION_MISMATCH: &str = "configuration_mismatch";
+pub(crate) const INDEXING_FAILED: &str = "indexing_failed";
 pub(crate) const ROLLBACK: &str = lakeseek_metadata::ServedRecords::HOLD_REASON;
 
 pub(crate) type Result<T, E = IndexingError> = std::result::Result<T, E>;
@@ -110,7 +111,7 @@ impl IndexingError {
             _ if self.is_read_restricted() => READ_RESTRICTED,
             Self::Catalog(_) | Self::Table(TableError::Catalog { .. }) => CATALOG_UNAVAILABLE,
             _ if file.is_some() => "unindexable_snapshot",
-            _ => "indexing_failed",
+            _ => INDEXING_FAILED,
         };
         BlockedStatus {
             reason: reason.into(),

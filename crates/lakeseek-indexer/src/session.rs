@@ -27,7 +27,7 @@ use crate::included::exclude_oversized_columns;
 use crate::publication::IndexWriter;
 use crate::rollback::repair_held_index;
 use crate::sort_columns::SortColumnResolver;
-use crate::status::{StatusReport, get_unix_time_ms};
+use crate::status::{StatusReport, get_unix_time_ms, report_failed_sessions};
 use crate::tracker_store::TrackerCopies;
 use crate::verification::{handle_damage_report, load_or_restore_version, reconstruct_tracker};
 use crate::{IndexHandle, IndexerContext};
@@ -38,10 +38,14 @@ const IDLE_MAINTENANCE_INTERVAL: Duration = Duration::from_secs(30);
 const REINDEXING_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a former leader keeps its file trackers. It leads again at once after a loss of objects.
 const TRACKER_RETENTION: Duration = Duration::from_secs(10);
+/// The failure of a longer session is not counted with earlier ones.
+const MAX_FAILED_SESSION_DURATION: Duration = Duration::from_secs(300);
 /// A replacement can be published only if no other version was published during its last step, so
 /// the active generation pauses for this long at the start of each such step. The pause doubles
-/// whenever it was too short, so a replacement finishes however often the table changes.
+/// whenever it was too short. Steps get shorter as the replacement catches up.
 const SWITCHOVER_TIMEOUT: Duration = Duration::from_secs(5);
+/// A commit can wait for two pauses, and must still be served within 3 minutes.
+const MAX_SWITCHOVER_PAUSE: Duration = Duration::from_secs(40);
 
 /// The result of one catalog poll.
 pub(crate) struct TablePoll {
@@ -65,6 +69,7 @@ pub(crate) async fn lead_index(
 ) {
     let mut leadership = context.cluster.subscribe_leadership();
     let (mut last_error, mut trackers) = (String::new(), TrackerCopies::default());
+    let mut failure_count = 0;
     while let Some(epoch) = leadership
         .wait_for(Option::is_some)
         .await
@@ -76,6 +81,7 @@ pub(crate) async fn lead_index(
             continue;
         }
         index.versions.record_gate.wait_until_loaded().await;
+        let started_at = Instant::now();
         let opening = IndexWriter::open(
             context.clone(),
             index.clone(),
@@ -111,6 +117,11 @@ pub(crate) async fn lead_index(
                 "restarting indexing from the stored state"
             );
         }
+        if started_at.elapsed() > MAX_FAILED_SESSION_DURATION {
+            failure_count = 0;
+        }
+        failure_count += 1;
+        report_failed_sessions(&context.cluster, &index.config.name, failure_count, &error);
         last_error = error;
         sleep(RetryPolicy::BACKGROUND.get_delay(2)).await;
     }
@@ -296,14 +307,8 @@ impl Session {
         let writer = &self.writer;
         let is_overdue =
             |build: &Build| (build.purge_schedule).is_overdue(writer.context.purge_deadline);
-        if writer.served.is_some()
-            && self.replacement.as_ref().is_some_and(is_overdue)
-            && writer
-                .storage
-                .delete(&writer.paths.build_url())
-                .await
-                .is_ok()
-        {
+        if writer.served.is_some() && self.replacement.as_ref().is_some_and(is_overdue) {
+            writer.delete_build(&writer.paths.build_url()).await;
             let index = &writer.index.config.name;
             tracing::warn!(
                 index,
@@ -385,7 +390,7 @@ impl Session {
             .replacement
             .as_ref()
             .map_or(0, |build| build.superseded_step_count);
-        let pause = SWITCHOVER_TIMEOUT * 2_u32.saturating_pow(superseded_count);
+        let pause = compute_switchover_pause(superseded_count);
         if step_duration.is_none_or(|duration| duration >= pause) {
             current_result = self.advance_current(&poll).await;
         }
@@ -465,9 +470,8 @@ impl Session {
             .is_some_and(|build| !can_serve(build) || self.current.as_ref().is_some_and(can_serve))
         {
             self.writer
-                .storage
-                .delete(&self.writer.paths.build_url())
-                .await?;
+                .delete_build(&self.writer.paths.build_url())
+                .await;
             self.replacement = None;
         }
         if let Some(current) = self.current.as_mut().filter(|build| can_serve(build)) {
@@ -636,4 +640,17 @@ fn can_follow(build: &BuildState, table: &TableState) -> bool {
     let mut field_ids = build.definition.list_field_ids().into_iter();
     build.table_uuid == table.table_uuid
         && field_ids.all(|field_id| table.schema.preserves_values(&build.schema, field_id))
+}
+
+fn compute_switchover_pause(superseded_count: u32) -> Duration {
+    (SWITCHOVER_TIMEOUT * 2_u32.saturating_pow(superseded_count)).min(MAX_SWITCHOVER_PAUSE)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_switchover_pause_stops_doubling() {
+        let pauses = [0, 1, 3, 6, u32::MAX].map(super::compute_switchover_pause);
+        assert_eq!(pauses.map(|pause| pause.as_secs()), [5, 10, 40, 40, 40]);
+    }
 }

@@ -44,8 +44,8 @@ impl SortColumnResolver<'_> {
         self.find_field_id("order_column", name, built)
     }
 
-    /// `built` is the name and id that `setting` had in `previous`. Returns `None` if no column of
-    /// the table has had `name`.
+    /// `built` is the name and id that `setting` had in `previous`. Returns `None` if the table
+    /// lacks that column.
     fn find_field_id(
         &self,
         setting: &str,
@@ -66,6 +66,7 @@ impl SortColumnResolver<'_> {
         let fields = Vec::from_iter(candidates.iter().map(describe_field)).join(", or ");
         match (self.index.field_ids.get(name), &candidates[..]) {
             (_, []) => Ok(None),
+            (None, _) if indexed.is_none() && is_dropped_column(self.table, name) => Ok(None),
             (None, [field]) => Ok(Some(field.id)),
             (Some(id), _) if candidates.iter().any(|field| field.id == *id) => Ok(Some(*id)),
             (Some(id), _) => Err(IndexingError::InvalidDefinition(format!(
@@ -82,13 +83,16 @@ impl SortColumnResolver<'_> {
 }
 
 /// Lists the columns of `table` that have `name`, or had it in an earlier schema, oldest use first.
-pub(crate) fn list_columns_named<'a>(table: &'a TableState, name: &str) -> Vec<&'a Field> {
+fn list_columns_named<'a>(table: &'a TableState, name: &str) -> Vec<&'a Field> {
     let ids = table.field_ids_by_name.get(name).into_iter().flatten();
     ids.filter_map(|id| table.schema.find_by_id(*id)).collect()
 }
 
+/// Returns whether the column that last had `name` is dropped. An earlier one does not replace it.
 pub(crate) fn is_dropped_column(table: &TableState, name: &str) -> bool {
-    table.field_ids_by_name.contains_key(name) && list_columns_named(table, name).is_empty()
+    let last_id = table.field_ids_by_name.get(name).and_then(|ids| ids.last());
+    last_id.is_some_and(|id| table.schema.find_by_id(*id).is_none())
+        && table.schema.find_by_name(name).is_none()
 }
 
 /// What the index store says about the columns of an index. Unreadable objects count as absent.
@@ -174,5 +178,9 @@ pub(crate) fn find_value_column<'a>(
 ) -> Option<&'a Field> {
     (known_id.and_then(|id| table.schema.find_by_id(id)))
         .or_else(|| table.schema.find_by_name(name))
-        .or_else(|| list_columns_named(table, name).pop())
+        .or_else(|| {
+            list_columns_named(table, name)
+                .pop()
+                .filter(|_| !is_dropped_column(table, name))
+        })
 }

@@ -1,10 +1,10 @@
 //! What the leader tells every node about an index: its progress and what blocks it.
 
-use lakeseek_cluster::{HeadWatcher, IndexProgress};
+use lakeseek_cluster::{Cluster, HeadWatcher, IndexProgress};
 use lakeseek_types::wire::{ACCESS_REVOKED, BlockedStatus, IndexingProgress, READ_RESTRICTED};
 use serde::{Deserialize, Serialize};
 
-use crate::error::{ACCESS_DENIED, IndexingError, ROLLBACK};
+use crate::error::{ACCESS_DENIED, INDEXING_FAILED, IndexingError, ROLLBACK};
 
 /// Errors that a retry may end are reported only after this many in a row.
 const MIN_REPORTED_FAILURE_COUNT: u32 = 3;
@@ -119,6 +119,29 @@ impl StatusReport {
                 .into(),
             ..IndexProgress::default()
         }
+    }
+}
+
+/// Reports the index as blocked once `failure_count` sessions in a row have ended with an error,
+/// as they do if `head` cannot be written. The next session's first report ends that.
+pub(crate) fn report_failed_sessions(
+    cluster: &Cluster,
+    index: &str,
+    failure_count: u32,
+    message: &str,
+) {
+    let status = IndexingStatus::from_head(&cluster.open_head(index));
+    if failure_count >= MIN_REPORTED_FAILURE_COUNT && status.blocked.is_none() {
+        let mut report = StatusReport {
+            status,
+            ..StatusReport::default()
+        };
+        report.status.blocked = Some(BlockedStatus {
+            reason: INDEXING_FAILED.into(),
+            message: message.into(),
+            file: None,
+        });
+        cluster.report_progress(index, report.to_progress());
     }
 }
 

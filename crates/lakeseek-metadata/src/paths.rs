@@ -279,6 +279,13 @@ mod tests {
             (generation.tracker_change_url(9), versioned),
             (
                 generation.object_url("shards/0-of-4/manifest"),
+                Some(ObjectKind::Shard {
+                    generation: 7,
+                    shard_count: 4,
+                }),
+            ),
+            (
+                generation.damage_report_url(),
                 Some(ObjectKind::Unversioned { generation: 7 }),
             ),
             (
@@ -289,7 +296,8 @@ mod tests {
                 IndexPaths::new("s3://bucket/prod", "history2", 1).build_url(),
                 None,
             ),
-            (paths.build_url(), None),
+            (paths.build_url(), Some(ObjectKind::Build)),
+            (generation.build_url(), Some(ObjectKind::Build)),
             (format!("{}/head", paths.index_url()), None),
         ];
         for (url, expected) in cases {

@@ -8,7 +8,7 @@ use super::delete_index::DeleteIndex;
 use super::state::{DataManifest, FileIdentity, TrackedFile, TrackedManifest};
 use super::{DiffOptions, FileTracker};
 use crate::manifest::{ManifestFile, load_manifest_list, stream_manifests};
-use crate::{TableError, TableReader, TableState};
+use crate::{Snapshot, TableError, TableReader, TableState};
 
 /// Bounds the reads of `list_untracked_removals`.
 const MAX_SEARCHED_COMMIT_COUNT: usize = 100;
@@ -109,6 +109,36 @@ impl FileTracker {
             }
         }
         found
+    }
+
+    /// Returns whether each file that `commit` added is known to be tracked, and without deletes.
+    pub(super) async fn has_rows_added_by(
+        &self,
+        reader: &TableReader,
+        table: &TableState,
+        commit: &Snapshot,
+    ) -> Result<bool, TableError> {
+        let may_be_added = |id: Option<i64>| id.is_none_or(|id| id == commit.snapshot_id);
+        let compare = async {
+            let mut manifests = load_manifest_list(&reader.storage, Some(commit)).await?;
+            manifests.retain(|manifest| {
+                !manifest.holds_deletes && may_be_added(manifest.added_snapshot_id)
+            });
+            let mut loads = stream_manifests(&reader.storage, table, manifests, Vec::new());
+            let mut paths = BTreeSet::new();
+            while let Some((_, mut entries)) = loads.try_next().await? {
+                entries.retain(|entry| may_be_added(entry.snapshot_id));
+                paths.extend(
+                    entries
+                        .iter()
+                        .map(|entry| FileIdentity::from_entry(entry).path_hash),
+                );
+            }
+            Ok(!paths.is_empty()
+                && self.select_tracked_paths(&paths) == paths
+                && self.select_paths_with_deletes(&paths).is_empty())
+        };
+        ignore_unreadable(compare.await)
     }
 
     /// Returns the tracker that indexing `snapshot_id` would give, or `None` if `table` lacks it.

@@ -53,7 +53,13 @@ impl FileTracker {
         ancestry: &Ancestry,
         options: RestorationOptions<'_>,
     ) -> Result<Restoration, TableError> {
-        let divergence = Divergence::new(self, ancestry, options);
+        let mut restoring_ids = HashSet::new();
+        for commit in &ancestry.new_commits {
+            if commit.is_cherry_pick && !self.has_rows_added_by(reader, state, commit).await? {
+                restoring_ids.insert(commit.snapshot_id);
+            }
+        }
+        let divergence = Divergence::new(restoring_ids, ancestry, options);
         let mut diff_options = build_diff_options(options.key_field_id, FIRST_UNUSED_FILE_ID);
         if divergence.assumes_rollback && !options.lists_every_file {
             diff_options.max_new_file_count = 1;
@@ -111,7 +117,8 @@ fn build_diff_options(key_field_id: i32, next_file_id: u64) -> DiffOptions {
 /// Classifies the files of a snapshot that is not known to descend from the served one.
 #[derive(Default)]
 pub(super) struct Divergence<'a> {
-    served_tracker: Option<&'a FileTracker>,
+    /// The cherry-picks among the new commits that may have added removed rows.
+    restoring_ids: HashSet<i64>,
     readded_paths: BTreeSet<PathHash>,
     /// Of the served snapshot, or of a later one that was abandoned.
     served_sequence_number: i64,
@@ -126,10 +133,14 @@ pub(super) struct Divergence<'a> {
 }
 
 impl<'a> Divergence<'a> {
-    fn new(tracker: &'a FileTracker, ancestry: &'a Ancestry, options: RestorationOptions) -> Self {
+    fn new(
+        restoring_ids: HashSet<i64>,
+        ancestry: &'a Ancestry,
+        options: RestorationOptions,
+    ) -> Self {
         let has_gap = ancestry.descent == Descent::Unknown;
         Self {
-            served_tracker: Some(tracker),
+            restoring_ids,
             readded_paths: options.readded_paths.clone(),
             served_sequence_number: (ancestry.served.sequence_number)
                 .max(ancestry.abandoned.map_or(0, |bound| bound.sequence_number)),
@@ -148,15 +159,9 @@ impl<'a> Divergence<'a> {
     /// which means that it had been removed.
     pub fn is_readded(&self, entry: &ManifestEntry) -> bool {
         let path = FileIdentity::from_entry(entry).path_hash;
-        let serves_every_row = |tracker: &FileTracker| {
-            let paths = tracker.select_tracked_paths(&[path].into());
-            !paths.is_empty() && tracker.select_paths_with_deletes(&paths).is_empty()
-        };
         match self.find_commit(entry) {
             _ if self.readded_paths.contains(&path) => true,
-            Some(commit) => {
-                commit.is_cherry_pick && !self.served_tracker.is_some_and(serves_every_row)
-            }
+            Some(commit) => self.restoring_ids.contains(&commit.snapshot_id),
             // Without a sequence number, as in format version 1, nothing shows that the file is new.
             None if self.has_gap => {
                 (entry.file_sequence_number).unwrap_or(entry.file.sequence_number)
@@ -197,9 +202,8 @@ impl<'a> Divergence<'a> {
     /// Returns whether a new commit added files again that were written for an earlier one, and
     /// another may have rewritten them.
     pub fn may_rewrite_cherry_pick(&self) -> bool {
-        let commits = || self.new_commits.values();
-        (!self.readded_paths.is_empty() || commits().any(|commit| commit.is_cherry_pick))
-            && commits().any(|commit| !commit.is_append)
+        (!self.readded_paths.is_empty() || !self.restoring_ids.is_empty())
+            && self.new_commits.values().any(|commit| !commit.is_append)
     }
 
     fn find_commit(&self, entry: &ManifestEntry) -> Option<&Snapshot> {
