@@ -11,7 +11,7 @@ from harness.cluster import Node
 from harness.gateways import forward_request
 from harness.lake import assert_table_is_served, generate_history
 from harness.mock_server import MockServer
-from harness.processes import BINARY, run_command, wait_until
+from harness.processes import BINARY, list_unexpected_errors, run_command, wait_until
 from harness.table_files import add_field_ids, commit_files, write_equality_deletes, write_file
 
 INCLUDED_COLUMNS = {"included_columns": ["track_id", "ms_played"], "max_included_percent": 1_000}
@@ -204,3 +204,52 @@ def test_gap_is_repaired_although_deletions_are_denied(
     history_table.append(generate_history(2))
     cluster.wait_for_snapshot(history_table)
     wait_until(lambda: node.send_get("/v1/indexes/history/rows", key=1).ok, "the repair")
+
+
+def test_values_that_one_node_receives_corrupted_are_kept(emulator, lake, start_cluster):
+    table = lake.create_table()
+    # With so few rows of a key, only its value block locates them.
+    table.append(generate_history(1, row_count=1_500, listener_count=500))
+    keys = sorted(set(table.scan().to_arrow()["listener_id"].to_pylist()))[:20]
+    is_corrupting, rewritten_paths = threading.Event(), []
+
+    def corrupt_values(request):
+        status, body, headers = forward_request(request, emulator.url)
+        if is_corrupting.is_set() and status == 206 and request.path.endswith(".values"):
+            body = bytes(len(body))
+        if (
+            is_corrupting.is_set()
+            and request.command == "PUT"
+            and request.path.endswith("/manifest")
+        ):
+            rewritten_paths.append(request.path)
+        return status, body, headers
+
+    def has_replaced_a_shard():
+        for key in keys:
+            faulty_node.send_get("/v1/indexes/history/rows", key=key, explain="true")
+        errors = "".join(list_unexpected_errors(faulty_node.read_log(), []))
+        return any(path.removesuffix("manifest") in errors for path in rewritten_paths)
+
+    config = lake.build_config(**INCLUDED_COLUMNS)
+    cluster = start_cluster(config, node_count=0)
+    cluster.expect_error("an index object is missing or corrupt")
+    healthy_node = cluster.add_node("--roles", "serve")
+    with MockServer(corrupt_values) as store:
+        cluster.write_config(config | {"storage": {"endpoint": store.url}})
+        faulty_node = cluster.add_node("--roles", "serve")
+        indexer = cluster.add_node("--roles", "index")
+        cluster.wait_until_ready()
+        for node in (healthy_node, faulty_node):
+            for key in keys:
+                wait_for_value_object(node, key)
+        indexer.stop()
+        is_corrupting.set()
+        wait_until(has_replaced_a_shard, "the faulty node's repair")
+        faulty_node.stop()
+    healthy_node.stop()
+    # A new process has no earlier state of the shards.
+    cluster.write_config(config)
+    new_node = cluster.add_node("--roles", "serve")
+    wait_until(new_node.is_ready, "readiness")
+    assert_table_is_served([new_node], table, listener_count=500)

@@ -27,6 +27,7 @@ mod manifest;
 mod merger;
 mod metrics;
 mod own_files;
+mod peer_reads;
 mod placement;
 mod preload;
 mod pressure;

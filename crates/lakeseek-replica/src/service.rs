@@ -8,7 +8,7 @@ use arc_swap::ArcSwap;
 use bytes::Bytes;
 use futures::FutureExt;
 use lakeseek_cluster::rpc::methods::{
-    ANNOUNCE_DAMAGE_METHOD, PRELOAD_METHOD, PROBE_METHOD, REPAIR_SHARD_METHOD,
+    ANNOUNCE_DAMAGE_METHOD, PRELOAD_METHOD, PROBE_METHOD, READ_VALUES_METHOD, REPAIR_SHARD_METHOD,
     REPORT_BLOCKS_METHOD, RESTORE_VERSION_METHOD,
 };
 use lakeseek_metadata::VersionLog;
@@ -24,6 +24,7 @@ use crate::collector::collect_as_replica;
 use crate::fetcher::SegmentFetcher;
 use crate::metrics::METRICS;
 use crate::own_files::remove_cached_index;
+use crate::peer_reads::handle_value_read;
 use crate::preload::{handle_preload, register_group_preload};
 use crate::pressure::Pressure;
 use crate::prober::Prober;
@@ -93,6 +94,7 @@ impl ReplicaService {
         service.register_handler(PROBE_METHOD, handle_probe);
         service.register_handler(PRELOAD_METHOD, handle_preload);
         service.register_handler(REPAIR_SHARD_METHOD, handle_repair);
+        service.register_handler(READ_VALUES_METHOD, handle_value_read);
         service.register_handler(RESTORE_VERSION_METHOD, handle_restore);
         service.register_handler(ANNOUNCE_DAMAGE_METHOD, handle_damage_announcement);
         service.register_handler(REPORT_BLOCKS_METHOD, handle_block_report);

@@ -22,6 +22,7 @@ use tokio::task::spawn_blocking;
 use crate::error::{ReplicaError, Result, retry_corrupt_read};
 use crate::indexing_priority::{IndexingPriority, MergePauses};
 use crate::metrics::METRICS;
+use crate::peer_reads::ShardPeers;
 
 /// Purging one key rewrites about this much of each run, and each such size costs one PUT.
 pub const VALUE_OBJECT_BYTES: usize = 8 << 20;
@@ -34,6 +35,8 @@ pub struct ValueStore<'a> {
     /// The directory of the input and the output, for error messages.
     pub local_directory: &'a Path,
     pub indexing_priority: &'a IndexingPriority,
+    /// They are asked for a block before it is dropped as damaged.
+    pub peers: Option<ShardPeers<'a>>,
 }
 
 /// Owns what a [`Floor`] refers to.
@@ -161,6 +164,11 @@ impl ValueStore<'_> {
         try_join_all(batch.reads.iter().map(|read| async move {
             match self.fetch_verified(read).await {
                 Err(error) if tolerates_damage && error.get_damaged_url().is_some() => {
+                    if let Some(peers) = self.peers
+                        && let Some(bytes) = peers.fetch_verified(read).await
+                    {
+                        return Ok(bytes);
+                    }
                     match self
                         .fetch_range(&read.object_name, read.range.clone())
                         .await

@@ -90,6 +90,7 @@ pub(super) async fn merge_deltas(
             storage,
             paths: &paths,
             local_directory: temporary_directory,
+            peers: None,
             // This merge is itself part of indexing.
             indexing_priority: &IndexingPriority::default(),
         };

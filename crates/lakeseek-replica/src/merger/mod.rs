@@ -24,6 +24,7 @@ use crate::garbage::{ShardCollector, collect_ancestors, delete_uncommitted};
 use crate::local_shard::{Base, LocalShard, ShardState, list_sizes};
 use crate::manifest::ResolvedManifest;
 use crate::metrics::METRICS;
+use crate::peer_reads::ShardPeers;
 use crate::repair::SegmentVerifier;
 use crate::values::{OwnedFloor, VALUE_OBJECT_BYTES, ValueStore};
 use crate::{MAX_BASE_SEGMENTS, MAX_TAIL_BYTES, TIER_SIZE_RATIO};
@@ -198,6 +199,7 @@ impl<'a> Merger<'a> {
             storage: &self.shard.resources.storage,
             paths: &self.shard.paths,
             local_directory: &self.shard.directory.path,
+            peers: Some(ShardPeers(self.shard)),
             indexing_priority: &self.shard.resources.context.indexing_priority,
         }
     }
