@@ -10,4 +10,6 @@
 
 **Test.** `tests/test_misleading_metadata.py`: the `renamed_` cases, and `test_two_renames_of_an_imported_key_index_no_file_again`.
 
-**Cost.** Commits wait for one footer read of each file, 128 at a time. An archived file cannot be compared, and becomes unreadable.
+**Cost.** Commits wait for one footer read of each file, 128 at a time. An archived file is compared by the schema in its index record.
+
+**Follow-up.** An independent check of this fix found that it restored deleted rows when a new column took the name of an equality delete's column. Such deletes are now also matched under the former name, and a file whose rows would return is unreadable (`test_reused_name_of_an_equality_column_restores_no_row`).

@@ -16,8 +16,16 @@ from harness.misleading_tables import (
     start_table_case,
     wait_for_table,
 )
-from harness.processes import run_command
-from harness.table_files import add_field_ids, commit_files, read_object, write_file, write_object
+from harness.processes import run_command, wait_until
+from harness.table_files import (
+    add_field_ids,
+    commit_files,
+    read_object,
+    write_equality_deletes,
+    write_file,
+    write_object,
+)
+from pyiceberg.types import StringType
 
 
 @pytest.mark.parametrize("name", TABLE_CASES)
@@ -110,3 +118,22 @@ def test_verify_finds_removed_keys_in_a_wrong_bucket(local_lake, start_cluster):
     # Key 1 is in bucket 0.
     result = run_command("verify", "--config", cluster.config_path, "--key=1", check=False)
     assert result.returncode == 1 and "in_table_files" in result.stdout
+
+
+@pytest.mark.parametrize("is_renamed", [False, True], ids=["dropped", "renamed"])
+def test_reused_name_of_an_equality_column_restores_no_row(is_renamed, local_lake, start_cluster):
+    table = local_lake.create_table(schema=TAGGED_ROWS.schema)
+    import_rows(table, TAGGED_ROWS)
+    commit_files(table, [write_equality_deletes(table, [{"tag": "b"}])])
+    cluster = start_cluster(build_keyed_config(local_lake, "history"))
+    [node], path = cluster.nodes, "/v1/indexes/history/rows"
+    update = table.update_schema()
+    (update.rename_column("tag", "label") if is_renamed else update.delete_column("tag")).commit()
+    table.update_schema().add_column("tag", StringType()).commit()
+    wait_for_table(node, table)
+    assert "deleted rows would return" in node.send_get(path, key=1).text
+    command = ["optimize", "--config", cluster.config_path, "--rewrite-all", "--force"]
+    assert "deleted rows would return" in run_command(*command, check=False).stderr
+
+    commit_files(table, [write_equality_deletes(table, [{"id": 1}])])
+    assert wait_until(lambda: node.send_get(path, key=1), "the retry").json()["rows"] == []

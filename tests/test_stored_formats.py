@@ -10,6 +10,7 @@ included values. After a change of format, keep the archives and add more:
 import io
 import json
 import os
+import re
 import shutil
 import signal
 import sys
@@ -88,9 +89,8 @@ def accept_source(node):
 
 @pytest.mark.parametrize("name", list_archives("index-"))
 def test_stored_index_is_served_and_extended(name, tmp_path, request, start_cluster):
-    emulator, lake = extract_archive(name, tmp_path, request)
+    _, lake = extract_archive(name, tmp_path, request)
     table = lake.catalog.load_table("ravel.history")
-    indexed_paths = {task.file.file_path for task in table.scan().plan_files()}
 
     cluster = start_cluster(lake.build_config(**INDEX_SETTINGS), node_count=0)
     node = cluster.add_node("--roles", "serve")
@@ -111,10 +111,11 @@ def test_stored_index_is_served_and_extended(name, tmp_path, request, start_clus
     assert answer["row_count"] == table.scan("listener_id = 1").to_arrow().num_rows
 
     table.append(generate_history(9))
-    emulator.send_control("PUT", "requests")
     cluster.add_node()
     cluster.wait_for_snapshot(table)
-    assert not emulator.list_scanned_urls() & indexed_paths
+    metrics = "".join(member.send_get("/metrics").text for member in cluster.nodes)
+    # A stalled batch can run on two nodes.
+    assert set(re.findall(r"\nlakeseek_indexed_files_total (\d+)", metrics)) == {"1"}
     assert len(list(tmp_path.glob("s3/index/**/deltas"))) == 1, "a new generation was built"
     assert_table_is_served(cluster.nodes, table)
 

@@ -43,8 +43,10 @@ def add_previous_node(cluster: Cluster) -> Node:
 def test_wrong_entries_are_refused_and_then_corrected(local_lake, start_cluster):
     steps = [start_table_case(local_lake, name) for name in TABLE_CASES]
     intact = local_lake.create_table(schema=TAGGED_ROWS.schema)
+    import_rows(intact, pa.table({"id": [0, 2]}))
+    [archived] = intact.scan().plan_files()
     import_rows(intact, TAGGED_ROWS)
-    commit_files(intact, [write_equality_deletes(intact, [{"tag": "a"}])])
+    commit_files(intact, [write_equality_deletes(intact, [{"id": 0}])])
     intact.update_schema().rename_column("tag", "label").commit()
     cluster = start_cluster(build_keyed_config(local_lake, "history", *TABLE_CASES), node_count=0)
     leader = add_previous_node(cluster)
@@ -53,6 +55,7 @@ def test_wrong_entries_are_refused_and_then_corrected(local_lake, start_cluster)
     for name, case in TABLE_CASES.items():
         assert read_case_values(leader, name) not in (None, case.expected_values), name
 
+    intact.io.delete(archived.file.file_path)
     node = cluster.add_node()
     for name in TABLE_CASES:
 
@@ -75,6 +78,7 @@ def test_wrong_entries_are_refused_and_then_corrected(local_lake, start_cluster)
     leader.stop(signal.SIGTERM)
     for name in TABLE_CASES:
         assert_first_answer_is_exact(node, name)
+    assert node.get_rows(1)["row_count"] == 1
     assert "building the index" not in node.read_log()
 
 

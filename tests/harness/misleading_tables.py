@@ -95,6 +95,19 @@ def rename_value_column(create_table: CreateTable, has_delete: bool = False) -> 
     yield table
 
 
+def correct_mapping(create_table: CreateTable) -> Iterator[Table]:
+    table = create_table(TAGGED_ROWS.schema)
+    import_rows(table, TAGGED_ROWS.slice(2))
+    commit_files(table, [write_file(table, pa.table({"id": [1], "label": ["b"]}))])
+    commit_files(table, [write_equality_deletes(table, [{"tag": "b"}])])
+    yield table
+    name = "schema.name-mapping.default"
+    properties = {name: table.properties[name].replace('"tag"', '"label","tag"')}
+    table.transaction().set_properties(properties).commit_transaction()
+    table.append(TAGGED_ROWS.slice(2))
+    yield table
+
+
 def invert_data_bounds(create_table: CreateTable) -> Iterator[Table]:
     table = create_table(TAGGED_ROWS.schema)
     commit_files(table, [write_inverted_bounds(table, TAGGED_ROWS)])
@@ -166,6 +179,7 @@ TABLE_CASES = {
     "renamed_key": TableCase(rename_key, "tag", ["a"]),
     "renamed_value": TableCase(rename_value_column, "label", ["b"], ["tag"]),
     "renamed_equality": TableCase(lambda create: rename_value_column(create, True), "id", []),
+    "corrected_mapping": TableCase(correct_mapping, "id", []),
     "inverted_data": TableCase(invert_data_bounds, "id", []),
     "inverted_delete": TableCase(invert_delete_bounds, "id", []),
     "unknown_targets": TableCase(truncate_position_deletes, "id", []),

@@ -90,7 +90,10 @@ impl Indexing {
             definition,
             departures,
         ));
-        context.spawn_task(run_local_audit(context.clone(), index.clone()));
+        let audit = run_local_audit(context.clone(), index.clone());
+        tokio::spawn(exit_on_panic(
+            context.shutdown.clone().run_until_cancelled_owned(audit),
+        ));
         if let Some(dispatcher) = self.dispatcher.clone() {
             context.spawn_task(lead_index(context.clone(), index, dispatcher, agreement));
         }

@@ -44,7 +44,7 @@ pub struct VersionState {
     /// Equal for versions with equal schemas and definitions.
     pub schema_fingerprint: u64,
     pub lineage: Arc<Lineage>,
-    pub(crate) audit_findings: watch::Receiver<Option<AuditFindings>>,
+    pub(crate) audit_findings: watch::Receiver<AuditFindings>,
 }
 
 /// What a version shares with the ancestors that this node has loaded.
@@ -90,8 +90,7 @@ pub struct VersionLog {
     /// Tells the leader's session that a replica has written a [`DamageReport`].
     pub damage_announced: Notify,
     pub record_gate: RecordGate,
-    /// `None` until this node has inspected a version, or loaded one with a complete audit.
-    pub audit_findings: watch::Sender<Option<AuditFindings>>,
+    pub audit_findings: watch::Sender<AuditFindings>,
 }
 
 impl VersionLog {

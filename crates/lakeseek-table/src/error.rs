@@ -128,6 +128,11 @@ pub enum SchemaError {
     InexactValue { column: String, expected: String },
     #[error("column {column:?} cannot be found in the file: {reason}")]
     UnmatchedColumn { column: String, reason: String },
+    #[error(
+        "deleted rows would return, because schema.name-mapping.default gives the column that an \
+         equality delete compared to a newer field; delete those rows again, or restore the mapping"
+    )]
+    RestoredRows,
     #[error(transparent)]
     KeyType(#[from] lakeseek_types::UnsupportedColumnType),
     #[error(transparent)]

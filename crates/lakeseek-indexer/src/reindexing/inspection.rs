@@ -1,14 +1,18 @@
 //! Inspects the files of an index in parts, for the leader's steps and for each node's own audit.
 
-use std::ops::Range;
+use std::collections::{BTreeMap, HashMap};
+use std::ops::{ControlFlow, Range};
+use std::sync::Arc;
 
-use lakeseek_metadata::{CoveringUsage, IndexDefinition, Reindexing};
+use lakeseek_metadata::{CoveringUsage, IndexDefinition, Reindexing, VersionLog};
+use lakeseek_replica::visit_file_records;
+use lakeseek_storage::Storage;
 use lakeseek_table::{
     FileTracker, InspectedFile, Inspection, InspectionCause, TableReader, TableSchema, TableState,
 };
-use lakeseek_types::FileId;
+use lakeseek_types::{FileId, Version};
 
-use crate::error::Result;
+use crate::error::{Result, TaskError};
 
 /// Bounds the manifest entries in memory, of about 400 bytes each.
 pub(crate) const MAX_INSPECTED_FILE_COUNT: usize = 50_000;
@@ -18,6 +22,8 @@ pub(crate) struct FileInspector<'a> {
     pub reader: &'a TableReader,
     pub table: &'a TableState,
     pub inspection: Inspection<'a>,
+    /// Its file records have the schemas of the files that were archived after they were indexed.
+    pub stored_version: Option<(&'a Storage, &'a Arc<VersionLog>, Version)>,
 }
 
 impl FileInspector<'_> {
@@ -34,9 +40,43 @@ impl FileInspector<'_> {
 
     /// `file_ids` ascend.
     pub async fn inspect_files(&self, file_ids: &[FileId]) -> Result<Vec<InspectedFile>> {
-        let files =
-            (self.tracker).inspect_files(self.reader, self.table, &self.inspection, file_ids);
-        Ok(Box::pin(files).await?)
+        let Self {
+            tracker,
+            reader,
+            table,
+            inspection,
+            ..
+        } = self;
+        let mut schemas = HashMap::new();
+        let mut files =
+            Box::pin(tracker.inspect_files(reader, table, inspection, file_ids, &schemas)).await?;
+        let unreadable = files.iter_mut().filter(|file| file.read_error.is_some());
+        let mut unreadable = BTreeMap::from_iter(unreadable.map(|file| (file.file_id, file)));
+        if let Some((storage, log, version)) =
+            self.stored_version.filter(|_| !unreadable.is_empty())
+        {
+            let state = log.load(version).await?;
+            let visit = visit_file_records(storage, log, &state, |record| {
+                if unreadable.contains_key(&record.file_id) {
+                    schemas.insert(record.path.clone(), record.physical_schema.to_vec());
+                }
+                match schemas.len() == unreadable.len() {
+                    true => ControlFlow::Break(()),
+                    false => ControlFlow::Continue(()),
+                }
+            });
+            visit.await.map_err(TaskError::transient)?;
+            let file_ids = Vec::from_iter(unreadable.keys().copied());
+            for file in
+                Box::pin(tracker.inspect_files(reader, table, inspection, &file_ids, &schemas))
+                    .await?
+            {
+                if let Some(earlier) = unreadable.remove(&file.file_id) {
+                    *earlier = file;
+                }
+            }
+        }
+        Ok(files)
     }
 }
 

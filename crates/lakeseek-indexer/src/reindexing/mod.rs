@@ -116,6 +116,9 @@ impl ReindexingPlanner<'_> {
             tracker: self.tracker,
             reader: &self.writer.table_reader,
             table: self.table,
+            stored_version: (self.state.parent)
+                .filter(|_| !matches!(cause, InspectionCause::Repair))
+                .map(|version| (&self.writer.storage, &self.writer.index.versions, version)),
             inspection: build_inspection(cause, definition, covering, schema),
         }
     }

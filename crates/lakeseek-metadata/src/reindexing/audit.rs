@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use lakeseek_table::FileExtent;
 use lakeseek_types::{FileId, Key, OrderRange, Version};
@@ -17,6 +18,9 @@ use crate::VersionState;
 const AUDIT_REVISION: u8 = 1;
 /// Bounds the work of a lookup. With more suspect files, all lookups are refused.
 const MAX_SUSPECT_FILE_COUNT: usize = 10_000;
+/// A lookup then goes on with the findings of earlier versions. Otherwise frequent commits would stop a
+/// large, intact index for the whole upgrade.
+const MAX_INSPECTION_WAIT: Duration = Duration::from_secs(1);
 
 /// The default is that of a version whose writer did not know of the search.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -80,8 +84,10 @@ impl Audit {
 /// What one node has found in the versions whose audit is incomplete.
 #[derive(Clone, Debug, Default)]
 pub struct AuditFindings {
-    /// Lookups of a later version wait for its inspection.
-    pub last_version: Version,
+    /// Whether this node has inspected a whole version, or loaded one with a complete audit.
+    pub has_inspected_all_files: bool,
+    /// For each of the node's two inspection tasks. Lookups of a later version wait for it.
+    pub last_versions: [Version; 2],
     pub affects_all_keys: bool,
     /// Whether a repair has skipped a file whose bucket is unproven.
     pub affects_repaired_keys: bool,
@@ -100,28 +106,31 @@ impl AuditFindings {
 impl VersionState {
     /// Returns whether this node has yet to find out which lookups an earlier release affects.
     pub fn lacks_audit_findings(&self) -> bool {
-        !self.manifest.reindexing.audit.is_complete() && self.audit_findings.borrow().is_none()
+        !self.manifest.reindexing.audit.is_complete()
+            && !self.audit_findings.borrow().has_inspected_all_files
     }
 
     /// Waits until this node has findings for this version, whose audit is incomplete.
     pub async fn wait_for_audit_findings(&self) {
+        let (mut findings, version) = (self.audit_findings.clone(), self.manifest.version);
+        let _ = findings
+            .wait_for(|findings| findings.has_inspected_all_files)
+            .await;
         // A leader of this release adds no errors.
-        let has_current_leader = self.manifest.reindexing.audit.revision >= AUDIT_REVISION;
-        let covers_version = |findings: &Option<AuditFindings>| {
-            findings.as_ref().is_some_and(|findings| {
-                has_current_leader || self.manifest.version <= findings.last_version
-            })
-        };
-        let _ = self.audit_findings.clone().wait_for(covers_version).await;
+        if self.manifest.reindexing.audit.revision < AUDIT_REVISION {
+            let inspection = findings
+                .wait_for(|findings| findings.last_versions.iter().all(|last| version <= *last));
+            let _ = tokio::time::timeout(MAX_INSPECTION_WAIT, inspection).await;
+        }
     }
 
     /// Returns whether an earlier release may have left wrong entries of any key.
     pub fn suspects_all_keys(&self) -> bool {
         let audit = &self.manifest.reindexing.audit;
-        let affects_all_keys = |findings: &AuditFindings| findings.affects_all_keys;
         !audit.is_complete()
             && (audit.may_have_errors()
-                || (self.audit_findings.borrow().as_ref()).is_none_or(affects_all_keys))
+                || self.lacks_audit_findings()
+                || self.audit_findings.borrow().affects_all_keys)
     }
 
     /// Returns whether an earlier release may have left wrong entries of `key` in `range`.
@@ -132,7 +141,6 @@ impl VersionState {
                 || (findings.suspect_files.values()).any(|extent| extent.may_contain(key, range))
         };
         !reindexing.audit.is_complete()
-            && (self.suspects_all_keys()
-                || (self.audit_findings.borrow().as_ref()).is_some_and(affects_lookup))
+            && (self.suspects_all_keys() || affects_lookup(&self.audit_findings.borrow()))
     }
 }

@@ -33,8 +33,8 @@ use parquet_file::ParquetFile;
 use position::PositionsByFile;
 
 use crate::{
-    DataFile, DeleteFile, Field, FieldIds, FileScan, NewDeletes, RestoredFile, TableError,
-    TableSchema,
+    DataFile, DeleteFile, Field, FieldIds, FileScan, NewDeletes, RestoredFile, SchemaError,
+    TableError, TableSchema,
 };
 
 const LOAD_CONCURRENCY: usize = 16;
@@ -76,7 +76,26 @@ impl TableReader {
             self.load_positions(&scan.file, &scan.deletes),
             Box::pin(self.match_equality_deletes(schema, &scan.file, &scan.deletes)),
         )?;
-        Ok(by_position | by_value)
+        let deleted = by_position | by_value;
+        let is_compared = |field_id| {
+            let mut lists = scan
+                .deletes
+                .iter()
+                .filter_map(|file| file.equality_field_ids());
+            lists.any(|field_ids| field_ids.contains(&field_id))
+        };
+        let Some(former) = schema.restore_former_names(is_compared) else {
+            return Ok(deleted);
+        };
+        match Box::pin(self.match_equality_deletes(&former, &scan.file, &scan.deletes)).await {
+            Ok(positions) if !positions.is_subset(&deleted) => Err(TableError::schema(
+                &scan.file.path,
+                SchemaError::RestoredRows,
+            )),
+            // A file with columns of both names was written after the change.
+            Ok(_) | Err(TableError::Schema { .. }) => Ok(deleted),
+            Err(error) => Err(error),
+        }
     }
 
     /// Streams the newly deleted file positions by key. Null keys are omitted. A key may be in several

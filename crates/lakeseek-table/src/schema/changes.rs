@@ -87,15 +87,28 @@ impl TableSchema {
         let mut ids = Vec::new();
         collect_ids(file_schema.fields(), &mut ids);
         ids.retain(|id| *id == Some(get_leaf(path).id));
-        let projection = Projection::plan(
+        ids.len() > usize::from(self.is_read_by_id(path, file_schema))
+    }
+
+    /// Returns whether another name mapping could select another column of a file for `path`.
+    pub(crate) fn depends_on_mapping(&self, path: &Field, file_schema: &Schema) -> bool {
+        self.has_name_mapping()
+            && !self.is_read_by_id(path, file_schema)
+            && !StoredIds::new(self, file_schema.fields()).is_complete
+    }
+
+    fn is_read_by_id(&self, path: &Field, file_schema: &Schema) -> bool {
+        Projection::plan(
             self,
             file_schema,
             std::slice::from_ref(path),
             FieldIds::Omit,
-        );
-        let is_read_by_id = projection
-            .is_ok_and(|projection| projection.find_stored_leaf(0, file_schema).is_some());
-        ids.len() > usize::from(is_read_by_id)
+        )
+        .is_ok_and(|projection| projection.find_stored_leaf(0, file_schema).is_some())
+    }
+
+    pub fn has_name_mapping(&self) -> bool {
+        !self.name_mapping.is_empty()
     }
 
     fn match_fields<'a>(

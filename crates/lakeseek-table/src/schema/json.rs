@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use serde::Deserialize;
 use serde_json::Value;
 
+use super::former_names::has_lost_name;
 use super::{Field, FieldType, TableSchema, get_leaf, list_leaf_paths};
 
 #[derive(Deserialize)]
@@ -71,11 +72,16 @@ impl SchemaJson {
         // The newest definition of a dropped field has its widest type.
         let mut history: Vec<_> = all_schemas.iter().collect();
         history.sort_by_key(|other| other.schema_id);
+        let mut former_paths = HashSet::new();
         schema.dropped_leaf_paths = history
             .iter()
             .rev()
             .flat_map(|other| list_leaf_paths(&convert_fields(&other.fields)))
-            .filter(|path| seen_ids.insert(get_leaf(path).id))
+            .filter(|path| {
+                let is_new_path =
+                    has_lost_name(&schema.name_mapping, path) && former_paths.insert(path.clone());
+                seen_ids.insert(get_leaf(path).id) || is_new_path
+            })
             .collect();
         Ok(schema)
     }

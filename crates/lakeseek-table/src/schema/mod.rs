@@ -2,6 +2,7 @@
 
 mod changes;
 mod constants;
+mod former_names;
 mod json;
 mod legacy;
 mod matching;
@@ -36,6 +37,7 @@ pub struct TableSchema {
     /// Field ids for files that were written without them.
     name_mapping: Vec<MappedField>,
     /// Dropped primitive fields, as `list_leaf_paths` returns them: equality deletes still use them.
+    /// Also the earlier paths of a field whose names the mapping has passed to another.
     dropped_leaf_paths: Vec<Field>,
 }
 

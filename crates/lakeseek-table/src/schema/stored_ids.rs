@@ -14,6 +14,8 @@ use super::{Field, MappedField, TableSchema};
 pub(super) struct StoredIds {
     /// The ids that identify no column.
     placeholders: HashSet<i32>,
+    /// Whether every column has an id that is no placeholder.
+    pub is_complete: bool,
     /// Whether the ids are incomplete and contradict the name mapping. Some engines read such a
     /// file by id and others by name.
     pub is_foreign: bool,
@@ -29,9 +31,9 @@ impl StoredIds {
         if !fields.any(has_field_zero) {
             stored.placeholders.insert(0);
         }
-        let is_complete = (ids.iter()).all(|id| id.is_some_and(|id| !stored.is_placeholder(id)));
+        stored.is_complete = (ids.iter()).all(|id| id.is_some_and(|id| !stored.is_placeholder(id)));
         stored.is_foreign =
-            !is_complete && stored.contradicts_mapping(columns, &schema.name_mapping);
+            !stored.is_complete && stored.contradicts_mapping(columns, &schema.name_mapping);
         stored
     }
 
@@ -40,7 +42,7 @@ impl StoredIds {
         let mut seen_ids = HashSet::new();
         Self {
             placeholders: ids.filter(|id| !seen_ids.insert(*id)).collect(),
-            is_foreign: false,
+            ..Self::default()
         }
     }
 

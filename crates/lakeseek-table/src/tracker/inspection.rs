@@ -5,7 +5,9 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use lakeseek_parquet::{DecodeError, FileScanner, OtherFormat, ScanError, StorageSource};
+use lakeseek_parquet::{
+    DecodeError, FileScanner, FileSchema, OtherFormat, ScanError, StorageSource,
+};
 use lakeseek_types::FileId;
 
 use super::FileTracker;
@@ -68,6 +70,7 @@ struct Inspector<'a> {
     reader: &'a TableReader,
     table: &'a TableState,
     inspection: &'a Inspection<'a>,
+    stored_schemas: &'a HashMap<Arc<str>, Vec<u8>>,
     manifests: Vec<ManifestFile>,
     /// The paths of the fields that tracked equality deletes compare.
     equality_paths: Vec<Field>,
@@ -93,19 +96,22 @@ impl FileTracker {
     }
 
     /// Inspects those of the ascending `file_ids` that a diff against `table` would keep, and returns
-    /// them in that order.
+    /// them in that order. `stored_schemas` are physical schemas by path, for files that the store
+    /// no longer returns.
     pub async fn inspect_files(
         &self,
         reader: &TableReader,
         table: &TableState,
         inspection: &Inspection<'_>,
         file_ids: &[FileId],
+        stored_schemas: &HashMap<Arc<str>, Vec<u8>>,
     ) -> Result<Vec<InspectedFile>, TableError> {
         let inspector = Inspector {
             tracker: self,
             reader,
             table,
             inspection,
+            stored_schemas,
             manifests: load_manifest_list(&reader.storage, table.snapshot.as_ref()).await?,
             equality_paths: self.list_used_fields(&table.schema, &[]),
             fields: self.list_used_fields(&table.schema, &inspection.stored_field_ids),
@@ -161,7 +167,11 @@ impl Inspector<'_> {
                 );
             }
         }
-        let checks = Vec::from_iter(footers.into_iter().map(|footer| self.check_footer(footer)));
+        let checks = Vec::from_iter(
+            footers
+                .into_iter()
+                .map(|footer| self.check_footer(footer, &deletes)),
+        );
         let checks = stream::iter(checks).buffer_unordered(FOOTER_CONCURRENCY);
         let paths: Vec<_> = checks.try_collect().await?;
         let mut suspect_paths: HashMap<_, _> = paths.into_iter().flatten().collect();
@@ -283,13 +293,14 @@ impl Inspector<'_> {
     async fn check_footer(
         &self,
         footer: Footer<'_>,
+        deletes: &DeleteIndex<'_>,
     ) -> Result<Option<(Arc<str>, Option<String>)>, TableError> {
         let (path, size_bytes, partition_values) = match footer {
             Footer::Data(file) => (&file.path, Some(file.size_bytes), &file.partition_values),
             Footer::Deletes(file) => (&file.path, None, &file.partition_values),
         };
         let source = StorageSource::new(&self.reader.storage, path);
-        let scanner = match FileScanner::open(source, size_bytes).await {
+        let file_schema = match FileScanner::open(source, size_bytes).await {
             // No name mapping applies to these, and the first builds of 0.1.0 refused them.
             Err(ScanError::Decode {
                 cause: DecodeError::NotParquet(OtherFormat::Avro),
@@ -297,13 +308,31 @@ impl Inspector<'_> {
             }) => return Ok(None),
             result => match result.map_err(TableError::from) {
                 Err(error) if error.get_unreadable_file().is_some() => {
-                    let is_suspect = error.get_storage_error().is_none() || self.needs_footers();
-                    return Ok(is_suspect.then(|| (path.clone(), Some(error.to_string()))));
+                    let is_corrupt = error.get_storage_error().is_none();
+                    let stored = self.stored_schemas.get(path).filter(|_| !is_corrupt);
+                    let Some(Ok(file_schema)) = stored.map(|bytes| FileSchema::parse(bytes)) else {
+                        let is_suspect = is_corrupt || self.needs_footers();
+                        return Ok(is_suspect.then(|| (path.clone(), Some(error.to_string()))));
+                    };
+                    file_schema
                 }
-                result => result?.with_raw_values(),
+                result => result?.file_schema().clone(),
             },
         };
-        let (schema, file_schema) = (&self.table.schema, scanner.arrow_schema());
+        let (schema, file_schema) = (
+            &self.table.schema,
+            file_schema.with_raw_values().arrow_schema(),
+        );
+        // Release 0.2.0 noticed a change of the name mapping only for the index's own columns.
+        let is_compared_by_name = |path: &Field| {
+            let compares_field = |delete: &&TrackedDelete| {
+                (delete.file.equality_field_ids())
+                    .is_some_and(|ids| ids.contains(&get_leaf(path).id))
+            };
+            path.id != self.inspection.key_field_id
+                && schema.depends_on_mapping(path, &file_schema)
+                && matches!(footer, Footer::Data(file) if deletes.find_deletes(file).iter().any(compares_field))
+        };
         let (fields, is_legacy) = match footer {
             Footer::Data(_) => (
                 self.fields.clone(),
@@ -331,8 +360,9 @@ impl Inspector<'_> {
                 let partition = Partition::decode(partition_values).unwrap_or_default();
                 includes_first_builds && is_legacy
                     || schema.may_have_misread_file(&fields, &file_schema, &partition)
-                    || (self.equality_paths.iter())
-                        .any(|path| schema.has_misleading_leaf(path, &file_schema))
+                    || (self.equality_paths.iter()).any(|path| {
+                        schema.has_misleading_leaf(path, &file_schema) || is_compared_by_name(path)
+                    })
             }
         };
         Ok(is_suspect.then(|| (path.clone(), None)))
