@@ -10,6 +10,7 @@ import pytest
 import requests
 from harness.cluster import Cluster, Node, StartCluster, wait_until_blocked
 from harness.emulator import Emulator
+from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import HISTORY_INDEX, Lake, assert_table_is_served, generate_history
 from harness.processes import reserve_port, run_command, wait_until
 from pyiceberg.table import Table
@@ -391,3 +392,25 @@ def test_shards_that_are_newer_than_a_restored_head_are_repaired(
     for key in range(20):
         wait_until(lambda key=key: node.send_get("/v1/indexes/history/rows", key=key), "a repair")
     assert_table_is_served([node], table)
+
+
+@mark_known_issue("a new indexer takes a node whose address refuses connections for stopped")
+def test_a_node_behind_a_rejecting_firewall_does_not_serve_a_backup(
+    tmp_path, local_lake, local_table, start_cluster
+):
+    cluster = start_cluster(local_lake.build_config(), node_count=0)
+    # Nothing listens at this address.
+    paused = cluster.add_node("--advertise-host", "127.0.0.2")
+    paused.url = paused.url.replace("127.0.0.2", "127.0.0.1")
+    cluster.wait_until_ready()
+    paused.process.send_signal(signal.SIGSTOP)
+    shutil.copytree(tmp_path / "index", tmp_path / "backup")
+    local_table.delete(f"listener_id = {ERASED_KEY}")
+    cluster.wait_for_snapshot(local_table, node=cluster.add_node())
+    cluster.nodes[1].stop()
+    replace_directory(tmp_path / "index", tmp_path / "backup")
+    (tmp_path / "catalog.db").rename(tmp_path / "unavailable.db")
+    paused.process.send_signal(signal.SIGCONT)
+    response = paused.send_get("/v1/indexes/history/rows", key=ERASED_KEY, timeout_ms=30_000)
+    with expect_known_issue():
+        assert response.status_code == 503

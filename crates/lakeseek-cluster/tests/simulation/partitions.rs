@@ -18,12 +18,16 @@ fn isolate_serving_node(simulation: &Simulation) {
     }
 }
 
-async fn restore_and_reconnect(simulation: &Simulation, backup: Objects) {
+fn restore_store(simulation: &Simulation, backup: Objects) {
     let others = simulation.nodes.keys().filter(|it| **it != SERVING_NODE);
     others.for_each(|node| simulation.kill_node(*node));
     *simulation.world.objects.lock() = backup;
     simulation.world.auditor.lock().record_restore();
     *simulation.world.conditions.lock() = Conditions::default();
+}
+
+async fn restore_and_reconnect(simulation: &Simulation, backup: Objects) {
+    restore_store(simulation, backup);
     assert_held(simulation, &[SERVING_NODE]).await;
 }
 
@@ -83,5 +87,28 @@ fn restarted_indexers_do_not_wait_for_a_node_that_lists_them() {
         }
         simulation.wait_for_publication(15).await;
         restore_and_reconnect(simulation, backup).await;
+    });
+}
+
+/// A known issue: the node cannot tell this from a slow activation.
+#[test]
+#[should_panic(expected = "stale answer")]
+fn backup_with_a_pending_version_is_not_served_just_after_its_activation() {
+    run_scenario(async |simulation, _| {
+        let mut states = simulation
+            .get_cluster(SERVING_NODE)
+            .open_head(INDEX)
+            .subscribe();
+        for is_pending in [false, true] {
+            let _ = states
+                .wait_for(|state| state.unwrap().pending.is_some() == is_pending)
+                .await;
+        }
+        let backup = simulation.world.objects.lock().clone();
+        sleep(Duration::from_millis(1500)).await;
+        isolate_serving_node(simulation);
+        simulation.wait_for_publication(10).await;
+        restore_store(simulation, backup);
+        sleep(Duration::from_secs(10)).await;
     });
 }
