@@ -1,5 +1,6 @@
 """Repair of index objects from the replicas, and rolling changes of the set of indexes."""
 
+import os
 import random
 import shutil
 import signal
@@ -326,3 +327,19 @@ def test_a_gap_is_closed_during_a_rollback_hold(tmp_path, local_lake, start_clus
     run_command(*arguments)
     cluster.wait_for_snapshot(table, node=node)
     assert_table_is_served([node], table)
+
+
+def test_a_restart_does_not_postpone_the_deletion_of_old_values(
+    tmp_path, local_lake, start_cluster
+):
+    local_lake.create_table().append(generate_history(1))
+    settings = {"included_columns": ["track_id"], "max_included_percent": 1_000}
+    [node] = start_cluster(local_lake.build_config(**settings)).nodes
+    manifest = wait_until(lambda: next(tmp_path.glob("**/shards/*/manifest"), None), "a merge")
+    node.stop()
+    # The node stopped after a purge had replaced this object.
+    retired = manifest.with_name("1-0000000000000000.seg.0.values")
+    retired.write_bytes(b"erased")
+    os.utime(retired, (time.time() - 86_400,) * 2)
+    node.start()
+    wait_until(lambda: not retired.exists(), "the deletion")

@@ -14,7 +14,7 @@ use lakeseek_index::{Segment, SegmentRef};
 use lakeseek_storage::StorageError;
 use tokio::time::Instant;
 
-use crate::collector::delete_objects;
+use crate::collector::{delete_objects, get_object_age};
 use crate::error::Result;
 use crate::local_shard::Base;
 use crate::manifest::{ShardStore, list_ancestors, parse_segment_sequence};
@@ -23,14 +23,18 @@ use crate::manifest::{ShardStore, list_ancestors, parse_segment_sequence};
 pub(crate) struct ShardCollector {
     /// Replicas have copies of segments, but read value objects until they learn of a commit.
     value_retirement_delay: Duration,
+    /// An older value object gets no delay unless this process saw its retirement, so that restarts
+    /// cannot postpone a purge.
+    max_delayed_age: Duration,
     /// When each value object that is garbage may be deleted.
     deletion_times: HashMap<String, Instant>,
 }
 
 impl ShardCollector {
-    pub fn new(value_retirement_delay: Duration) -> Self {
+    pub fn new(value_retirement_delay: Duration, max_delayed_age: Duration) -> Self {
         Self {
             value_retirement_delay,
+            max_delayed_age,
             deletion_times: HashMap::new(),
         }
     }
@@ -56,6 +60,10 @@ impl ShardCollector {
     pub async fn collect_segments(&mut self, store: ShardStore<'_>, base: &Base) -> Result<()> {
         let manifest = &base.resolved.manifest;
         let objects = store.storage.list(&store.directory_url()).await?;
+        let old_objects = objects
+            .iter()
+            .filter(|object| get_object_age(object) > self.max_delayed_age);
+        let old_urls = HashSet::<_>::from_iter(old_objects.map(|object| object.url.clone()));
         let mut unreferenced_urls =
             HashSet::<_>::from_iter(objects.into_iter().map(|object| object.url));
         let segment_names = manifest.segments.iter().map(|segment| &*segment.name);
@@ -72,7 +80,8 @@ impl ShardCollector {
         self.deletion_times
             .retain(|url, _| unreferenced_urls.contains(url));
         for url in unreferenced_urls {
-            let deletion_time = now + self.value_retirement_delay;
+            let deletion_time =
+                now + self.value_retirement_delay * u32::from(!old_urls.contains(&url));
             if get_segment_name(&url).is_none()
                 || *self
                     .deletion_times

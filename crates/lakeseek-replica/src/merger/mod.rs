@@ -79,8 +79,11 @@ impl<'a> Merger<'a> {
             shard,
             attempted: None,
             next_poll: Instant::now(),
-            next_collection: Instant::now() + timings.flush_interval,
-            collector: ShardCollector::new(timings.value_retirement_delay),
+            next_collection: Instant::now() + timings.retirement_delay,
+            collector: ShardCollector::new(
+                timings.value_retirement_delay,
+                timings.abandonment_delay,
+            ),
             next_verification: Instant::now() + timings.manifest_poll_interval,
             verifier: SegmentVerifier::new(),
             merge_due_since: None,

@@ -332,7 +332,8 @@ async fn collection_deletes_only_segments_whose_commit_is_fenced() {
             segments: Vec::new(),
         };
         base.resolved.manifest = manifest.clone();
-        let mut collector = ShardCollector::new(std::time::Duration::ZERO);
+        let mut collector =
+            ShardCollector::new(std::time::Duration::ZERO, std::time::Duration::MAX);
         collector.collect_segments(store, &base).await
     };
     collect_segments(&committed).await.unwrap();
