@@ -13,6 +13,8 @@
 
 Checking every old record that arrives would not do: a node that was stopped for longer than the table's retention would hold an index that never lost anything.
 
+Two first versions held needlessly: after a move of the store with its objects, and after an upgrade that followed an accepted rollback. An independent check found the second. A third let a late record pass if it had the snapshot of the newest one; the model check showed that this version may not be active yet.
+
 Nothing can be done for the lookups that are answered before any surviving evidence is reachable.
 
 **Cost.** A new index on a table whose log shows a rollback needs `accept-rollback`, unless only appends were undone and a commit followed. So does a commit that is made and rolled back while no leader runs. A late record costs its node a few seconds of refusals; if the history since its snapshot has expired, all nodes refuse until an acceptance. A starting node reads `served` before its first answer.

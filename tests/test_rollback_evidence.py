@@ -3,10 +3,11 @@
 import json
 import shutil
 import signal
+from unittest import mock
 
 import pyarrow.parquet as pq
 import pytest
-from harness.cluster import wait_until_blocked
+from harness.cluster import Node, wait_until_blocked
 from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import assert_table_is_served, generate_history
 from harness.processes import wait_until
@@ -31,6 +32,9 @@ from harness.table_files import (
     write_equality_deletes,
     write_object,
 )
+from history.previous_release import RELEASE_BINARIES
+
+PREVIOUS_BINARY = RELEASE_BINARIES["0.2.0"]
 
 
 def register_metadata(lake, location):
@@ -224,6 +228,57 @@ def test_a_disk_stops_a_rollback_after_the_index_store_is_replaced(
     cluster.write_config(cluster.config | {"index_store": f"{local_lake.root}/replacement"})
     node.start()
     assert_acceptance_is_required(cluster, node, table)
+
+
+def test_a_moved_index_store_needs_no_acceptance(tmp_path, local_lake, local_table, start_cluster):
+    cluster = start_cluster(local_lake.build_config())
+    table = recreate_table(local_lake)
+    table.append(generate_history(2))
+    serve_erasure(cluster, table)
+    cluster.nodes[0].stop(signal.SIGTERM)
+    (tmp_path / "index/store").rename(tmp_path / "moved")
+    cluster.write_config(cluster.config | {"index_store": f"{local_lake.root}/moved"})
+    cluster.nodes[0].start()
+    cluster.wait_until_ready()
+    assert_table_is_served(cluster.nodes, table)
+
+
+def test_an_ancestor_with_a_later_time_is_held_in_version_1(local_lake, start_cluster):
+    table = local_lake.create_table(properties={"format-version": "1"})
+    table.append(generate_history(1))
+    first_location = table.metadata_location
+    metadata = json.loads(read_object(table, first_location))
+    metadata["snapshots"][0]["timestamp-ms"] += 600_000
+    write_object(table, first_location, json.dumps(metadata).encode())
+    table.append(generate_history(2))
+    [node] = start_cluster(local_lake.build_config()).nodes
+    assert wait_for_decision(node, register_metadata(local_lake, first_location))
+
+
+@pytest.mark.other_build
+@pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason=f"{PREVIOUS_BINARY} is not built")
+def test_an_upgrade_keeps_an_acceptance_and_learns_of_earlier_removals(
+    tmp_path, local_lake, start_cluster
+):
+    table, url = local_lake.create_table(), write_input(tmp_path, 1)
+    table.add_files([url])
+    table.delete("listener_id = 1")
+    accepted_id = erase_key(table)
+    cluster = start_cluster(local_lake.build_config(), node_count=0)
+    arguments = ["serve", "--config", cluster.config_path]
+    node = Node(arguments, tmp_path / "previous.log", program=[PREVIOUS_BINARY])
+    cluster.nodes.append(node)
+    cluster.wait_until_ready()
+    roll_back_table(table, accepted_id)
+    with mock.patch("harness.processes.BINARY", PREVIOUS_BINARY):
+        assert_acceptance_is_required(cluster, node, table)
+    node.stop(signal.SIGTERM)
+    node = cluster.add_node()
+    cluster.wait_for_snapshot(table, node=node)
+    assert not node.get_index_status()["blocked"]
+    table.add_files([url])
+    assert wait_for_decision(node, table)
+    assert "added to the table again" in node.get_index_status()["blocked"]["message"]
 
 
 def test_a_restore_does_not_end_a_hold(tmp_path, local_lake, local_table, start_cluster):

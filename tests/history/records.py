@@ -65,6 +65,8 @@ class FaultPeriod:
     damages_index: bool = False
     # Whether it keeps every node from purging, or brings old objects back.
     delays_purge: bool = False
+    # Whether other faults kept restarting nodes meanwhile.
+    is_overlapped: bool = False
 
 
 @dataclass

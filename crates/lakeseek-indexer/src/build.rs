@@ -210,8 +210,15 @@ impl Build {
             && writer.rollback_guard.is_step_current(plan.context.version);
         if is_publishable {
             let (served, last_version) = (writer.served.as_ref(), writer.get_last_version());
+            let has_lost_head = writer.has_replacement_head();
             (writer.rollback_guard)
-                .check_files(served, &writer.tracker_copies, &self.tracker, last_version)
+                .check_files(
+                    served,
+                    &writer.tracker_copies,
+                    &self.tracker,
+                    last_version,
+                    has_lost_head,
+                )
                 .await?;
         }
         Ok(is_publishable.then_some(plan))

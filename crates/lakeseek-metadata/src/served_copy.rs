@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     IndexPaths, ServedRecord, ServedRecords, SnapshotRef, StoredFormat, TableRef, VersionError,
-    VersionLog, VersionManifest, read_intact_object, v1,
+    VersionLog, VersionManifest, read_intact_object, read_object, v1,
 };
 
 /// How often a node looks at the leader's last report, and retries a merge.
@@ -242,9 +242,15 @@ async fn load_disk_records(
     }
     let read_copies = || head.read_served_of_all_stores(storage, data_directory);
     match RetryPolicy::CORRUPT_READ.run(read_copies, |_| true).await {
-        Ok(copies) => (copies.iter())
-            .flat_map(|bytes| ServedRecords::decode("a local copy", bytes))
-            .for_each(|copy| records.import_copy(&copy)),
+        Ok(copies) if copies.is_empty() => {}
+        Ok(copies) => {
+            let url = IndexPaths::new(&versions.index_store_url, &versions.index_name, 0)
+                .served_records_url();
+            let stored = read_object(storage, &url).await.unwrap_or_default();
+            (copies.iter())
+                .flat_map(|bytes| ServedRecords::decode("a local copy", bytes))
+                .for_each(|copy| records.import_copy(&copy, &stored));
+        }
         Err(error) => {
             tracing::warn!(%error, "cannot read the served records of other index stores")
         }

@@ -304,6 +304,17 @@ impl ServedRecords {
         }]);
     }
 
+    /// Returns false if release 0.2.0 wrote the records last.
+    pub fn has_skipped_versions(&self) -> bool {
+        !self.skipped_versions.is_empty()
+    }
+
+    fn is_skipped(&self, version: Version) -> bool {
+        self.skipped_versions
+            .iter()
+            .any(|range| range.contains(&version))
+    }
+
     fn add_skipped_versions(&mut self, ranges: &[Range<Version>]) {
         let skipped = &mut self.skipped_versions;
         skipped.extend_from_slice(ranges);
@@ -365,11 +376,7 @@ impl ServedRecords {
             &other.records,
         ];
         let mut unchecked: Vec<_> = (lists.into_iter().flatten())
-            .filter(|record| {
-                self.skipped_versions
-                    .iter()
-                    .any(|range| range.contains(&record.version))
-            })
+            .filter(|record| self.is_skipped(record.version))
             .map(ServedRecord::to_copy)
             .collect();
         for record in &other.records {
@@ -382,7 +389,18 @@ impl ServedRecords {
 
     /// Takes the records of another index store. They keep their order, and get version numbers of
     /// about two years earlier, so that they replace no record of this store.
-    pub fn import_copy(&mut self, other: &Self) {
+    ///
+    /// Takes none if `stored` continues them, as it does after a move of the store's objects.
+    pub fn import_copy(&mut self, other: &Self, stored: &Self) {
+        let is_continued = |newest: &ServedRecord| {
+            stored
+                .find(&newest.table)
+                .is_some_and(|record| record.version >= newest.version)
+                && !stored.is_skipped(newest.version)
+        };
+        if other.records.first().is_some_and(is_continued) {
+            return;
+        }
         for record in &other.records {
             let version = record
                 .version

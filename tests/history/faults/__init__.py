@@ -73,7 +73,7 @@ def run_fault(deployment: Deployment, inject_fault: Fault, overlap: bool = False
     # A backup brings purged values back, so their deadline starts again.
     delays_purge = name.startswith("restore_backup")
     for period in (
-        FaultPeriod(name, start_time, recovery_time, limit, damages_index, delays_purge),
+        FaultPeriod(name, start_time, recovery_time, limit, damages_index, delays_purge, overlap),
         FaultPeriod(NO_FAULT, recovery_time, recovery_time + NO_FAULT_SECONDS),
     ):
         deployment.fault_log.append_record(period)

@@ -174,6 +174,29 @@ impl RollbackCheck {
         Ok(None)
     }
 
+    /// Returns whether release 0.2.0 published the served version after the last entry of the
+    /// snapshot log. That release did not record which rollbacks were accepted.
+    pub async fn follows_last_change(
+        &self,
+        table: &TableState,
+        records: &ServedRecords,
+    ) -> Result<bool> {
+        let record = records
+            .find(&self.build_table_ref(table))
+            .filter(|_| !records.has_skipped_versions());
+        let Some((record, entry)) = record.zip(table.snapshot_log.last()) else {
+            return Ok(false);
+        };
+        let url = self.paths.manifest_url(record.version);
+        let objects = self
+            .storage
+            .list(url.rsplit_once('/').unwrap_or_default().0)
+            .await?;
+        Ok(objects.iter().any(|object| {
+            object.url == url && object.last_modified.timestamp() >= entry.timestamp_ms / 1000
+        }))
+    }
+
     async fn compare_with_record(
         &mut self,
         table: &TableState,
@@ -204,6 +227,7 @@ impl RollbackCheck {
             Decision::Hold => true,
             _ if has_readded_files => self.may_restore_rows(table, record, &ancestry).await?,
             Decision::Follow => false,
+            Decision::CompareFiles if self.may_be_ancestor(table, record, &ancestry).await? => true,
             Decision::CompareFiles => {
                 !self.has_append_base(table, record, &ancestry).await?
                     && self.may_restore_rows(table, record, &ancestry).await?
@@ -214,6 +238,35 @@ impl RollbackCheck {
             ancestry,
             version: Some(record.version),
         }))
+    }
+
+    /// Without sequence numbers, an ancestor looks new if its writer's clock was ahead. It differs
+    /// from a new commit in having no manifest that the served snapshot lacks.
+    async fn may_be_ancestor(
+        &mut self,
+        table: &TableState,
+        record: &ServedRecord,
+        ancestry: &Ancestry,
+    ) -> Result<bool> {
+        if ancestry.descent != Descent::Unknown || ancestry.served.sequence_number > 0 {
+            return Ok(false);
+        }
+        Ok(match self.cache_served_files(record.version).await? {
+            Some(served) => {
+                served
+                    .tracker
+                    .has_every_manifest(&self.reader, table)
+                    .await?
+            }
+            None => false,
+        })
+    }
+
+    async fn cache_served_files(&mut self, version: Version) -> Result<Option<ServedFiles>> {
+        if (self.served_files.as_ref()).is_none_or(|served| served.manifest.version != version) {
+            self.served_files = self.load_served_files(version).await?;
+        }
+        Ok(self.served_files.clone())
     }
 
     /// Returns whether an unknown history can hide at most a rollback of appends.
@@ -246,12 +299,7 @@ impl RollbackCheck {
             || ancestry.denied_path.is_some()
             || record.hold_message.is_some()
             || record.was_held;
-        if (self.served_files.as_ref())
-            .is_none_or(|served| served.manifest.version != record.version)
-        {
-            self.served_files = self.load_served_files(record.version).await?;
-        }
-        let Some(served) = &self.served_files else {
+        let Some(served) = self.cache_served_files(record.version).await? else {
             return Ok(match ancestry.descent {
                 _ if !record.readded_paths.is_empty() => true,
                 Descent::Unknown => assumes_rollback,

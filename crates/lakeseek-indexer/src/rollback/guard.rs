@@ -165,7 +165,9 @@ impl RollbackGuard {
         let record = self.find_record(table);
         let approval = self.approval.or_else(|| record?.approval);
         let abandoned = record.and_then(|record| record.abandoned);
-        self.is_observed = self.is_observed || find_logged_rollback(table, record).is_none();
+        self.is_observed = self.is_observed
+            || find_logged_rollback(table, record).is_none()
+            || self.check.follows_last_change(table, &self.records).await?;
         let descent = self
             .check
             .compare_with_approval(table, approval, abandoned)
@@ -239,7 +241,17 @@ impl RollbackGuard {
         };
         let clears_unchecked = !self.records.list_unchecked().is_empty()
             && (self.is_check_published || record.is_some_and(is_served));
-        let has_new_rollback = record.is_some() && find_logged_rollback(table, record).is_some();
+        let abandoned = Vec::from_iter(
+            table
+                .list_abandoned_commits(&[])
+                .iter()
+                .map(|commit| commit.position),
+        );
+        let has_new_rollback = record.is_some_and(|record| {
+            !abandoned
+                .iter()
+                .all(|commit| record.abandoned.is_some_and(|bound| bound.covers(commit)))
+        });
         if self.records.get_hold_message().is_none()
             && !clears_unchecked
             && !has_new_rollback
@@ -258,14 +270,7 @@ impl RollbackGuard {
                 }
                 if let Some(record) = records.find_mut(&table_ref) {
                     record.approval = approval;
-                    if has_new_rollback {
-                        record.add_abandoned(
-                            table
-                                .list_abandoned_commits(&[])
-                                .iter()
-                                .map(|commit| commit.position),
-                        );
-                    }
+                    record.add_abandoned(abandoned.iter().copied());
                 }
                 records.list_checked_versions(&table_ref)
             })
@@ -283,6 +288,7 @@ impl RollbackGuard {
         trackers: &TrackerCopies,
         next: &FileTracker,
         last_version: Version,
+        has_lost_head: bool,
     ) -> Result<()> {
         if self.is_repairing {
             return Ok(());
@@ -297,10 +303,25 @@ impl RollbackGuard {
                 Some((manifest, None)) => self.check.load_served_files(manifest.version).await?,
                 None => None,
             };
-        let check = &self.check;
+        let (check, file_count) = (&self.check, next.get_totals().data_file_count as usize);
         let removed = match &mut self.removed_paths {
             Some(removed) => removed,
-            unloaded => unloaded.insert(RemovedPaths::load(&check.storage, &check.paths).await?),
+            unloaded => {
+                let mut removed = RemovedPaths::load(&check.storage, &check.paths).await?;
+                // Release 0.2.0 stored no removals, and a lost or restored store lacks some.
+                if let Some(served) = served
+                    .as_ref()
+                    .filter(|_| has_lost_head || removed.is_empty())
+                {
+                    let paths = FileTracker::default()
+                        .list_untracked_removals(&check.reader, &table, &served.tracker)
+                        .await?;
+                    removed
+                        .add_paths(&check.storage, paths, last_version, file_count)
+                        .await?;
+                }
+                unloaded.insert(removed)
+            }
         };
         if self.policy == RollbackPolicy::Hold {
             let record = self.records.find(&check.build_table_ref(&table));
@@ -320,7 +341,6 @@ impl RollbackGuard {
                 .await?,
         );
         self.removes_rows = changes.adds_deletes || !changes.removed.is_empty();
-        let file_count = next.get_totals().data_file_count as usize;
         removed
             .add_paths(&check.storage, changes.removed, last_version, file_count)
             .await?;

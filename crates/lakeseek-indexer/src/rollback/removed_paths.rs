@@ -58,6 +58,10 @@ impl RemovedPaths {
         })
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.runs.is_empty()
+    }
+
     pub fn contains(&self, path: &PathHash) -> bool {
         self.runs
             .iter()

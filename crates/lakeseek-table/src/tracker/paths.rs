@@ -111,6 +111,17 @@ impl FileTracker {
         found
     }
 
+    pub async fn has_every_manifest(
+        &self,
+        reader: &TableReader,
+        table: &TableState,
+    ) -> Result<bool, TableError> {
+        let manifests = load_manifest_list(&reader.storage, table.snapshot.as_ref()).await?;
+        Ok(manifests
+            .iter()
+            .all(|manifest| self.manifests.contains_key(&manifest.id)))
+    }
+
     /// Returns whether each file that `commit` added is known to be tracked, and without deletes.
     pub(super) async fn has_rows_added_by(
         &self,
