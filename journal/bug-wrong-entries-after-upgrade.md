@@ -8,7 +8,7 @@
 
 **Fix.** The audit has a revision, which an earlier leader drops. For a version without a complete audit, each node runs the leader's inspection itself before it answers, and refuses the lookups that its findings affect. Refusing every unaudited version was rejected, because it stops intact indexes for a whole rolling upgrade. A new leader uses only upgraded workers, so it need not wait for a format level. The inspection finds files in the current snapshot, so an expired one no longer makes every file suspect.
 
-An independent check of the first version found three gaps. The audit now suspects every file that a non-key equality delete compared by name, takes an archived file's schema from its index record, and inspects new files in a task of their own. A lookup once timed out on a first inspection at low priority, which now runs on the serving runtime with hedged reads.
+An independent check of the first version found three gaps. The audit now suspects every file that a non-key equality delete compared by name, takes an archived file's schema from its index record, and inspects new files in a task of their own. Lookups also timed out after a slow inspection, which overwrote the value that released them. Each lookup now bounds its own wait.
 
 **Test.** `tests/test_upgrade_audit.py`, with indexes that 0.2.0 writes.
 

@@ -1,12 +1,14 @@
 """Damaged table files that still decode, and files that change after they were indexed."""
 
 import io
+import random
 
 import fastavro
+import pyarrow as pa
 import pytest
 from harness.cluster import wait_until_blocked
 from harness.misleading_tables import TAGGED_ROWS, build_keyed_config
-from harness.processes import run_command
+from harness.processes import run_command, wait_until
 from harness.table_files import (
     add_field_ids,
     commit_files,
@@ -14,9 +16,59 @@ from harness.table_files import (
     write_equality_deletes,
     write_file,
     write_object,
+    write_position_deletes,
 )
 
 SUMMARY_PATH = "/v1/indexes/history/summary"
+
+
+@pytest.mark.parametrize("tag_bytes", [1, 1 << 20], ids=["small", "large"])
+def test_delete_waits_until_the_indexed_bytes_are_restored(tag_bytes, lake, start_cluster):
+    table = lake.create_table(schema=TAGGED_ROWS.schema)
+    tags = ["a", random.Random(1).randbytes(tag_bytes).hex()]
+    file, swapped, other = (
+        write_file(table, add_field_ids(table, pa.table({"id": keys, "tag": tags})))
+        for keys in ([1, 2], [2, 1], [3, 4])
+    )
+    commit_files(table, [file, other])
+    cluster = start_cluster(build_keyed_config(lake, "history"))
+    [node] = cluster.nodes
+    # The fingerprint must survive a rewrite of its manifest, and a restart.
+    commit_files(table, removed_paths=[other.file_path])
+    cluster.wait_for_snapshot(table)
+    node.stop()
+    content = read_object(table, file.file_path)
+    write_object(table, file.file_path, read_object(table, swapped.file_path))
+    commit_files(table, [write_position_deletes(table, [(file.file_path, 0)])])
+    node.start()
+    cluster.wait_for_snapshot(table)
+    assert "changed since it was indexed" in node.send_get(SUMMARY_PATH, key=1).text
+
+    write_object(table, file.file_path, content)
+    wait_until(lambda: node.send_get(SUMMARY_PATH, key=1), "the retry")
+    assert [node.get_rows(key)["row_count"] for key in (1, 2)] == [0, 1]
+
+
+def test_values_of_an_overwritten_file_are_purged(local_lake, tmp_path, start_cluster):
+    table, marker = local_lake.create_table(schema=TAGGED_ROWS.schema), "Qx7-Zk2_Wj9+Vb4"
+    file = write_file(table, add_field_ids(table, pa.table({"id": [5], "tag": [marker]})))
+    others = [write_file(table, add_field_ids(table, TAGGED_ROWS)) for _ in range(10)]
+    commit_files(table, [file, *others[1:]])
+    config = build_keyed_config(local_lake, "history") | {"purge_deadline": "8s"}
+    config["indexes"][0] |= {"included_columns": ["tag"], "max_included_percent": 1_000}
+    start_cluster(config)
+
+    def has_marker(pattern):
+        try:
+            paths = (path for path in (tmp_path / "index").rglob(pattern) if path.is_file())
+            return any(marker.encode() in path.read_bytes() for path in paths)
+        except FileNotFoundError:
+            return None
+
+    wait_until(lambda: has_marker("*.values"), "a value object")
+    write_object(table, file.file_path, read_object(table, others[0].file_path))
+    commit_files(table, others[:1], [file.file_path])
+    wait_until(lambda: has_marker("*") is False, "the purge")
 
 
 @pytest.mark.parametrize("is_delete", [False, True], ids=["data", "deletes"])

@@ -21,7 +21,15 @@ from harness.misleading_tables import (
     wait_for_table,
 )
 from harness.processes import wait_until
-from harness.table_files import commit_files, write_equality_deletes
+from harness.table_files import (
+    add_field_ids,
+    commit_files,
+    read_object,
+    write_equality_deletes,
+    write_file,
+    write_object,
+    write_position_deletes,
+)
 from history.previous_release import RELEASE_BINARIES
 
 PREVIOUS_BINARY = RELEASE_BINARIES["0.2.0"]
@@ -113,3 +121,18 @@ def test_error_of_an_earlier_leader_is_refused_during_a_slow_inspection(
     values = read_case_values(node, "renamed_key")
     with expect_known_issue():
         assert values is None
+
+
+@mark_known_issue("release 0.2.0 recorded no fingerprint of the files that it indexed")
+def test_change_of_a_file_that_an_earlier_release_indexed_is_noticed(local_lake, start_cluster):
+    table = local_lake.create_table(schema=TAGGED_ROWS.schema)
+    file, other = (write_file(table, add_field_ids(table, TAGGED_ROWS[key:])) for key in (1, 2))
+    commit_files(table, [file])
+    cluster = start_cluster(build_keyed_config(local_lake, "history"), node_count=0)
+    add_previous_node(cluster).stop(signal.SIGTERM)
+    write_object(table, file.file_path, read_object(table, other.file_path))
+    commit_files(table, [write_position_deletes(table, [(file.file_path, 0)])])
+    wait_for_table(node := cluster.add_node(), table)
+    response = node.send_get("/v1/indexes/history/summary", key=1)
+    with expect_known_issue():
+        assert not response.ok or response.json()["row_count"] == 0

@@ -1,5 +1,6 @@
 //! Batches of tasks: the messages between the leader and workers, and how tasks are grouped.
 
+use std::collections::BTreeMap;
 use std::ops::{AddAssign, Range};
 use std::sync::Arc;
 
@@ -7,7 +8,7 @@ use bytes::Bytes;
 use lakeseek_cluster::rpc::methods::{LEGACY_BATCH_METHOD, RUN_BATCH_METHOD};
 use lakeseek_index::SegmentRef;
 use lakeseek_metadata::{CoveredFiles, FileIdSet, GenerationPaths, IndexDefinition};
-use lakeseek_table::{FileScan, FileTask, TableSchema};
+use lakeseek_table::{FileFingerprint, FileScan, FileTask, TableSchema};
 use lakeseek_types::{FileId, Shard, Version};
 use serde::{Deserialize, Serialize};
 
@@ -36,6 +37,8 @@ const MIN_FINAL_BATCH_COST_BYTES: u64 = 128 << 20;
 /// Bounds the work that is repeated when a worker fails.
 const MAX_BATCH_COST_BYTES: u64 = 1 << 30;
 
+pub(crate) type Fingerprints = BTreeMap<FileId, FileFingerprint>;
+
 /// What all tasks of a step share.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct TaskContext {
@@ -53,6 +56,8 @@ pub(crate) struct BatchRequest {
     pub context: TaskContext,
     #[serde(with = "crate::task_encoding")]
     pub tasks: Vec<FileTask>,
+    /// Of the indexed files that `tasks` read again.
+    pub fingerprints: Fingerprints,
 }
 
 /// From a leader of release 0.2.0 or earlier.
@@ -93,6 +98,7 @@ pub(crate) struct BatchOutput {
     /// The smallest shard with all keys of each indexed file. A leader of release 0.2.0 stops
     /// decoding before this field.
     pub key_shards: Vec<(FileId, Shard)>,
+    pub fingerprints: Fingerprints,
 }
 
 /// What some tasks found out about included values.

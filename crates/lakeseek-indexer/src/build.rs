@@ -390,7 +390,10 @@ impl Build {
             .map(FileTask::get_id)
             .filter(|id| retries.contains(id))
             .collect();
+        let later_reads = tasks.iter().filter(|task| !task.is_new_file());
+        let file_ids = later_reads.filter_map(FileTask::get_file_id).collect();
         Ok(StepPlan {
+            fingerprints: self.tracker.find_fingerprints(&file_ids),
             context: TaskContext {
                 covering,
                 paths: writer.paths.generation(self.state.generation),
@@ -450,7 +453,9 @@ impl Build {
         output: StepOutput,
     ) -> Result<()> {
         let mut tracker = self.tracker.clone();
-        tracker.apply(&TrackerChange::decode(&plan.tracker_change)?)?;
+        let mut change = TrackerChange::decode(&plan.tracker_change)?;
+        change.set_fingerprints(&output.fingerprints);
+        tracker.apply(&change)?;
         let store = writer.open_tracker_store(self.state.generation);
         let key_field_id = self.state.definition.key_field_id;
         let log_holds_keys = self
@@ -460,7 +465,7 @@ impl Build {
             .append_change(
                 &self.state.tracker_log,
                 plan.context.version,
-                &plan.tracker_change,
+                &change.encode().into(),
                 &tracker,
                 log_holds_keys || self.needs_checkpoint || plan.purge.is_some(),
                 writer.context.thresholds.min_changes_per_checkpoint,

@@ -28,7 +28,9 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::Thresholds;
-use crate::batch::{BatchOutput, BatchRequest, IncludedOutput, TaskContext, sum_added_bytes};
+use crate::batch::{
+    BatchOutput, BatchRequest, Fingerprints, IncludedOutput, TaskContext, sum_added_bytes,
+};
 use crate::dispatch::Dispatcher;
 use crate::error::{Result, TaskError};
 use crate::failures::TaskFailure;
@@ -53,6 +55,9 @@ pub(crate) struct StepPlan {
     pub retried_tasks: HashSet<TaskId>,
     #[serde(default)]
     pub extents: HashMap<TaskId, FileExtent>,
+    /// Of the indexed files that `tasks` read again.
+    #[serde(default)]
+    pub fingerprints: Fingerprints,
     pub added_file_ids: Range<FileId>,
     pub removed_file_ids: FileIdSet,
     /// An encoded `TrackerChange`.
@@ -93,6 +98,8 @@ pub(crate) struct StepOutput {
     /// See `Reindexing::checked_files`.
     #[serde(default)]
     pub checked_files: FileIdSet,
+    #[serde(default)]
+    pub fingerprints: Fingerprints,
 }
 
 impl StoredFormat for StepOutput {
@@ -220,6 +227,18 @@ impl StepPlan {
         &self.tasks[self.batches[batch_index].clone()]
     }
 
+    fn build_request(&self, batch_index: usize) -> BatchRequest {
+        let tasks = self.get_batch(batch_index);
+        let file_ids = tasks.iter().filter_map(FileTask::get_file_id);
+        BatchRequest {
+            context: self.context.clone(),
+            tasks: tasks.to_vec(),
+            fingerprints: file_ids
+                .filter_map(|id| Some((id, *self.fingerprints.get(&id)?)))
+                .collect(),
+        }
+    }
+
     /// Iterates over the tasks whose results `output` lacks.
     pub fn iter_remaining_tasks(&self, output: &StepOutput) -> impl Iterator<Item = &FileTask> {
         (0..self.batches.len())
@@ -244,10 +263,7 @@ impl StepRun {
             let free_slot_count = self.dispatcher.count_slots().saturating_sub(running.len());
             for batch_index in remaining.by_ref().take(free_slot_count) {
                 let dispatcher = self.dispatcher.clone();
-                let request = BatchRequest {
-                    context: self.plan.context.clone(),
-                    tasks: self.plan.get_batch(batch_index).to_vec(),
-                };
+                let request = self.plan.build_request(batch_index);
                 running.spawn(async move { (batch_index, dispatcher.run_batch(&request).await) });
             }
             // The timeout puts nodes that have joined to work before a batch completes.
@@ -298,6 +314,7 @@ impl StepRun {
         self.output.covered_files.extend(output.covered_files);
         self.output.included += output.included;
         self.output.unclustered_files.0 |= output.unclustered_files.0;
+        self.output.fingerprints.extend(output.fingerprints);
         for (file_id, shard) in output.key_shards {
             let extent = self.plan.extents.get(&TaskId::DataFile(file_id));
             if let Some(bucket) = extent.map(FileExtent::get_recorded_bucket)

@@ -22,7 +22,7 @@ const CHECKPOINT_FILES_PER_CHANGE: u64 = 10_000;
 const READ_CONCURRENCY: usize = 64;
 /// Smaller checkpoints bypass the local disk, which may be full.
 const MAX_IN_MEMORY_BYTES: u64 = 32 << 20;
-const CHECKPOINT_BYTES_PER_FILE: u64 = 24;
+const CHECKPOINT_BYTES_PER_FILE: u64 = 32;
 
 /// A larger object is read in only some checks, so their mean cost is bounded.
 const MEAN_VERIFIED_BYTES: u64 = 256 << 10;

@@ -153,6 +153,14 @@ impl FileTask {
         }
     }
 
+    /// Returns `None` for a task without a data file.
+    pub fn get_file_id(&self) -> Option<FileId> {
+        match self.get_id() {
+            TaskId::DataFile(file_id) => Some(file_id),
+            TaskId::KeyDeletes(_) => None,
+        }
+    }
+
     pub fn is_new_file(&self) -> bool {
         matches!(self, Self::IndexFile { .. })
     }

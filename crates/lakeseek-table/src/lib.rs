@@ -28,8 +28,8 @@ pub use reader::{KeySet, TableReader, estimate_delete_memory};
 pub use schema::{Field, FieldIds, FieldType, Projection, TableSchema};
 pub use source::TableSource;
 pub use tracker::{
-    AbandonedCommit, Ancestry, BoundColumns, CommitBound, Descent, DiffOptions, FileTracker,
-    History, IndexedFiles, InspectedFile, Inspection, InspectionCause, LiveFile, PathChanges,
-    PathHash, Restoration, RestorationOptions, RestoredFile, Retries, SnapshotPosition,
-    TableChange, TableTotals, TrackerChange, compare_history,
+    AbandonedCommit, Ancestry, BoundColumns, CommitBound, Descent, DiffOptions, FileFingerprint,
+    FileTracker, History, IndexedFiles, InspectedFile, Inspection, InspectionCause, LiveFile,
+    PathChanges, PathHash, Restoration, RestorationOptions, RestoredFile, Retries,
+    SnapshotPosition, TableChange, TableTotals, TrackerChange, compare_history,
 };

@@ -15,6 +15,7 @@ use roaring::RoaringTreemap;
 use tokio::task::yield_now;
 
 use super::clustering::KeyOrderSample;
+use super::fingerprint::ContentHasher;
 use super::grouping::RowGrouper;
 use super::key_shard::widen_shard;
 use super::run_buffer::BufferedRowGroup;
@@ -35,14 +36,15 @@ pub(super) struct ScanPlan {
     order_leaf: Option<usize>,
 }
 
-/// Writes the entries of the rows of `file` that have a key and are not in `deleted`.
+/// Writes the entries of the rows of `file` that have a key and are not in `deleted`. Returns the
+/// checksum of its contents.
 pub(super) async fn write_entries(
     scanner: &FileScanner,
     file_id: FileId,
     file: &DataFile,
     deleted: &RoaringTreemap,
     sink: &RecordSink<'_>,
-) -> Result<(), TaskError> {
+) -> Result<u32, TaskError> {
     let (definition, path) = (&sink.context.definition, &file.path);
     let record = Arc::new(file.to_file_record(file_id, scanner.physical_schema()));
     let mut indexer = FileIndexer {
@@ -65,7 +67,9 @@ pub(super) async fn write_entries(
     let mut scan = scanner
         .scan(indexer.plan.projection.source_columns())?
         .with_boundaries(sink.finds_boundaries);
+    let mut hasher = ContentHasher::new(scanner);
     while let Some(ScannedRowGroup { location, batches }) = scan.next_row_group().await? {
+        hasher.add_location(&location);
         let page_starts = list_page_starts(&location, indexer.plan.order_leaf);
         indexer
             .grouper
@@ -102,7 +106,7 @@ pub(super) async fn write_entries(
     }
     (sink.key_shards.lock()).extend(indexer.key_shard.map(|shard| (file_id, shard)));
     sink.record_covering_bytes(file_id, indexer.covering_writer.written_bytes);
-    Ok(())
+    Ok(hasher.into_checksum())
 }
 
 struct FileIndexer<'a> {

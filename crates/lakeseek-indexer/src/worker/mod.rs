@@ -5,6 +5,7 @@
 mod clustering;
 mod delete_failures;
 mod file;
+mod fingerprint;
 mod grouping;
 mod key_shard;
 mod merge;
@@ -17,7 +18,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use lakeseek_cluster::{Cluster, FormatLevel};
 use lakeseek_index::SegmentRef;
 use lakeseek_metadata::find_read_usage;
@@ -25,7 +26,9 @@ use lakeseek_parquet::{FileScanner, StorageSource};
 use lakeseek_replica::IndexingPriority;
 use lakeseek_runtime::{MemoryBudget, Reservation};
 use lakeseek_storage::{ReadPurpose, Storage};
-use lakeseek_table::{FileScan, FileTask, NewDeletes, TableReader, estimate_delete_memory};
+use lakeseek_table::{
+    FileFingerprint, FileScan, FileTask, NewDeletes, TableReader, estimate_delete_memory,
+};
 use lakeseek_types::{FileId, RowDelete};
 use parking_lot::Mutex;
 use prometheus::{IntCounter, register_int_counter};
@@ -33,11 +36,12 @@ use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::delete_failures::{DeleteFailures, MAX_OMITTED_DELETE_COUNT};
+use self::fingerprint::{check_fingerprint, read_etag_checksum};
 use self::sink::RecordSink;
 pub(crate) use self::sink::store_delta;
 use crate::batch::{
-    BatchOutput, BatchRequest, LegacyBatchRequest, SLOT_COUNT_STATUS, WORKER_REVISION,
-    estimate_cost_bytes,
+    BatchOutput, BatchRequest, Fingerprints, LegacyBatchRequest, SLOT_COUNT_STATUS,
+    WORKER_REVISION, estimate_cost_bytes,
 };
 use crate::covering::CoveringPlan;
 use crate::dispatch::WorkerRequest;
@@ -126,7 +130,14 @@ impl Worker {
         });
         // Such a leader expects only failures of the tasks that it has sent.
         worker.register_handler(context, |worker, LegacyBatchRequest { context, tasks }| {
-            worker.run_batch(BatchRequest { context, tasks }, 0)
+            worker.run_batch(
+                BatchRequest {
+                    context,
+                    tasks,
+                    fingerprints: Default::default(),
+                },
+                0,
+            )
         });
         worker.register_handler(context, |worker, request| worker.run_merge(request, None));
         worker.register_handler(context, |worker, PurgeRequest { merge, floor }| {
@@ -224,6 +235,7 @@ impl Worker {
         let large_file_storage =
             &file_storage.with_read_limit(MAX_LARGE_READS_PER_CORE * self.core_count / slot_count);
         let delete_failures = &DeleteFailures::new(max_omitted_count);
+        let fingerprints = &request.fingerprints;
         let run_within_budget = |task: FileTask| {
             let (worker, sink, budget) = (&self, &sink, &budget);
             async move {
@@ -239,7 +251,9 @@ impl Worker {
                     MIN_LARGE_FILE_BYTES.. => large_file_storage,
                     _ => file_storage,
                 };
-                let result = worker.run_task(&task, storage, sink, delete_failures).await;
+                let result = worker
+                    .run_task(&task, storage, sink, delete_failures, fingerprints)
+                    .await;
                 result.or_else(|error| {
                     TaskFailure::from_error(task, error).map(|failure| vec![failure])
                 })
@@ -261,7 +275,10 @@ impl Worker {
         storage: &Storage,
         sink: &RecordSink<'_>,
         delete_failures: &DeleteFailures,
+        fingerprints: &Fingerprints,
     ) -> Result<Vec<TaskFailure>, TaskError> {
+        let check_file =
+            |file_id, file| check_fingerprint(storage, file, fingerprints.get(file_id).copied());
         let result = match task {
             FileTask::IndexFile { file_id, scan } => {
                 return self
@@ -269,14 +286,16 @@ impl Worker {
                     .await;
             }
             FileTask::ResolveDeletes { file_id, deletes } => {
-                let resolution = self.resolve_deletes(*file_id, deletes, sink);
+                let resolution = check_file(file_id, &deletes.scan.file)
+                    .and_then(|()| self.resolve_deletes(*file_id, deletes, sink));
                 delete_failures
                     .read_deletes(&deletes.scan, resolution)
                     .await
             }
-            FileTask::ScanRemovedFile { file, .. } => {
-                match removal::write_removed_rows(file, storage, sink).await {
-                    // The file has expired, or was never readable. It does not count as scanned.
+            FileTask::ScanRemovedFile { file_id, file } => {
+                let scan = |()| removal::write_removed_rows(file, storage, sink);
+                match check_file(file_id, file).and_then(scan).await {
+                    // The file is expired, changed or unreadable. It does not count as scanned.
                     Err(error) if error.blocking_file.is_some() => Ok(()),
                     result => result,
                 }
@@ -309,7 +328,8 @@ impl Worker {
         delete_failures: &DeleteFailures,
     ) -> Result<Vec<TaskFailure>, TaskError> {
         let source = StorageSource::new(storage, &scan.file.path);
-        let (scanner, deleted) = tokio::join!(
+        let (etag_checksum, scanner, deleted) = tokio::join!(
+            read_etag_checksum(storage, &scan.file),
             FileScanner::open(source, Some(scan.file.size_bytes)),
             delete_failures.load_readable_deletes(
                 &self.table_reader,
@@ -320,7 +340,13 @@ impl Worker {
         );
         let scanner = scanner?.with_raw_values();
         let (deleted, failures) = deleted?;
-        file::write_entries(&scanner, file_id, &scan.file, &deleted, sink).await?;
+        let content_checksum =
+            file::write_entries(&scanner, file_id, &scan.file, &deleted, sink).await?;
+        let fingerprint = FileFingerprint {
+            content_checksum,
+            etag_checksum,
+        };
+        sink.fingerprints.lock().insert(file_id, fingerprint);
         INDEXED_FILES.inc();
         INDEXED_BYTES.inc_by(scanner.size_bytes());
         Ok(failures)

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use super::file::ScanPlan;
 use super::run_buffer::RunBuffer;
 use crate::Thresholds;
-use crate::batch::{BatchOutput, IncludedOutput, TaskContext};
+use crate::batch::{BatchOutput, Fingerprints, IncludedOutput, TaskContext};
 use crate::error::TaskError;
 
 const MAX_INLINE_SEGMENT_BYTES: usize = 1 << 20;
@@ -73,6 +73,7 @@ pub(super) struct RecordSink<'a> {
     pub scan_plan: Mutex<Option<Arc<ScanPlan>>>,
     pub included: Mutex<IncludedOutput>,
     pub unclustered_files: Mutex<FileIdSet>,
+    pub fingerprints: Mutex<Fingerprints>,
     pub key_shards: Mutex<Vec<(FileId, Shard)>>,
     storage: &'a Storage,
     builder: Mutex<SegmentBuilder>,
@@ -95,6 +96,7 @@ impl<'a> RecordSink<'a> {
             deltas: Mutex::default(),
             covered_files: Mutex::default(),
             unclustered_files: Mutex::default(),
+            fingerprints: Mutex::default(),
             key_shards: Mutex::default(),
         }
     }
@@ -215,6 +217,7 @@ impl<'a> RecordSink<'a> {
             covered_files: self.covered_files.into_inner(),
             included: self.included.into_inner(),
             unclustered_files: self.unclustered_files.into_inner(),
+            fingerprints: self.fingerprints.into_inner(),
             key_shards: self.key_shards.into_inner(),
             failures: Vec::new(),
         })

@@ -43,6 +43,7 @@ struct OpenFile {
     source: Arc<dyn ByteSource>,
     size_bytes: u64,
     tail: Block,
+    footer_checksum: u32,
     physical_schema: Bytes,
     schema: FileSchema,
     row_groups: Arc<[RowGroupInfo]>,
@@ -104,6 +105,7 @@ impl FileScanner {
             source,
             size_bytes,
             tail,
+            footer_checksum: crc32fast::hash(&footer_bytes),
             physical_schema,
             schema,
             row_groups: footer.row_groups.into(),
@@ -123,6 +125,11 @@ impl FileScanner {
 
     pub fn size_bytes(&self) -> u64 {
         self.0.size_bytes
+    }
+
+    /// The CRC-32 of the footer and the trailer.
+    pub fn footer_checksum(&self) -> u32 {
+        self.0.footer_checksum
     }
 
     /// Reads the Thrift footer and the trailer again, for callers that need statistics.

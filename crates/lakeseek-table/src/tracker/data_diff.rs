@@ -114,16 +114,16 @@ impl DataDiff {
         );
         while let Some((manifest, entries)) = loaded.try_next().await? {
             let identities: Vec<_> = entries.iter().map(FileIdentity::from_entry).collect();
-            let file_ids: Vec<_> = identities
+            let files: Vec<_> = identities
                 .iter()
-                .map(|identity| unmatched.take_file_id(*identity))
+                .map(|identity| unmatched.take_file(*identity))
                 .collect();
             let is_past_limit = self.added.len() >= context.options.max_new_file_count.max(1);
-            if !is_past_limit || entries.is_empty() || file_ids.iter().any(Option::is_some) {
+            if !is_past_limit || entries.is_empty() || files.iter().any(Option::is_some) {
                 self.track_manifest(
                     manifest.id,
                     entries,
-                    identities.into_iter().zip(file_ids),
+                    identities.into_iter().zip(files),
                     deletes,
                     context.retries,
                 );
@@ -136,24 +136,19 @@ impl DataDiff {
         Ok(())
     }
 
-    /// `matches` has each entry's identity, with its file id if it is already indexed.
+    /// `matches` has each entry's identity, with its tracked file if it is already indexed.
     fn track_manifest(
         &mut self,
         manifest_id: u128,
         entries: Vec<ManifestEntry>,
-        matches: impl Iterator<Item = (FileIdentity, Option<FileId>)>,
+        matches: impl Iterator<Item = (FileIdentity, Option<TrackedFile>)>,
         deletes: &ChangedDeletes<'_>,
         retries: &Retries,
     ) {
         let (files, is_new): (Vec<_>, Vec<_>) = matches
-            .map(|(identity, id)| {
-                (
-                    TrackedFile {
-                        identity,
-                        id: id.unwrap_or_else(|| self.allocate_file_id()),
-                    },
-                    id.is_none(),
-                )
+            .map(|(identity, tracked)| {
+                let allocate_file = || TrackedFile::new(identity, self.allocate_file_id());
+                (tracked.unwrap_or_else(allocate_file), tracked.is_none())
             })
             .unzip();
         self.new_manifests.insert(
@@ -237,11 +232,11 @@ impl DataDiff {
             });
         let files = &mut Arc::make_mut(manifest).files;
         let start = files.partition_point(|other| other.identity < file.tracked.identity);
-        files[start..]
+        *files[start..]
             .iter_mut()
             .find(|other| **other == file.tracked)
-            .expect("the file is in its manifest")
-            .id = new_id;
+            .expect("the file is in its manifest") =
+            TrackedFile::new(file.tracked.identity, new_id);
         self.removed_file_ids.push(file.tracked.id);
         self.added.push(file.entry);
     }

@@ -1,14 +1,17 @@
 //! The stored form of tracker changes. A checkpoint is the change from an empty tracker.
 //!
-//! Layout: the magic `LSFT`, a version byte, a header frame, then one frame per manifest. A frame is
+//! Layout: the magic `LSFT`, a version byte, a header frame, one frame per manifest, then one with the
+//! fingerprints of each data manifest, which release 0.2.0 neither writes nor reads. A frame is
 //! a little-endian `u32` length, the CRC-32 of the payload, and a Postcard payload.
 
 use std::collections::BTreeMap;
 use std::io::{self, Read, Write};
+use std::sync::Arc;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::state::TrackedManifest;
 use super::{FileTracker, TrackerChange};
 use crate::TableError;
 
@@ -16,7 +19,7 @@ const MAGIC: [u8; 4] = *b"LSFT";
 const FORMAT_VERSION: u8 = 1;
 
 impl FileTracker {
-    /// Streams about 20 bytes per data file.
+    /// Streams about 28 bytes per data file.
     pub fn write_checkpoint(&self, writer: impl Write) -> io::Result<()> {
         TrackerChange {
             base_digest: 0,
@@ -56,11 +59,23 @@ impl TrackerChange {
                 self.header,
                 &self.removed_manifest_ids,
                 self.inserted_manifests.len(),
+                // Announces the frames of fingerprints.
+                true,
             ),
         )?;
         self.inserted_manifests
             .iter()
-            .try_for_each(|item| write_frame(&mut writer, &item))
+            .try_for_each(|item| write_frame(&mut writer, &item))?;
+        let mut manifests = self
+            .inserted_manifests
+            .values()
+            .filter_map(TrackedManifest::as_data);
+        manifests.try_for_each(|manifest| {
+            write_frame(
+                &mut writer,
+                &Vec::from_iter(manifest.files.iter().map(|file| file.fingerprint)),
+            )
+        })
     }
 
     fn read_from(mut reader: impl Read) -> io::Result<Self> {
@@ -70,15 +85,27 @@ impl TrackerChange {
                 "expected format version {FORMAT_VERSION}, found magic {magic:?} and version {version}"
             )));
         }
-        let (base_digest, header, removed_manifest_ids, manifest_count) = read_frame(&mut reader)?;
+        let payload = read_payload(&mut reader)?;
+        let ((base_digest, header, removed_manifest_ids, manifest_count), flags) =
+            postcard::take_from_bytes(&payload).map_err(io::Error::other)?;
         let inserted_manifests: io::Result<BTreeMap<_, _>> = (0_usize..manifest_count)
             .map(|_| read_frame(&mut reader))
             .collect();
+        let (mut inserted_manifests, has_fingerprints) = (inserted_manifests?, !flags.is_empty());
+        for manifest in inserted_manifests.values_mut().filter(|_| has_fingerprints) {
+            if let TrackedManifest::Data(manifest) = manifest {
+                let fingerprints: Vec<_> = read_frame(&mut reader)?;
+                let files = Arc::make_mut(manifest).files.iter_mut();
+                files
+                    .zip(fingerprints)
+                    .for_each(|(file, fingerprint)| file.fingerprint = fingerprint);
+            }
+        }
         Ok(Self {
             base_digest,
             header,
             removed_manifest_ids,
-            inserted_manifests: inserted_manifests?,
+            inserted_manifests,
         })
     }
 }
@@ -101,6 +128,10 @@ fn write_frame(writer: &mut impl Write, value: &impl Serialize) -> io::Result<()
 }
 
 fn read_frame<T: DeserializeOwned>(reader: &mut impl Read) -> io::Result<T> {
+    postcard::from_bytes(&read_payload(reader)?).map_err(io::Error::other)
+}
+
+fn read_payload(reader: &mut impl Read) -> io::Result<Vec<u8>> {
     let length = u32::from_le_bytes(read_array(reader)?);
     let checksum = u32::from_le_bytes(read_array(reader)?);
     let mut payload = Vec::new();
@@ -110,7 +141,7 @@ fn read_frame<T: DeserializeOwned>(reader: &mut impl Read) -> io::Result<T> {
             "a frame is truncated or has the wrong checksum",
         ));
     }
-    postcard::from_bytes(&payload).map_err(io::Error::other)
+    Ok(payload)
 }
 
 fn read_array<const N: usize>(reader: &mut impl Read) -> io::Result<[u8; N]> {

@@ -15,6 +15,7 @@ mod delete_index;
 mod descent;
 mod diff;
 mod encoding;
+mod fingerprints;
 mod inspection;
 mod list_check;
 mod listing;
@@ -33,6 +34,7 @@ use std::sync::Arc;
 pub use ancestry::{AbandonedCommit, Ancestry};
 pub use descent::{CommitBound, Descent, History, SnapshotPosition, compare_history};
 pub use diff::{DiffOptions, Retries, TableChange};
+pub use fingerprints::FileFingerprint;
 pub use inspection::{InspectedFile, Inspection, InspectionCause};
 pub use listing::{BoundColumns, LiveFile};
 pub use paths::{PathChanges, PathHash};
@@ -43,7 +45,7 @@ use state::{DataManifest, DeleteManifest, TrackedManifest};
 
 use crate::{DeleteFile, TableError};
 
-/// The files that an index holds: 24 bytes for each data file. Clones share them.
+/// The files that an index holds: 32 bytes for each data file. Clones share them.
 #[derive(Clone, Default)]
 pub struct FileTracker {
     header: TrackerHeader,

@@ -84,10 +84,7 @@ impl FileTracker {
                 let file = &entry.file;
                 let hash = hash_file(&file.path, file.sequence_number, &file.partition_values);
                 let id = indexed.ids_by_file.get_mut(&hash)?.pop()?;
-                Some(TrackedFile {
-                    identity: FileIdentity::from_entry(entry),
-                    id,
-                })
+                Some(TrackedFile::new(FileIdentity::from_entry(entry), id))
             }));
             // Under an id that the table does not list, a manifest counts as rewritten.
             let id = if files.len() == entries.len() {
@@ -105,12 +102,12 @@ impl FileTracker {
             .into_values()
             .flatten()
             .chain(indexed.unknown_ids);
-        let build_placeholder = |id| TrackedFile {
-            identity: FileIdentity {
+        let build_placeholder = |id| {
+            let identity = FileIdentity {
                 path_hash: 0,
                 attribute_hash: xxh3_128_with_seed(&[], id) as u64,
-            },
-            id,
+            };
+            TrackedFile::new(identity, id)
         };
         let placeholders = DataManifest::new(&[], unmatched_ids.map(build_placeholder).collect());
         manifests.insert(0, TrackedManifest::Data(placeholders.into()));

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::FileTracker;
+use super::{FileFingerprint, FileTracker};
 use crate::files::hash_path;
 use crate::manifest::{FileBounds, ManifestEntry};
 use crate::{DeleteFile, Partition};
@@ -84,6 +84,19 @@ impl FileIdentity {
 pub(super) struct TrackedFile {
     pub identity: FileIdentity,
     pub id: FileId,
+    /// Stored apart from the manifests.
+    #[serde(skip)]
+    pub fingerprint: FileFingerprint,
+}
+
+impl TrackedFile {
+    pub fn new(identity: FileIdentity, id: FileId) -> Self {
+        Self {
+            identity,
+            id,
+            fingerprint: FileFingerprint::default(),
+        }
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]

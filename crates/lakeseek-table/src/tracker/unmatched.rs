@@ -34,14 +34,14 @@ impl<'a> UnmatchedFiles<'a> {
         self.indexes.is_empty()
     }
 
-    pub fn take_file_id(&mut self, identity: FileIdentity) -> Option<FileId> {
+    pub fn take_file(&mut self, identity: FileIdentity) -> Option<TrackedFile> {
         let is_match = |index: &u32| self.files.get_file(*index).identity == identity;
         let (index, _) = self
             .indexes
             .find_entry(identity.attribute_hash, is_match)
             .ok()?
             .remove();
-        Some(self.files.get_file(index).id)
+        Some(self.files.get_file(index))
     }
 
     pub fn into_file_ids(self) -> Vec<FileId> {

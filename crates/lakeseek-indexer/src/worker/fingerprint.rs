@@ -1,0 +1,82 @@
+//! Proves that a data file still has the bytes that were indexed.
+//!
+//! Otherwise a delete would be recorded for the wrong keys, and a removal for the wrong values.
+
+use crc32fast::Hasher;
+use lakeseek_parquet::{FileScanner, StorageSource};
+use lakeseek_storage::Storage;
+use lakeseek_table::{DataFile, FileFingerprint};
+use lakeseek_types::{ByteRange, Location};
+
+use crate::error::TaskError;
+
+/// One request reads a smaller file, so its ETag would save none.
+const MIN_TAGGED_FILE_BYTES: u64 = 1 << 20;
+
+/// Computes `FileFingerprint::content_checksum` from the checksums of a scan.
+pub(super) struct ContentHasher(Hasher);
+
+impl ContentHasher {
+    pub fn new(scanner: &FileScanner) -> Self {
+        Self(Hasher::new_with_initial(scanner.footer_checksum()))
+    }
+
+    pub fn add_location(&mut self, location: &Location) {
+        let mut add_range = |range: &ByteRange| self.0.update(&range.checksum.to_be_bytes());
+        match location {
+            Location::RowGroup(group) => add_range(&group.range),
+            Location::Pages(group) => {
+                for column in &group.columns {
+                    let pages = column.pages.iter().map(|page| &page.range);
+                    column
+                        .dictionary
+                        .iter()
+                        .chain(pages)
+                        .for_each(&mut add_range);
+                }
+            }
+        }
+    }
+
+    pub fn into_checksum(self) -> u32 {
+        self.0.finalize()
+    }
+}
+
+/// Returns `FileFingerprint::etag_checksum`. A failure costs only a comparison of the contents.
+pub(super) async fn read_etag_checksum(storage: &Storage, file: &DataFile) -> u32 {
+    if file.size_bytes < MIN_TAGGED_FILE_BYTES {
+        return 0;
+    }
+    let etag = storage.get_etag(&file.path).await.ok().flatten();
+    etag.map_or(0, |etag| crc32fast::hash(etag.0.as_bytes()))
+}
+
+/// Reads all of `file` unless its ETag is unchanged. A restored copy can have another one.
+pub(super) async fn check_fingerprint(
+    storage: &Storage,
+    file: &DataFile,
+    expected: Option<FileFingerprint>,
+) -> Result<(), TaskError> {
+    let Some(expected) = expected else {
+        return Ok(());
+    };
+    if expected.etag_checksum != 0
+        && read_etag_checksum(storage, file).await == expected.etag_checksum
+    {
+        return Ok(());
+    }
+    let source = StorageSource::new(storage, &file.path);
+    let scanner = FileScanner::open(source, Some(file.size_bytes)).await?;
+    let (mut scan, mut hasher) = (scanner.scan(&[])?, ContentHasher::new(&scanner));
+    while let Some(row_group) = scan.next_row_group().await? {
+        hasher.add_location(&row_group.location);
+    }
+    match hasher.into_checksum() == expected.content_checksum {
+        true => Ok(()),
+        false => Err(TaskError::in_file(
+            &file.path,
+            "it has changed since it was indexed; restore it, or replace it in a commit",
+        )),
+    }
+}

@@ -1,0 +1,56 @@
+//! Remembers the bytes that each file had when it was indexed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use lakeseek_types::FileId;
+use roaring::RoaringTreemap;
+use serde::{Deserialize, Serialize};
+
+use super::state::{TrackedFile, TrackedManifest};
+use super::{FileTracker, TrackerChange};
+
+/// The default stands for unknown bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FileFingerprint {
+    /// Covers the footer and all pages.
+    #[serde(with = "postcard::fixint::le")]
+    pub content_checksum: u32,
+    /// Zero if no ETag was read.
+    #[serde(with = "postcard::fixint::le")]
+    pub etag_checksum: u32,
+}
+
+impl FileTracker {
+    /// Omits the files whose bytes are unknown.
+    pub fn find_fingerprints(
+        &self,
+        file_ids: &RoaringTreemap,
+    ) -> BTreeMap<FileId, FileFingerprint> {
+        let manifests = self.manifests.values().take_while(|_| !file_ids.is_empty());
+        let files = manifests
+            .filter_map(TrackedManifest::as_data)
+            .flat_map(|manifest| &manifest.files);
+        let is_selected = |file: &&TrackedFile| {
+            file.fingerprint != FileFingerprint::default() && file_ids.contains(file.id)
+        };
+        files
+            .filter(is_selected)
+            .map(|file| (file.id, file.fingerprint))
+            .collect()
+    }
+}
+
+impl TrackerChange {
+    /// Records the fingerprints of files that this change adds.
+    pub fn set_fingerprints(&mut self, fingerprints: &BTreeMap<FileId, FileFingerprint>) {
+        for manifest in self.inserted_manifests.values_mut() {
+            let TrackedManifest::Data(manifest) = manifest else {
+                continue;
+            };
+            for file in &mut Arc::make_mut(manifest).files {
+                file.fingerprint = *fingerprints.get(&file.id).unwrap_or(&file.fingerprint);
+            }
+        }
+    }
+}
