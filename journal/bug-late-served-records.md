@@ -7,13 +7,15 @@
 | Evidence | Why it was ignored | Fix |
 |---|---|---|
 | The disk of a node that returned after the rebuild | The record with the higher version won, also between peers | Each leader stores the range of version numbers that it skipped. A record within one is *unchecked*: nodes refuse lookups until the leader has compared the table with it |
-| A disk, after `index_store` got another URL | Records are filed by that URL | A node without records imports those of other stores, with lower version numbers |
+| A disk, after `index_store` got another URL | Records are filed by that URL | A starting node imports the records of other stores: all of them into an empty store, and otherwise that of the served table, as unchecked, if the store does not know its snapshot |
 | The table's `snapshot-log` | It was not read | A leader's first check holds for a logged rollback that is newer than the record |
 | A hold, before a backup was restored | Copies dropped it | `was_held` is in every copy |
 
 Checking every old record that arrives would not do: a node that was stopped for longer than the table's retention would hold an index that never lost anything.
 
 Two first versions held needlessly: after a move of the store with its objects, and after an upgrade that followed an accepted rollback. An independent check found the second. A third let a late record pass if it had the snapshot of the newest one; the model check showed that this version may not be active yet.
+
+The same check found that importing every record let the disk of an unrelated cluster stop all nodes, that a backup at another URL hid a later record, and that an unchecked record failed `/ready` for other indexes too.
 
 Nothing can be done for the lookups that are answered before any surviving evidence is reachable.
 

@@ -6,12 +6,12 @@
 
 **Cause.** Every descendant of the served snapshot was followed. Iceberg applies no older delete to a new addition of a file.
 
-**Fix.** Before each publication the leader compares the served file tracker with the new one. It holds if an added path was removed earlier, or is live with deletes. It stores the hashes of removed paths below `indexes/NAME/removed/`, where they outlive rebuilds and tables. Files that were added and removed between two polls, or before the first build, come from the manifests of unexpired snapshots. The hold names its paths, so a compaction does not end it, and an acceptance covers only the reviewed files.
+**Fix.** Before each publication the leader compares the served file tracker with the new one. It holds if an added path was removed earlier, or is live with deletes. It stores the hashes of removed paths below `indexes/NAME/removed/`, where they outlive rebuilds and tables. Files that were added and removed between two polls, or before the first build, come from the manifests of unexpired snapshots. The hold names its paths, in every copy of the record, so neither a compaction nor a lost store ends it, and an acceptance covers only the reviewed files.
 
 The same comparison shows that a cherry-pick of a served file without deletes restores nothing, so that no longer holds.
 
 **Cost.** A publication that removes files makes one more PUT and about one DELETE. The leader keeps 8 bytes for each remembered file. A job that removes a file and adds the same path again needs `accept-rollback`, or `rollback_policy = "follow"`.
 
-**Limit.** The hashes are bounded, and have no copy on the disks. After a loss of the index store, only removals that the table's snapshots still show are known.
+**Limit.** The hashes are bounded, and have no copy on the disks. After a loss of the index store, only removals that the table's snapshots still show are known. An independent check found two more cases, which are open and were not attempted: a path in another spelling, such as `s3a://`, because the tracker has only hashes; and a commit that drops a delete file that still applies.
 
-**Tests.** Those of `tests/test_rollback_evidence.py` that call `add_files`. One shows the limit, and is expected to fail.
+**Tests.** Those of `tests/test_rollback_evidence.py` that call `add_files`. Three show the limits, and are expected to fail.

@@ -9,7 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 from harness.cluster import Node, wait_until_blocked
 from harness.known_issues import expect_known_issue, mark_known_issue
-from harness.lake import assert_table_is_served, generate_history
+from harness.lake import HISTORY_INDEX, assert_table_is_served, generate_history
 from harness.processes import wait_until
 from harness.rollbacks import (
     ERASED_KEY,
@@ -152,9 +152,10 @@ def test_a_record_that_arrives_after_a_rebuild_is_checked(
     case, tmp_path, local_lake, local_table, start_cluster
 ):
     """A restored catalog leaves no trace of the rollback in the table."""
+    other_index = HISTORY_INDEX | {"name": "other", "rollback_policy": "follow"}
     first_location, cluster = (
         local_table.metadata_location,
-        start_cluster(local_lake.build_config()),
+        start_cluster(local_lake.build_config() | {"indexes": [HISTORY_INDEX, other_index]}),
     )
     indexer, server = cluster.nodes[0], cluster.add_node("--roles", "serve")
     serve_erasure(cluster, local_table)
@@ -176,6 +177,7 @@ def test_a_record_that_arrives_after_a_rebuild_is_checked(
             return all("accept-rollback" in response.text for response in responses)
 
         wait_until(is_refused_everywhere, "refusals")
+        wait_until(lambda: server.send_get("/ready").ok, "readiness for the other index")
     if case == "accepted":
         run_accept_rollback(cluster)
     elif case == "rolled_forward":
@@ -228,6 +230,39 @@ def test_a_disk_stops_a_rollback_after_the_index_store_is_replaced(
     cluster.write_config(cluster.config | {"index_store": f"{local_lake.root}/replacement"})
     node.start()
     assert_acceptance_is_required(cluster, node, table)
+
+
+def test_a_disk_stops_a_rollback_after_a_return_to_an_earlier_index_store(
+    tmp_path, local_lake, local_table, start_cluster
+):
+    first_location, config = local_table.metadata_location, local_lake.build_config()
+    cluster = start_cluster(config)
+    [node] = cluster.nodes
+    node.stop(signal.SIGTERM)
+    shutil.copytree(tmp_path / "index/store", tmp_path / "moved")
+    cluster.write_config(config | {"index_store": f"{local_lake.root}/moved"})
+    node.start()
+    erase_key(local_table)
+    cluster.wait_for_snapshot(local_table)
+    node.stop(signal.SIGTERM)
+    table = register_metadata(local_lake, first_location)
+    cluster.write_config(config)
+    node.start()
+    assert_acceptance_is_required(cluster, node, table)
+
+
+def test_the_disk_of_an_unrelated_cluster_causes_no_hold(local_lake, local_table, start_cluster):
+    cluster = start_cluster(local_lake.build_config())
+    local_lake.create_table("staging").append(generate_history(2))
+    config = local_lake.build_config(table="ravel.staging")
+    staging = start_cluster(config | {"index_store": f"{local_lake.root}/staging"})
+    [node] = staging.nodes
+    wait_for_local_record(staging)
+    node.stop(signal.SIGTERM)
+    staging.write_config(cluster.config)
+    node.start()
+    staging.wait_until_ready()
+    assert_table_is_served([node, *cluster.nodes], local_table)
 
 
 def test_a_moved_index_store_needs_no_acceptance(tmp_path, local_lake, local_table, start_cluster):
@@ -429,5 +464,47 @@ def test_a_removed_file_is_remembered_after_an_expiry_and_a_lost_store(
     cluster.wait_until_ready()
     table.add_files([url])
     is_held = wait_for_decision(node, table)
+    with expect_known_issue():
+        assert is_held
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        "rewritten",
+        "lost_store",
+        pytest.param("other_spelling", marks=mark_known_issue("a file is known only by its path")),
+    ],
+)
+def test_an_added_file_does_not_escape_the_hold(case, tmp_path, local_lake, start_cluster):
+    table, url = local_lake.create_table(), write_input(tmp_path, 1)
+    table.add_files([url])
+    cluster = start_cluster(local_lake.build_config())
+    [node] = cluster.nodes
+    serve_erasure(cluster, table)
+    with table.transaction() as transaction:
+        transaction.add_files([url.removeprefix("file://") if case == "other_spelling" else url])
+        if case == "rewritten":
+            transaction.delete("listener_id = 1")
+    is_held = wait_for_decision(node, table)
+    with expect_known_issue():
+        assert is_held
+    if case == "lost_store":
+        [copy] = cluster.directory.glob("node-0/heads/*/indexes/history/head")
+        wait_until(lambda: b"readded_paths\x91" in copy.read_bytes(), "the hold on the disk")
+        node.stop(signal.SIGTERM)
+        lose_index_store(cluster, tmp_path)
+        node.log_path.unlink()
+        node.start()
+    assert_acceptance_is_required(cluster, node, table)
+
+
+@mark_known_issue("a commit that drops a delete file is followed")
+def test_a_dropped_delete_file_is_held(local_lake, local_table, start_cluster):
+    delete_file = write_equality_deletes(local_table, [{"listener_id": ERASED_KEY}])
+    commit_files(local_table, [delete_file])
+    [node] = start_cluster(local_lake.build_config()).nodes
+    commit_files(local_table, removed_paths=[delete_file.file_path])
+    is_held = wait_for_decision(node, local_table)
     with expect_known_issue():
         assert is_held

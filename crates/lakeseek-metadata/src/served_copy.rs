@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     IndexPaths, ServedRecord, ServedRecords, SnapshotRef, StoredFormat, TableRef, VersionError,
-    VersionLog, VersionManifest, read_intact_object, read_object, v1,
+    VersionLog, VersionManifest, read_intact_object, v1,
 };
 
 /// How often a node looks at the leader's last report, and retries a merge.
@@ -63,6 +63,11 @@ impl RecordGate {
             Ok(_) => Err(RecordError::Unchecked),
             Err(_) => Err(RecordError::Unmerged),
         }
+    }
+
+    /// Returns the error of every version while a record is unchecked, which is so on all nodes.
+    pub fn get_unchecked_error(&self) -> Option<RecordError> {
+        (*self.state.borrow() == Some(GateState::Unchecked)).then_some(RecordError::Unchecked)
     }
 
     /// Waits until [`load_local_records`] has everything on this node's disk.
@@ -188,7 +193,7 @@ pub async fn maintain_local_records(
             }
             // The read suffices for this node, even if the write has failed.
             if let Some(copy) = copy {
-                records.merge_copy(&copy);
+                records = copy;
                 merged_version = Some(version);
             }
             if records.list_unchecked().is_empty() {
@@ -220,40 +225,42 @@ fn continues_records(manifest: &VersionManifest, records: &ServedRecords) -> boo
     })
 }
 
-/// Without records of this index store, takes those of release 0.1.0 and of other index stores,
-/// because a lost store may have been replaced by one with another URL.
+/// Also takes the records of release 0.1.0 and of other index stores, because a lost store may have
+/// been replaced by one with another URL.
 async fn load_disk_records(
     versions: &VersionLog,
     data_directory: &Path,
     reference: &str,
 ) -> ServedRecords {
     let (storage, head) = (&versions.storage, &versions.head);
+    let (index_store, index_name) = (&versions.index_store_url, &versions.index_name);
     let mut records = load_local_records(head).await;
-    if records.get_newest_version().is_some() {
-        return records;
-    }
-    let path = build_watermark_path(
-        data_directory,
-        &versions.index_store_url,
-        &versions.index_name,
-    );
-    if let Ok(Some(record)) = read_watermark(storage, &path, reference).await {
+    let is_first_start = records.get_newest_version().is_none();
+    let path = build_watermark_path(data_directory, index_store, index_name);
+    if is_first_start && let Ok(Some(record)) = read_watermark(storage, &path, reference).await {
         records.insert(record);
     }
     let read_copies = || head.read_served_of_all_stores(storage, data_directory);
-    match RetryPolicy::CORRUPT_READ.run(read_copies, |_| true).await {
-        Ok(copies) if copies.is_empty() => {}
-        Ok(copies) => {
-            let url = IndexPaths::new(&versions.index_store_url, &versions.index_name, 0)
-                .served_records_url();
-            let stored = read_object(storage, &url).await.unwrap_or_default();
-            (copies.iter())
-                .flat_map(|bytes| ServedRecords::decode("a local copy", bytes))
-                .for_each(|copy| records.import_copy(&copy, &stored));
+    let copies = (RetryPolicy::CORRUPT_READ.run(read_copies, |_| true).await).inspect_err(
+        |error| tracing::warn!(%error, "cannot read the served records of other index stores"),
+    );
+    let others: Vec<_> = (copies.iter().flatten())
+        .flat_map(|bytes| ServedRecords::decode("a local copy", bytes))
+        .filter(|copy| *copy != records)
+        .collect();
+    if others.is_empty() {
+        return records;
+    }
+    let url = IndexPaths::new(index_store, index_name, 0).served_records_url();
+    loop {
+        match read_intact_object(storage, &url).await {
+            Ok(stored) => break records.merge_copy(&stored.unwrap_or_default()),
+            Err(_) => sleep(POLL_INTERVAL).await,
         }
-        Err(error) => {
-            tracing::warn!(%error, "cannot read the served records of other index stores")
-        }
+    }
+    let known = records.clone();
+    for other in others {
+        records.import_copy(&other, &known, is_first_start);
     }
     records
 }

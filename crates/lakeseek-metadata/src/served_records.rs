@@ -68,6 +68,9 @@ pub struct ServedRecord {
     /// The newest version of any table at the last acceptance.
     #[serde(default)]
     pub accepted_at_version: Version,
+    /// Whether it is from another index store, so that `version` does not order it among the others.
+    #[serde(default)]
+    pub is_imported: bool,
 }
 
 /// A state of the table that may follow the served snapshot, as may its descendants. The leader has
@@ -106,7 +109,19 @@ impl ServedRecord {
             readded_paths: BTreeSet::new(),
             accepted_paths: BTreeSet::new(),
             accepted_at_version: 0,
+            is_imported: false,
         }
+    }
+
+    /// Covers the served, approved and abandoned commits.
+    pub fn bound_known_commits(&self) -> Option<CommitBound> {
+        let approved = self.approval.and_then(|approval| approval.snapshot);
+        let commits = self
+            .snapshot
+            .into_iter()
+            .chain(approved)
+            .map(SnapshotPosition::from);
+        CommitBound::combine(commits.map(CommitBound::from).chain(self.abandoned))
     }
 
     pub fn add_abandoned(&mut self, commits: impl IntoIterator<Item = SnapshotPosition>) {
@@ -123,6 +138,8 @@ impl ServedRecord {
             field_ids: self.field_ids.clone(),
             was_held: self.was_held || self.hold_message.is_some(),
             abandoned: self.abandoned,
+            readded_paths: self.readded_paths.clone(),
+            is_imported: self.is_imported,
             ..Self::new(self.table.clone(), self.version, self.snapshot)
         }
     }
@@ -234,7 +251,9 @@ impl ServedRecords {
             |version| (self.records.iter()).any(|other| is_other(other) && other.version > version);
         let unaccepted = || self.iter_unaccepted(is_approved);
         unaccepted().next().is_some_and(may_be_later)
-            || unaccepted().any(|lost| lost.table == *table && has_later_table(lost.version))
+            || unaccepted().any(|lost| {
+                lost.table == *table && !lost.is_imported && has_later_table(lost.version)
+            })
             || match allowed_version {
                 // Its record may have been evicted.
                 0 => self
@@ -387,28 +406,42 @@ impl ServedRecords {
         self.unchecked = unchecked;
     }
 
-    /// Takes the records of another index store. They keep their order, and get version numbers of
-    /// about two years earlier, so that they replace no record of this store.
-    ///
-    /// Takes none if `stored` continues them, as it does after a move of the store's objects.
-    pub fn import_copy(&mut self, other: &Self, stored: &Self) {
-        let is_continued = |newest: &ServedRecord| {
-            stored
-                .find(&newest.table)
-                .is_some_and(|record| record.version >= newest.version)
-                && !stored.is_skipped(newest.version)
+    /// Takes the records of another index store, which may be a predecessor of `stored` or that of
+    /// an unrelated cluster. They get version numbers of about two years earlier, so that they keep
+    /// their order and replace no record of this store.
+    pub fn import_copy(&mut self, other: &Self, stored: &Self, is_first_start: bool) {
+        let convert_record = |record: &ServedRecord| ServedRecord {
+            version: (record.version.saturating_sub(1 << 46)).max(record.version.min(1)),
+            ..record.to_copy()
         };
-        if other.records.first().is_some_and(is_continued) {
+        let Some(newest) = stored.records.first() else {
+            return other
+                .records
+                .iter()
+                .for_each(|record| self.insert(convert_record(record)));
+        };
+        let Some(record) = other.find(&newest.table) else {
             return;
-        }
-        for record in &other.records {
-            let version = record
-                .version
-                .saturating_sub(1 << 46)
-                .max(record.version.min(1));
-            self.insert(ServedRecord {
-                version,
-                ..record.to_copy()
+        };
+        let is_later = |snapshot: SnapshotRef| {
+            !newest
+                .bound_known_commits()
+                .is_some_and(|known| known.covers(&snapshot.into()))
+        };
+        if record.snapshot.is_some_and(is_later)
+            || is_first_start && stored.is_skipped(record.version)
+        {
+            let record = convert_record(record);
+            self.add_skipped_versions(&[Range {
+                start: record.version,
+                end: record.version + 1,
+            }]);
+            self.merge_copy(&Self {
+                unchecked: vec![ServedRecord {
+                    is_imported: true,
+                    ..record
+                }],
+                ..Self::default()
             });
         }
     }

@@ -177,15 +177,13 @@ impl PendingRollback {
         let next = base
             .simulate_snapshot(&check.reader, table, snapshot_id, key_field_id)
             .await?;
+        let next = next.unwrap_or_default();
+        let untracked = base
+            .list_untracked_removals(&check.reader, table, &next)
+            .await?;
         let removed = RemovedPaths::load(&check.storage, &check.paths).await?;
         check
-            .find_readded_paths(
-                table,
-                None,
-                &removed,
-                served.as_ref(),
-                &next.unwrap_or_default(),
-            )
+            .find_readded_paths(table, None, &removed, served.as_ref(), &next, &untracked)
             .await
     }
 

@@ -174,9 +174,9 @@ impl RollbackCheck {
         Ok(None)
     }
 
-    /// Returns whether release 0.2.0 published the served version after the last entry of the
+    /// Returns whether release 0.2.0 published the served version after the last rollback in the
     /// snapshot log. That release did not record which rollbacks were accepted.
-    pub async fn follows_last_change(
+    pub async fn follows_last_rollback(
         &self,
         table: &TableState,
         records: &ServedRecords,
@@ -184,7 +184,11 @@ impl RollbackCheck {
         let record = records
             .find(&self.build_table_ref(table))
             .filter(|_| !records.has_skipped_versions());
-        let Some((record, entry)) = record.zip(table.snapshot_log.last()) else {
+        let entries = table.snapshot_log.iter().rev();
+        let rollback = entries
+            .take_while(|entry| table.has_ancestor(entry.snapshot_id))
+            .last();
+        let Some((record, entry)) = record.zip(rollback) else {
             return Ok(false);
         };
         let url = self.paths.manifest_url(record.version);
@@ -319,7 +323,8 @@ impl RollbackCheck {
     }
 
     /// Lists the files of `next`, a tracker of `table`, whose addition since `served` restores
-    /// removed rows, and which no operator has accepted.
+    /// removed rows, and which no operator has accepted. The `untracked` files between the two count
+    /// too, because a rewrite may have copied their rows.
     pub async fn find_readded_paths(
         &self,
         table: &TableState,
@@ -327,17 +332,28 @@ impl RollbackCheck {
         removed: &RemovedPaths,
         served: Option<&ServedFiles>,
         next: &FileTracker,
+        untracked: &BTreeSet<PathHash>,
     ) -> Result<BTreeSet<PathHash>> {
         let empty = FileTracker::default();
+        let served_version = served.map(|served| served.manifest.version);
         let same_table = served.filter(|served| served.manifest.table_uuid == table.table_uuid);
         let [tracker, base] =
             [served, same_table].map(|files| files.map_or(&empty, |files| &files.tracker));
         let mut added = base.compare_paths(next).added;
         let mut paths = tracker.select_paths_with_deletes(&added);
+        // Otherwise they include the files that were removed before the served snapshot.
+        if same_table.is_some_and(|served| {
+            let manifest = &served.manifest;
+            manifest
+                .snapshot
+                .is_some_and(|snapshot| table.has_ancestor(snapshot.id))
+                && record.is_none_or(|record| record.version <= manifest.version)
+        }) {
+            added.extend(untracked);
+        }
         added.retain(|path| removed.contains(path));
         added = &added - &tracker.select_tracked_paths(&added);
         // After a loss or restore, `served` lacks the files whose return was accepted meanwhile.
-        let served_version = served.map(|served| served.manifest.version);
         if !added.is_empty()
             && let Some(record) = record
                 .filter(|record| Some(record.version) > served_version && !record.is_incomplete)
@@ -377,15 +393,7 @@ pub(super) fn find_logged_rollback(
     table: &TableState,
     record: Option<&ServedRecord>,
 ) -> Option<SnapshotPosition> {
-    let known = record.and_then(|record| {
-        let approved = record.approval.and_then(|approval| approval.snapshot);
-        let commits = record
-            .snapshot
-            .into_iter()
-            .chain(approved)
-            .map(SnapshotPosition::from);
-        CommitBound::combine(commits.map(CommitBound::from).chain(record.abandoned))
-    });
+    let known = record.and_then(ServedRecord::bound_known_commits);
     let mut commits = table.list_abandoned_commits(&[]);
     commits.retain(|commit| {
         !commit.is_superseded_append && !known.is_some_and(|known| known.covers(&commit.position))

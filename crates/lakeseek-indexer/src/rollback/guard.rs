@@ -47,6 +47,9 @@ pub(crate) struct RollbackGuard {
     is_repairing: bool,
     /// Whether the version of the last `check_files` removes a file or adds a delete.
     removes_rows: bool,
+    /// Its files that were added and removed between two polls. They are stored after its record,
+    /// or a repeated check would take them for earlier removals.
+    untracked_paths: BTreeSet<PathHash>,
     /// Whether the table's snapshot log has passed a check. Later rollbacks undo only commits that
     /// this leader has recorded, or that nobody has served.
     is_observed: bool,
@@ -89,6 +92,7 @@ impl RollbackGuard {
             has_published: false,
             is_repairing: false,
             removes_rows: true,
+            untracked_paths: BTreeSet::new(),
             is_observed: false,
             removed_paths: None,
             polled_table: None,
@@ -167,7 +171,10 @@ impl RollbackGuard {
         let abandoned = record.and_then(|record| record.abandoned);
         self.is_observed = self.is_observed
             || find_logged_rollback(table, record).is_none()
-            || self.check.follows_last_change(table, &self.records).await?;
+            || self
+                .check
+                .follows_last_rollback(table, &self.records)
+                .await?;
         let descent = self
             .check
             .compare_with_approval(table, approval, abandoned)
@@ -323,24 +330,27 @@ impl RollbackGuard {
                 unloaded.insert(removed)
             }
         };
+        let tracker = served
+            .as_ref()
+            .map(|served| served.tracker.clone())
+            .unwrap_or_default();
+        let untracked = tracker
+            .list_untracked_removals(&check.reader, &table, next)
+            .await?;
         if self.policy == RollbackPolicy::Hold {
             let record = self.records.find(&check.build_table_ref(&table));
             let paths = check
-                .find_readded_paths(&table, record, removed, served.as_ref(), next)
+                .find_readded_paths(&table, record, removed, served.as_ref(), next, &untracked)
                 .await?;
             if !paths.is_empty() {
                 let hold = Hold::without_snapshot(Cause::ReaddedFiles);
                 return self.start_hold(&table, hold, paths, last_version).await;
             }
         }
-        let tracker = served.map(|served| served.tracker).unwrap_or_default();
-        let mut changes = tracker.compare_paths(next);
-        changes.removed.extend(
-            tracker
-                .list_untracked_removals(&check.reader, &table, next)
-                .await?,
-        );
-        self.removes_rows = changes.adds_deletes || !changes.removed.is_empty();
+        let changes = tracker.compare_paths(next);
+        self.removes_rows =
+            changes.adds_deletes || !changes.removed.is_empty() || !untracked.is_empty();
+        self.untracked_paths = untracked;
         removed
             .add_paths(&check.storage, changes.removed, last_version, file_count)
             .await?;
@@ -423,6 +433,15 @@ impl RollbackGuard {
         ));
         (self.has_published, self.is_check_published) = (true, true);
         (self.approval, self.saved_at) = (record.approval, Instant::now());
+        if let Some(removed) = &mut self.removed_paths {
+            let (paths, file_count) = (
+                std::mem::take(&mut self.untracked_paths),
+                manifest.totals.file_count as usize,
+            );
+            removed
+                .add_paths(&self.check.storage, paths, manifest.version, file_count)
+                .await?;
+        }
         Ok(())
     }
 

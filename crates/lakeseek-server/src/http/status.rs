@@ -113,6 +113,9 @@ fn explain_exemption(name: &str, service: &IndexService) -> Option<LookupError> 
     match service.head.get_hold_error() {
         Some(ClusterError::StoreUnavailable { .. }) => return None,
         _ if service.head.get_latest()?.active.is_some() => {
+            if let Some(error) = service.versions.record_gate.get_unchecked_error() {
+                return Some(ErrorCode::NotReady.with_message(error));
+            }
             let active = service.versions.subscribe().borrow().active.clone();
             let active = active.filter(|active| !active.lacks_audit_findings());
             return (service.explain_hold()).or_else(|| explain_audit(&*active?));
