@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::context::Context;
 use crate::head::HeadRequest;
-use crate::membership::{Membership, is_copied_store};
+use crate::membership::{Membership, may_be_copied_store};
 use crate::rpc::{
     HEAD_METHOD, INDEXER_REPORT_METHOD, Identity, LAST_SEEN_METHOD, Router, Rpc, SYNC_AGES_METHOD,
     TcpTransport, Transport, accept_connections,
@@ -78,10 +78,11 @@ impl Cluster {
         let identity = Identity::start(store.clone(), Some(&location), &tasks).await?;
         // One location can name different stores on different machines.
         let rpc = Rpc::from_identity(identity.clone(), tasks.clone());
-        let check_store = || is_copied_store(&store, &rpc, &node.rpc_address);
-        if RetryPolicy::TRANSIENT.run(check_store, |_| true).await? {
-            tracing::warn!("the index store is a copy of another cluster's; replacing its TLS key");
-            identity.replace_key().await?;
+        let check_store = || may_be_copied_store(&store, &rpc, &node.rpc_address);
+        if RetryPolicy::TRANSIENT.run(check_store, |_| true).await?
+            && let Err(error) = identity.replace_key().await
+        {
+            tracing::warn!(%error, "the index store may be a copy, but its TLS key cannot be replaced");
         }
         let router = Arc::<Router>::default();
         tasks.spawn(accept_connections(

@@ -48,6 +48,13 @@ async fn start_node(storage: &Storage) -> Cluster {
     start_node_on(bind_listener(), storage, STORE_URL).await
 }
 
+async fn copy_store(storage: &Storage, copy: &Storage) {
+    for object in storage.list(STORE_URL).await.unwrap() {
+        let bytes = storage.get(&object.url).await.unwrap();
+        copy.put(&object.url, bytes).await.unwrap();
+    }
+}
+
 async fn start_pair() -> (Cluster, Cluster) {
     let storage = Storage::in_memory();
     tokio::join!(start_node(&storage), start_node(&storage))
@@ -181,10 +188,7 @@ async fn node_on_a_copy_at_the_same_location_gets_another_key() {
     // The second copy overwrites the store of a running node.
     let mut client = None;
     for _ in 0..2 {
-        for object in storage.list(STORE_URL).await.unwrap() {
-            let bytes = storage.get(&object.url).await.unwrap();
-            copy.put(&object.url, bytes).await.unwrap();
-        }
+        copy_store(&storage, &copy).await;
         if client.is_none() {
             client = Some(start_node(&copy).await);
         }
@@ -193,6 +197,18 @@ async fn node_on_a_copy_at_the_same_location_gets_another_key() {
             assert!(matches!(result, Err(RpcError::Unreachable { .. })));
         }
     }
+}
+
+#[tokio::test]
+async fn node_on_a_copy_that_starts_alone_gets_another_key() {
+    let (storage, copy) = (Storage::in_memory(), Storage::in_memory());
+    let original = start_node(&storage).await;
+    find_running_nodes(&storage, STORE_URL).await.unwrap();
+    original.stop();
+    copy_store(&storage, &copy).await;
+    let (client, server) = (start_node(&copy).await, start_node(&storage).await);
+    let result = call_node(&client, &server, ECHO_METHOD, "a").await;
+    assert!(matches!(result, Err(RpcError::Unreachable { .. })));
 }
 
 #[tokio::test]

@@ -39,7 +39,7 @@ pub(crate) use self::known_indexers::{KnownIndexer, KnownIndexers, Notice};
 use self::list::{ListUpdate, MemberList};
 pub use self::lost_members::LostMember;
 pub use self::store_check::find_running_nodes;
-pub(crate) use self::store_check::is_copied_store;
+pub(crate) use self::store_check::may_be_copied_store;
 use self::sync_times::LeaderReads;
 use crate::BootTime;
 use crate::context::{Context, Leader};

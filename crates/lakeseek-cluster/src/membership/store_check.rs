@@ -65,8 +65,8 @@ async fn read_nodes(
     Ok(nodes)
 }
 
-/// Returns whether a node that `store` lists has this node's key, but uses another store.
-pub(crate) async fn is_copied_store(
+/// Returns whether `store` lists other nodes, and the first to reply does not show that it uses it.
+pub(crate) async fn may_be_copied_store(
     store: &Arc<dyn Store>,
     rpc: &Rpc,
     own_address: &str,
@@ -95,10 +95,10 @@ pub(crate) async fn is_copied_store(
     });
     let reply = select_ok(Vec::from_iter(calls));
     // A read of the same store between two equal reads returns the same object.
-    Ok(
-        (reply.await).is_ok_and(|(peer_nonce, _)| peer_nonce != nonce)
-            && read_challenge(store).await?.0 == nonce,
-    )
+    Ok(match reply.await {
+        Ok((peer_nonce, _)) => peer_nonce != nonce && read_challenge(store).await?.0 == nonce,
+        Err(_) => true,
+    })
 }
 
 /// Returns the members of the cluster of `index_store_url`, once one has written to that store.

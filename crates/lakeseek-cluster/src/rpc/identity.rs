@@ -101,8 +101,10 @@ impl Identity {
         Ok(identity)
     }
 
+    /// Adopts the stored key if another node has replaced this one already.
     pub async fn replace_key(&self) -> Result<(), ClusterError> {
-        let endpoints = self.source.load_endpoints(None, true).await?;
+        let own_hash = self.endpoints.load().certificate_hash;
+        let endpoints = self.source.load_endpoints(Some(own_hash), true).await?;
         self.endpoints.store(Arc::new(endpoints));
         Ok(())
     }
@@ -160,14 +162,16 @@ impl IdentitySource {
         // A caller that is no member replaces no key.
         let hashes = [self.location_hash, self.location_hash.and(certificate_hash)];
         let required_hashes = Vec::from_iter(hashes.into_iter().flatten());
-        let load = || self.load_or_create_record(&required_hashes, replaces_key);
+        let load = || {
+            self.load_or_create_record(&required_hashes, certificate_hash.filter(|_| replaces_key))
+        };
         build_endpoints(RetryPolicy::TRANSIENT.run(load, |_| true).await?)
     }
 
     async fn load_or_create_record(
         &self,
         required_hashes: &[u64],
-        replaces_key: bool,
+        replaced_hash: Option<u64>,
     ) -> Result<IdentityRecord, ClusterError> {
         // Nodes that start together, each at a location of its own, conflict many times.
         for delay in RetryPolicy::CONFLICT.list_delays() {
@@ -182,7 +186,9 @@ impl IdentitySource {
             }
             let mut missing_hashes = required_hashes.to_vec();
             missing_hashes.retain(|hash| !origin_hashes.contains(hash));
-            if let Some(record) = stored.filter(|_| !replaces_key && missing_hashes.is_empty()) {
+            if let Some(record) = stored.filter(|_| {
+                origin_hashes.first() != replaced_hash.as_ref() && missing_hashes.is_empty()
+            }) {
                 return Ok(record);
             }
             origin_hashes.splice(..0, missing_hashes);
