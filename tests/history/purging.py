@@ -82,7 +82,7 @@ def find_cutoff_time(scan_time: float, periods: list[FaultPeriod]) -> float:
     """Go back by one deadline, without counting the faults that may stop every node."""
     cutoff_time = scan_time - PURGE_DEADLINE_SECONDS
     for period in sorted(periods, key=lambda period: -period.start_time):
-        stops_all_nodes = period.name != NO_FAULT and (
+        stops_all_nodes = period.name not in (NO_FAULT, "damage_value_objects") and (
             period.max_unavailable_nodes is None or period.is_overlapped
         )
         if stops_all_nodes and period.start_time < scan_time and period.end_time > cutoff_time:
