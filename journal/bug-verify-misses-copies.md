@@ -6,7 +6,7 @@
 
 **Cause.** The search looked at known kinds of objects, and ignored all others.
 
-**Fix.** Every listed object is searched, known to hold no key, or named in `errors`, which gives `unknown`. S3's versioning comes from `GetBucketVersioning`; a store that answers 501 cannot have had it. Each node keeps the members that it has seen in `known-nodes`, and `verify` adds those without a record or a marker in `cluster/forgotten-nodes`. Indexes with the same key are searched too. An index that stores the column under another key is not decoded, so it always gives `unknown`; the reproduction of that case waits for `erased`, and was adapted to accept this.
+**Fix.** Every listed object is searched, known to hold no key, or named in `errors`, which gives `unknown`. S3's versioning comes from `GetBucketVersioning`; a store that answers 501 cannot have had it. Each node keeps the members that it has seen in `known-nodes`, and `verify` adds those without a record or a marker in `cluster/forgotten-nodes`. Indexes with the same key are searched too. An index that stores the column under another key is not decoded, so it always gives `unknown`; the reproduction of that case waits for `erased`, and was adapted to accept this. The first attempt looked only at that index's active version, and an independent check of the fix found the key in its replaced generation; records of any other generation now give `unknown` too.
 
 **Tests.** `tests/test_erasure_evidence.py`.
 

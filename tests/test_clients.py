@@ -535,6 +535,8 @@ def test_a_get_request_with_a_body_is_refused(cluster):
     path = f"/v1/indexes/history/rows?key={KEY}"
     response = cluster.nodes[0].send_request("GET", path, json={"filter": "ms_played = 1"})
     assert response.status_code == 400 and "not in a body" in response.text
+    assert cluster.nodes[0].send_request("GET", path, data=iter([b"{}"])).status_code == 400
+    assert cluster.nodes[0].send_request("GET", path, data=iter([])).status_code == 200
 
 
 def test_a_node_that_is_not_ready_closes_the_connection(tmp_path, start_cluster):

@@ -1,5 +1,6 @@
 """`verify --key` reports `erased` only if it has searched everything that can hold the key."""
 
+import contextlib
 import json
 import shutil
 
@@ -121,6 +122,30 @@ def test_other_indexes_of_the_table_are_searched_or_named(
     assert ("index other" in str(verify_key(cluster, KEY, "history")["errors"])) == (
         expected == "unknown"
     )
+
+
+@pytest.mark.parametrize("generation", ["0", str(2**60), "../0123456789abcdef/1"])
+def test_other_generations_of_an_index_by_another_key_are_named(
+    local_lake, table, start_cluster, tmp_path, generation
+):
+    config = build_config(local_lake)
+    config["indexes"] += build_config(local_lake, name="other", key_column="note")["indexes"]
+    cluster = start_cluster(config)
+    wait_for_result(cluster, "erased", "history")
+    directory = next((tmp_path / "index").rglob("other/*/versions")).parent
+    path = (directory / generation / f"deltas/{2**60}-0.seg").resolve()
+
+    def verify_before_collection():
+        with contextlib.suppress(FileNotFoundError):
+            path.parent.mkdir(parents=True, exist_ok=True)
+            path.write_text(KEY)
+        report = verify_key(cluster, KEY, "history")
+        return path.exists() and report
+
+    report = wait_until(verify_before_collection, "a report while the segment exists")
+    assert report["result"] == "unknown" and "index other" in str(report["errors"])
+    path.unlink(missing_ok=True)
+    wait_for_result(cluster, "erased", "history")
 
 
 def test_a_bucket_that_has_had_versioning_is_named(lake, emulator, start_cluster):

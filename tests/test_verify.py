@@ -197,7 +197,7 @@ def test_keys_file_refuses_lines_that_may_not_be_the_key(
     contents = [f"{key} ", f'"{key}', f"{key},1", f"{key}\u00a0x", f"{key}\tother"]
     contents += [f"title\n{key};1", f"{key}|1", f"{key},\n{key}", f"{key} # 17", f"<{key}>"]
     contents += [f"{key}\u200b", f'"\u202a{key}"', f"\u201c{key}\u201d", f'"{key}\\tom"']
-    for content in (*contents, f"{key}\u1100\u1175", "7.98273E+18"):
+    for content in (*contents, f"{key}\u1100\u1175", "7.98273E+18", "123.0", f"b'{key}'"):
         result = run_keys_file(cluster, content.encode())
         assert "of --keys-file" in result.stderr and key not in result.stderr
     assert "UTF-8" in run_keys_file(cluster, key.encode("utf-16")).stderr

@@ -195,7 +195,7 @@ async fn read_request(
 ) -> Result<LookupRequest, LookupError> {
     let query_string = head.uri.query().unwrap_or_default();
     if head.method != Method::POST {
-        if !body.is_end_stream() {
+        if !body.is_end_stream() && !read_empty_body(body).await {
             return Err(ErrorCode::BadRequest
                 .with_message("a GET request takes its parameters in the URL, not in a body"));
         }
@@ -249,6 +249,12 @@ async fn read_request(
         ErrorCode::BadRequest
             .with_message(redact_serde_message(&format!("invalid JSON body: {error}")))
     })
+}
+
+/// Returns whether `body`, whose length may be undeclared, ended without a byte.
+async fn read_empty_body(body: Incoming) -> bool {
+    let collect = Limited::new(body, 0).collect();
+    matches!(tokio::time::timeout(BODY_TIMEOUT, collect).await, Ok(Ok(_)))
 }
 
 fn choose_format(headers: &HeaderMap) -> Format {

@@ -9,6 +9,6 @@ mod table_scan;
 
 pub use nodes::{NodeCounts, count_node_copies};
 pub use retention::Retention;
-pub use store::{StoreSearch, StoredCopies, StoredIndex, load_active_manifest};
+pub use store::{StoreSearch, StoredCopies, StoredIndex, list_generations};
 pub use table_copies::{KeySearch, TableCopies};
 pub use table_scan::TableScan;

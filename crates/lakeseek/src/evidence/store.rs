@@ -17,7 +17,7 @@ use serde::Serialize;
 use tokio::runtime::Handle;
 
 use lakeseek_metadata::{
-    IndexPaths, VersionManifest, build_indexes_url, is_index_object, read_object,
+    IndexPaths, ObjectKind, VersionManifest, build_indexes_url, is_index_object, read_object,
 };
 
 use super::retention::{Retention, find_retention};
@@ -250,19 +250,47 @@ impl StoredIndex {
     }
 }
 
-/// Returns `None` if the index has no active version.
-pub async fn load_active_manifest(
+/// The generations of one index that have records in the index store.
+#[derive(Default)]
+pub struct StoredGenerations {
+    pub active: Option<Arc<VersionManifest>>,
+    /// Whether a replaced generation or incarnation has records.
+    pub has_replaced: bool,
+    pub has_unpublished: bool,
+}
+
+pub async fn list_generations(
     storage: &Storage,
     index_store: &str,
     name: &str,
-) -> anyhow::Result<Option<Arc<VersionManifest>>> {
+) -> anyhow::Result<StoredGenerations> {
     let head = read_head(storage, index_store, name).await?;
-    let Some((incarnation, version)) = head.and_then(|head| Some((head.incarnation, head.active?)))
-    else {
-        return Ok(None);
-    };
-    let url = IndexPaths::new(index_store, name, incarnation).manifest_url(version);
-    Ok(Some(Arc::new(read_object(storage, &url).await?)))
+    let (incarnation, version) = head.map_or((0, None), |head| (head.incarnation, head.active));
+    let paths = IndexPaths::new(index_store, name, incarnation);
+    let mut generations = StoredGenerations::default();
+    if let Some(version) = version {
+        let manifest = read_object(storage, &paths.manifest_url(version)).await?;
+        generations.active = Some(Arc::new(manifest));
+    }
+    let active_generation = generations.active.as_ref().map(|active| active.generation);
+    let mut objects = storage.list(paths.index_url()).await?;
+    objects
+        .retain(|ObjectInfo { url, .. }| url.ends_with(".seg") || get_segment_name(url).is_some());
+    for object in objects {
+        match paths.classify_url(&object.url) {
+            Some(ObjectKind::OtherIncarnation) => generations.has_replaced = true,
+            Some(
+                ObjectKind::Versioned { generation, .. }
+                | ObjectKind::Shard { generation, .. }
+                | ObjectKind::Unversioned { generation },
+            ) => {
+                generations.has_replaced |= Some(generation) < active_generation;
+                generations.has_unpublished |= Some(generation) > active_generation;
+            }
+            _ => {}
+        }
+    }
+    Ok(generations)
 }
 
 /// Only the objects below an incarnation can.

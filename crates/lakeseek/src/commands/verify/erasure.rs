@@ -16,7 +16,7 @@ use super::keys_file::decode_line;
 use super::{Verifier, format_snapshot_id};
 use crate::evidence::{
     KeySearch, NodeCounts, Retention, StoreSearch, StoredCopies, TableCopies, count_node_copies,
-    load_active_manifest,
+    list_generations,
 };
 use crate::progress::Progress;
 use crate::text_table::write_table;
@@ -206,34 +206,49 @@ impl Verifier<'_> {
         let key_field_id = own.definition.key_field_id;
         for index in &self.config.indexes {
             let name = index.name.as_str();
-            let version = match name == self.index.name {
-                true => Ok(Some(own.clone())),
-                false => load_active_manifest(self.storage, &self.config.index_store, name).await,
+            if name == self.index.name {
+                scope.searched_names.push(name);
+                continue;
+            }
+            let stored = match list_generations(self.storage, &self.config.index_store, name).await
+            {
+                Ok(stored) => stored,
+                Err(error) => {
+                    scope.excluded_names.push(name);
+                    scope.errors.push(format!("index {name}: {error:#}"));
+                    continue;
+                }
             };
             let has_same_source = (&index.table, &index.metadata_location)
                 == (&self.index.table, &self.index.metadata_location);
+            let version = stored
+                .active
+                .filter(|version| version.table_uuid == own.table_uuid);
+            let stores_column = |version: &VersionManifest| {
+                let definition = &version.definition;
+                (index.covering_rows_percent > 0.0 || version.covering.sum_bytes() > 0)
+                    && definition.included_columns.is_none()
+                    || definition.list_field_ids().contains(&key_field_id)
+                    || definition.iter_included_ids().any(|id| id == key_field_id)
+            };
             let reason = match version {
-                Ok(Some(version)) if version.table_uuid != own.table_uuid => None,
-                Ok(Some(version)) if version.definition.key_field_id == key_field_id => {
+                Some(version) if version.definition.key_field_id == key_field_id => {
                     scope.searched_names.push(name);
                     continue;
                 }
-                Ok(Some(version)) => {
-                    let definition = &version.definition;
-                    let stores_column = (index.covering_rows_percent > 0.0
-                        || version.covering.sum_bytes() > 0)
-                        && definition.included_columns.is_none()
-                        || definition.list_field_ids().contains(&key_field_id)
-                        || definition.iter_included_ids().any(|id| id == key_field_id);
-                    stores_column.then(|| "it stores the key column under another key".into())
+                Some(version) if stores_column(&version) => {
+                    Some("it stores the key column under another key")
                 }
-                Ok(None) => has_same_source.then(|| "it is being built".into()),
-                Err(error) => Some(format!("{error:#}")),
+                _ if stored.has_replaced => {
+                    Some("objects of its earlier build are not deleted yet")
+                }
+                Some(_) => stored.has_unpublished.then_some("it is being rebuilt"),
+                None => has_same_source.then_some("it is being built"),
             };
             scope.excluded_names.push(name);
             scope
                 .errors
-                .extend(reason.map(|reason: String| format!("index {name}: {reason}")));
+                .extend(reason.map(|reason| format!("index {name}: {reason}")));
         }
         scope
     }

@@ -14,7 +14,7 @@ use unicode_normalization::is_nfc;
 use super::erasure::RequestedKey;
 
 static ADDED_SYNTAX: LazyLock<Regex> = LazyLock::new(|| {
-    compile_pattern(r#"[ ,;|"`，；、„‚\p{Pi}\p{Pf}]|^(['#=\p{Ps}<]|//|--)|^mailto:"#)
+    compile_pattern(r#"[ ,;|"`，；、„‚\p{Pi}\p{Pf}]|^(['#=\p{Ps}<]|//|--)|^mailto:|^b'|^-?\d+\.0$"#)
 });
 static INVISIBLE_CHARACTER: LazyLock<Regex> = LazyLock::new(|| {
     compile_pattern(r"[\p{Cc}\p{Cf}\p{Default_Ignorable_Code_Point}\u{fffd}[\s&&[^ ]]]")
