@@ -161,3 +161,17 @@ The bad minutes of `ingest` were bursts of 4 to 45 s at irregular times, in runs
 0.7% and 1.9% of its requests late. Whether the host or the node stalled was not established. At 1,500/s,
 `cold-index` kept its core 90% busy; at 700/s it took 983 µs a lookup, so about a third of the core goes to
 merging the 6.9 GB index (computed from the two rates).
+
+## The cost of the fixes in 0.3.0
+
+One serving core on loopback, three alternating runs of each build on an otherwise idle machine. No answer was wrong.
+
+| Scenario | `aa1eff8` | `df3adf7` |
+|---|---|---|
+| `main`, CPU µs per lookup | 347, 353, 357 | 362, 362, 353 |
+| `yearly`, CPU µs per lookup | 876, 879, 893 | 931, 897, 886 |
+| `long-history`, CPU µs per lookup | 308, 299, 313 | 315, 308, 311 |
+| Overloaded, answers a second | 10,211, 10,297, 9,743 | 9,965, 10,340, 9,945 |
+
+The medians differ by 1 to 2.5%. The first run of `df3adf7` had a p99 of 71 ms in `main` and 260 ms in `yearly`; its
+other runs had about 57 ms. The cause was not established.

@@ -39,16 +39,16 @@ that point is about 15 TB. A key-value store also answers faster.
 
 | At 120,000 lookups a second | Shared | Serving | One read |
 |---|---:|---:|---:|
-| Serving machines | 1,200 | 160 | 115 |
+| Serving machines | 900 | 160 | 115 |
 | GETs per lookup | 14 | 3.7 | 1.3 |
 | `optimize`: TB a day, cores | 26, 43 | 112, 185 | 450, 744 |
 | SSD, TB | 56 | 75 | 520 |
 | Dollars an hour: GETs of lookups | 2,419 | 639 | 225 |
-| Serving cores | 96 | 13 | 9 |
+| Serving cores | 72 | 13 | 9 |
 | `optimize`, with its requests | 2 | 10 | 41 |
 | SSD | 6 | 8 | 57 |
 | Indexing, index store and shard commits | 19 | 19 | 21 |
-| **Total** | **2,542** | **689** | **353** |
+| **Total** | **2,518** | **689** | **353** |
 
 One read rewrites 5% of the table a day, in place of Ravel's own compaction, and covers 20 days of appends:
 0.7% of the table, in 19 million further files. It pays above about 20,000 lookups a second.

@@ -98,7 +98,7 @@ spec:
         - { name: tls, secret: { secretName: lakeseek-tls } }
         - { name: tokens, secret: { secretName: lakeseek-tokens } }
         - { name: temporary, emptyDir: {} }
-  # A data directory lets its node answer after a restart of all pods, even without the catalog.
+  # A data directory avoids downloads at a restart, and records the served snapshot.
   volumeClaimTemplates:
     - metadata: { name: data }
       spec:
