@@ -15,7 +15,7 @@ pub struct Arguments {
     index: Option<String>,
     #[command(flatten)]
     config: ConfigFile,
-    /// Change nothing, and print the keys whose rows would return, one per line.
+    /// Change nothing, and print the keys whose rows may return, one per line.
     #[arg(long)]
     dry_run: bool,
 }
