@@ -10,4 +10,4 @@
 
 **Test.** `tests/test_changed_files.py`. `tests/test_upgrade_audit.py` has the known issue of files that 0.2.0 indexed.
 
-**Cost.** 8 more bytes for each tracked file, in frames that 0.2.0 ignores. One HEAD to index a file of 1 MiB or more, and one more request for each later task. Files without a fingerprint stay unchecked.
+**Cost.** 8 more bytes for each tracked file, in frames that 0.2.0 ignores. One HEAD to index a file of 1 MiB or more, and one more request for each later task. A local file is read whole for each later task, because an independent check showed that its ETag misses damage on the disk. Files without a fingerprint stay unchecked.

@@ -1,7 +1,9 @@
 """Damaged table files that still decode, and files that change after they were indexed."""
 
 import io
+import os
 import random
+from pathlib import Path
 
 import fastavro
 import pyarrow as pa
@@ -47,6 +49,20 @@ def test_delete_waits_until_the_indexed_bytes_are_restored(tag_bytes, lake, star
     write_object(table, file.file_path, content)
     wait_until(lambda: node.send_get(SUMMARY_PATH, key=1), "the retry")
     assert [node.get_rows(key)["row_count"] for key in (1, 2)] == [0, 1]
+
+
+def test_local_damage_with_the_same_modification_time_loses_no_delete(local_lake, start_cluster):
+    table, key = local_lake.create_table(schema=TAGGED_ROWS.schema), 0x1122334455
+    rows = add_field_ids(table, pa.table({"id": [key], "tag": ["a" * (2 << 20)]}))
+    commit_files(table, [file := write_file(table, rows, writer_options={"compression": "none"})])
+    cluster = start_cluster(build_keyed_config(local_lake, "history"))
+    path = Path(file.file_path.removeprefix("file://"))
+    status = path.stat()
+    path.write_bytes(path.read_bytes().replace(key.to_bytes(8, "little"), bytes(8), 1))
+    os.utime(path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    commit_files(table, [write_position_deletes(table, [(file.file_path, 0)])])
+    cluster.wait_for_snapshot(table)
+    assert "changed since it was indexed" in cluster.nodes[0].send_get(SUMMARY_PATH, key=key).text
 
 
 def test_values_of_an_overwritten_file_are_purged(local_lake, tmp_path, start_cluster):

@@ -347,7 +347,7 @@ impl Storage {
         etag: Option<ETag>,
     ) -> Result<Option<(Bytes, Option<ETag>)>> {
         let (store, path) = self.resolve_store(url, Retries::Enabled)?;
-        let is_local = matches!(self.resolve_url(url)?, ObjectUrl::Local(_));
+        let is_local = self.is_local(url);
         let options = self
             .build_get_options()
             .with_if_none_match(etag.map(|ETag(etag)| etag));
@@ -503,6 +503,11 @@ impl Storage {
             Err(error) if error.is_not_found() => Ok(()),
             result => result,
         }
+    }
+
+    /// Returns whether `url` names a local file, after path mappings.
+    pub fn is_local(&self, url: &str) -> bool {
+        matches!(self.resolve_url(url), Ok(ObjectUrl::Local(_)))
     }
 
     pub(crate) fn resolve_url(&self, url: &str) -> Result<ObjectUrl> {

@@ -45,7 +45,8 @@ impl ContentHasher {
 
 /// Returns `FileFingerprint::etag_checksum`. A failure costs only a comparison of the contents.
 pub(super) async fn read_etag_checksum(storage: &Storage, file: &DataFile) -> u32 {
-    if file.size_bytes < MIN_TAGGED_FILE_BYTES {
+    // Damage on a disk leaves the modification time, and so a local file's ETag, unchanged.
+    if file.size_bytes < MIN_TAGGED_FILE_BYTES || storage.is_local(&file.path) {
         return 0;
     }
     let etag = storage.get_etag(&file.path).await.ok().flatten();
