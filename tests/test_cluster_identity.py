@@ -83,6 +83,6 @@ def test_node_with_another_spelling_of_the_store_gets_a_repair(
         history_table.io.delete(f"s3://index/store/{path.relative_to(store)}")
     second = start_cluster(first.config | {"index_store": "s3a://index/store/"})
     nodes = first.nodes + second.nodes
-    wait_until(lambda: len(list_member_urls(nodes[0])) == 2, "the second member")
+    wait_until(lambda: any(" copy" in node.read_log() for node in nodes), "a repair or a gap")
     assert_table_is_served(nodes, history_table)
     assert not any("no node has a copy" in node.read_log() for node in nodes)

@@ -17,7 +17,7 @@ from pyiceberg.table import Table
 
 ERASED_KEY = 3
 ACCEPT_HEAD_PATH = "/v1/indexes/history/accept-head"
-# A node repeats the start check after 3 s without a head.
+# A node repeats the start check after 2 s without a head.
 GAP_SECONDS = 4
 
 
