@@ -17,6 +17,8 @@ Two first versions held needlessly: after a move of the store with its objects, 
 
 The same check found that importing every record let the disk of an unrelated cluster stop all nodes, that a backup at another URL hid a later record, and that an unchecked record failed `/ready` for other indexes too.
 
+A later check found that a restored backup passed the start check if the table was rolled back to it, and that the upgrade's exemption trusted modification times, which a restore renews. It now uses the time in the head.
+
 Nothing can be done for the lookups that are answered before any surviving evidence is reachable.
 
 **Cost.** A new index on a table whose log shows a rollback needs `accept-rollback`, unless only appends were undone and a commit followed. So does a commit that is made and rolled back while no leader runs. A late record costs its node a few seconds of refusals; if the history since its snapshot has expired, all nodes refuse until an acceptance. A starting node reads `served` before its first answer.

@@ -278,16 +278,28 @@ def test_a_moved_index_store_needs_no_acceptance(tmp_path, local_lake, local_tab
     assert_table_is_served(cluster.nodes, table)
 
 
-def test_an_ancestor_with_a_later_time_is_held_in_version_1(local_lake, start_cluster):
+@pytest.mark.parametrize(
+    "operation",
+    ["append", pytest.param("merge", marks=mark_known_issue("merged manifests hide an ancestor"))],
+)
+def test_an_ancestor_with_a_later_time_is_held_in_version_1(operation, local_lake, start_cluster):
     table = local_lake.create_table(properties={"format-version": "1"})
     table.append(generate_history(1))
     first_location = table.metadata_location
     metadata = json.loads(read_object(table, first_location))
     metadata["snapshots"][0]["timestamp-ms"] += 600_000
     write_object(table, first_location, json.dumps(metadata).encode())
+    if operation == "merge":
+        properties = {
+            "commit.manifest-merge.enabled": "true",
+            "commit.manifest.min-count-to-merge": "2",
+        }
+        table.transaction().set_properties(properties).commit_transaction()
     table.append(generate_history(2))
     [node] = start_cluster(local_lake.build_config()).nodes
-    assert wait_for_decision(node, register_metadata(local_lake, first_location))
+    is_held = wait_for_decision(node, register_metadata(local_lake, first_location))
+    with expect_known_issue():
+        assert is_held
 
 
 @pytest.mark.other_build
@@ -300,10 +312,7 @@ def test_an_upgrade_keeps_an_acceptance_and_learns_of_earlier_removals(
     table.delete("listener_id = 1")
     accepted_id = erase_key(table)
     cluster = start_cluster(local_lake.build_config(), node_count=0)
-    arguments = ["serve", "--config", cluster.config_path]
-    node = Node(arguments, tmp_path / "previous.log", program=[PREVIOUS_BINARY])
-    cluster.nodes.append(node)
-    cluster.wait_until_ready()
+    node = add_previous_node(cluster)
     roll_back_table(table, accepted_id)
     with mock.patch("harness.processes.BINARY", PREVIOUS_BINARY):
         assert_acceptance_is_required(cluster, node, table)
@@ -506,5 +515,55 @@ def test_a_dropped_delete_file_is_held(local_lake, local_table, start_cluster):
     [node] = start_cluster(local_lake.build_config()).nodes
     commit_files(local_table, removed_paths=[delete_file.file_path])
     is_held = wait_for_decision(node, local_table)
+    with expect_known_issue():
+        assert is_held
+
+
+def add_previous_node(cluster):
+    log_path = cluster.directory / "previous.log"
+    node = Node(["serve", "--config", cluster.config_path], log_path, program=[PREVIOUS_BINARY])
+    cluster.nodes.append(node)
+    wait_until(node.is_ready, "readiness")
+    return node
+
+
+@pytest.mark.other_build
+@pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason=f"{PREVIOUS_BINARY} is not built")
+def test_a_backup_is_not_served_if_the_table_was_rolled_back_to_it(
+    tmp_path, local_lake, local_table, start_cluster
+):
+    cluster = start_cluster(local_lake.build_config(), node_count=0)
+    add_previous_node(cluster).stop(signal.SIGTERM)
+    shutil.copytree(tmp_path / "index", tmp_path / "backup")
+    node, first_id = cluster.add_node(), erase_key(local_table)
+    cluster.wait_for_snapshot(local_table, node=node)
+    node.stop(signal.SIGTERM)
+    roll_back_table(local_table, first_id)
+    shutil.rmtree(tmp_path / "index")
+    shutil.copytree(tmp_path / "backup", tmp_path / "index", copy_function=shutil.copy)
+    node = cluster.add_node()
+    wait_until_blocked(node, "rollback")
+    assert node.send_get("/v1/indexes/history/rows", key=ERASED_KEY).status_code == 503
+
+
+@pytest.mark.other_build
+@pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason=f"{PREVIOUS_BINARY} is not built")
+@mark_known_issue("a leader of release 0.2.0 stores no removals")
+def test_a_removal_under_a_leader_of_the_previous_release_is_remembered(
+    tmp_path, local_lake, local_table, start_cluster
+):
+    table, url = local_table, write_input(tmp_path, 2)
+    table.delete("listener_id = 1")
+    cluster = start_cluster(local_lake.build_config(), node_count=0)
+    add_previous_node(cluster).stop(signal.SIGTERM)
+    table.add_files([url])
+    node = cluster.add_node()
+    cluster.wait_for_snapshot(table, node=node)
+    node.stop(signal.SIGTERM)
+    table.delete(f"listener_id = {ERASED_KEY}")
+    add_previous_node(cluster).stop(signal.SIGTERM)
+    table.add_files([url])
+    node.start()
+    is_held = wait_for_decision(node, table)
     with expect_known_issue():
         assert is_held

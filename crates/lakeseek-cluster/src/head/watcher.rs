@@ -53,6 +53,8 @@ pub struct HeadState {
     pub inherited: Option<Version>,
     pub active: Option<Version>,
     pub pending: Option<Version>,
+    /// When the leader read the table for `active`, by its wall clock.
+    pub synced_at_unix_ms: Option<u64>,
 }
 
 impl HeadState {
@@ -70,6 +72,7 @@ impl From<Head> for HeadState {
             inherited: head.inherited_version.filter(|_| head.active.is_none()),
             active: head.active_version(),
             pending: head.pending.map(|pending| pending.version),
+            synced_at_unix_ms: head.active.map(|active| active.synced_at_unix_ms),
         }
     }
 }

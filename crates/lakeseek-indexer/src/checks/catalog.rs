@@ -9,6 +9,7 @@ use lakeseek_table::TableState;
 use tokio::time::{sleep, timeout};
 
 use crate::IndexHandle;
+use crate::rollback::find_logged_rollback;
 
 /// Bounds one read, and the wait for a version that reflects it.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(60);
@@ -57,6 +58,8 @@ async fn check_catalog(head: &HeadWatcher, index: &IndexHandle) {
     if let Some(active) = active
         && index.source.check_version(&active.manifest).await.is_ok()
         && index.source.check_loaded_table().is_ok()
+        // A backup also matches a table that was rolled back to it. The leader then decides.
+        && find_logged_rollback(&table, Some(&(&*active.manifest).into())).is_none()
     {
         head.record_catalog_read(active.manifest.version, started_at);
     }

@@ -174,33 +174,6 @@ impl RollbackCheck {
         Ok(None)
     }
 
-    /// Returns whether release 0.2.0 published the served version after the last rollback in the
-    /// snapshot log. That release did not record which rollbacks were accepted.
-    pub async fn follows_last_rollback(
-        &self,
-        table: &TableState,
-        records: &ServedRecords,
-    ) -> Result<bool> {
-        let record = records
-            .find(&self.build_table_ref(table))
-            .filter(|_| !records.has_skipped_versions());
-        let entries = table.snapshot_log.iter().rev();
-        let rollback = entries
-            .take_while(|entry| table.has_ancestor(entry.snapshot_id))
-            .last();
-        let Some((record, entry)) = record.zip(rollback) else {
-            return Ok(false);
-        };
-        let url = self.paths.manifest_url(record.version);
-        let objects = self
-            .storage
-            .list(url.rsplit_once('/').unwrap_or_default().0)
-            .await?;
-        Ok(objects.iter().any(|object| {
-            object.url == url && object.last_modified.timestamp() >= entry.timestamp_ms / 1000
-        }))
-    }
-
     async fn compare_with_record(
         &mut self,
         table: &TableState,
@@ -389,7 +362,7 @@ impl RollbackCheck {
 }
 
 /// Returns the newest commit that was rolled back after `record` was written, if that matters.
-pub(super) fn find_logged_rollback(
+pub(crate) fn find_logged_rollback(
     table: &TableState,
     record: Option<&ServedRecord>,
 ) -> Option<SnapshotPosition> {

@@ -171,10 +171,7 @@ impl RollbackGuard {
         let abandoned = record.and_then(|record| record.abandoned);
         self.is_observed = self.is_observed
             || find_logged_rollback(table, record).is_none()
-            || self
-                .check
-                .follows_last_rollback(table, &self.records)
-                .await?;
+            || self.follows_last_rollback(table).await;
         let descent = self
             .check
             .compare_with_approval(table, approval, abandoned)
@@ -196,6 +193,24 @@ impl RollbackGuard {
         self.next_hold_check_at = started_at + started_at.elapsed() * HOLD_CHECK_DELAY_RATIO;
         self.start_hold(table, hold, BTreeSet::new(), last_version)
             .await
+    }
+
+    /// Returns whether release 0.2.0 published the served version after the last rollback in the
+    /// snapshot log. That release did not record which rollbacks were accepted.
+    async fn follows_last_rollback(&self, table: &TableState) -> bool {
+        let record = self
+            .find_record(table)
+            .filter(|_| !self.records.has_skipped_versions());
+        let entries = table.snapshot_log.iter().rev();
+        let rollback = entries
+            .take_while(|entry| table.has_ancestor(entry.snapshot_id))
+            .last();
+        let Some((record, entry)) = record.zip(rollback) else {
+            return false;
+        };
+        let head = self.head.confirm_head().await;
+        head.active == Some(record.version)
+            && head.synced_at_unix_ms >= Some(entry.timestamp_ms.cast_unsigned())
     }
 
     /// Stores `hold`, and returns it as the error.

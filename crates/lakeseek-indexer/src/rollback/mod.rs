@@ -15,5 +15,6 @@ mod removed_paths;
 mod restored_keys;
 
 pub use acceptance::PendingRollback;
+pub(crate) use check::find_logged_rollback;
 pub(crate) use guard::RollbackGuard;
 pub(crate) use held_repair::repair_held_index;
