@@ -489,7 +489,9 @@ impl Model for RollbackModel {
             Property::sometimes("a fork is followed after two faults", |_, state: &State| {
                 let has_fork =
                     |index: usize| state.snapshots[index].parent_index == Some(0) && index > 1;
-                state.fault_count == MAX_FAULT_COUNT && state.served_index.is_some_and(has_fork)
+                state.snapshots[0].has_row
+                    && state.fault_count == MAX_FAULT_COUNT
+                    && state.served_index.is_some_and(has_fork)
             }),
         ]
     }

@@ -25,7 +25,19 @@ impl Merger<'_> {
         };
         match sequence.filter(|_| self.get_merger_rank().is_some()) {
             Some(sequence) if is_shard_lost => self.replace_by_gap(sequence).await,
-            Some(sequence) => self.replace_by_copy(sequence, has_lost_values).await,
+            Some(sequence) => {
+                let result = self.replace_by_copy(sequence, has_lost_values).await;
+                // Damage counts only for the current manifest, and repeated orders prevent its poll.
+                if result
+                    .as_ref()
+                    .is_err_and(|error| error.get_damaged_url().is_some())
+                    && let Ok(current) = self.shard.store().resolve_manifest().await
+                    && current.manifest.sequence == sequence
+                {
+                    self.attempted = Some(current);
+                }
+                result
+            }
             None => Ok(()),
         }
     }
