@@ -104,6 +104,18 @@ def test_shared_prefixes_are_counted_while_they_are_decoded(serve_files):
     assert node.read_peak_memory_mib() < MAX_MEMORY_MIB
 
 
+@pytest.mark.parametrize("value", [0, ""])
+def test_long_lists_are_counted_while_they_are_decoded(serve_files, value):
+    keys, list_length = [0] * 200 + list(range(1, 100_000)), 200_000
+    offsets = np.minimum(np.arange(len(keys) + 1, dtype=np.int32), 200) * list_length
+    lists = pa.ListArray.from_arrays(offsets, pa.repeat(value, offsets[-1]))
+    node = serve_files([build_rows(keys, samples=lists)])
+    error = post_lookup(node, key=0, limit=1)["error"]
+    assert error["code"] == "response_too_large" and "max_memory" in error["message"]
+    assert post_lookup(node, key=1, columns="samples")["rows"] == [{"samples": []}]
+    assert node.read_peak_memory_mib() < MAX_MEMORY_MIB
+
+
 def test_rows_that_wait_for_a_slow_read_are_counted(lake, emulator, start_cluster):
     rows = build_rows([1] * 3_000, text=repeat_value("x" * 960, 3_000))
     table = lake.create_table(schema=rows.schema)

@@ -1,6 +1,6 @@
-//! Lets the caller bound the memory of decoded byte arrays.
+//! Lets the caller bound the memory of decoded byte arrays and lists.
 //!
-//! Dictionaries and shared prefixes expand without a limit that the stored sizes would show.
+//! Dictionaries, shared prefixes and run lengths expand without a limit that stored sizes show.
 
 use std::cell::RefCell;
 use std::sync::Arc;
@@ -32,6 +32,16 @@ pub fn decode_with_budget<T>(budget: Arc<dyn GrowthBudget>, decode: impl FnOnce(
     decode()
 }
 
+/// Takes `byte_count` from the thread's budget, if it has one.
+pub(crate) fn charge_bytes(byte_count: usize) -> Result<()> {
+    BUDGET.with_borrow(|budget| match budget {
+        Some(budget) if byte_count > 0 && !budget.try_add_bytes(byte_count) => {
+            Err(DecodeError::OverBudget)
+        }
+        _ => Ok(()),
+    })
+}
+
 /// As [`Vec::reserve`], within the thread's budget.
 #[inline(always)]
 pub(crate) fn reserve_bytes(buffer: &mut Vec<u8>, added_bytes: usize) -> Result<()> {
@@ -44,12 +54,8 @@ pub(crate) fn reserve_bytes(buffer: &mut Vec<u8>, added_bytes: usize) -> Result<
 #[inline(never)]
 fn grow_buffer(buffer: &mut Vec<u8>, added_bytes: usize) -> Result<()> {
     let capacity = (buffer.len() + added_bytes).max(2 * buffer.capacity());
-    let is_refused =
-        |budget: &Arc<dyn GrowthBudget>| !budget.try_add_bytes(capacity - buffer.capacity());
-    if capacity > MAX_UNCOUNTED_BYTES
-        && BUDGET.with_borrow(|it| it.as_ref().is_some_and(is_refused))
-    {
-        return Err(DecodeError::OverBudget);
+    if capacity > MAX_UNCOUNTED_BYTES {
+        charge_bytes(capacity - buffer.capacity())?;
     }
     buffer.reserve_exact(capacity - buffer.len());
     Ok(())

@@ -17,7 +17,9 @@ use parquet::schema::types::{SchemaDescriptor, Type, TypePtr};
 
 use super::leaf::LeafData;
 use crate::encoding::hybrid::encode_levels;
+use crate::encoding::values::Values;
 use crate::error::{DecodeError, Result, decode_error};
+use crate::growth::charge_bytes;
 
 /// Runs library code that reports some inconsistent schemas and levels by panicking.
 pub fn catch_library_panic<T>(operation: impl FnOnce() -> Result<T>) -> Result<T> {
@@ -84,6 +86,9 @@ pub fn encode_page(leaf: LeafData) -> Result<Page> {
             let length = (body.len() - start) as u32;
             body[start - 4..start].copy_from_slice(&length.to_le_bytes());
         }
+    }
+    if let Values::Binary(values) = &leaf.values {
+        charge_bytes(values.data.len())?;
     }
     leaf.values.encode_plain(&mut body);
     let level_count = leaf.values.len().max(leaf.definition_levels.len());

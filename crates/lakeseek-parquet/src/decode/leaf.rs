@@ -11,6 +11,7 @@ use crate::encoding::values::{Values, read_indices};
 use crate::encoding::{EntryTable, IndexRanges, clip_ranges, push_range};
 use crate::error::{Result, decode_error, ensure_valid};
 use crate::format::page::{Encoding, Page, PageKind};
+use crate::growth::charge_bytes;
 use crate::schema::Leaf;
 
 /// The most values for which memory is reserved before they are found.
@@ -89,6 +90,8 @@ struct Cursor<'a> {
     /// Whether the row that the previous page may have left unfinished is selected.
     is_open_row_selected: bool,
     found_row_count: usize,
+    /// The most repetition levels of one page so far. A page's levels are decoded whole.
+    max_page_level_count: u32,
     values: &'a mut Values,
 }
 
@@ -147,6 +150,7 @@ impl LeafReader {
             next_row: 0,
             is_open_row_selected: false,
             found_row_count: 0,
+            max_page_level_count: 0,
             values,
         };
         self.dictionary_indices.clear();
@@ -210,8 +214,13 @@ impl LeafReader {
                 ranges
             }
             max_level => {
+                let max_count = cursor.max_page_level_count.max(page.header.value_count);
+                charge_bytes((max_count - cursor.max_page_level_count) as usize)?;
+                cursor.max_page_level_count = max_count;
                 let levels = data_page.read_repetition_levels(max_level)?;
                 let ranges = cursor.select_repeated_levels(&levels);
+                let element_count: usize = ranges.iter().map(Range::len).sum();
+                charge_bytes(element_count * count_element_bytes(cursor.leaf))?;
                 for range in &ranges {
                     self.repetition_levels
                         .extend_from_slice(&levels[range.clone()]);
@@ -288,6 +297,16 @@ impl LeafReader {
         indices.clear();
         Ok(())
     }
+}
+
+/// Returns the memory of decoding and assembling one element of a repeated `leaf`, null or not,
+/// without the contents of a byte array.
+fn count_element_bytes(leaf: &Leaf) -> usize {
+    // Both levels, in this reader and in the assembler, and a dictionary index.
+    const OVERHEAD_BYTES: usize = 2 * (size_of::<u8>() + size_of::<i16>()) + size_of::<u32>();
+    // The assembler's input page, its null-padded array, and the copy without empty lists.
+    const COPY_COUNT: usize = 3;
+    OVERHEAD_BYTES + COPY_COUNT * leaf.get_value_width().unwrap_or(size_of::<i32>())
 }
 
 /// Describes a read of `count` of the first `end` values of `page`.
