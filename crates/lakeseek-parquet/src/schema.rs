@@ -181,7 +181,8 @@ impl FileSchema {
 
 /// Returns the schema of the Thrift `footer`, in a form that the `parquet` crate's readers accept.
 pub fn parse_footer_schema(footer: &[u8]) -> Result<SchemaDescriptor> {
-    let reader = ByteReader::new(Footer::parse(footer, u64::MAX)?.schema);
+    let schema = Footer::parse(footer, u64::MAX)?.schema;
+    let reader = ByteReader::new(&schema);
     check_schema_shape(reader.clone())?;
     catch_library_panic(|| decode_elements(reader))
 }
@@ -204,7 +205,7 @@ pub(crate) fn encode_physical_schema(footer: &Footer) -> Bytes {
         write_varint(&mut output, span.codecs.len() as u64);
         output.extend(span.codecs.iter().map(|&codec| codec as u8));
     }
-    output.extend_from_slice(footer.schema);
+    output.extend_from_slice(&footer.schema);
     output.into()
 }
 

@@ -30,9 +30,9 @@ pub struct CodecSpan {
 }
 
 #[derive(Default)]
-pub struct Footer<'a> {
+pub struct Footer {
     /// The Thrift list of schema elements.
-    pub schema: &'a [u8],
+    pub schema: Vec<u8>,
     pub codec_spans: Vec<CodecSpan>,
     pub row_groups: Vec<RowGroupInfo>,
 }
@@ -55,34 +55,111 @@ pub fn parse_trailer(tail: &[u8]) -> Result<usize> {
     }
 }
 
-impl<'a> Footer<'a> {
-    /// Parses a footer that starts at file offset `footer_offset`.
-    pub fn parse(bytes: &'a [u8], footer_offset: u64) -> Result<Self> {
-        let (mut footer, mut row_count, mut has_row_groups) = (Self::default(), None, false);
-        ByteReader::new(bytes).read_struct(|reader, field_id, field_type| {
-            match (field_id, field_type) {
-                (2, LIST) => {
-                    let start = reader.remaining;
-                    reader.skip_field(LIST)?;
-                    footer.schema = &start[..start.len() - reader.remaining.len()];
-                    Ok(())
-                }
-                (3, I64) => reader.read_zigzag().map(|count| row_count = Some(count)),
-                (4, LIST) => {
-                    has_row_groups = true;
-                    reader.read_struct_list(|reader| footer.parse_row_group(reader, footer_offset))
-                }
-                (8, STRUCT) => Err(make_encryption_error()),
-                _ => reader.skip_field(field_type),
+/// Parses a footer from consecutive parts of its bytes, so that they need not all be in memory.
+#[derive(Default)]
+pub struct FooterParser {
+    footer_offset: u64,
+    footer: Footer,
+    row_count: Option<i64>,
+    has_row_groups: bool,
+    /// The last field of `FileMetaData` that was started, and the elements that remain of it.
+    field_id: i16,
+    pending_group_count: usize,
+    pending_pair_count: usize,
+    is_complete: bool,
+}
+
+impl FooterParser {
+    /// The footer starts at file offset `footer_offset`.
+    pub fn new(footer_offset: u64) -> Self {
+        Self {
+            footer_offset,
+            ..Self::default()
+        }
+    }
+
+    /// Returns the offset from the start of `bytes` at which the next part must start, or `None` at
+    /// the footer's end. It can exceed `bytes.len()`, and is 0 if a longer part is needed.
+    pub fn parse_part(&mut self, bytes: &[u8]) -> Result<Option<usize>> {
+        let mut offset = 0;
+        while !self.is_complete {
+            let mut reader = ByteReader::new(bytes.get(offset..).unwrap_or_default());
+            let skipped_bytes = match self.parse_element(&mut reader) {
+                Err(DecodeError::Truncated) => return Ok(Some(offset)),
+                result => result?,
+            };
+            offset = bytes.len() - reader.remaining.len() + skipped_bytes;
+        }
+        Ok(None)
+    }
+
+    /// Parses a row group, a field of a key-value pair, or a top-level field, and returns how many
+    /// further bytes to skip. Changes nothing if it fails.
+    fn parse_element(&mut self, reader: &mut ByteReader) -> Result<usize> {
+        if self.pending_group_count > 0 {
+            self.footer.parse_row_group(reader, self.footer_offset)?;
+            self.pending_group_count -= 1;
+        } else if self.pending_pair_count > 0 {
+            match reader.read_field_header(&mut 0)? {
+                Some(BINARY) => return reader.read_count(),
+                Some(field_type) => reader.skip_field(field_type)?,
+                None => self.pending_pair_count -= 1,
             }
-        })?;
+        } else {
+            self.parse_field(reader)?;
+        }
+        Ok(0)
+    }
+
+    fn parse_field(&mut self, reader: &mut ByteReader) -> Result<()> {
+        let mut field_id = self.field_id;
+        let Some(field_type) = reader.read_field_header(&mut field_id)? else {
+            self.is_complete = true;
+            return Ok(());
+        };
+        match (field_id, field_type) {
+            (2, LIST) => {
+                let start = reader.remaining;
+                reader.skip_field(LIST)?;
+                self.footer.schema = start[..start.len() - reader.remaining.len()].to_vec();
+            }
+            (3, I64) => self.row_count = Some(reader.read_zigzag()?),
+            (4, LIST) => {
+                self.pending_group_count = reader.read_struct_count()?;
+                self.has_row_groups = true;
+            }
+            (5, LIST) => self.pending_pair_count = reader.read_struct_count()?,
+            (8, STRUCT) => return Err(make_encryption_error()),
+            _ => reader.skip_field(field_type)?,
+        }
+        self.field_id = field_id;
+        Ok(())
+    }
+
+    pub fn finish(self) -> Result<Footer> {
+        if !self.is_complete {
+            return Err(DecodeError::Truncated);
+        }
         // Damage can end the Thrift struct early. Some writers record too few rows, but none too many.
-        let end = footer.row_groups.last().map_or(0, |group| group.rows.end);
+        let end = self
+            .footer
+            .row_groups
+            .last()
+            .map_or(0, |group| group.rows.end);
         ensure_valid!(
-            has_row_groups && row_count.is_some_and(|count| count <= end as i64),
+            self.has_row_groups && self.row_count.is_some_and(|count| count <= end as i64),
             "the footer lacks num_rows, or the row groups for that many rows"
         );
-        Ok(footer)
+        Ok(self.footer)
+    }
+}
+
+impl Footer {
+    /// Parses a footer that starts at file offset `footer_offset`.
+    pub fn parse(bytes: &[u8], footer_offset: u64) -> Result<Self> {
+        let mut parser = FooterParser::new(footer_offset);
+        parser.parse_part(bytes)?;
+        parser.finish()
     }
 
     fn parse_row_group(&mut self, reader: &mut ByteReader, footer_offset: u64) -> Result<()> {

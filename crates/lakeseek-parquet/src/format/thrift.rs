@@ -27,18 +27,25 @@ impl<'a> ByteReader<'a> {
         &mut self,
         mut visit: impl FnMut(&mut Self, i16, u8) -> Result<()>,
     ) -> Result<()> {
-        let mut field_id = 0_i16;
-        loop {
-            let header = self.read_byte()?;
-            if header == 0 {
-                return Ok(());
-            }
-            field_id = match header >> 4 {
-                0 => self.read_integer()?,
-                delta => field_id.wrapping_add(delta.into()),
-            };
-            visit(self, field_id, header & 0x0f)?;
+        let mut field_id = 0;
+        while let Some(field_type) = self.read_field_header(&mut field_id)? {
+            visit(self, field_id, field_type)?;
         }
+        Ok(())
+    }
+
+    /// Advances `field_id` to the next field and returns its type, or `None` at the struct's end.
+    #[inline(always)]
+    pub fn read_field_header(&mut self, field_id: &mut i16) -> Result<Option<u8>> {
+        let header = self.read_byte()?;
+        if header == 0 {
+            return Ok(None);
+        }
+        *field_id = match header >> 4 {
+            0 => self.read_integer()?,
+            delta => field_id.wrapping_add(delta.into()),
+        };
+        Ok(Some(header & 0x0f))
     }
 
     /// Calls `visit` at each element of a list of structs. It must read the element.
@@ -46,12 +53,17 @@ impl<'a> ByteReader<'a> {
         &mut self,
         mut visit: impl FnMut(&mut Self) -> Result<()>,
     ) -> Result<()> {
+        (0..self.read_struct_count()?).try_for_each(|_| visit(self))
+    }
+
+    /// Reads the header of a list of structs, and returns its length.
+    pub fn read_struct_count(&mut self) -> Result<usize> {
         let (length, element_type) = self.read_list_header()?;
         ensure_valid!(
             length == 0 || element_type == STRUCT,
             "expected a list of structs, found Thrift element type {element_type}"
         );
-        (0..length).try_for_each(|_| visit(self))
+        Ok(length)
     }
 
     fn read_list_header(&mut self) -> Result<(usize, u8)> {

@@ -25,7 +25,7 @@ pub use self::row_groups::{BatchReader, RowGroupScan, ScannedRowGroup};
 use self::source::read_exact;
 pub use self::source::{ByteSource, StorageSource};
 use crate::error::{DecodeError, OtherFormat, Result, ScanError, WithPath, ensure_valid};
-use crate::format::footer::{Footer, RowGroupInfo, parse_trailer};
+use crate::format::footer::{Footer, FooterParser, RowGroupInfo, parse_trailer};
 use crate::schema::{FileSchema, encode_physical_schema};
 
 /// The first read covers a file of up to this size.
@@ -33,6 +33,8 @@ const MAX_SMALL_FILE_BYTES: u64 = 1 << 20;
 /// The first read of a larger file, which covers most footers.
 const TAIL_BYTES: u64 = 128 << 10;
 const MAX_FOOTER_BYTES: u64 = 512 << 20;
+/// A larger footer is read in parts of this size.
+const FOOTER_PART_BYTES: u64 = 8 << 20;
 
 /// An open Parquet file. Cheap to clone. Needs a tokio runtime.
 #[derive(Clone)]
@@ -91,14 +93,7 @@ impl FileScanner {
             }
         }
         let footer_offset = footer_offset.with_path(path)?;
-        let footer_bytes = match footer_offset.checked_sub(tail.offset) {
-            Some(offset) => tail.bytes.slice(offset as usize..),
-            None => {
-                let head = read_exact(source.as_ref(), footer_offset..tail.offset).await?;
-                [head, tail.bytes.clone()].concat().into()
-            }
-        };
-        let footer = Footer::parse(&footer_bytes, footer_offset).with_path(path)?;
+        let footer = load_footer(source.as_ref(), &tail, footer_offset).await?;
         let (physical_schema, schema) =
             parse_schema(encode_physical_schema(&footer)).with_path(path)?;
         Ok(Self(Arc::new(OpenFile {
@@ -195,6 +190,31 @@ impl FileScanner {
 
     fn start_reading(&self, ranges: impl Iterator<Item = Range<u64>>) -> PrefetchReader {
         PrefetchReader::new(self.0.source.clone(), self.0.tail.clone(), ranges)
+    }
+}
+
+/// Reads and parses the footer that starts at file offset `offset`, and ends with `tail`.
+async fn load_footer(
+    source: &dyn ByteSource,
+    tail: &Block,
+    mut offset: u64,
+) -> Result<Footer, ScanError> {
+    let (mut parser, mut part_bytes) = (FooterParser::new(offset), FOOTER_PART_BYTES);
+    loop {
+        let end = tail.offset.min(offset + part_bytes);
+        let part = match offset.checked_sub(tail.offset) {
+            Some(start) => tail.bytes.slice(tail.bytes.len().min(start as usize)..),
+            None if end < tail.offset => read_exact(source, offset..end).await?,
+            None => {
+                let head = read_exact(source, offset..end).await?;
+                [head, tail.bytes.clone()].concat().into()
+            }
+        };
+        match parser.parse_part(&part).with_path(source.path())? {
+            Some(0) if end < tail.offset => part_bytes *= 2,
+            Some(consumed_bytes) if end < tail.offset => offset += consumed_bytes as u64,
+            _ => return parser.finish().with_path(source.path()),
+        }
     }
 }
 

@@ -11,6 +11,7 @@ use lakeseek_parquet::{
 };
 use lakeseek_storage::Storage;
 use lakeseek_types::{Location, RowSet};
+use parquet::file::metadata::KeyValue;
 use parquet::file::properties::WriterProperties;
 use rand::prelude::*;
 
@@ -360,4 +361,28 @@ async fn storage_source_reads_objects_and_reports_missing_ones() {
             .unwrap_err()
             .is_not_found()
     );
+}
+
+#[tokio::test]
+async fn a_large_footer_is_read_in_parts() {
+    // Each row group repeats the column's name. The longest name exceeds one part.
+    for (name_bytes, group_count, note_bytes) in
+        [(100_000, 300, 0), (1, 3, 30 << 20), (9 << 20, 2, 0)]
+    {
+        let column: ArrayRef = Arc::new(Int64Array::from_iter_values(0..group_count));
+        let batch = RecordBatch::try_from_iter([("a".repeat(name_bytes), column)]).unwrap();
+        let note = KeyValue::new("note".into(), "x".repeat(note_bytes));
+        let properties = WriterProperties::builder()
+            .set_max_row_group_row_count(Some(1))
+            .set_key_value_metadata(Some(vec![note]));
+        let source = RecordingSource::new(write_file(&batch, properties.build()));
+        let scanner = FileScanner::open(source.clone(), None).await.unwrap();
+        assert!(source.take_request_lengths().into_iter().max() <= Some(16 << 20));
+        let mut reader = scanner.read(&[0], |_| true).unwrap();
+        for row in 0..batch.num_rows() {
+            let (_, decoded) = reader.next_batch().await.unwrap().unwrap();
+            assert_eq!(decoded.columns(), batch.slice(row, 1).columns());
+        }
+        assert!(reader.next_batch().await.unwrap().is_none());
+    }
 }
