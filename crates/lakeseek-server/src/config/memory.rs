@@ -17,6 +17,8 @@ const BASE_BYTES: u64 = 96 * MIB;
 /// The tasks, connections and open segments of an idle index, beyond those that the base includes.
 const BYTES_PER_INDEX: u64 = MIB;
 const BASE_INDEX_COUNT: u64 = 16;
+/// The tasks, manifest and open segments of a shard. A node can be assigned every shard.
+const BYTES_PER_SHARD: u64 = 32 * KIB;
 pub(super) const MIN_MEMORY_BYTES: u64 = 256 * MIB;
 /// The part of the limit that allows one connection. An idle one takes about a tenth of this.
 const BYTES_PER_CONNECTION: u64 = 192 * KIB;
@@ -49,8 +51,21 @@ impl Config {
              {index_count}; raise it, or divide the indexes among several clusters",
             ByteSize(limit_bytes)
         );
-        let total_bytes =
-            free_bytes - index_count.saturating_sub(BASE_INDEX_COUNT) * BYTES_PER_INDEX;
+        let index_bytes = index_count.saturating_sub(BASE_INDEX_COUNT) * BYTES_PER_INDEX;
+        let shard_bytes: u64 = (self.indexes.iter())
+            .filter_map(|index| index.min_shard_count)
+            .map(|count| (u64::from(count) * BYTES_PER_SHARD).saturating_sub(BYTES_PER_INDEX))
+            .sum();
+        let max_shard_bytes = free_bytes / 3 * 2 - index_bytes;
+        ensure!(
+            shard_bytes <= max_shard_bytes,
+            "limits.max_memory ({}) allows {} for shards, and the indexes' min_shard_count needs \
+             {}; raise max_memory, or lower min_shard_count",
+            ByteSize(limit_bytes),
+            ByteSize(max_shard_bytes),
+            ByteSize(shard_bytes)
+        );
+        let total_bytes = free_bytes - index_bytes - shard_bytes;
         let min_indexing_bytes = MemoryShares::add_headroom(SLOT_MEMORY_BYTES).min(total_bytes / 2);
         let indexing_cap = limits
             .max_indexing_memory
