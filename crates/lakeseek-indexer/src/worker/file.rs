@@ -66,7 +66,8 @@ pub(super) async fn write_entries(
         || !definition.sum_field_ids.is_empty();
     let mut scan = scanner
         .scan(indexer.plan.projection.source_columns())?
-        .with_boundaries(sink.finds_boundaries);
+        .with_boundaries(sink.finds_boundaries)
+        .with_deferred_decoding(indexer.included_rows.is_some());
     let mut hasher = ContentHasher::new(scanner);
     while let Some(ScannedRowGroup { location, batches }) = scan.next_row_group().await? {
         hasher.add_location(&location);
@@ -144,9 +145,11 @@ impl FileIndexer<'_> {
     }
 
     async fn add_entries(&mut self, location: Location, batches: Batches) -> Result<(), TaskError> {
-        let lock = match location {
-            Location::Pages(_) => Some(self.sink.run_buffer.lock().await),
-            Location::RowGroup(_) => None,
+        let is_large = matches!(location, Location::Pages(_));
+        // The stored size does not bound the decoded size of included values.
+        let _lock = match is_large || self.included_rows.is_some() {
+            true => Some(self.sink.run_buffer.lock().await),
+            false => None,
         };
         let mut sorter = RunSorter::default();
         sorter.set_row_count(location.row_count());
@@ -177,11 +180,16 @@ impl FileIndexer<'_> {
             {
                 self.drain_entries(&mut sorter, &mut entry).await?;
             }
-            if lock.is_some() {
+            if is_large {
                 yield_now().await;
             }
         }
-        self.drain_entries(&mut sorter, &mut entry).await
+        self.drain_entries(&mut sorter, &mut entry).await?;
+        // Frees the capacity before the next file takes the lock.
+        if let Some(rows) = &mut self.included_rows {
+            *rows = EncodedRows::default();
+        }
+        Ok(())
     }
 
     async fn drain_entries(

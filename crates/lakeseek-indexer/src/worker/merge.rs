@@ -18,9 +18,8 @@ use tokio::task::spawn_blocking;
 use crate::partitioning::MergeRequest;
 use crate::purging::PurgeFloor;
 
-/// Further slices go to unlinked files. A merge occupies a slot, so it can use a batch's memory.
-const MAX_IN_MEMORY_INPUT_BYTES: u64 = 192 << 20;
-const SUFFIX_CACHE_BYTES: u64 = 48 << 20;
+/// A merge runs one read of up to 4 MiB for each such part of its reservation.
+const RESERVED_BYTES_PER_READ: u64 = 12 << 20;
 
 static PARTITIONED_BYTES: LazyLock<IntCounter> = LazyLock::new(|| {
     register_int_counter!(
@@ -36,6 +35,7 @@ pub(super) async fn merge_deltas(
     temporary_directory: &Path,
     request: MergeRequest,
     purge: Option<PurgeFloor>,
+    reserved_bytes: u64,
 ) -> anyhow::Result<Option<SegmentRef>> {
     let MergeRequest {
         paths,
@@ -44,8 +44,10 @@ pub(super) async fn merge_deltas(
         shard,
         writes_values,
     } = request;
-    let slices = SegmentFetcher::new(storage.clone(), SUFFIX_CACHE_BYTES)
-        .with_slice_budget(MAX_IN_MEMORY_INPUT_BYTES)
+    let read_count = reserved_bytes.div_ceil(RESERVED_BYTES_PER_READ).max(1) as usize;
+    // Slices beyond their budget go to unlinked files.
+    let slices = SegmentFetcher::new(storage.with_read_limit(read_count), reserved_bytes / 8)
+        .with_slice_budget(reserved_bytes / 2)
         .fetch_slices(&paths, &inputs, shard, temporary_directory)
         .await?;
     let cleared_columns = purge.as_ref().map(|purge| purge.cleared_columns.clone());

@@ -191,12 +191,13 @@ impl Worker {
         request: MergeRequest,
         purge: Option<PurgeFloor>,
     ) -> Result<Option<SegmentRef>, TaskError> {
-        let _memory = self.reserve_memory(SLOT_MEMORY_BYTES).await;
+        let memory = self.reserve_memory(SLOT_MEMORY_BYTES).await;
         merge::merge_deltas(
             &self.index_storage,
             &self.temporary_directory,
             request,
             purge,
+            memory.get_byte_count(),
         )
         .await
         .map_err(|error| {

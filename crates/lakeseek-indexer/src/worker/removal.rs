@@ -34,11 +34,12 @@ pub(super) async fn write_removed_rows(
     let projection = schema
         .plan_projection(&scanner.arrow_schema(), &list_scanned_field_ids(definition))
         .map_err(|error| describe(error.into()))?;
-    let (mut scan, mut rows) = (
-        scanner.scan(projection.source_columns())?,
-        EncodedRows::default(),
-    );
+    let mut scan = scanner
+        .scan(projection.source_columns())?
+        .with_deferred_decoding(true);
     while let Some(row_group) = scan.next_row_group().await? {
+        let _lock = sink.run_buffer.lock().await;
+        let mut rows = EncodedRows::default();
         for batch in row_group.batches {
             let stored = batch?;
             let mut hash_rows = || {

@@ -67,7 +67,8 @@ pub(super) struct RecordSink<'a> {
     pub shares_directories: bool,
     /// Whether small row groups get column boundaries.
     pub finds_boundaries: bool,
-    /// Locked while any large row group is grouped, so that a batch groups one at a time.
+    /// Locked while a row group that is large or has included values is decoded and written, so that
+    /// a batch holds one at a time.
     pub run_buffer: tokio::sync::Mutex<RunBuffer>,
     /// The plan for the last file, which usually suits the next one.
     pub scan_plan: Mutex<Option<Arc<ScanPlan>>>,

@@ -36,6 +36,7 @@ pub struct RowGroupScan {
     /// If false, a large row group's location lists only the selected leaves.
     reads_all_leaves: bool,
     finds_boundaries: bool,
+    defers_decoding: bool,
     group_indexes: std::vec::IntoIter<usize>,
     reader: PrefetchReader,
     slicer: PageSlicer,
@@ -67,6 +68,7 @@ impl RowGroupScan {
             decoder,
             reads_all_leaves,
             finds_boundaries: false,
+            defers_decoding: false,
             group_indexes: group_indexes.into_iter(),
             reader,
             slicer: PageSlicer::default(),
@@ -77,6 +79,15 @@ impl RowGroupScan {
     pub fn with_boundaries(self, finds_boundaries: bool) -> Self {
         Self {
             finds_boundaries,
+            ..self
+        }
+    }
+
+    /// Sets whether even small row groups are decoded only when their [`Batches`] are iterated, so
+    /// that a caller holds no decoded values while it waits.
+    pub fn with_deferred_decoding(self, defers_decoding: bool) -> Self {
+        Self {
+            defers_decoding,
             ..self
         }
     }
@@ -130,7 +141,8 @@ impl RowGroupScan {
             location.set_boundaries(&encode_boundaries(&group.chunks, offset, bytes));
         }
         let decoded_bytes = estimate_group_bytes(&pages, leaves);
-        let batches = if location.row_count <= MAX_BATCH_ROWS
+        let batches = if !self.defers_decoding
+            && location.row_count <= MAX_BATCH_ROWS
             && decoded_bytes <= MAX_UNRECORDED_DECODED_BYTES
         {
             Batches::from_batch(self.decoder.decode_pages(
