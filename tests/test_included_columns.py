@@ -395,3 +395,22 @@ def test_a_cursor_ignores_the_values_of_a_dropped_column(
     cluster.wait_for_snapshot(table)
     last_page = node.get_rows(7, cursor=first_page["next_cursor"])
     assert_same_rows(first_page["rows"] + last_page["rows"], node.get_rows(7)["rows"])
+
+
+def test_a_dropped_column_leaves_the_included_bytes(local_lake, start_cluster):
+    rows = generate_history(1).append_column(
+        "payload", [[random.randbytes(200) for _ in range(2_000)]]
+    )
+    table = local_lake.create_table(schema=rows.schema)
+    table.append(rows)
+    config = local_lake.build_config(
+        included_columns=["ms_played", "payload"], max_included_percent=1_000
+    )
+    [node] = start_cluster(config).nodes
+    initial_bytes = node.get_index_status()["included_bytes"]
+    table.update_schema().delete_column("payload").commit()
+    wait_until(lambda: node.get_index_status()["included_columns"] == ["ms_played"], "the drop")
+    wait_until(
+        lambda: 0 < node.get_index_status()["included_bytes"] < initial_bytes / 2,
+        "the new estimate",
+    )

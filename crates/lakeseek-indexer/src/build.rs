@@ -21,7 +21,7 @@ use crate::build_state::BuildState;
 use crate::covering::CoveringPlan;
 use crate::error::Result;
 use crate::failures::RetrySchedule;
-use crate::included::{check_budget, plan_removal_scans};
+use crate::included::{check_budget, list_sample_tasks, plan_removal_scans, sample_value_share};
 use crate::publication::IndexWriter;
 use crate::purging::{PurgePlan, PurgeSchedule};
 use crate::reindexing::{ReindexingPlanner, ReindexingProgress};
@@ -55,6 +55,8 @@ pub(crate) struct Build {
     pub needs_checkpoint: bool,
     /// How many complete steps ended after another version had been published.
     pub superseded_step_count: u32,
+    /// How many dropped or retyped included columns the estimate of the values is known to omit.
+    omitted_column_count: usize,
 }
 
 impl Build {
@@ -78,6 +80,7 @@ impl Build {
             failure_count: 0,
             needs_checkpoint,
             superseded_step_count: 0,
+            omitted_column_count: 0,
         })
     }
 
@@ -277,8 +280,32 @@ impl Build {
         })
     }
 
+    /// Takes dropped and retyped columns out of the estimate of the included values. A removed file
+    /// subtracts only the current columns, so their bytes would stay forever.
+    async fn update_included_estimate(&mut self, writer: &IndexWriter, poll: &TablePoll) {
+        let (definition, table) = (&self.state.definition, &poll.table);
+        let columns = definition.included_columns.iter().flatten();
+        let lost_count = columns.filter(|column| column.field_id.is_none()).count();
+        if std::mem::replace(&mut self.omitted_column_count, lost_count) == lost_count {
+            return;
+        }
+        // A failed estimate must not delay commits. The next leader repeats it.
+        let tasks = list_sample_tasks(&writer.table_reader, table, definition).await;
+        let tasks = tasks.unwrap_or_else(|error| {
+            tracing::warn!(index = writer.index.config.name, %error, "cannot sample the included values");
+            Vec::new()
+        });
+        let share = sample_value_share(&writer.storage, &table.schema, definition, &tasks).await;
+        if let Some(share) = share {
+            let sampled_bytes = (share * self.state.totals.table_bytes as f64) as u64;
+            let included = &mut self.state.covering.included;
+            included.estimated_bytes = included.estimated_bytes.min(sampled_bytes);
+        }
+    }
+
     /// Sets `state.plan`, unless the diff has to be repeated.
     async fn plan_step(&mut self, writer: &mut IndexWriter, poll: &TablePoll) -> Result<()> {
+        self.update_included_estimate(writer, poll).await;
         let pending_files = &self.state.pending_files.0;
         let max_file_count = writer.context.thresholds.max_step_file_count;
         let options = DiffOptions {

@@ -6,7 +6,10 @@ use futures::future::join_all;
 use lakeseek_metadata::{IndexDefinition, VersionManifest};
 use lakeseek_parquet::{FileScanner, StorageSource};
 use lakeseek_storage::Storage;
-use lakeseek_table::{FileTask, FileTracker, SchemaError, TableChange, TableSchema, TableState};
+use lakeseek_table::{
+    DiffOptions, FileTask, FileTracker, SchemaError, TableChange, TableError, TableReader,
+    TableSchema, TableState,
+};
 
 use crate::IndexConfig;
 use crate::batch::sum_added_bytes;
@@ -16,6 +19,8 @@ use crate::publication::IndexWriter;
 
 /// What a row's file id and position take in a block.
 const ROW_OVERHEAD_BYTES: u64 = 4;
+/// The size of included values is estimated from a sample of this many files.
+const MAX_LISTED_FILE_COUNT: usize = 10_000;
 const SAMPLED_FILE_COUNT: u64 = 16;
 /// If a step removes more than the table's files divided by this, scanning them costs more than
 /// rewriting every value object.
@@ -54,6 +59,39 @@ pub(crate) async fn check_budget(
     definition: &IndexDefinition,
     tasks: &[FileTask],
 ) -> Result<()> {
+    let share = sample_value_share(storage, schema, definition, tasks).await;
+    let percent = 100.0 * share.unwrap_or(0.0);
+    if percent <= config.max_included_percent {
+        return Ok(());
+    }
+    Err(IndexingError::IncludedBudget {
+        percent: percent.ceil() as u64,
+        max_percent: config.max_included_percent,
+    })
+}
+
+/// Returns the tasks of up to `MAX_LISTED_FILE_COUNT` files of `table`, from which to sample.
+pub(crate) async fn list_sample_tasks(
+    reader: &TableReader,
+    table: &TableState,
+    definition: &IndexDefinition,
+) -> Result<Vec<FileTask>, TableError> {
+    let options = DiffOptions {
+        key_field_id: definition.key_field_id,
+        next_file_id: 0,
+        max_new_file_count: MAX_LISTED_FILE_COUNT,
+    };
+    let tracker = FileTracker::default();
+    Ok(tracker.diff(reader, table, options).await?.tasks)
+}
+
+/// Estimates the included values' share of the bytes of `tasks`, unless no sampled file is readable.
+pub(crate) async fn sample_value_share(
+    storage: &Storage,
+    schema: &Arc<TableSchema>,
+    definition: &IndexDefinition,
+    tasks: &[FileTask],
+) -> Option<f64> {
     // A file is sampled once for each multiple of the interval that lies within its bytes.
     let interval_bytes = sum_added_bytes(tasks).div_ceil(SAMPLED_FILE_COUNT).max(1);
     let (mut samples, mut offset) = (Vec::new(), 0_u64);
@@ -81,14 +119,7 @@ pub(crate) async fn check_budget(
     let shares = Vec::from_iter(join_all(samples).await.into_iter().flatten());
     let total_weight: f64 = shares.iter().map(|(weight, _)| weight).sum();
     let weighted_sum: f64 = shares.iter().map(|(weight, share)| weight * share).sum();
-    let percent = 100.0 * weighted_sum / total_weight.max(1.0);
-    if percent <= config.max_included_percent {
-        return Ok(());
-    }
-    Err(IndexingError::IncludedBudget {
-        percent: percent.ceil() as u64,
-        max_percent: config.max_included_percent,
-    })
+    (total_weight > 0.0).then(|| weighted_sum / total_weight)
 }
 
 /// Keeps the included columns of `definition` within their budget. They return once the budget or

@@ -9,9 +9,7 @@ use anyhow::{anyhow, bail};
 use lakeseek_metadata::{ConfiguredDefinition, IndexDefinition, SourceRecord, VersionManifest};
 use lakeseek_storage::{Location, RejectionKind, Storage, StorageError};
 use lakeseek_table::catalog::{CatalogConfig, CatalogError};
-use lakeseek_table::{
-    DiffOptions, FileTracker, TableError, TableReader, TableState, check_file_access,
-};
+use lakeseek_table::{TableError, TableReader, TableState, check_file_access};
 
 use super::{CheckError, retry_check};
 use crate::config::IndexConfig;
@@ -19,11 +17,8 @@ use crate::definition::{
     check_index_location, describe_overlap, open_table_source, resolve_definition,
 };
 use crate::error::IndexingError;
-use crate::included::{check_budget, exclude_oversized_columns};
+use crate::included::{check_budget, exclude_oversized_columns, list_sample_tasks};
 use crate::sort_columns::StoredColumns;
-
-/// The budget of included columns is estimated from a sample of this many files.
-const MAX_LISTED_FILE_COUNT: usize = 10_000;
 
 pub struct TableCheck {
     pub index: IndexConfig,
@@ -107,20 +102,10 @@ impl TableCheck {
         {
             return Ok(());
         }
-        let options = DiffOptions {
-            key_field_id: definition.key_field_id,
-            next_file_id: 0,
-            max_new_file_count: MAX_LISTED_FILE_COUNT,
-        };
-        let (tracker, reader) = (
-            FileTracker::default(),
-            TableReader::new(self.storage.clone()),
-        );
-        let tasks = tracker
-            .diff(&reader, table, options)
+        let reader = TableReader::new(self.storage.clone());
+        let tasks = list_sample_tasks(&reader, table, definition)
             .await
-            .map_err(classify_error)?
-            .tasks;
+            .map_err(classify_error)?;
         let check = check_budget(
             &self.storage,
             &self.index,
