@@ -2,7 +2,6 @@
 
 import random
 
-import numpy as np
 import pyarrow as pa
 import pytest
 from harness.cluster import wait_until_blocked
@@ -13,7 +12,6 @@ from harness.processes import wait_until
 from harness.table_files import (
     add_field_ids,
     commit_files,
-    compact_table,
     write_file,
     write_position_deletes,
 )
@@ -28,23 +26,6 @@ def start_with_value_objects(lake, start_cluster):
     cluster = start_cluster(config | {"purge_deadline": "8s"})
     wait_until(lambda: cluster.nodes[0].get_rows(0, explain="true")["explain"]["reads"], "a merge")
     return cluster
-
-
-@pytest.mark.long
-@mark_known_issue("indexing reserves memory by the stored size of files")
-def test_indexing_of_included_values_stays_within_max_memory(lake, emulator, start_cluster):
-    numbers = np.arange(10_000)
-    text = pa.array(["x" * 2_400]).take(np.zeros_like(numbers))
-    rows = pa.table({"listener_id": numbers, "played_at": numbers, "text": text})
-    table = lake.create_table(schema=rows.schema)
-    commit_files(table, [write_file(table, add_field_ids(table, rows)) for _ in range(24)])
-    emulator.send_control(
-        "PUT", "profile", {"latency": {"type": "uniform", "min_ms": 50, "max_ms": 51}}
-    )
-    config = lake.build_config(included_columns=["text"], max_included_percent=1_000)
-    [node] = start_cluster(config | {"limits": {"max_memory": "256MiB"}}).nodes
-    with expect_known_issue():
-        assert node.read_peak_memory_mib() < 256
 
 
 @mark_known_issue("a node with a new order_column is not ready until all indexers have it")
@@ -76,19 +57,19 @@ def test_a_key_claim_keeps_its_column(local_lake, start_cluster):
         assert response.status_code == 403
 
 
-@mark_known_issue("only loaded versions are compared with a cursor")
-def test_a_new_node_continues_a_cursor_after_a_compaction(local_lake, start_cluster):
-    table = local_lake.create_table()
-    table.append(generate_history(1))
-    cluster = start_cluster(local_lake.build_config())
-    cursor = cluster.nodes[0].get_rows(7, limit=5)["next_cursor"]
-    compact_table(table)
-    cluster.wait_for_snapshot(table)
-    node = cluster.add_node("--roles", "serve")
-    cluster.wait_until_ready()
-    response = node.send_get(f"{INDEX_PATH}/rows", key=7, cursor=cursor, timeout_ms=60_000)
+@pytest.mark.long
+@mark_known_issue("a merge holds all inline included values of one key")
+def test_a_merge_of_one_key_stays_within_max_memory(local_lake, start_cluster):
+    values = [random.randbytes(10_000) for _ in range(48)]
+    rows = pa.table({"listener_id": [1] * 48, "played_at": range(48), "payload": values})
+    table = local_lake.create_table(schema=rows.schema)
+    rows = add_field_ids(table, rows)
+    # The record count makes each file a batch of its own, as a file of 1 GiB would be.
+    commit_files(table, [write_file(table, rows, record_count=70_000_000) for _ in range(400)])
+    config = local_lake.build_config(included_columns=["payload"], max_included_percent=1_000)
+    [node] = start_cluster(config | {"limits": {"max_memory": "256MiB"}}).nodes
     with expect_known_issue():
-        assert response.ok
+        assert node.read_peak_memory_mib() < 256
 
 
 @mark_known_issue("above 4,096 included rows, a cursor covers only the rows before it")
@@ -103,25 +84,6 @@ def test_any_change_of_a_long_history_ends_a_cursor(local_lake, start_cluster):
     response = node.send_get(f"{INDEX_PATH}/rows", key=0, limit=5, cursor=cursor)
     with expect_known_issue():
         assert response.status_code == 409
-
-
-@mark_known_issue("a dropped included column stays in the estimate of the included bytes")
-def test_a_dropped_column_leaves_the_included_bytes(local_lake, start_cluster):
-    rows = generate_history(1).append_column(
-        "payload", [[random.randbytes(200) for _ in range(2_000)]]
-    )
-    table = local_lake.create_table(schema=rows.schema)
-    table.append(rows)
-    config = local_lake.build_config(
-        included_columns=["ms_played", "payload"], max_included_percent=1_000
-    )
-    [node] = start_cluster(config).nodes
-    initial_bytes = node.get_index_status()["included_bytes"]
-    table.update_schema().delete_column("payload").commit()
-    wait_until(lambda: node.get_index_status()["included_columns"] == ["ms_played"], "the drop")
-    included_bytes = wait_until(lambda: node.get_index_status()["included_bytes"], "the status")
-    with expect_known_issue():
-        assert included_bytes < initial_bytes / 2
 
 
 @mark_known_issue("summary reads all included values of its key")

@@ -204,3 +204,18 @@ def test_an_unreadable_manifest_leaves_the_last_snapshot_served(
     cluster.wait_for_snapshot(table)
     assert_table_is_served(cluster.nodes, table)
     wait_until(lambda: not cluster.nodes[0].get_rows(3)["stale"], "a fresh answer")
+
+
+def test_a_new_node_continues_a_cursor_after_a_compaction(local_lake, start_cluster):
+    table = local_lake.create_table()
+    table.append(generate_history(1))
+    # With fewer shards, the new node would cause a split, whose merges retire the cursor's version.
+    cluster = start_cluster(local_lake.build_config(min_shard_count=16))
+    cursor = cluster.nodes[0].get_rows(7, limit=5)["next_cursor"]
+    compact_table(table)
+    cluster.wait_for_snapshot(table)
+    node = cluster.add_node("--roles", "serve")
+    cluster.wait_until_ready()
+    response = node.send_get("/v1/indexes/history/rows", key=7, cursor=cursor, timeout_ms=60_000)
+    assert response.ok
+    assert response.json()["rows"] == node.get_rows(7)["rows"][5:]

@@ -181,13 +181,19 @@ impl VersionLog {
             .cloned()
     }
 
-    /// Lists the loaded earlier versions of `state`'s generation, newest first.
-    pub fn list_cached_predecessors(&self, state: &VersionState) -> Vec<Arc<VersionState>> {
-        let mut states = Vec::clone(&self.states.load());
-        states.retain(|other| {
-            other.paths == state.paths && other.manifest.version < state.manifest.version
-        });
-        states
+    /// Lists earlier versions of `state`'s generation, newest first: the loaded ones, and those that
+    /// this node would have loaded if it had followed every version.
+    pub fn list_recent_predecessors(&self, state: &VersionState) -> Vec<Version> {
+        let states = self.states.load();
+        let loaded = (states.iter())
+            .filter(|other| other.paths == state.paths)
+            .map(|other| other.manifest.version)
+            .filter(|version| *version < state.manifest.version);
+        let ancestors = state.manifest.iter_ancestors().take(CACHED_STATE_COUNT - 1);
+        let mut versions = Vec::from_iter(loaded.chain(ancestors));
+        versions.sort_by_key(|version| Reverse(*version));
+        versions.dedup();
+        versions
     }
 
     /// Returns `version` of the current incarnation. Waits until a `head` has been read.

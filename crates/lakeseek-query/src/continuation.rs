@@ -23,7 +23,7 @@ use crate::probing::IndexReader;
 pub(crate) struct Continuation<'a> {
     pub lookup: &'a PreparedLookup,
     pub cursor: CursorState,
-    pub versions: &'a VersionLog,
+    pub versions: &'a Arc<VersionLog>,
     pub reader: IndexReader<'a>,
 }
 
@@ -45,10 +45,17 @@ impl Continuation<'_> {
         }
     }
 
-    /// Returns `None` if no loaded version has the rows that the cursor recorded.
+    /// Returns `None` if no recent version has the rows that the cursor recorded.
     async fn has_same_rows(&self, state: &Arc<VersionState>) -> Result<Option<bool>> {
         let (page, cursor) = (self.lookup.page, self.cursor);
-        for earlier_state in self.versions.list_cached_predecessors(state) {
+        for version in self.versions.list_recent_predecessors(state) {
+            let earlier_state = match self.versions.load(version).await {
+                Ok(earlier_state) if earlier_state.paths == state.paths => earlier_state,
+                Err(error) if error.get_damaged_url().is_none() => {
+                    return Err(ErrorCode::IndexUnavailable.with_message(error));
+                }
+                _ => continue,
+            };
             // Without a limit, a history keeps all its entries.
             let limit = page.limit.filter(|_| cursor.is_positional);
             let earlier =
