@@ -66,6 +66,10 @@ pub struct FooterParser {
     field_id: i16,
     pending_group_count: usize,
     pending_pair_count: usize,
+    /// The start of an element that the next part continues.
+    unparsed_bytes: Vec<u8>,
+    /// Where the next element starts in `unparsed_bytes`. A skipped value puts it past their end.
+    next_offset: usize,
     is_complete: bool,
 }
 
@@ -78,19 +82,22 @@ impl FooterParser {
         }
     }
 
-    /// Returns the offset from the start of `bytes` at which the next part must start, or `None` at
-    /// the footer's end. It can exceed `bytes.len()`, and is 0 if a longer part is needed.
-    pub fn parse_part(&mut self, bytes: &[u8]) -> Result<Option<usize>> {
-        let mut offset = 0;
-        while !self.is_complete {
-            let mut reader = ByteReader::new(bytes.get(offset..).unwrap_or_default());
+    pub fn add_part(&mut self, part: &[u8]) -> Result<()> {
+        let mut bytes = std::mem::take(&mut self.unparsed_bytes);
+        bytes.extend_from_slice(part);
+        while !self.is_complete && self.next_offset < bytes.len() {
+            let mut reader = ByteReader::new(&bytes[self.next_offset..]);
             let skipped_bytes = match self.parse_element(&mut reader) {
-                Err(DecodeError::Truncated) => return Ok(Some(offset)),
+                Err(DecodeError::Truncated) => break,
                 result => result?,
             };
-            offset = bytes.len() - reader.remaining.len() + skipped_bytes;
+            self.next_offset = bytes.len() - reader.remaining.len() + skipped_bytes;
         }
-        Ok(None)
+        if !self.is_complete {
+            self.next_offset -= bytes.drain(..self.next_offset.min(bytes.len())).len();
+            self.unparsed_bytes = bytes;
+        }
+        Ok(())
     }
 
     /// Parses a row group, a field of a key-value pair, or a top-level field, and returns how many
@@ -158,7 +165,7 @@ impl Footer {
     /// Parses a footer that starts at file offset `footer_offset`.
     pub fn parse(bytes: &[u8], footer_offset: u64) -> Result<Self> {
         let mut parser = FooterParser::new(footer_offset);
-        parser.parse_part(bytes)?;
+        parser.add_part(bytes)?;
         parser.finish()
     }
 

@@ -93,14 +93,14 @@ impl FileScanner {
             }
         }
         let footer_offset = footer_offset.with_path(path)?;
-        let footer = load_footer(source.as_ref(), &tail, footer_offset).await?;
+        let (footer, footer_checksum) = load_footer(source.as_ref(), &tail, footer_offset).await?;
         let (physical_schema, schema) =
             parse_schema(encode_physical_schema(&footer)).with_path(path)?;
         Ok(Self(Arc::new(OpenFile {
             source,
             size_bytes,
             tail,
-            footer_checksum: crc32fast::hash(&footer_bytes),
+            footer_checksum,
             physical_schema,
             schema,
             row_groups: footer.row_groups.into(),
@@ -193,29 +193,24 @@ impl FileScanner {
     }
 }
 
-/// Reads and parses the footer that starts at file offset `offset`, and ends with `tail`.
+/// Parses the footer that starts at file offset `offset` and ends in `tail`. Also returns its CRC-32.
 async fn load_footer(
     source: &dyn ByteSource,
     tail: &Block,
     mut offset: u64,
-) -> Result<Footer, ScanError> {
-    let (mut parser, mut part_bytes) = (FooterParser::new(offset), FOOTER_PART_BYTES);
-    loop {
-        let end = tail.offset.min(offset + part_bytes);
-        let part = match offset.checked_sub(tail.offset) {
-            Some(start) => tail.bytes.slice(tail.bytes.len().min(start as usize)..),
-            None if end < tail.offset => read_exact(source, offset..end).await?,
-            None => {
-                let head = read_exact(source, offset..end).await?;
-                [head, tail.bytes.clone()].concat().into()
-            }
-        };
-        match parser.parse_part(&part).with_path(source.path())? {
-            Some(0) if end < tail.offset => part_bytes *= 2,
-            Some(consumed_bytes) if end < tail.offset => offset += consumed_bytes as u64,
-            _ => return parser.finish().with_path(source.path()),
-        }
+) -> Result<(Footer, u32), ScanError> {
+    let (mut parser, mut hasher) = (FooterParser::new(offset), crc32fast::Hasher::new());
+    let mut add_part = |part: &[u8]| {
+        hasher.update(part);
+        parser.add_part(part).with_path(source.path())
+    };
+    while offset < tail.offset {
+        let end = tail.offset.min(offset + FOOTER_PART_BYTES);
+        add_part(&read_exact(source, offset..end).await?)?;
+        offset = end;
     }
+    add_part(&tail.bytes[(offset - tail.offset) as usize..])?;
+    Ok((parser.finish().with_path(source.path())?, hasher.finalize()))
 }
 
 /// Reuses the last result if it can, because parsing costs more than the rest of a small file.

@@ -377,7 +377,7 @@ async fn a_large_footer_is_read_in_parts() {
             .set_key_value_metadata(Some(vec![note]));
         let source = RecordingSource::new(write_file(&batch, properties.build()));
         let scanner = FileScanner::open(source.clone(), None).await.unwrap();
-        assert!(source.take_request_lengths().into_iter().max() <= Some(16 << 20));
+        assert!(source.take_request_lengths().into_iter().max() <= Some(8 << 20));
         let mut reader = scanner.read(&[0], |_| true).unwrap();
         for row in 0..batch.num_rows() {
             let (_, decoded) = reader.next_batch().await.unwrap().unwrap();
