@@ -55,14 +55,12 @@ pub(crate) struct RepairOrder {
 
 impl LocalShard {
     /// Handles the failure of an attempt that was based on `attempted`, then waits before the retry.
-    /// Returns whether damage could not be confirmed, because `attempted` may be outdated.
     pub async fn handle_failure(
         &self,
         error: ReplicaError,
         attempted: Option<&ResolvedManifest>,
         failures: &mut Failures,
-    ) -> bool {
-        let mut is_unconfirmed = false;
+    ) {
         failures.count += 1;
         let damaged_since = failures.damaged_since.take();
         // With a short `purge_deadline`, a repair must start before its copy is abandoned.
@@ -74,7 +72,6 @@ impl LocalShard {
                 Ok(current) => Some(&current) == attempted,
                 Err(manifest_error) => manifest_error.get_damaged_url().is_some(),
             };
-            is_unconfirmed = !is_confirmed;
             if is_confirmed && self.assignment.borrow().rank.is_some() {
                 failures.damaged_since = damaged_since.or(Some(Instant::now()));
                 self.handle_damage(url, error.is_not_found(), attempted, failures)
@@ -100,7 +97,6 @@ impl LocalShard {
                 .min(max_delay),
         )
         .await;
-        is_unconfirmed
     }
 
     /// Has a replica replace the object at `url`, or gives up its records if none has a copy.

@@ -97,11 +97,9 @@ impl<'a> Merger<'a> {
     /// Returns if the base may have been outdated for so long that it must be discarded.
     pub async fn run(mut self) {
         let mut failures = Failures::default();
-        let mut defers_repair = false;
         loop {
-            if let Err(error) = self.run_due_work(std::mem::take(&mut defers_repair)).await {
-                defers_repair = self
-                    .shard
+            if let Err(error) = self.run_due_work().await {
+                self.shard
                     .handle_failure(error, self.attempted.as_ref(), &mut failures)
                     .await;
                 let delay = self.shard.resources.timings.abandonment_delay;
@@ -136,12 +134,8 @@ impl<'a> Merger<'a> {
         }
     }
 
-    /// With `defers_repair`, the manifest is read before any repair. A failing repair that a peer
-    /// keeps requesting would otherwise leave `attempted` outdated, and its damage unconfirmed.
-    async fn run_due_work(&mut self, defers_repair: bool) -> Result<()> {
-        if !defers_repair {
-            self.run_requested_repair().await?;
-        }
+    async fn run_due_work(&mut self) -> Result<()> {
+        self.run_requested_repair().await?;
         // A merge or a collection fails on an outdated base, so the manifest is read first.
         if self.next_poll <= Instant::now()
             || self.plan_merge().is_some()
