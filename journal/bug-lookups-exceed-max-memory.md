@@ -11,3 +11,5 @@
 **Tests.** `tests/test_lookup_memory.py`.
 
 **Cost.** One allocation and a few atomic operations for each run. A lookup whose first read is slow can be refused, because later runs are decoded meanwhile.
+
+`test_lookup_memory_does_not_follow_the_bytes_read` once got a correct 503 after 5 s, at a load of 87 on 32 cores. Its lookups take 0.2 s on an idle machine, as with 0.2.0, and 1,440 more did not stall. They now have a timeout of 60 s, so that the test does not assert speed.

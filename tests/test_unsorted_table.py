@@ -60,7 +60,7 @@ def test_lookup_memory_does_not_follow_the_bytes_read(
     cluster.wait_until_ready()
     initial_mib = node.read_peak_memory_mib()
     with ThreadPoolExecutor(8) as executor:
-        answers = list(executor.map(node.get_rows, range(8)))
+        answers = list(executor.map(lambda key: node.get_rows(key, timeout_ms=60_000), range(8)))
     growth_mib = node.read_peak_memory_mib() - initial_mib
     print(f"peak memory grew by {growth_mib} MiB")
     assert all(800 < answer["row_count"] < 1_200 for answer in answers)

@@ -206,16 +206,17 @@ impl Session {
         if let Some(resumed) = resume.await? {
             return Ok(Some(resumed));
         }
-        let open_build = || Build::open(writer, BuildState::from_parent(&manifest));
-        match open_build().await {
+        match Build::open(writer, BuildState::from_parent(&manifest)).await {
             Err(error) if error.is_index_damage() => {
                 let table = self.source.load().await?;
+                let writer = &mut self.writer;
                 let Some(tracker) = reconstruct_tracker(writer, &manifest, &table).await? else {
                     return Err(error);
                 };
                 tracing::warn!(index = writer.index.config.name, %error, "reconstructed the file tracker from the segments");
                 writer.retain_tracker(&manifest.tracker_log, &tracker);
-                open_build().await.map(Some)
+                let build = Build::open(writer, BuildState::from_parent(&manifest));
+                build.await.map(Some)
             }
             result => result.map(Some),
         }

@@ -57,7 +57,7 @@ async fn read_version(
 /// Replaces the lost tracker of `served`, without reading a data file. Returns `None` if `table` no
 /// longer shows which deletes the version has applied.
 pub(crate) async fn reconstruct_tracker(
-    writer: &IndexWriter,
+    writer: &mut IndexWriter,
     served: &VersionManifest,
     table: &TableState,
 ) -> Result<Option<FileTracker>> {
@@ -66,11 +66,11 @@ pub(crate) async fn reconstruct_tracker(
     let Some(snapshot) = served.snapshot.filter(|_| is_comparable) else {
         return Ok(None);
     };
-    let log = &writer.index.versions;
-    let state = log.load(served.version).await?;
+    let state = writer.index.versions.load(served.version).await?;
     let mut files = IndexedFiles::new(state.live_files.to_treemap());
     let deadline = Instant::now() + SHARD_REPAIR_TIMEOUT.min(writer.context.purge_deadline / 4);
     loop {
+        let log = &writer.index.versions;
         let visit = visit_file_records(&writer.context.storage, log, &state, |file| {
             files.add_record(file);
             match files.is_complete() {
@@ -84,6 +84,10 @@ pub(crate) async fn reconstruct_tracker(
         if files.is_complete() || !expects_repair || Instant::now() >= deadline {
             break;
         }
+        // The table may delete the history that proves its descent before the repair ends.
+        if let Err(error) = check_table_descent(writer, served).await {
+            tracing::debug!(%error, "cannot check the table; the first poll will repeat the check");
+        }
         sleep(SHARD_REPAIR_POLL_INTERVAL).await;
     }
     files.add_unknown_ids(served.unreadable_files.iter().filter_map(
@@ -96,6 +100,15 @@ pub(crate) async fn reconstruct_tracker(
         Err(error) if error.blocking_file().is_some() => Ok(None),
         tracker => Ok(tracker?),
     }
+}
+
+async fn check_table_descent(writer: &mut IndexWriter, served: &VersionManifest) -> Result<()> {
+    let source = &writer.index.source;
+    let table = source.table_source.load().await?;
+    source.claim_source(&table, Some(served)).await?;
+    let last_version = writer.get_last_version();
+    let guard = &mut writer.rollback_guard;
+    guard.check_table(&table, last_version, false).await
 }
 
 /// Schedules in `build`, which continues `served`, the repair of the gaps that replicas have

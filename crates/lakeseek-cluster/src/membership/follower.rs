@@ -10,6 +10,7 @@ use super::{
     Heartbeat, HeartbeatReply, LEADER_PATH, LEADER_TIMEOUT, Leader, LeaderRecord, MEMBERS_PATH,
     MembersRecord, Membership, Term, send_if_different,
 };
+use crate::store::Stored;
 use crate::{BootTime, ClusterError};
 
 const LEADER_POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -74,10 +75,15 @@ impl Membership {
             return Ok(());
         }
         let store = &self.context.store;
-        match store
-            .read_verified_record::<MembersRecord>(MEMBERS_PATH)
-            .await?
-        {
+        let mut stored = store.read_record::<MembersRecord>(MEMBERS_PATH).await?;
+        // The delays of `read_verified_record` exceed the caller's timeout.
+        if let Stored::Corrupt(first_bytes, _) = stored {
+            stored = store.read_record(MEMBERS_PATH).await?;
+            if matches!(&stored, Stored::Corrupt(bytes, _) if *bytes != first_bytes) {
+                return Ok(());
+            }
+        }
+        match stored.into_parts() {
             (Some(record), _) if nodes.is_empty() => {
                 for node in record.nodes {
                     self.table.lock().list.insert(node);
