@@ -225,8 +225,6 @@ def test_included_variants_are_read_from_the_table_until_they_are_rebuilt(
     emulator, lake = extract_archive(name, tmp_path, request)
     cluster = start_cluster(lake.build_config() | {"indexes": [VARIANT_INDEX]}, node_count=0)
     node = cluster.add_node("--roles", "serve")
-    wait_until(lambda: node.get_index_status()["held"], "the start check")
-    run_command("accept-head", "history", "--url", node.url)
     cluster.wait_until_ready()
     assert read_variant(node) == VARIANT_TIME
 

@@ -124,10 +124,21 @@ pub fn place_shards(shard_bits: u8, nodes: &[NodeInfo]) -> Vec<ReplicaIndexes> {
     for _ in 0..replica_count {
         for (shard_index, replicas) in placement.iter_mut().enumerate() {
             let selected = select_candidate(shard_index as u64, &candidates, replicas);
-            let candidate = &mut candidates[selected];
-            candidate.shard_count += 1;
-            candidate.overload = candidate.shard_count / load_limit;
+            candidates[selected].add_shards(1, load_limit);
             replicas.push(selected);
+        }
+    }
+    // The last shards can already be on all nodes below the limit. Those nodes take earlier ones.
+    for (shard_index, replicas) in placement.iter_mut().enumerate() {
+        if let Some((last, others)) = replicas.split_last_mut()
+            && candidates[*last].shard_count > load_limit
+        {
+            let selected = select_candidate(shard_index as u64, &candidates, others);
+            if candidates[selected].overload == 0 {
+                candidates[*last].add_shards(-1, load_limit);
+                candidates[selected].add_shards(1, load_limit);
+                *last = selected;
+            }
         }
     }
     for replica in placement.iter_mut().flatten() {
@@ -144,6 +155,13 @@ struct Candidate {
     shard_count: usize,
     /// `shard_count` in multiples of the load limit, which a small zone has to exceed.
     overload: usize,
+}
+
+impl Candidate {
+    fn add_shards(&mut self, count: isize, load_limit: usize) {
+        self.shard_count = self.shard_count.saturating_add_signed(count);
+        self.overload = self.shard_count / load_limit;
+    }
 }
 
 fn list_candidates(nodes: &[NodeInfo]) -> Vec<Candidate> {
@@ -220,6 +238,16 @@ mod tests {
             let max_count = (0..240).map(|index| count_shards(&placement, index)).max();
             assert_eq!(max_count, Some(15), "the mean is 12.8");
         }
+    }
+
+    #[test]
+    fn no_node_of_a_small_cluster_exceeds_the_load_limit() {
+        let nodes = create_nodes(20_000, |_| 0);
+        let exceeds_limit = |members: &&[NodeInfo]| {
+            let placement = place_shards(5, members);
+            (0..5).any(|index| count_shards(&placement, index) > 22)
+        };
+        assert_eq!(nodes.windows(5).filter(exceeds_limit).count(), 0);
     }
 
     #[test]
