@@ -7,6 +7,7 @@ import signal
 import socket
 import subprocess
 import time
+import weakref
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 
@@ -89,7 +90,10 @@ class ServerProcess:
         self.arguments = [str(argument) for argument in arguments]
         self.log_path = log_path
         self.environment = environment or {}
-        self.url = f"http://127.0.0.1:{port}"
+        # While the process is stopped, another test's server must not get its port.
+        reservations = contextlib.ExitStack()
+        weakref.finalize(self, reservations.close)
+        self.url = f"http://127.0.0.1:{port or reservations.enter_context(reserve_port())}"
         self.start()
 
     def start(self):
