@@ -10,7 +10,7 @@
 
 The dry run also omitted the key of a restored duplicate row, because it subtracted the rows of files that are in both snapshots.
 
-In format version 1, an ancestor whose writer's clock was ahead passed as a new commit once the table no longer listed the served snapshot. A snapshot without any new manifest now holds. That misses an ancestor whose manifests were merged since; its test is expected to fail.
+In format version 1, an ancestor whose writer's clock was ahead passed as a new commit once the table no longer listed the served snapshot. A snapshot without any new manifest now holds. That missed an ancestor whose manifests were merged since: see `bug-ancestor-behind-merged-manifests.md`.
 
 The leader and `accept-rollback` now call one function, `find_hold`, so every hold can be accepted. The model check gained acceptances, a row that a later commit appends, and erasure by a new table. It finds the first two defects when their rules are switched off.
 

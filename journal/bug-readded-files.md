@@ -12,6 +12,6 @@ The same comparison shows that a cherry-pick of a served file without deletes re
 
 **Cost.** A publication that removes files makes one more PUT and about one DELETE. The leader keeps 8 bytes for each remembered file. A job that removes a file and adds the same path again needs `accept-rollback`, or `rollback_policy = "follow"`.
 
-**Limit.** The hashes are bounded, and have no copy on the disks. After a loss of the index store, only removals that the table's snapshots still show are known. An independent check found two more cases, which are open and were not attempted: a path in another spelling, such as `s3a://`, because the tracker has only hashes; and a commit that drops a delete file that still applies.
+**Limit.** Later checks found four ways around the hold: see `bug-dropped-delete-file.md`, `bug-other-spelling-of-removed-file.md`, `bug-removal-under-old-leader.md` and `bug-forgotten-removals.md`.
 
-**Tests.** Those of `tests/test_rollback_evidence.py` that call `add_files`. Three show the limits, and are expected to fail.
+**Tests.** Those of `tests/test_rollback_evidence.py` that call `add_files`.

@@ -5,14 +5,14 @@ import shutil
 import signal
 from unittest import mock
 
-import pyarrow.parquet as pq
 import pytest
-from harness.cluster import Node, wait_until_blocked
+from harness.cluster import wait_until_blocked
 from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import HISTORY_INDEX, assert_table_is_served, generate_history
 from harness.processes import wait_until
 from harness.rollbacks import (
     ERASED_KEY,
+    add_node_of_binary,
     assert_acceptance_is_required,
     assert_key_is_not_returned,
     delete_old_metadata_files,
@@ -21,7 +21,10 @@ from harness.rollbacks import (
     lose_index_store,
     roll_back_table,
     run_accept_rollback,
+    serve_erasure,
+    wait_for_decision,
     wait_for_local_record,
+    write_input,
 )
 from harness.table_files import (
     commit_files,
@@ -45,21 +48,6 @@ def register_metadata(lake, location):
 def recreate_table(lake):
     lake.catalog.drop_table("ravel.history")
     return lake.create_table()
-
-
-def write_input(directory, seed):
-    path = directory / f"input-{seed}.parquet"
-    pq.write_table(generate_history(seed), path)
-    return f"file://{path}"
-
-
-def serve_erasure(cluster, table):
-    table.delete(f"listener_id = {ERASED_KEY}")
-    for node in cluster.nodes:
-        cluster.wait_for_snapshot(table, node=node)
-    encoded_id = get_snapshot_id(table).to_bytes(8, "big")
-    paths = list(cluster.directory.glob("node-*/heads/*/indexes/history/head"))
-    wait_until(lambda: all(encoded_id in path.read_bytes() for path in paths), "the records")
 
 
 @pytest.mark.parametrize("counts", [{}, {"added-delete-files": "1"}])
@@ -278,10 +266,7 @@ def test_a_moved_index_store_needs_no_acceptance(tmp_path, local_lake, local_tab
     assert_table_is_served(cluster.nodes, table)
 
 
-@pytest.mark.parametrize(
-    "operation",
-    ["append", pytest.param("merge", marks=mark_known_issue("merged manifests hide an ancestor"))],
-)
+@pytest.mark.parametrize("operation", ["append", "merge"])
 def test_an_ancestor_with_a_later_time_is_held_in_version_1(operation, local_lake, start_cluster):
     table = local_lake.create_table(properties={"format-version": "1"})
     table.append(generate_history(1))
@@ -297,9 +282,7 @@ def test_an_ancestor_with_a_later_time_is_held_in_version_1(operation, local_lak
         table.transaction().set_properties(properties).commit_transaction()
     table.append(generate_history(2))
     [node] = start_cluster(local_lake.build_config()).nodes
-    is_held = wait_for_decision(node, register_metadata(local_lake, first_location))
-    with expect_known_issue():
-        assert is_held
+    assert wait_for_decision(node, register_metadata(local_lake, first_location))
 
 
 @pytest.mark.other_build
@@ -312,7 +295,7 @@ def test_an_upgrade_keeps_an_acceptance_and_learns_of_earlier_removals(
     table.delete("listener_id = 1")
     accepted_id = erase_key(table)
     cluster = start_cluster(local_lake.build_config(), node_count=0)
-    node = add_previous_node(cluster)
+    node = add_node_of_binary(cluster, PREVIOUS_BINARY)
     roll_back_table(table, accepted_id)
     with mock.patch("harness.processes.BINARY", PREVIOUS_BINARY):
         assert_acceptance_is_required(cluster, node, table)
@@ -432,17 +415,6 @@ def test_a_rewrite_does_not_hide_the_cherry_pick_of_a_file_with_deletes(
     assert_acceptance_is_required(cluster, cluster.nodes[0], table)
 
 
-def wait_for_decision(node, table):
-    """Return whether the index holds."""
-
-    def get_decided_status():
-        status = node.get_index_status()
-        is_held = (status["blocked"] or {}).get("reason") == "rollback"
-        return (is_held or status.get("snapshot_id") == str(get_snapshot_id(table))) and status
-
-    return bool(wait_until(get_decided_status, "a hold or the new snapshot")["blocked"])
-
-
 @mark_known_issue("a deleted history looks the same with and without a rollback")
 def test_a_table_that_was_never_rolled_back_is_followed_without_its_history(
     local_lake, local_table, start_cluster
@@ -457,34 +429,7 @@ def test_a_table_that_was_never_rolled_back_is_followed_without_its_history(
         assert not is_held
 
 
-@mark_known_issue("only the index store and unexpired snapshots show which files were removed")
-def test_a_removed_file_is_remembered_after_an_expiry_and_a_lost_store(
-    tmp_path, local_lake, start_cluster
-):
-    table, url = local_lake.create_table(), write_input(tmp_path, 1)
-    table.add_files([url])
-    cluster = start_cluster(local_lake.build_config())
-    [node] = cluster.nodes
-    serve_erasure(cluster, table)
-    node.stop(signal.SIGTERM)
-    table.maintenance.expire_snapshots().by_id(table.snapshots()[0].snapshot_id).commit()
-    lose_index_store(cluster, tmp_path)
-    node.start()
-    cluster.wait_until_ready()
-    table.add_files([url])
-    is_held = wait_for_decision(node, table)
-    with expect_known_issue():
-        assert is_held
-
-
-@pytest.mark.parametrize(
-    "case",
-    [
-        "rewritten",
-        "lost_store",
-        pytest.param("other_spelling", marks=mark_known_issue("a file is known only by its path")),
-    ],
-)
+@pytest.mark.parametrize("case", ["rewritten", "lost_store"])
 def test_an_added_file_does_not_escape_the_hold(case, tmp_path, local_lake, start_cluster):
     table, url = local_lake.create_table(), write_input(tmp_path, 1)
     table.add_files([url])
@@ -492,12 +437,10 @@ def test_an_added_file_does_not_escape_the_hold(case, tmp_path, local_lake, star
     [node] = cluster.nodes
     serve_erasure(cluster, table)
     with table.transaction() as transaction:
-        transaction.add_files([url.removeprefix("file://") if case == "other_spelling" else url])
+        transaction.add_files([url])
         if case == "rewritten":
             transaction.delete("listener_id = 1")
-    is_held = wait_for_decision(node, table)
-    with expect_known_issue():
-        assert is_held
+    assert wait_for_decision(node, table)
     if case == "lost_store":
         [copy] = cluster.directory.glob("node-0/heads/*/indexes/history/head")
         wait_until(lambda: b"readded_paths\x91" in copy.read_bytes(), "the hold on the disk")
@@ -508,32 +451,13 @@ def test_an_added_file_does_not_escape_the_hold(case, tmp_path, local_lake, star
     assert_acceptance_is_required(cluster, node, table)
 
 
-@mark_known_issue("a commit that drops a delete file is followed")
-def test_a_dropped_delete_file_is_held(local_lake, local_table, start_cluster):
-    delete_file = write_equality_deletes(local_table, [{"listener_id": ERASED_KEY}])
-    commit_files(local_table, [delete_file])
-    [node] = start_cluster(local_lake.build_config()).nodes
-    commit_files(local_table, removed_paths=[delete_file.file_path])
-    is_held = wait_for_decision(node, local_table)
-    with expect_known_issue():
-        assert is_held
-
-
-def add_previous_node(cluster):
-    log_path = cluster.directory / "previous.log"
-    node = Node(["serve", "--config", cluster.config_path], log_path, program=[PREVIOUS_BINARY])
-    cluster.nodes.append(node)
-    wait_until(node.is_ready, "readiness")
-    return node
-
-
 @pytest.mark.other_build
 @pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason=f"{PREVIOUS_BINARY} is not built")
 def test_a_backup_is_not_served_if_the_table_was_rolled_back_to_it(
     tmp_path, local_lake, local_table, start_cluster
 ):
     cluster = start_cluster(local_lake.build_config(), node_count=0)
-    add_previous_node(cluster).stop(signal.SIGTERM)
+    add_node_of_binary(cluster, PREVIOUS_BINARY).stop(signal.SIGTERM)
     shutil.copytree(tmp_path / "index", tmp_path / "backup")
     node, first_id = cluster.add_node(), erase_key(local_table)
     cluster.wait_for_snapshot(local_table, node=node)
@@ -544,26 +468,3 @@ def test_a_backup_is_not_served_if_the_table_was_rolled_back_to_it(
     node = cluster.add_node()
     wait_until_blocked(node, "rollback")
     assert node.send_get("/v1/indexes/history/rows", key=ERASED_KEY).status_code == 503
-
-
-@pytest.mark.other_build
-@pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason=f"{PREVIOUS_BINARY} is not built")
-@mark_known_issue("a leader of release 0.2.0 stores no removals")
-def test_a_removal_under_a_leader_of_the_previous_release_is_remembered(
-    tmp_path, local_lake, local_table, start_cluster
-):
-    table, url = local_table, write_input(tmp_path, 2)
-    table.delete("listener_id = 1")
-    cluster = start_cluster(local_lake.build_config(), node_count=0)
-    add_previous_node(cluster).stop(signal.SIGTERM)
-    table.add_files([url])
-    node = cluster.add_node()
-    cluster.wait_for_snapshot(table, node=node)
-    node.stop(signal.SIGTERM)
-    table.delete(f"listener_id = {ERASED_KEY}")
-    add_previous_node(cluster).stop(signal.SIGTERM)
-    table.add_files([url])
-    node.start()
-    is_held = wait_for_decision(node, table)
-    with expect_known_issue():
-        assert is_held

@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+import pyarrow.parquet as pq
 from pyiceberg.table import Table
 
 from harness.cluster import Cluster, Node, wait_until_blocked
@@ -77,3 +78,46 @@ def assert_acceptance_is_required(cluster: Cluster, leader: Node, table: Table) 
     run_accept_rollback(cluster)
     cluster.wait_for_snapshot(table, node=leader)
     assert_table_is_served([leader], table)
+
+
+def write_input(directory: Path, seed: int) -> str:
+    path = directory / f"input-{seed}.parquet"
+    pq.write_table(generate_history(seed), path)
+    return f"file://{path}"
+
+
+def serve_erasure(cluster: Cluster, table: Table) -> None:
+    table.delete(f"listener_id = {ERASED_KEY}")
+    wait_for_recorded_snapshot(cluster, table)
+
+
+def wait_for_recorded_snapshot(cluster: Cluster, table: Table) -> None:
+    for node in cluster.nodes:
+        cluster.wait_for_snapshot(table, node=node)
+    encoded_id = get_snapshot_id(table).to_bytes(8, "big")
+
+    def has_records() -> bool:
+        paths = cluster.directory.glob("node-*/heads/*/indexes/history/head")
+        return sum(encoded_id in path.read_bytes() for path in paths) == len(cluster.nodes)
+
+    wait_until(has_records, "the records")
+
+
+def wait_for_decision(node: Node, table: Table) -> bool:
+    """Return whether the index holds."""
+
+    def get_decision() -> str | None:
+        status = node.get_index_status()
+        if (status["blocked"] or {}).get("reason") == "rollback":
+            return "hold"
+        return "follow" if status.get("snapshot_id") == str(get_snapshot_id(table)) else None
+
+    return bool(wait_until(get_decision, "a hold or the new snapshot") == "hold")
+
+
+def add_node_of_binary(cluster: Cluster, binary: Path) -> Node:
+    log_path = cluster.directory / "previous.log"
+    node = Node(["serve", "--config", cluster.config_path], log_path, program=[binary])
+    cluster.nodes.append(node)
+    wait_until(node.is_ready, "readiness")
+    return node

@@ -25,6 +25,7 @@ use crate::included::{check_budget, list_sample_tasks, plan_removal_scans, sampl
 use crate::publication::IndexWriter;
 use crate::purging::{PurgePlan, PurgeSchedule};
 use crate::reindexing::{ReindexingPlanner, ReindexingProgress};
+use crate::rollback::NextFiles;
 use crate::session::TablePoll;
 use crate::step::{StepCounters, StepOutput, StepPlan, has_all_deltas, run_step};
 
@@ -213,15 +214,14 @@ impl Build {
             && writer.rollback_guard.is_step_current(plan.context.version);
         if is_publishable {
             let (served, last_version) = (writer.served.as_ref(), writer.get_last_version());
-            let has_lost_head = writer.has_replacement_head();
-            (writer.rollback_guard)
-                .check_files(
-                    served,
-                    &writer.tracker_copies,
-                    &self.tracker,
-                    last_version,
-                    has_lost_head,
-                )
+            let next = NextFiles {
+                tracker: &self.tracker,
+                generation: self.state.generation,
+                key_field_id: self.state.definition.key_field_id,
+                known_paths: plan.tasks.iter().map(|task| task.path().clone()).collect(),
+            };
+            let guard = &mut writer.rollback_guard;
+            Box::pin(guard.check_files(served, &writer.tracker_copies, &next, last_version))
                 .await?;
         }
         Ok(is_publishable.then_some(plan))

@@ -11,6 +11,7 @@ use crate::agreement::{Agreement, Departures, build_status_key};
 use crate::dispatch::Dispatcher;
 use crate::reindexing::run_local_audit;
 use crate::removed_indexes::collect_removed_indexes;
+use crate::rollback::RunDirectories;
 use crate::session::lead_index;
 use crate::worker::Worker;
 use crate::{IndexHandle, IndexerContext, RollbackPolicy, leadership_transfer};
@@ -95,6 +96,9 @@ impl Indexing {
             context.shutdown.clone().run_until_cancelled_owned(audit),
         ));
         if let Some(dispatcher) = self.dispatcher.clone() {
+            let (cluster, directories) = (&context.cluster, context.build_run_directories(name));
+            context
+                .spawn_task(directories.maintain_copies(cluster.clone(), cluster.open_head(name)));
             context.spawn_task(lead_index(context.clone(), index, dispatcher, agreement));
         }
     }
@@ -107,6 +111,15 @@ impl Indexing {
 }
 
 impl IndexerContext {
+    pub(crate) fn build_run_directories(&self, index_name: &str) -> RunDirectories {
+        RunDirectories::new(
+            &self.storage,
+            &self.index_store,
+            index_name,
+            Some(&self.data_directory),
+        )
+    }
+
     fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.background.spawn(exit_on_panic(
             self.shutdown.clone().run_until_cancelled_owned(task),

@@ -96,6 +96,7 @@ impl IndexWriter {
             context.cluster.open_head(name),
             head.get_newest_version(),
             &temporary_directory,
+            context.build_run_directories(name),
         )
         .await?;
         Ok(Self {

@@ -59,10 +59,11 @@ pub struct ServedRecord {
     /// Covers the commits that accepted or harmless rollbacks undid. Later records inherit it.
     #[serde(default)]
     pub abandoned: Option<CommitBound>,
-    /// The files that cause the hold, because they have removed rows and were added again.
+    /// The files that cause the hold, because they have removed rows and were added again, or
+    /// are dropped delete files.
     #[serde(default)]
     pub readded_paths: BTreeSet<PathHash>,
-    /// Such files that the next version may add.
+    /// Such files that an operator has accepted for the next version.
     #[serde(default)]
     pub accepted_paths: BTreeSet<PathHash>,
     /// The newest version of any table at the last acceptance.
@@ -71,6 +72,10 @@ pub struct ServedRecord {
     /// Whether it is from another index store, so that `version` does not order it among the others.
     #[serde(default)]
     pub is_imported: bool,
+    /// Whether the index store has the files that were removed up to `version`. Release 0.2.0 stores
+    /// none, and a copy of a record does not know.
+    #[serde(default)]
+    pub has_stored_removals: bool,
 }
 
 /// A state of the table that may follow the served snapshot, as may its descendants. The leader has
@@ -110,6 +115,7 @@ impl ServedRecord {
             accepted_paths: BTreeSet::new(),
             accepted_at_version: 0,
             is_imported: false,
+            has_stored_removals: false,
         }
     }
 

@@ -60,6 +60,32 @@ impl Location {
         Self::Local(resolved)
     }
 
+    /// Lists the URLs that name this location without a path mapping, and that differ only in their
+    /// scheme or host.
+    pub fn list_urls(&self, storage: &StorageConfig) -> Vec<String> {
+        let (scheme, path) = match self {
+            Self::Local(path) => {
+                let prefixes = ["", "file:", "file://", "file://localhost"];
+                return Vec::from(prefixes.map(|prefix| format!("{prefix}{}", path.display())));
+            }
+            Self::Remote { scheme, path } => (scheme.as_str(), path.to_string_lossy()),
+        };
+        let mut paths = vec![path.to_string()];
+        if let ("abfss", Some((authority, key))) = (scheme, path.split_once('/'))
+            && let Some((container, host)) = authority.split_once('@')
+            && let Some((account, domain)) = host.split_once(".blob.")
+        {
+            paths.push(format!("{container}@{account}.dfs.{domain}/{key}"));
+            if storage.azure.account_name.as_deref() == Some(account) {
+                paths.push(format!("{container}/{key}"));
+            }
+        }
+        let schemes = Service::from_scheme(scheme)
+            .map_or(vec![scheme], |service| service.list_schemes().into());
+        let list_with_scheme = |scheme| paths.iter().map(move |path| format!("{scheme}://{path}"));
+        schemes.into_iter().flat_map(list_with_scheme).collect()
+    }
+
     /// Returns whether `other` is this location or lies below it.
     pub fn contains(&self, other: &Self) -> bool {
         match (self, other) {
@@ -95,6 +121,33 @@ pub fn strip_file_scheme(url: &str) -> &str {
 mod tests {
     use super::*;
     use crate::PathMapping;
+
+    #[test]
+    fn each_spelling_of_an_object_lists_the_others() {
+        let mut storage = StorageConfig::default();
+        storage.azure.account_name = Some("a".into());
+        for urls in [
+            &["s3://b/k", "s3a://b/k", "s3n://b/k"][..],
+            &["gs://b/k", "gcs://b/k"],
+            &[
+                "/absent/k",
+                "file:/absent/k",
+                "file:///absent/k",
+                "file://localhost/absent/k",
+            ],
+            &[
+                "abfss://c@a.dfs.core.windows.net/k",
+                "wasb://c@a.blob.core.windows.net/k",
+                "abfs://c/k",
+            ],
+        ] {
+            let list_urls = |url| Location::from_url(&storage, url).list_urls(&storage);
+            for url in urls {
+                assert_eq!(list_urls(url), list_urls(urls[0]));
+                assert!(list_urls(url).contains(&url.to_string()), "{url}");
+            }
+        }
+    }
 
     #[test]
     fn overlaps_are_found_through_every_spelling() {

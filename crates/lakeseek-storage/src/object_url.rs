@@ -18,6 +18,21 @@ pub(crate) enum Service {
     Azure,
 }
 
+impl Service {
+    pub fn from_scheme(scheme: &str) -> Option<Self> {
+        let mut services = [Self::S3, Self::Gcs, Self::Azure].into_iter();
+        services.find(|service| service.list_schemes().contains(&scheme))
+    }
+
+    pub fn list_schemes(self) -> &'static [&'static str] {
+        match self {
+            Self::S3 => &["s3", "s3a", "s3n"],
+            Self::Gcs => &["gs", "gcs"],
+            Self::Azure => &["abfss", "abfs", "wasbs", "wasb"],
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct RemoteObject {
     pub service: Service,
@@ -46,16 +61,11 @@ impl ObjectUrl {
         let Some((scheme, location)) = url.split_once("://") else {
             return Self::parse_local(url, url);
         };
-        let service = match scheme {
-            "s3" | "s3a" | "s3n" => Service::S3,
-            "gs" | "gcs" => Service::Gcs,
-            "abfss" | "abfs" | "wasbs" | "wasb" => Service::Azure,
-            _ => {
-                let reason = format!(
-                    "scheme {scheme:?} is not s3, gs, abfss or file; map it with storage.path_mappings"
-                );
-                return Err(StorageError::invalid_url(url, reason));
-            }
+        let Some(service) = Service::from_scheme(scheme) else {
+            let reason = format!(
+                "scheme {scheme:?} is not s3, gs, abfss or file; map it with storage.path_mappings"
+            );
+            return Err(StorageError::invalid_url(url, reason));
         };
         let (authority, key) = location.split_once('/').unwrap_or((location, ""));
         let bucket = match authority.split_once('@') {

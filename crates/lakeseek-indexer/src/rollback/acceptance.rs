@@ -14,9 +14,11 @@ use lakeseek_table::{Descent, FileTracker, PathHash, RestorationOptions, TableSt
 use lakeseek_types::Version;
 
 use super::check::RollbackCheck;
+use super::file_check::{FileCheck, NextFiles};
 use super::hold::{Cause, Hold};
 use super::removed_paths::RemovedPaths;
 use super::restored_keys::RestoredKeyScan;
+use super::run_directories::RunDirectories;
 use crate::definition::open_table_source;
 use crate::error::{IndexingError, Result};
 use crate::sort_columns::StoredColumns;
@@ -28,6 +30,7 @@ pub struct PendingRollback {
     records: ServedRecords,
     table: Arc<TableState>,
     hold: Hold,
+    run_directories: RunDirectories,
     active_version: Option<Version>,
     /// `None` if `key_column` names no single column.
     key_field_id: Option<i32>,
@@ -85,6 +88,7 @@ impl PendingRollback {
             records,
             table,
             hold,
+            run_directories: RunDirectories::new(&storage, index_store, &index.name, None),
             active_version: head.and_then(|head| head.active.or(head.inherited)),
             key_field_id: key_field_id.unwrap_or_default(),
         }))
@@ -177,14 +181,18 @@ impl PendingRollback {
         let next = base
             .simulate_snapshot(&check.reader, table, snapshot_id, key_field_id)
             .await?;
-        let next = next.unwrap_or_default();
-        let untracked = base
-            .list_untracked_removals(&check.reader, table, &next)
-            .await?;
-        let removed = RemovedPaths::load(&check.storage, &check.paths).await?;
-        check
-            .find_readded_paths(table, None, &removed, served.as_ref(), &next, &untracked)
-            .await
+        let next = NextFiles {
+            tracker: &next.unwrap_or_default(),
+            generation: served
+                .as_ref()
+                .map_or(0, |served| served.manifest.generation),
+            key_field_id,
+            known_paths: Vec::new(),
+        };
+        let removed = RemovedPaths::load(self.run_directories.clone()).await?;
+        let record = self.records.find(&check.build_table_ref(table));
+        let files = FileCheck::open(check, table, record, served, &next).await?;
+        Ok(files.compare_files(&removed).await?.restoring_paths)
     }
 
     /// Lets the index follow the reviewed snapshot and its descendants, but no later rollback.

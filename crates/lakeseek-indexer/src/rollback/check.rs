@@ -1,6 +1,5 @@
 //! Decides whether an index may follow one state of its table.
 
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -10,13 +9,12 @@ use lakeseek_metadata::{
 };
 use lakeseek_storage::Storage;
 use lakeseek_table::{
-    Ancestry, CommitBound, Descent, FileTracker, PathHash, RestorationOptions, SnapshotPosition,
-    TableReader, TableState,
+    Ancestry, CommitBound, Descent, FileTracker, RestorationOptions, SnapshotPosition, TableReader,
+    TableState,
 };
 use lakeseek_types::Version;
 
 use super::hold::{Cause, Hold};
-use super::removed_paths::RemovedPaths;
 use crate::IndexConfig;
 use crate::error::Result;
 use crate::tracker_store::TrackerStore;
@@ -51,7 +49,7 @@ pub(super) struct RollbackCheck {
     pub storage: Storage,
     pub paths: IndexPaths,
     pub reference: String,
-    requires_proof_of_descent: bool,
+    pub requires_proof_of_descent: bool,
     temporary_directory: PathBuf,
     /// Kept during a hold, in which every commit repeats the comparison.
     served_files: Option<ServedFiles>,
@@ -217,8 +215,8 @@ impl RollbackCheck {
         }))
     }
 
-    /// Without sequence numbers, an ancestor looks new if its writer's clock was ahead. It differs
-    /// from a new commit in having no manifest that the served snapshot lacks.
+    /// Without sequence numbers, an ancestor looks new if its writer's clock was ahead. Unless
+    /// it has removed files, which the other checks find, the served snapshot has all of its files.
     async fn may_be_ancestor(
         &mut self,
         table: &TableState,
@@ -229,13 +227,8 @@ impl RollbackCheck {
             return Ok(false);
         }
         Ok(match self.cache_served_files(record.version).await? {
-            Some(served) => {
-                served
-                    .tracker
-                    .has_every_manifest(&self.reader, table)
-                    .await?
-            }
-            None => false,
+            Some(served) => served.tracker.has_every_file(&self.reader, table).await?,
+            None => self.requires_proof_of_descent,
         })
     }
 
@@ -293,50 +286,6 @@ impl RollbackCheck {
             .tracker
             .find_restoration(&self.reader, table, ancestry, options);
         Ok(!restoration.await?.files.is_empty())
-    }
-
-    /// Lists the files of `next`, a tracker of `table`, whose addition since `served` restores
-    /// removed rows, and which no operator has accepted. The `untracked` files between the two count
-    /// too, because a rewrite may have copied their rows.
-    pub async fn find_readded_paths(
-        &self,
-        table: &TableState,
-        record: Option<&ServedRecord>,
-        removed: &RemovedPaths,
-        served: Option<&ServedFiles>,
-        next: &FileTracker,
-        untracked: &BTreeSet<PathHash>,
-    ) -> Result<BTreeSet<PathHash>> {
-        let empty = FileTracker::default();
-        let served_version = served.map(|served| served.manifest.version);
-        let same_table = served.filter(|served| served.manifest.table_uuid == table.table_uuid);
-        let [tracker, base] =
-            [served, same_table].map(|files| files.map_or(&empty, |files| &files.tracker));
-        let mut added = base.compare_paths(next).added;
-        let mut paths = tracker.select_paths_with_deletes(&added);
-        // Otherwise they include the files that were removed before the served snapshot.
-        if same_table.is_some_and(|served| {
-            let manifest = &served.manifest;
-            manifest
-                .snapshot
-                .is_some_and(|snapshot| table.has_ancestor(snapshot.id))
-                && record.is_none_or(|record| record.version <= manifest.version)
-        }) {
-            added.extend(untracked);
-        }
-        added.retain(|path| removed.contains(path));
-        added = &added - &tracker.select_tracked_paths(&added);
-        // After a loss or restore, `served` lacks the files whose return was accepted meanwhile.
-        if !added.is_empty()
-            && let Some(record) = record
-                .filter(|record| Some(record.version) > served_version && !record.is_incomplete)
-            && let Some(snapshot) = record.snapshot
-        {
-            added = &added - &self.reader.list_snapshot_paths(table, snapshot.id).await?;
-        }
-        paths.append(&mut added);
-        paths.retain(|path| record.is_none_or(|record| !record.accepted_paths.contains(path)));
-        Ok(paths)
     }
 
     /// Returns `None` if the objects of `version` are lost.

@@ -12,13 +12,15 @@ use lakeseek_metadata::{
     load_local_records, load_peer_records,
 };
 use lakeseek_storage::Storage;
-use lakeseek_table::{Descent, FileTracker, PathHash, TableState};
+use lakeseek_table::{Descent, PathHash, TableState};
 use lakeseek_types::Version;
 use tokio::time::{Instant, sleep_until};
 
 use super::check::{RollbackCheck, ServedFiles, find_logged_rollback};
+use super::file_check::{FileCheck, NextFiles};
 use super::hold::{Cause, Hold};
 use super::removed_paths::RemovedPaths;
+use super::run_directories::RunDirectories;
 use crate::error::{IndexingError, Result};
 use crate::tracker_store::TrackerCopies;
 use crate::{IndexConfig, RollbackPolicy};
@@ -53,6 +55,7 @@ pub(crate) struct RollbackGuard {
     /// Whether the table's snapshot log has passed a check. Later rollbacks undo only commits that
     /// this leader has recorded, or that nobody has served.
     is_observed: bool,
+    run_directories: RunDirectories,
     /// Loaded for the first publication.
     removed_paths: Option<RemovedPaths>,
     polled_table: Option<Arc<TableState>>,
@@ -75,6 +78,7 @@ impl RollbackGuard {
         head: HeadWatcher,
         head_version: Option<Version>,
         temporary_directory: &Path,
+        run_directories: RunDirectories,
     ) -> Result<Self> {
         let directory = temporary_directory.into();
         let check = RollbackCheck::new(config, storage, paths.clone(), directory);
@@ -94,6 +98,7 @@ impl RollbackGuard {
             removes_rows: true,
             untracked_paths: BTreeSet::new(),
             is_observed: false,
+            run_directories,
             removed_paths: None,
             polled_table: None,
             approval: None,
@@ -308,9 +313,8 @@ impl RollbackGuard {
         &mut self,
         served: Option<&Arc<VersionManifest>>,
         trackers: &TrackerCopies,
-        next: &FileTracker,
+        next: &NextFiles<'_>,
         last_version: Version,
-        has_lost_head: bool,
     ) -> Result<()> {
         if self.is_repairing {
             return Ok(());
@@ -325,51 +329,35 @@ impl RollbackGuard {
                 Some((manifest, None)) => self.check.load_served_files(manifest.version).await?,
                 None => None,
             };
-        let (check, file_count) = (&self.check, next.get_totals().data_file_count as usize);
+        let record = self.records.find(&self.check.build_table_ref(&table));
+        let files = FileCheck::open(&self.check, &table, record, served, next).await?;
+        let file_count = next.tracker.get_totals().data_file_count as usize;
         let removed = match &mut self.removed_paths {
-            Some(removed) => removed,
+            Some(removed) => {
+                removed.load_new_runs().await?;
+                removed
+            }
             unloaded => {
-                let mut removed = RemovedPaths::load(&check.storage, &check.paths).await?;
-                // Release 0.2.0 stored no removals, and a lost or restored store lacks some.
-                if let Some(served) = served
-                    .as_ref()
-                    .filter(|_| has_lost_head || removed.is_empty())
-                {
-                    let paths = FileTracker::default()
-                        .list_untracked_removals(&check.reader, &table, &served.tracker)
-                        .await?;
-                    removed
-                        .add_paths(&check.storage, paths, last_version, file_count)
-                        .await?;
+                let mut removed = RemovedPaths::load(self.run_directories.clone()).await?;
+                if removed.has_damage() || record.is_none_or(|record| !record.has_stored_removals) {
+                    let mut paths = files.list_earlier_removals().await?;
+                    paths.retain(|path| !removed.contains(path));
+                    removed.add_paths(paths, last_version, file_count).await?;
                 }
                 unloaded.insert(removed)
             }
         };
-        let tracker = served
-            .as_ref()
-            .map(|served| served.tracker.clone())
-            .unwrap_or_default();
-        let untracked = tracker
-            .list_untracked_removals(&check.reader, &table, next)
-            .await?;
-        if self.policy == RollbackPolicy::Hold {
-            let record = self.records.find(&check.build_table_ref(&table));
-            let paths = check
-                .find_readded_paths(&table, record, removed, served.as_ref(), next, &untracked)
-                .await?;
-            if !paths.is_empty() {
-                let hold = Hold::without_snapshot(Cause::ReaddedFiles);
-                return self.start_hold(&table, hold, paths, last_version).await;
-            }
+        let changes = files.compare_files(removed).await?;
+        let mut paths = changes.restoring_paths;
+        paths.retain(|path| record.is_none_or(|record| !record.accepted_paths.contains(path)));
+        if self.policy == RollbackPolicy::Hold && !paths.is_empty() {
+            let hold = Hold::without_snapshot(Cause::ReaddedFiles);
+            return self.start_hold(&table, hold, paths, last_version).await;
         }
-        let changes = tracker.compare_paths(next);
-        self.removes_rows =
-            changes.adds_deletes || !changes.removed.is_empty() || !untracked.is_empty();
-        self.untracked_paths = untracked;
+        (self.removes_rows, self.untracked_paths) = (changes.removes_rows, changes.untracked_paths);
         removed
-            .add_paths(&check.storage, changes.removed, last_version, file_count)
-            .await?;
-        Ok(())
+            .add_paths(changes.removed_paths, last_version, file_count)
+            .await
     }
 
     /// Returns whether the snapshot of the step with `step_version` may still be published.
@@ -414,6 +402,7 @@ impl RollbackGuard {
         }
         let approval = self.approval.filter(|_| step_version > self.unbroken_since);
         record.approval = approval.or(record.approval);
+        record.has_stored_removals = self.removed_paths.is_some();
         if manifest.parent.is_none() {
             // A node with a newer record may have started during the build.
             self.merge_peer_records().await;
@@ -454,7 +443,7 @@ impl RollbackGuard {
                 manifest.totals.file_count as usize,
             );
             removed
-                .add_paths(&self.check.storage, paths, manifest.version, file_count)
+                .add_paths(paths, manifest.version, file_count)
                 .await?;
         }
         Ok(())

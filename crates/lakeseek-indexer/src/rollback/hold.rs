@@ -56,7 +56,8 @@ impl fmt::Display for Hold {
                     .into()
             }
             (Cause::ReaddedFiles, ..) => {
-                "data files whose rows were removed have been added to the table again".into()
+                "data files whose rows were removed have been added to the table again, or have lost \
+                the delete files that removed them".into()
             }
             (Cause::Logged, ..) => format!(
                 "the table's snapshot log shows a rollback from snapshot {served_id}, which may have \

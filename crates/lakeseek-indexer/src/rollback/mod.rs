@@ -1,11 +1,12 @@
 //! Keeps an index from following a rollback of its table that could restore removed rows.
 //!
 //! `check` compares the table with the record of what was last served. The leader's `guard` runs it
-//! at every poll, and `acceptance` runs it for the operator. `removed_paths` finds the files
-//! that an ordinary commit adds again.
+//! at every poll, and `acceptance` runs it for the operator. `file_check` finds the files by which
+//! an ordinary commit restores rows, with the help of `removed_paths`.
 
 mod acceptance;
 mod check;
+mod file_check;
 mod guard;
 mod held_repair;
 mod hold;
@@ -13,8 +14,11 @@ mod hold;
 mod model;
 mod removed_paths;
 mod restored_keys;
+mod run_directories;
 
 pub use acceptance::PendingRollback;
 pub(crate) use check::find_logged_rollback;
+pub(crate) use file_check::NextFiles;
 pub(crate) use guard::RollbackGuard;
 pub(crate) use held_repair::repair_held_index;
+pub(crate) use run_directories::RunDirectories;

@@ -3,26 +3,37 @@
 //! Each object below `indexes/NAME/removed/` is an immutable, sorted run of path hashes. A new run
 //! absorbs the small ones before it, which are deleted only after it is stored.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use lakeseek_metadata::{IndexPaths, StoredFormat, VersionError, read_object, write_object};
+use lakeseek_metadata::{StoredFormat, read_intact_object, write_object};
 use lakeseek_replica::delete_objects;
-use lakeseek_storage::Storage;
 use lakeseek_table::PathHash;
 use lakeseek_types::Version;
 use serde::{Deserialize, Serialize};
 
+use super::run_directories::RunDirectories;
 use crate::error::Result;
+use crate::status::get_unix_time_ms;
 
 const MAX_MERGED_PATH_COUNT: usize = 1 << 18;
 /// At least this many paths are kept, and this many for each live file. At 8 bytes each, that is
 /// as much memory as the file tracker takes.
 const MIN_KEPT_PATH_COUNT: usize = 1_000_000;
 const KEPT_PATHS_PER_FILE: usize = 3;
+const MIN_RETENTION_MS: u64 = 7 * 24 * 60 * 60 * 1000;
 
 #[derive(Serialize, Deserialize)]
-struct Run {
-    paths: Vec<PathHash>,
+pub(super) struct Run {
+    pub paths: Vec<PathHash>,
+    pub stored_at_unix_ms: u64,
+    /// Runs that were stored until then may have been evicted. Zero if none was.
+    pub evicted_until_unix_ms: u64,
+}
+
+impl Run {
+    pub fn contains(&self, path: &PathHash) -> bool {
+        self.paths.binary_search(path).is_ok()
+    }
 }
 
 impl StoredFormat for Run {
@@ -35,43 +46,66 @@ impl StoredFormat for Run {
 }
 
 pub(super) struct RemovedPaths {
-    directory_url: String,
-    /// With their URLs, oldest first.
-    runs: Vec<(String, Run)>,
+    directories: RunDirectories,
+    /// By name, which is oldest first.
+    runs: BTreeMap<String, Run>,
+    /// Also has the names of damaged runs, and of merged ones that are still stored.
+    known_names: BTreeSet<String>,
+    has_damage: bool,
 }
 
 impl RemovedPaths {
-    pub async fn load(storage: &Storage, paths: &IndexPaths) -> Result<Self> {
-        let directory_url = format!("{}/removed", paths.index_url());
-        let mut runs = Vec::new();
-        for object in storage.list(&directory_url).await? {
-            match read_object(storage, &object.url).await {
-                Err(error @ VersionError::Corrupt { .. }) => {
-                    tracing::warn!(%error, "a record of removed data files is lost");
-                }
-                run => runs.push((object.url, run?)),
-            }
-        }
-        Ok(Self {
-            directory_url,
-            runs,
-        })
+    pub async fn load(directories: RunDirectories) -> Result<Self> {
+        let mut removed = Self {
+            directories,
+            runs: BTreeMap::new(),
+            known_names: BTreeSet::new(),
+            has_damage: false,
+        };
+        removed.directories.synchronize_runs().await?;
+        removed.load_new_runs().await?;
+        Ok(removed)
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.runs.is_empty()
+    /// A node that returns with its disk can restore runs at any time.
+    pub async fn load_new_runs(&mut self) -> Result<()> {
+        let directories = &self.directories;
+        let names = directories.list_stored_names().await?;
+        for name in names.difference(&self.known_names) {
+            let url = directories.build_stored_url(name);
+            let mut run = read_intact_object(&directories.storage, &url).await?;
+            if run.is_none() {
+                run = directories.read_copy(name).await;
+                if let Some(run) = &run {
+                    write_object(&directories.storage, &url, run).await?;
+                } else {
+                    tracing::warn!(url, "a record of removed data files is lost");
+                    self.has_damage = true;
+                }
+            }
+            self.runs.extend(run.map(|run| (name.clone(), run)));
+        }
+        self.known_names = names;
+        Ok(())
+    }
+
+    pub fn has_damage(&self) -> bool {
+        self.has_damage
     }
 
     pub fn contains(&self, path: &PathHash) -> bool {
-        self.runs
-            .iter()
-            .any(|(_, run)| run.paths.binary_search(path).is_ok())
+        self.runs.values().any(|run| run.contains(path))
+    }
+
+    /// Returns the time until which removals have been evicted, or zero.
+    pub fn get_evicted_until_unix_ms(&self) -> u64 {
+        let times = self.runs.values().map(|run| run.evicted_until_unix_ms);
+        times.max().unwrap_or(0)
     }
 
     /// Stores `paths`, which `version` with its `file_count` files lacks.
     pub async fn add_paths(
         &mut self,
-        storage: &Storage,
         mut paths: BTreeSet<PathHash>,
         version: Version,
         file_count: usize,
@@ -79,35 +113,56 @@ impl RemovedPaths {
         if paths.is_empty() {
             return Ok(());
         }
-        let mut kept_run_count = self.runs.len();
-        for (_, run) in self.runs.iter().rev() {
-            if run.paths.len() > 2 * paths.len()
-                || run.paths.len() + paths.len() > MAX_MERGED_PATH_COUNT
+        let mut kept_runs = Vec::from_iter(&self.runs);
+        let mut outdated_names = Vec::new();
+        while let Some((name, run)) = kept_runs.pop_if(|(_, run)| {
+            run.paths.len() <= 2 * paths.len()
+                && run.paths.len() + paths.len() <= MAX_MERGED_PATH_COUNT
+        }) {
+            paths.extend(&run.paths);
+            outdated_names.push(name.clone());
+        }
+        let mut new_run = Run {
+            paths: Vec::from_iter(paths),
+            stored_at_unix_ms: get_unix_time_ms(),
+            evicted_until_unix_ms: self.get_evicted_until_unix_ms(),
+        };
+        let min_count = MIN_KEPT_PATH_COUNT.max(KEPT_PATHS_PER_FILE * file_count);
+        let mut path_count = new_run.paths.len()
+            + kept_runs
+                .iter()
+                .map(|(_, run)| run.paths.len())
+                .sum::<usize>();
+        for (name, run) in kept_runs {
+            path_count -= run.paths.len();
+            if path_count < min_count
+                || new_run
+                    .stored_at_unix_ms
+                    .saturating_sub(run.stored_at_unix_ms)
+                    < MIN_RETENTION_MS
             {
                 break;
             }
-            paths.extend(&run.paths);
-            kept_run_count -= 1;
+            new_run.evicted_until_unix_ms =
+                new_run.evicted_until_unix_ms.max(run.stored_at_unix_ms);
+            outdated_names.push(name.clone());
         }
-        let suffix = lakeseek_runtime::random::<u64>();
-        let url = format!("{}/{version:020}-{suffix:016x}", self.directory_url);
-        let run = Run {
-            paths: Vec::from_iter(paths),
-        };
-        write_object(storage, &url, &run).await?;
-        let mut outdated = self.runs.split_off(kept_run_count);
-        self.runs.push((url, run));
-        let min_count = MIN_KEPT_PATH_COUNT.max(KEPT_PATHS_PER_FILE * file_count);
-        while self.runs[1..]
+        let (directories, suffix) = (&self.directories, lakeseek_runtime::random::<u64>());
+        let name = format!("{version:020}-{suffix:016x}");
+        write_object(
+            &directories.storage,
+            &directories.build_stored_url(&name),
+            &new_run,
+        )
+        .await?;
+        directories.write_copy(&name, &new_run).await;
+        self.runs.retain(|name, _| !outdated_names.contains(name));
+        self.known_names.insert(name.clone());
+        self.runs.insert(name, new_run);
+        let urls = outdated_names
             .iter()
-            .map(|(_, run)| run.paths.len())
-            .sum::<usize>()
-            >= min_count
-        {
-            outdated.push(self.runs.remove(0));
-        }
-        let urls = outdated.into_iter().map(|(url, _)| url).collect();
-        if let Err(error) = delete_objects(storage, urls).await {
+            .map(|name| directories.build_stored_url(name));
+        if let Err(error) = delete_objects(&directories.storage, urls.collect()).await {
             tracing::debug!(%error, "cannot delete merged records of removed data files");
         }
         Ok(())

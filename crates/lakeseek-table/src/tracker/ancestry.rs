@@ -16,6 +16,8 @@ use crate::{Snapshot, TableError, TableReader, TableState};
 
 /// Bounds the reads of earlier metadata files, and those of expired manifest lists.
 const MAX_READ_FILE_COUNT: usize = 4096;
+/// Iceberg's default for `write.metadata.previous-versions-max`.
+const RECENT_METADATA_FILE_COUNT: usize = 100;
 /// Without sequence numbers, the search ends at a snapshot that is this much older than the served one.
 const MAX_CLOCK_SKEW_MS: i64 = 60 * 60 * 1000;
 
@@ -123,6 +125,24 @@ impl TableState {
 }
 
 impl TableReader {
+    /// Returns `state` with the expired ancestors that its recent metadata files still list.
+    pub async fn restore_expired_ancestors(
+        &self,
+        state: &TableState,
+    ) -> Result<TableState, TableError> {
+        let served = Ancestry::from_unknown_snapshot().served;
+        let mut search = AncestrySearch::new(&self.storage, state, served, None);
+        if state.snapshot.is_some() && search.recover_parent_id().await?.is_none() {
+            search
+                .search_metadata_files(RECENT_METADATA_FILE_COUNT)
+                .await?;
+        }
+        Ok(TableState {
+            ancestors: search.snapshots.into_iter().skip(1).collect(),
+            ..state.clone()
+        })
+    }
+
     /// Reads nothing if the metadata of `state` decides the result.
     pub async fn trace_ancestry(
         &self,
@@ -133,17 +153,7 @@ impl TableReader {
         if let Some(listed) = state.find_snapshot(served.snapshot_id) {
             served.sequence_number = listed.sequence_number;
         }
-        let mut search = AncestrySearch {
-            storage: &self.storage,
-            state,
-            served,
-            abandoned,
-            snapshots: state.iter_history().cloned().collect(),
-            inherited_ids: Vec::new(),
-            is_complete: false,
-            fork_id: state.find_fork_id(served.snapshot_id),
-            denied_path: None,
-        };
+        let mut search = AncestrySearch::new(&self.storage, state, served, abandoned);
         search.collect_evidence().await?;
         let history = search.build_history();
         let descent = compare_history(served, &history);
@@ -174,7 +184,26 @@ struct AncestrySearch<'a> {
     denied_path: Option<String>,
 }
 
-impl AncestrySearch<'_> {
+impl<'a> AncestrySearch<'a> {
+    fn new(
+        storage: &'a Storage,
+        state: &'a TableState,
+        served: SnapshotPosition,
+        abandoned: Option<CommitBound>,
+    ) -> Self {
+        Self {
+            storage,
+            state,
+            served,
+            abandoned,
+            snapshots: state.iter_history().cloned().collect(),
+            inherited_ids: Vec::new(),
+            is_complete: false,
+            fork_id: state.find_fork_id(served.snapshot_id),
+            denied_path: None,
+        }
+    }
+
     fn build_history(&self) -> History {
         History {
             commits: self.snapshots.iter().map(Snapshot::to_position).collect(),
@@ -219,7 +248,7 @@ impl AncestrySearch<'_> {
             .iter()
             .filter_map(|manifest| manifest.added_snapshot_id)
             .collect();
-        self.search_metadata_files().await?;
+        self.search_metadata_files(MAX_READ_FILE_COUNT).await?;
         if self.is_undecided() {
             self.search_manifests(manifests).await?;
         }
@@ -230,12 +259,12 @@ impl AncestrySearch<'_> {
     }
 
     /// Extends `snapshots` with the expired ancestors that earlier metadata files still list.
-    async fn search_metadata_files(&mut self) -> Result<(), TableError> {
+    async fn search_metadata_files(&mut self, max_file_count: usize) -> Result<(), TableError> {
         let mut paths = self.state.previous_metadata_locations.clone();
         let mut root_id = self.recover_parent_id().await?;
         // Whether the successor of the next file was read, and listed the oldest of `snapshots`.
         let mut is_contiguous = true;
-        for _ in 0..MAX_READ_FILE_COUNT {
+        for _ in 0..max_file_count {
             let Some(path) = paths.pop().filter(|_| self.is_undecided()) else {
                 break;
             };

@@ -359,8 +359,9 @@ impl DiffContext<'_> {
             return Ok(());
         };
         // A compaction after a rollback copies the restored rows into files that look new.
-        let mut may_copy_restored_rows =
-            divergence.assumes_rollback || divergence.may_rewrite_cherry_pick();
+        let mut may_copy_restored_rows = divergence.assumes_rollback
+            || divergence.may_rewrite_cherry_pick()
+            || divergence.has_dropped_deletes && !data.removed_file_ids.is_empty();
         if let Some(base) = divergence.find_rewritten_base() {
             let (state, behind) = (self.state.at_snapshot(base), Divergence::default());
             let diff = self

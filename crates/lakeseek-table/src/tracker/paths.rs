@@ -1,18 +1,14 @@
 //! Compares trackers by the paths of their data files, to find files that are added again.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::BTreeSet;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
 
 use super::delete_index::DeleteIndex;
 use super::state::{DataManifest, FileIdentity, TrackedFile, TrackedManifest};
 use super::{DiffOptions, FileTracker};
-use crate::manifest::{ManifestFile, load_manifest_list, stream_manifests};
+use crate::manifest::{load_manifest_list, stream_manifests};
 use crate::{Snapshot, TableError, TableReader, TableState};
-
-/// Bounds the reads of `list_untracked_removals`.
-const MAX_SEARCHED_COMMIT_COUNT: usize = 100;
-const LIST_CONCURRENCY: usize = 8;
 
 /// The low half of the hash of a data file's path.
 pub type PathHash = u64;
@@ -64,11 +60,7 @@ impl FileTracker {
 
     /// Selects the tracked files to which a delete may apply. No delete applies to a later addition.
     pub fn select_paths_with_deletes(&self, paths: &BTreeSet<PathHash>) -> BTreeSet<PathHash> {
-        let manifests = self
-            .manifests
-            .values()
-            .filter_map(TrackedManifest::as_deletes);
-        let mut deletes = manifests.flat_map(|manifest| &manifest.deletes).peekable();
+        let mut deletes = self.iter_deletes().peekable();
         let mut files = deletes
             .peek()
             .map_or_else(Vec::new, |_| self.find_paths(paths));
@@ -111,15 +103,19 @@ impl FileTracker {
         found
     }
 
-    pub async fn has_every_manifest(
+    /// Returns whether every data file of `table` is tracked.
+    pub async fn has_every_file(
         &self,
         reader: &TableReader,
         table: &TableState,
     ) -> Result<bool, TableError> {
-        let manifests = load_manifest_list(&reader.storage, table.snapshot.as_ref()).await?;
-        Ok(manifests
-            .iter()
-            .all(|manifest| self.manifests.contains_key(&manifest.id)))
+        let options = DiffOptions {
+            key_field_id: 0,
+            next_file_id: 1 << 61,
+            max_new_file_count: 1,
+        };
+        let change = self.diff(reader, table, options).await?;
+        Ok(change.added_file_ids.is_empty())
     }
 
     /// Returns whether each file that `commit` added is known to be tracked, and without deletes.
@@ -178,77 +174,12 @@ impl FileTracker {
             }
         }
     }
-
-    /// Lists the files that the commits between the snapshots of this tracker and of `next` added
-    /// and removed, as far as their manifests still exist.
-    pub async fn list_untracked_removals(
-        &self,
-        reader: &TableReader,
-        table: &TableState,
-        next: &Self,
-    ) -> Result<BTreeSet<PathHash>, TableError> {
-        let [first_id, last_id] =
-            [self, next].map(|tracker| Some(tracker.header.snapshot?.snapshot_id));
-        let commits = (table.iter_history().zip(&table.ancestors))
-            .skip_while(|(commit, _)| Some(commit.snapshot_id) != last_id)
-            .take_while(|(commit, parent)| {
-                ![commit, parent]
-                    .iter()
-                    .any(|one| Some(one.snapshot_id) == first_id)
-            })
-            .filter(|(commit, _)| !commit.is_append)
-            .take(MAX_SEARCHED_COMMIT_COUNT);
-        let loads = Vec::from_iter(commits.map(|(commit, parent)| async move {
-            let (after, mut before) = tokio::try_join!(
-                load_manifest_list(&reader.storage, Some(commit)),
-                load_manifest_list(&reader.storage, Some(parent)),
-            )?;
-            let kept_ids: HashSet<_> = after.iter().map(|manifest| manifest.id).collect();
-            before.retain(|manifest| {
-                !kept_ids.contains(&manifest.id) && !self.manifests.contains_key(&manifest.id)
-            });
-            Ok(before)
-        }));
-        let lists = stream::iter(loads).buffered(LIST_CONCURRENCY);
-        let replaced: Vec<_> = lists.map(ignore_unreadable).try_concat().await?;
-        let paths = reader.read_paths(table, replaced).await?;
-        Ok(&paths - &next.select_tracked_paths(&paths))
-    }
-}
-
-impl TableReader {
-    /// Lists the data files of `snapshot_id`, as far as its manifests still exist.
-    pub async fn list_snapshot_paths(
-        &self,
-        table: &TableState,
-        snapshot_id: i64,
-    ) -> Result<BTreeSet<PathHash>, TableError> {
-        let manifests = load_manifest_list(&self.storage, table.find_snapshot(snapshot_id)).await;
-        self.read_paths(table, ignore_unreadable(manifests)?).await
-    }
-
-    async fn read_paths(
-        &self,
-        table: &TableState,
-        mut manifests: Vec<ManifestFile>,
-    ) -> Result<BTreeSet<PathHash>, TableError> {
-        manifests.retain(|manifest| !manifest.holds_deletes);
-        let mut loads = stream_manifests(&self.storage, table, manifests, Vec::new());
-        let mut paths = BTreeSet::new();
-        while let Some(result) = loads.next().await {
-            let (_, entries) = ignore_unreadable(result)?;
-            paths.extend(
-                entries
-                    .iter()
-                    .map(|entry| FileIdentity::from_entry(entry).path_hash),
-            );
-        }
-        Ok(paths)
-    }
 }
 
 /// The files of an earlier snapshot can be deleted at any time.
-fn ignore_unreadable<T: Default>(result: Result<T, TableError>) -> Result<T, TableError> {
+pub(super) fn ignore_unreadable<T: Default>(
+    result: Result<T, TableError>,
+) -> Result<T, TableError> {
     match result {
         Err(error) if error.blocking_file().is_some() => Ok(T::default()),
         result => result,

@@ -113,7 +113,7 @@ impl TrackedDelete {
     }
 }
 
-fn subtract_deletes<'a>(
+pub(super) fn subtract_deletes<'a>(
     deletes: &[&'a TrackedDelete],
     excluded: &[&TrackedDelete],
 ) -> Vec<&'a TrackedDelete> {
@@ -125,6 +125,6 @@ fn subtract_deletes<'a>(
         .collect()
 }
 
-fn list_files(deletes: &[&TrackedDelete]) -> Vec<Arc<DeleteFile>> {
+pub(super) fn list_files(deletes: &[&TrackedDelete]) -> Vec<Arc<DeleteFile>> {
     deletes.iter().map(|delete| delete.file.clone()).collect()
 }

@@ -4,6 +4,7 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
+use super::dropped_deletes::hash_delete;
 use super::state::FileIdentity;
 use super::{Ancestry, Descent, DiffOptions, FileTracker, PathHash, TrackerChange};
 use crate::files::hash_path;
@@ -21,7 +22,8 @@ pub struct RestorationOptions<'a> {
     pub assumes_rollback: bool,
     /// If false, the search may end once it has found a file.
     pub lists_every_file: bool,
-    /// Files with removed rows that a commit since the served snapshot is known to have added again.
+    /// Files with removed rows that a commit since the served snapshot is known to have added again,
+    /// and delete files that one is known to have dropped although they removed rows.
     pub readded_paths: &'a BTreeSet<PathHash>,
 }
 
@@ -59,7 +61,11 @@ impl FileTracker {
                 restoring_ids.insert(commit.snapshot_id);
             }
         }
-        let divergence = Divergence::new(restoring_ids, ancestry, options);
+        let mut divergence = Divergence::new(restoring_ids, ancestry, options);
+        for delete in self.iter_deletes() {
+            divergence.has_dropped_deletes |=
+                divergence.readded_paths.remove(&hash_delete(&delete.file));
+        }
         let mut diff_options = build_diff_options(options.key_field_id, FIRST_UNUSED_FILE_ID);
         if divergence.assumes_rollback && !options.lists_every_file {
             diff_options.max_new_file_count = 1;
@@ -67,8 +73,17 @@ impl FileTracker {
         let change = self
             .plan_diff(reader, state, diff_options, Some(&divergence))
             .await?;
+        let mut files = change.restored_files;
+        // A later delete may have removed the same rows again.
+        while let Some(file) = files.last()
+            && divergence.has_dropped_deletes
+            && !file.dropped_deletes.is_empty()
+            && !self.restores_rows(reader, state, file, true).await?
+        {
+            files.pop();
+        }
         Ok(Restoration {
-            files: change.restored_files,
+            files,
             served_snapshot_id: ancestry.served.snapshot_id,
             key_field_id: options.key_field_id,
             served_tracker: self.clone(),
@@ -106,7 +121,7 @@ impl Restoration {
     }
 }
 
-fn build_diff_options(key_field_id: i32, next_file_id: u64) -> DiffOptions {
+pub(super) fn build_diff_options(key_field_id: i32, next_file_id: u64) -> DiffOptions {
     DiffOptions {
         key_field_id,
         next_file_id,
@@ -120,6 +135,8 @@ pub(super) struct Divergence<'a> {
     /// The cherry-picks among the new commits that may have added removed rows.
     restoring_ids: HashSet<i64>,
     readded_paths: BTreeSet<PathHash>,
+    /// Whether a new commit is known to have dropped deletes that removed rows.
+    pub has_dropped_deletes: bool,
     /// Of the served snapshot, or of a later one that was abandoned.
     served_sequence_number: i64,
     /// The known commits since the served snapshot, by id.
@@ -142,6 +159,7 @@ impl<'a> Divergence<'a> {
         Self {
             restoring_ids,
             readded_paths: options.readded_paths.clone(),
+            has_dropped_deletes: false,
             served_sequence_number: (ancestry.served.sequence_number)
                 .max(ancestry.abandoned.map_or(0, |bound| bound.sequence_number)),
             new_commits: ancestry

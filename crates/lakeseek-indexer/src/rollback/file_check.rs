@@ -1,0 +1,240 @@
+//! Finds the files by which a commit restores removed rows without a rollback: data files that it
+//! adds again, and delete files that it drops.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use lakeseek_metadata::ServedRecord;
+use lakeseek_table::{FileTracker, PathHash, TableState};
+use lakeseek_types::Version;
+
+use super::check::{RollbackCheck, ServedFiles};
+use super::removed_paths::RemovedPaths;
+use crate::error::Result;
+
+/// The files of a version that is not published yet.
+pub(crate) struct NextFiles<'a> {
+    pub tracker: &'a FileTracker,
+    pub generation: Version,
+    pub key_field_id: i32,
+    /// Some paths of its new files. They save reads of manifests.
+    pub known_paths: Vec<Arc<str>>,
+}
+
+#[derive(Default)]
+pub(super) struct FileChanges {
+    /// The added data files and the dropped delete files that restore rows.
+    pub restoring_paths: BTreeSet<PathHash>,
+    /// The served files that are removed, and the markers of new aliases.
+    pub removed_paths: BTreeSet<PathHash>,
+    /// The files that were added and removed between the two snapshots.
+    pub untracked_paths: BTreeSet<PathHash>,
+    pub removes_rows: bool,
+}
+
+pub(super) struct FileCheck<'a> {
+    check: &'a RollbackCheck,
+    table: &'a TableState,
+    next: &'a NextFiles<'a>,
+    /// The files that were served last, as far as they are known.
+    tracker: FileTracker,
+    /// Whether `tracker` is one of `table`.
+    is_same_table: bool,
+    /// Whether it has the last served snapshot, and `table` descends from that.
+    is_ancestor: bool,
+    /// Whether diffs led from it to `next`.
+    is_same_generation: bool,
+    /// The files that it lacks, although an older version in a restored index store has them.
+    earlier_removals: BTreeSet<PathHash>,
+}
+
+impl<'a> FileCheck<'a> {
+    /// After a loss or restore of the index store, `record` is newer than `served`.
+    pub async fn open(
+        check: &'a RollbackCheck,
+        table: &'a TableState,
+        record: Option<&ServedRecord>,
+        served: Option<ServedFiles>,
+        next: &'a NextFiles<'a>,
+    ) -> Result<Self> {
+        let (manifest, tracker) = served.map(|files| (files.manifest, files.tracker)).unzip();
+        let served_version = manifest.as_ref().map_or(0, |manifest| manifest.version);
+        let newer_record = record.filter(|record| record.version > served_version);
+        let manifest = manifest.filter(|manifest| manifest.table_uuid == table.table_uuid);
+        let snapshot = manifest.as_ref().and_then(|manifest| manifest.snapshot);
+        let mut files = Self {
+            check,
+            table,
+            next,
+            tracker: tracker.unwrap_or_default(),
+            is_same_table: manifest.is_some(),
+            is_ancestor: newer_record
+                .is_none_or(|record| !record.is_incomplete && record.snapshot == snapshot)
+                && snapshot.is_some_and(|snapshot| table.has_ancestor(snapshot.id)),
+            is_same_generation: manifest
+                .is_some_and(|manifest| manifest.generation == next.generation),
+            earlier_removals: BTreeSet::new(),
+        };
+        let recorded =
+            newer_record.filter(|record| !record.is_incomplete && record.snapshot != snapshot);
+        if let Some(recorded) = recorded.and_then(|record| record.snapshot) {
+            let simulate = (next.tracker).simulate_snapshot(
+                &check.reader,
+                table,
+                recorded.id,
+                next.key_field_id,
+            );
+            let tracker = match simulate.await {
+                Err(error) if error.blocking_file().is_some() => None,
+                tracker => tracker?,
+            };
+            if let Some(tracker) = tracker {
+                files.earlier_removals = files.tracker.compare_paths(&tracker).removed;
+                (files.tracker, files.is_ancestor) = (tracker, table.has_ancestor(recorded.id));
+                (files.is_same_table, files.is_same_generation) = (true, false);
+            }
+        }
+        Ok(files)
+    }
+
+    /// Lists what the leaders up to the served snapshot would have stored, as far as the table's
+    /// metadata shows it.
+    pub async fn list_earlier_removals(&self) -> Result<BTreeSet<PathHash>> {
+        let (reader, empty) = (&self.check.reader, FileTracker::default());
+        let mut hashes = self.earlier_removals.clone();
+        if !self.is_same_table {
+            return Ok(hashes);
+        }
+        let table = reader.restore_expired_ancestors(self.table).await?;
+        let mut batches = (empty.stream_untracked_removals(reader, &table, &self.tracker)).await?;
+        while let Some(paths) = batches.try_next().await? {
+            hashes.extend(self.hash_removals(&paths));
+        }
+        let live = empty.compare_paths(&self.tracker).added;
+        let mut batches =
+            (empty.stream_added_paths(reader, &table, &self.tracker, live, &[])).await?;
+        while let Some(paths) = batches.try_next().await? {
+            hashes.extend(self.list_alias_markers(&paths));
+        }
+        Ok(hashes)
+    }
+
+    pub async fn compare_files(&self, removed: &RemovedPaths) -> Result<FileChanges> {
+        let (reader, table, next) = (&self.check.reader, self.table, self.next.tracker);
+        let (tracked, empty) = (self.tracker.compare_paths(next), FileTracker::default());
+        let (base, mut added) = match self.is_same_table {
+            true => (&self.tracker, tracked.added),
+            false => (&empty, empty.compare_paths(next).added),
+        };
+        let mut changes = FileChanges {
+            removes_rows: tracked.adds_deletes || !tracked.removed.is_empty(),
+            removed_paths: tracked.removed,
+            ..FileChanges::default()
+        };
+        // A rewrite may have copied the rows of an untracked file. Without descent, those files
+        // include the ones that were removed before the served snapshot.
+        let counts_untracked = self.is_ancestor && !added.is_empty();
+        let known_paths = &self.next.known_paths;
+        let mut batches =
+            (base.stream_added_paths(reader, table, next, added.clone(), known_paths)).await?;
+        while let Some(paths) = batches.try_next().await? {
+            for hash in paths.keys() {
+                added.remove(hash);
+            }
+            let markers = self.list_alias_markers(&paths).into_iter();
+            changes
+                .removed_paths
+                .extend(markers.filter(|marker| !removed.contains(marker)));
+            changes
+                .restoring_paths
+                .extend(self.select_readded(&paths, removed).await?);
+        }
+        // The manifests of the remaining files have expired.
+        let live = self.tracker.select_tracked_paths(&added);
+        changes
+            .restoring_paths
+            .extend(self.tracker.select_paths_with_deletes(&live));
+        changes.restoring_paths.extend(
+            added
+                .difference(&live)
+                .filter(|hash| removed.contains(hash)),
+        );
+
+        let mut batches = (base.stream_untracked_removals(reader, table, next)).await?;
+        while let Some(paths) = batches.try_next().await? {
+            changes.removes_rows |= !paths.is_empty();
+            changes.untracked_paths.extend(self.hash_removals(&paths));
+            if counts_untracked {
+                let mut paths = paths;
+                let served = self
+                    .tracker
+                    .select_tracked_paths(&paths.keys().copied().collect());
+                paths.retain(|hash, _| !served.contains(hash));
+                changes
+                    .restoring_paths
+                    .extend(self.select_readded(&paths, removed).await?);
+            }
+        }
+        let requires_proof = self.check.requires_proof_of_descent;
+        let dropped =
+            base.find_dropped_deletes(reader, table, next, self.is_same_generation, requires_proof);
+        changes.restoring_paths.extend(dropped.await?);
+        Ok(changes)
+    }
+
+    /// Selects the files that were removed, or that are served with deletes, under any spelling.
+    async fn select_readded(
+        &self,
+        paths: &BTreeMap<PathHash, Arc<str>>,
+        removed: &RemovedPaths,
+    ) -> Result<Vec<PathHash>> {
+        let spellings = Vec::from_iter(
+            paths
+                .values()
+                .map(|path| self.check.reader.hash_spellings(path).hashes),
+        );
+        let live =
+            (self.tracker).select_tracked_paths(&spellings.iter().flatten().copied().collect());
+        let with_deletes = self.tracker.select_paths_with_deletes(&live);
+        let mut readded = Vec::new();
+        for (hash, hashes) in paths.keys().zip(spellings) {
+            let [file_marker, alias_marker] = build_alias_markers(*hash, &hashes);
+            let is_readded = if hashes.iter().any(|hash| live.contains(hash)) {
+                hashes.iter().any(|hash| with_deletes.contains(hash))
+            } else {
+                hashes.iter().any(|hash| removed.contains(hash))
+                    || removed.contains(&file_marker) && !removed.contains(&alias_marker)
+            };
+            readded.extend(is_readded.then_some(*hash));
+        }
+        Ok(readded)
+    }
+
+    fn hash_removals(&self, paths: &BTreeMap<PathHash, Arc<str>>) -> Vec<PathHash> {
+        let usual_hashes = self.iter_aliases(paths).map(|(_, hashes)| hashes[0]);
+        paths.keys().copied().chain(usual_hashes).collect()
+    }
+
+    fn list_alias_markers(&self, paths: &BTreeMap<PathHash, Arc<str>>) -> Vec<PathHash> {
+        let aliases = self.iter_aliases(paths);
+        Vec::from_iter(aliases.flat_map(|(hash, hashes)| build_alias_markers(hash, &hashes)))
+    }
+
+    fn iter_aliases(
+        &self,
+        paths: &BTreeMap<PathHash, Arc<str>>,
+    ) -> impl Iterator<Item = (PathHash, Vec<PathHash>)> {
+        paths.iter().filter_map(|(hash, path)| {
+            let spellings = self.check.reader.hash_spellings(path);
+            spellings.is_alias.then_some((*hash, spellings.hashes))
+        })
+    }
+}
+
+/// No other path of a file leads to the `hash` of its alias, and only that hash is known at the
+/// file's removal. So its addition stores two markers: that the file has an alias, and which one.
+/// From then on, every other spelling counts as added again.
+fn build_alias_markers(hash: PathHash, spelling_hashes: &[PathHash]) -> [PathHash; 2] {
+    [!spelling_hashes[0], !hash ^ 1]
+}

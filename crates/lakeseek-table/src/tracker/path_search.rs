@@ -1,0 +1,119 @@
+//! Reads the paths of added and removed data files from a table's manifests.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::Arc;
+
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::paths::ignore_unreadable;
+use super::{FileTracker, PathHash};
+use crate::files::hash_path;
+use crate::manifest::{ManifestFile, load_manifest_list, stream_manifests};
+use crate::{TableError, TableReader, TableState};
+
+/// Bounds the reads of `stream_untracked_removals`.
+const MAX_SEARCHED_COMMIT_COUNT: usize = 100;
+const LIST_CONCURRENCY: usize = 8;
+/// A batch ends with the manifest in which it reaches this size.
+const BATCH_PATH_COUNT: usize = 100_000;
+
+/// Batches of paths, each by its hash.
+type PathStream<'a> = BoxStream<'a, Result<BTreeMap<PathHash, Arc<str>>, TableError>>;
+
+impl FileTracker {
+    /// Streams the paths of the files of `next` that have `hashes`, and that this tracker lacks. It
+    /// reads manifests only if one is not among `known_paths`, and omits those that have expired.
+    pub async fn stream_added_paths(
+        &self,
+        reader: &TableReader,
+        table: &TableState,
+        next: &Self,
+        mut hashes: BTreeSet<PathHash>,
+        known_paths: &[Arc<str>],
+    ) -> Result<PathStream<'static>, TableError> {
+        let known = known_paths.iter().cloned().map(pair_with_hash);
+        let known = BTreeMap::from_iter(known.filter(|(hash, _)| hashes.remove(hash)));
+        let mut manifests = Vec::new();
+        if !hashes.is_empty() {
+            let tracked = next.header.snapshot;
+            let snapshot = tracked.and_then(|tracked| table.find_snapshot(tracked.snapshot_id));
+            let list = load_manifest_list(&reader.storage, snapshot.or(table.snapshot.as_ref()));
+            manifests = ignore_unreadable(list.await)?;
+            manifests.retain(|manifest| !self.manifests.contains_key(&manifest.id));
+        }
+        let others = stream_paths(reader, table, manifests).map_ok(move |mut paths| {
+            paths.retain(|hash, _| hashes.contains(hash));
+            paths
+        });
+        Ok(stream::iter([Ok(known)]).chain(others).boxed())
+    }
+
+    /// Streams the files that the commits between the snapshots of this tracker and of `next` added
+    /// and removed, as far as their manifests still exist.
+    pub async fn stream_untracked_removals<'a>(
+        &self,
+        reader: &TableReader,
+        table: &TableState,
+        next: &'a Self,
+    ) -> Result<PathStream<'a>, TableError> {
+        let [first_id, last_id] =
+            [self, next].map(|tracker| Some(tracker.header.snapshot?.snapshot_id));
+        let commits = (table.iter_history().zip(&table.ancestors))
+            .skip_while(|(commit, _)| Some(commit.snapshot_id) != last_id)
+            .take_while(|(commit, parent)| {
+                ![commit, parent]
+                    .iter()
+                    .any(|one| Some(one.snapshot_id) == first_id)
+            })
+            .filter(|(commit, _)| !commit.is_append)
+            .take(MAX_SEARCHED_COMMIT_COUNT);
+        let loads = Vec::from_iter(commits.map(|(commit, parent)| async move {
+            let (after, mut before) = tokio::try_join!(
+                load_manifest_list(&reader.storage, Some(commit)),
+                load_manifest_list(&reader.storage, Some(parent)),
+            )?;
+            let kept_ids: HashSet<_> = after.iter().map(|manifest| manifest.id).collect();
+            before.retain(|manifest| {
+                !kept_ids.contains(&manifest.id) && !self.manifests.contains_key(&manifest.id)
+            });
+            Ok(before)
+        }));
+        let lists = stream::iter(loads).buffered(LIST_CONCURRENCY);
+        let replaced: Vec<_> = lists.map(ignore_unreadable).try_concat().await?;
+        let batches = stream_paths(reader, table, replaced).map_ok(|mut paths| {
+            let live = next.select_tracked_paths(&paths.keys().copied().collect());
+            paths.retain(|hash, _| !live.contains(hash));
+            paths
+        });
+        Ok(batches.boxed())
+    }
+}
+
+fn stream_paths(
+    reader: &TableReader,
+    table: &TableState,
+    mut manifests: Vec<ManifestFile>,
+) -> PathStream<'static> {
+    manifests.retain(|manifest| !manifest.holds_deletes);
+    let loads = stream_manifests(&reader.storage, table, manifests, Vec::new()).fuse();
+    let batches = stream::try_unfold(loads, |mut loads| async move {
+        let mut paths = BTreeMap::new();
+        while paths.len() < BATCH_PATH_COUNT
+            && let Some(result) = loads.next().await
+        {
+            let (_, entries) = ignore_unreadable(result)?;
+            paths.extend(
+                entries
+                    .into_iter()
+                    .map(|entry| pair_with_hash(entry.file.path)),
+            );
+        }
+        Ok((!paths.is_empty()).then_some((paths, loads)))
+    });
+    batches.boxed()
+}
+
+fn pair_with_hash(path: Arc<str>) -> (PathHash, Arc<str>) {
+    (hash_path(&path) as PathHash, path)
+}

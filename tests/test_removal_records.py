@@ -1,0 +1,120 @@
+"""A removed data file is recognized under every spelling, while any record of it survives."""
+
+import shutil
+import signal
+
+import pytest
+from harness.processes import wait_until
+from harness.rollbacks import (
+    ERASED_KEY,
+    add_node_of_binary,
+    assert_acceptance_is_required,
+    delete_old_metadata_files,
+    erase_key,
+    lose_index_store,
+    serve_erasure,
+    wait_for_decision,
+    wait_for_recorded_snapshot,
+    write_input,
+)
+from harness.table_files import compact_table, expire_old_snapshots, read_object, write_object
+from history.previous_release import RELEASE_BINARIES
+
+PREVIOUS_BINARY = RELEASE_BINARIES["0.2.0"]
+
+
+@pytest.mark.parametrize(
+    ("first", "second"),
+    [
+        ("file://{}/input", "{}/input"),
+        ("{}/input", "{}/input/../link"),
+        ("{}/link", "file://{}//input"),
+        ("{}/mapped", "{}/input"),
+        ("s3://lake/input", "s3a://lake/input"),
+    ],
+)
+def test_a_removed_file_is_held_under_another_spelling(
+    first, second, tmp_path, lake, start_cluster
+):
+    table, config = lake.create_table(), lake.build_config()
+    mapping = {"from": f"{tmp_path}/mapped", "to": f"file://{tmp_path}/input"}
+    config["storage"] = config["storage"] | {"path_mappings": [mapping]}
+    content = read_object(table, write_input(tmp_path, 1))
+    for directory in ("s3://lake/input", *mapping.values()):
+        write_object(table, f"{directory}/1.parquet", content)
+    (tmp_path / "link").symlink_to("input")
+    table.add_files([f"{first.format(tmp_path)}/1.parquet"])
+    cluster = start_cluster(config)
+    serve_erasure(cluster, table)
+    table.add_files([f"{second.format(tmp_path)}/1.parquet"])
+    assert wait_for_decision(cluster.nodes[0], table)
+    assert_acceptance_is_required(cluster, cluster.nodes[0], table)
+
+
+def test_a_file_with_deletes_is_held_under_another_spelling(tmp_path, local_lake, start_cluster):
+    table, url = local_lake.create_table(), write_input(tmp_path, 1)
+    table.add_files([url])
+    erase_key(table)
+    [node] = start_cluster(local_lake.build_config()).nodes
+    table.add_files([url.removeprefix("file://")], check_duplicate_files=False)
+    assert wait_for_decision(node, table)
+
+
+def test_a_commit_that_only_changes_the_spelling_is_followed(tmp_path, local_lake, start_cluster):
+    table, url = local_lake.create_table(), write_input(tmp_path, 1)
+    table.add_files([url])
+    [node] = start_cluster(local_lake.build_config()).nodes
+    with table.transaction() as transaction:
+        transaction.delete("true")
+        transaction.add_files([url.removeprefix("file://")])
+    assert not wait_for_decision(node, table)
+
+
+@pytest.mark.parametrize("evidence", ["leader_disk", "other_disk", "metadata_file"])
+def test_a_removed_file_is_remembered_after_an_expiry_and_a_lost_store(
+    evidence, tmp_path, local_lake, start_cluster
+):
+    table, url = local_lake.create_table(), write_input(tmp_path, 1)
+    table.add_files([url])
+    cluster = start_cluster(local_lake.build_config())
+    node = cluster.add_node() if evidence == "other_disk" else cluster.nodes[0]
+    serve_erasure(cluster, table)
+    directory = cluster.directory / f"node-{len(cluster.nodes) - 1}/removed"
+    wait_until(lambda: any("#" not in path.name for path in directory.glob("*/*")), "the copy")
+    if evidence == "metadata_file":
+        table.maintenance.expire_snapshots().by_id(table.snapshots()[0].snapshot_id).commit()
+    else:
+        compact_table(table)
+        wait_for_recorded_snapshot(cluster, table)
+        expire_old_snapshots(table)
+        delete_old_metadata_files(table)
+    for running in cluster.nodes:
+        running.stop(signal.SIGTERM)
+    if evidence == "metadata_file":
+        shutil.rmtree(directory)
+    lose_index_store(cluster, tmp_path)
+    table.add_files([write_input(tmp_path, 1)])
+    node.start()
+    assert_acceptance_is_required(cluster, node, table)
+
+
+@pytest.mark.other_build
+@pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason=f"{PREVIOUS_BINARY} is not built")
+def test_a_removal_under_a_leader_of_the_previous_release_is_remembered(
+    tmp_path, local_lake, local_table, start_cluster
+):
+    table, url = local_table, write_input(tmp_path, 2)
+    table.delete("listener_id = 1")
+    cluster = start_cluster(local_lake.build_config(), node_count=0)
+    add_node_of_binary(cluster, PREVIOUS_BINARY).stop(signal.SIGTERM)
+    table.add_files([url])
+    node = cluster.add_node()
+    cluster.wait_for_snapshot(table, node=node)
+    node.stop(signal.SIGTERM)
+    table.delete(f"listener_id = {ERASED_KEY}")
+    previous_node = add_node_of_binary(cluster, PREVIOUS_BINARY)
+    cluster.wait_for_snapshot(table, node=previous_node)
+    previous_node.stop(signal.SIGTERM)
+    table.add_files([url])
+    node.start()
+    assert wait_for_decision(node, table)
