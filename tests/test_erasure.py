@@ -236,6 +236,9 @@ def test_the_report_names_the_files_and_snapshots_that_hold_the_key(
     assert describe_copies() == ("unknown", {}, [])
     for path in files:
         table.io.delete(path)
+    assert describe_copies() == ("in_table_files", {}, [])
+    for path in verify_key(cluster, KEY)["table_copies"]["metadata_files"]:
+        table.io.delete(path)
     report = verify_key(cluster, KEY, "--request-id", "GDPR-17")
     assert (report["result"], report["request_id"]) == ("erased", "GDPR-17")
     assert report["key_sha256"] == hashlib.sha256(f"GDPR-17:{KEY}".encode()).hexdigest()

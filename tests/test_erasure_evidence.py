@@ -2,16 +2,27 @@
 
 import contextlib
 import json
+import re
 import shutil
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import requests
-from harness.erasure import list_holders, verify_key
+from harness.erasure import list_holders, read_files, verify_key
 from harness.mock_server import MockServer
 from harness.processes import run_command, wait_until
-from harness.table_files import POSITION_DELETE_SCHEMA, add_field_ids, commit_files, write_file
+from harness.table_files import (
+    POSITION_DELETE_SCHEMA,
+    add_field_ids,
+    commit_files,
+    expire_old_snapshots,
+    read_object,
+    write_equality_deletes,
+    write_file,
+    write_object,
+)
+from pyiceberg.avro.file import AvroFile
 from pyiceberg.manifest import DataFileContent
 
 KEY = "erased key"
@@ -47,7 +58,11 @@ def test_every_orphan_is_searched_or_named(local_lake, table, start_cluster, tmp
         (root / "data/000000_0", rows, "in_table_files"),
         (root / f"name={KEY}/0.parquet", rows, "in_table_files"),
         (tmp_path / "other/0.parquet", rows, "in_table_files"),
-        (root / f"data/name={KEY}/0.parquet", rows.drop(["name"]), "unknown"),
+        (root / f"data/name={KEY}/0.parquet", rows.drop(["name"]), "in_table_files"),
+        (root / "data/0.parquet", rows.drop(["name"]), "unknown"),
+        (root / "data/name=erased+key/.0.parquet.crc", None, "in_table_files"),
+        (root / "metadata/0.avro", None, "unknown"),
+        (root / "metadata/export.csv", None, "unknown"),
         (
             root / "data/earlier.parquet",
             pa.table([["text"], [KEY]], schema=earlier_schema),
@@ -65,6 +80,89 @@ def test_every_orphan_is_searched_or_named(local_lake, table, start_cluster, tmp
         path.unlink()
     for name in ("_SUCCESS", ".0.parquet.crc"):
         (root / "data" / name).write_text("1")
+    assert verify_key(cluster, KEY)["table_result"] == "erased"
+
+
+@pytest.mark.parametrize("transform", [None, "identity", "truncate[12]"])
+def test_metadata_that_holds_the_key_is_listed(local_lake, start_cluster, tmp_path, transform):
+    properties = {"write.summary.partition-limit": "10", "write.metadata.metrics.default": "none"}
+    table = local_lake.create_table(
+        schema=RETAINED_ROWS.schema, properties=properties if transform else {}
+    )
+    if transform:
+        table.update_spec().add_field("name", transform, "owner").commit()
+    table.append(pa.concat_tables([ERASED_ROWS, RETAINED_ROWS]))
+    cluster = start_cluster(build_config(local_lake))
+    table.delete(f"name = '{KEY}'")
+    cluster.wait_for_snapshot(table)
+    expire_old_snapshots(table)
+
+    def list_metadata_copies():
+        report, expected = verify_key(cluster, KEY), set()
+        for path, content in read_files(tmp_path / "lake").items():
+            if path.suffix == ".avro":
+                with AvroFile(table.io.new_input(str(path))) as records:
+                    content = str(list(records)).encode()
+            if re.search(b"erased[ +]key", content):
+                expected.add(f"file://{path}")
+        assert report["table_result"] == ("in_table_files" if expected else "erased")
+        assert set(report["table_copies"]["metadata_files"]) == expected
+        return expected
+
+    # The entry that records the file's removal has its bounds and partition values.
+    manifests = table.current_snapshot().manifests(table.io)
+    assert list_metadata_copies() & {manifest.manifest_path for manifest in manifests}
+    table.append(RETAINED_ROWS)
+    cluster.wait_for_snapshot(table)
+    expire_old_snapshots(table)
+    for path in list_metadata_copies():
+        table.io.delete(path)
+    assert not list_metadata_copies()
+    assert len(table.refresh().scan().to_arrow()) == 2
+
+
+def test_a_truncated_bound_of_another_key_is_no_copy(local_lake, start_cluster):
+    properties = {"write.metadata.metrics.default": f"truncate({len(KEY)})"}
+    table = local_lake.create_table(schema=RETAINED_ROWS.schema, properties=properties)
+    table.append(ERASED_ROWS.set_column(0, "name", [[KEY + "board"]]))
+    assert verify_key(start_cluster(build_config(local_lake)), KEY)["table_result"] == "erased"
+
+
+def test_a_rewrite_leaves_no_bound_of_an_erased_key(local_lake, table, start_cluster):
+    table.append(ERASED_ROWS)
+    commit_files(table, [write_equality_deletes(table, [{"name": KEY}])])
+    cluster = start_cluster(build_config(local_lake))
+    run_command("optimize", "--rewrite-all", "--config", cluster.config_path)
+    cluster.wait_for_snapshot(table.refresh())
+    expire_old_snapshots(table)
+    for manifest in table.current_snapshot().manifests(table.io):
+        assert KEY not in str(manifest.fetch_manifest_entry(table.io, discard_deleted=False))
+    assert verify_key(cluster, KEY)["table_result"] == "erased"
+
+
+@pytest.mark.parametrize("origin", ["earlier_data_path", "import"])
+def test_orphans_in_other_directories_are_found(local_lake, table, start_cluster, tmp_path, origin):
+    directory = tmp_path / "other"
+    if origin == "import":
+        directory.mkdir()
+        for index, rows in enumerate([ERASED_ROWS, RETAINED_ROWS]):
+            pq.write_table(rows, directory / f"{index}.parquet")
+            table.add_files([f"file://{directory}/{index}.parquet"])
+    else:
+        properties = {"write.data.path": f"file://{directory}"}
+        table.transaction().set_properties(properties).commit_transaction()
+        table.append(ERASED_ROWS)
+        table.transaction().remove_properties(*properties).commit_transaction()
+    [task] = table.scan(f"name = '{KEY}'").plan_files()
+    path = task.file.file_path
+    content = read_object(table, path)
+    commit_files(table, removed_paths=[path])
+    expire_old_snapshots(table)
+    write_object(table, path, content)
+    cluster = start_cluster(build_config(local_lake))
+    files = verify_key(cluster, KEY)["table_copies"]["files"]
+    assert [(file["path"], file["kind"]) for file in files] == [(path, "orphan")]
+    table.io.delete(path)
     assert verify_key(cluster, KEY)["table_result"] == "erased"
 
 

@@ -439,6 +439,20 @@ impl Storage {
         directory_url: &str,
         offset: Option<&str>,
     ) -> Result<Vec<ObjectInfo>> {
+        self.list_objects(directory_url, offset, true).await
+    }
+
+    /// As [`Self::list`], but omits the objects of subdirectories.
+    pub async fn list_children(&self, directory_url: &str) -> Result<Vec<ObjectInfo>> {
+        self.list_objects(directory_url, None, false).await
+    }
+
+    async fn list_objects(
+        &self,
+        directory_url: &str,
+        offset: Option<&str>,
+        is_recursive: bool,
+    ) -> Result<Vec<ObjectInfo>> {
         let (store, directory_path) = self.resolve_store(directory_url, Retries::Enabled)?;
         let mut offset = offset.map(|name| directory_path.clone().join(name));
         let (prefix, has_encoded_keys) = match (self.resolve_url(directory_url)?, &self.backend) {
@@ -455,7 +469,13 @@ impl Storage {
         };
         let mut listing = match &offset {
             Some(offset) => store.list_with_offset(Some(&directory_path), offset),
-            None => store.list(Some(&directory_path)),
+            None if is_recursive => store.list(Some(&directory_path)),
+            None => {
+                let result = store.list_with_delimiter(Some(&directory_path)).await;
+                Box::pin(futures::stream::iter(
+                    result.with_url(directory_url)?.objects.into_iter().map(Ok),
+                ))
+            }
         };
         let mut objects = Vec::new();
         while let Some(object) = listing.try_next().await.with_url(directory_url)? {

@@ -3,13 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
-use futures::TryStreamExt;
-use lakeseek_storage::join_url;
+use futures::{StreamExt, TryStreamExt};
+use lakeseek_storage::Storage;
+use lakeseek_types::Key;
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::files::hash_path;
 use crate::manifest::{ManifestFile, load_manifest_list, stream_manifests};
+use crate::metadata::ManifestSource;
+use crate::metadata_search::{MetadataContent, MetadataSearcher};
 use crate::reader::run_concurrently;
-use crate::{DataFile, DeleteKind, Field, Partition, Scalar, TableError, TableReader, TableState};
+use crate::{
+    DataFile, DeleteKind, Field, KeySet, Partition, Scalar, TableError, TableReader, TableState,
+};
 
 /// Why a table's storage has a file that can hold column values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,22 +38,42 @@ pub struct InventoryFile {
     pub snapshot_ids: BTreeSet<i64>,
 }
 
+/// An object that has a key in its path, or as a bound or a partition value.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub struct MetadataCopy {
+    pub path: String,
+    /// Identifies the data or delete file that the value describes, if that file exists.
+    source_hash: Option<u128>,
+}
+
+impl MetadataCopy {
+    /// Returns false if the value describes a file that exists and is none of the key's `holders`.
+    /// It is then a truncated bound of another key.
+    pub fn is_confirmed<'a>(&self, mut holders: impl Iterator<Item = &'a InventoryFile>) -> bool {
+        (self.source_hash)
+            .is_none_or(|hash| holders.any(|item| hash_location(&item.file.path) == hash))
+    }
+}
+
 /// The result of [`TableReader::list_inventory`].
+#[derive(Default)]
 pub struct Inventory {
     /// Sorted by path.
     pub files: Vec<InventoryFile>,
-    /// Why orphan files could not be listed.
-    pub listing_error: Option<TableError>,
+    pub metadata_copies: HashMap<Key, BTreeSet<MetadataCopy>>,
+    /// Why a directory could not be listed, or a metadata file searched.
+    pub errors: Vec<TableError>,
 }
 
 impl TableReader {
     /// Lists the data files that satisfy `is_selected` and the delete files of all
     /// snapshots, on any branch or none, and the orphans in the table's directories.
-    /// Each manifest is read once. `is_selected` also gets a file's bounds of `key_field`.
+    /// Searches the metadata for `keys`. `is_selected` also gets a file's bounds of `key_field`.
     pub async fn list_inventory(
         &self,
         state: &TableState,
         key_field: &Field,
+        keys: Arc<KeySet>,
         mut is_selected: impl FnMut(&DataFile, Option<&(Scalar, Scalar)>) -> bool,
     ) -> Result<Inventory, TableError> {
         let mut files = BTreeMap::<Arc<str>, InventoryFile>::new();
@@ -79,20 +105,22 @@ impl TableReader {
                 item.snapshot_ids.extend(&snapshot_ids[&manifest.path]);
             }
         }
-        let listing = self.list_orphans(state, &listed_hashes).await;
-        let listing_error = listing
-            .map(|orphans| {
-                files.extend(
-                    orphans
-                        .into_iter()
-                        .map(|item| (item.file.path.clone(), item)),
-                );
-            })
-            .err();
-        Ok(Inventory {
+        let mut inventory = Inventory {
             files: files.into_values().collect(),
-            listing_error,
-        })
+            ..Inventory::default()
+        };
+        let list_urls = state
+            .iter_snapshots()
+            .filter_map(|snapshot| match &snapshot.manifests {
+                ManifestSource::List(url) => Some(url.clone()),
+                ManifestSource::Inline(_) => None,
+            });
+        let urls = snapshot_ids.into_keys().chain(list_urls).collect();
+        let searcher = Arc::new(MetadataSearcher::new(&self.storage, state, key_field, keys));
+        (inventory.search_directories(&self.storage, state, searcher, urls, &listed_hashes))
+            .await?;
+        (inventory.files).sort_by(|left, right| left.file.path.cmp(&right.file.path));
+        Ok(inventory)
     }
 
     /// Returns the distinct manifests, and by path the ids of the snapshots that list each.
@@ -117,66 +145,185 @@ impl TableReader {
         }
         Ok((manifests, snapshot_ids))
     }
+}
 
-    async fn list_orphans(
-        &self,
-        state: &TableState,
-        listed_hashes: &HashSet<u128>,
-    ) -> Result<Vec<InventoryFile>, TableError> {
-        let location = state
-            .location
-            .as_ref()
-            .ok_or_else(|| TableError::corrupt(&state.metadata_location, "it has no location"))?;
-        let mut files = BTreeMap::new();
-        for directory_url in &state.locations {
-            let convert_error = |error| TableError::storage(directory_url, error);
-            let objects = self
-                .storage
-                .list(directory_url)
-                .await
-                .map_err(convert_error)?;
-            let objects = objects.into_iter().filter(|object| object.size > 0);
-            files.extend(objects.map(|object| (object.url, object.size)));
-            let staged_paths = self.storage.list_staged_files(directory_url, |_| true);
-            files.extend(
-                staged_paths
-                    .await
-                    .map_err(convert_error)?
-                    .into_iter()
-                    .map(|path| (path, 0)),
-            );
+/// The objects of a table's directories.
+#[derive(Default)]
+struct Listing {
+    /// Without their schemes.
+    prefixes: Vec<String>,
+    hashes: HashSet<u128>,
+    /// The URLs and sizes of the objects that are not classified yet.
+    pending: Vec<(String, u64)>,
+    errors: Vec<TableError>,
+}
+
+impl Listing {
+    fn covers_url(&self, url: &str) -> bool {
+        (self.prefixes.iter()).any(|prefix| strip_scheme(url).starts_with(prefix))
+    }
+
+    fn add_object(&mut self, url: String, size_bytes: u64) {
+        if self.hashes.insert(hash_location(&url)) {
+            self.pending.push((url, size_bytes));
         }
-        let metadata_url = (state.layout_properties.get("write.metadata.path").cloned())
-            .unwrap_or_else(|| join_url(location, "metadata"));
-        let metadata_prefix = format!("{}/", strip_scheme(&metadata_url).trim_end_matches('/'));
-        files.retain(|url, _| {
-            may_hold_rows(strip_scheme(url), &metadata_prefix)
-                && !listed_hashes.contains(&hash_location(url))
-        });
-        let orphans = files.into_iter().map(|(url, size_bytes)| InventoryFile {
-            file: DataFile {
-                path: url.into(),
-                size_bytes,
-                record_count: 0,
-                sequence_number: 0,
-                partition_values: Partition::default().encode(),
-            },
-            role: FileRole::Orphan,
-            snapshot_ids: BTreeSet::new(),
-        });
-        Ok(orphans.collect())
+    }
+
+    async fn add_directory(&mut self, storage: &Storage, url: &str) {
+        let prefix = build_prefix(url);
+        if self.covers_url(&prefix) {
+            return;
+        }
+        self.prefixes.push(prefix);
+        match futures::try_join!(storage.list(url), storage.list_staged_files(url, |_| true)) {
+            Ok((objects, staged_paths)) => {
+                for object in objects {
+                    self.add_object(object.url, object.size);
+                }
+                let paths = staged_paths.iter().filter(|path| !holds_no_values(path));
+                (self.errors).extend(
+                    paths.map(|path| TableError::corrupt(path, "it is an unfinished write")),
+                );
+            }
+            Err(error) => self.errors.push(TableError::storage(url, error)),
+        }
+    }
+
+    /// Adds the files of `recorded` that exist, and the Parquet files beside them.
+    async fn add_siblings(&mut self, storage: &Storage, recorded: &BTreeSet<String>) {
+        let directory_urls: BTreeSet<_> = (recorded.iter().filter(|url| !self.covers_url(url)))
+            .filter_map(|url| Some(url.rsplit_once('/')?.0.to_owned()))
+            .collect();
+        let list_directory = |url: String| async move { (storage.list_children(&url).await, url) };
+        let mut listings = run_concurrently(directory_urls.into_iter().map(list_directory));
+        while let Some((result, url)) = listings.next().await {
+            let result = result.map_err(|error| self.errors.push(TableError::storage(&url, error)));
+            for object in result.unwrap_or_default() {
+                if object.url.ends_with(".parquet") || recorded.contains(&object.url) {
+                    self.add_object(object.url, object.size);
+                }
+            }
+        }
     }
 }
 
-/// Excludes metadata, checksums, statistics, deletion vectors, and the leases of lakeseek's jobs.
-fn may_hold_rows(path: &str, metadata_prefix: &str) -> bool {
-    let is_metadata =
-        path.starts_with(metadata_prefix) || path.rsplit('/').nth(1) == Some("metadata");
-    let suffixes = [".crc", ".puffin", ".stats", "/_SUCCESS"];
-    path.ends_with(".parquet")
-        || !is_metadata
-            && !path.contains("/_lakeseek-jobs/")
-            && !suffixes.iter().any(|suffix| path.ends_with(suffix))
+impl Inventory {
+    /// Adds the orphans, and searches the metadata files: `metadata_urls`, and those in the table's
+    /// directories. Each can name further directories. `live_hashes` identifies the data and delete
+    /// files of all snapshots.
+    async fn search_directories(
+        &mut self,
+        storage: &Storage,
+        state: &TableState,
+        searcher: Arc<MetadataSearcher>,
+        mut metadata_urls: Vec<String>,
+        live_hashes: &HashSet<u128>,
+    ) -> Result<(), TableError> {
+        let (mut listing, mut locations) = (Listing::default(), state.locations.clone());
+        (listing.hashes).extend(metadata_urls.iter().map(|url| hash_location(url)));
+        if state.location.is_none() {
+            (listing.errors).push(TableError::corrupt(
+                &state.metadata_location,
+                "it has no location",
+            ));
+        }
+        let metadata_prefixes: BTreeSet<_> = (metadata_urls.iter())
+            .filter_map(|url| Some(url.rsplit_once('/')?.0))
+            .chain(
+                state
+                    .layout_properties
+                    .get("write.metadata.path")
+                    .map(String::as_str),
+            )
+            .map(build_prefix)
+            .collect();
+        let mut copies = Vec::new();
+        while !(locations.is_empty() && metadata_urls.is_empty() && listing.pending.is_empty()) {
+            for url in std::mem::take(&mut locations) {
+                listing.add_directory(storage, &url).await;
+            }
+            for (url, size_bytes) in std::mem::take(&mut listing.pending) {
+                let keys = searcher.find_partition_keys(&url).into_iter();
+                copies.extend(keys.map(|key| (key, url.clone(), None)));
+                let is_metadata = url.rsplit('/').nth(1) == Some("metadata")
+                    || (metadata_prefixes.iter())
+                        .any(|prefix| strip_scheme(&url).starts_with(prefix));
+                if url.ends_with(".puffin") {
+                    metadata_urls.push(url);
+                } else if size_bytes == 0
+                    || holds_no_values(&url)
+                    || live_hashes.contains(&hash_location(&url))
+                {
+                    continue;
+                } else if !url.ends_with(".parquet")
+                    && (is_metadata || url.contains(".metadata.json"))
+                {
+                    metadata_urls.push(url);
+                } else {
+                    self.files.push(build_orphan(url, size_bytes));
+                }
+            }
+            let searches = std::mem::take(&mut metadata_urls).into_iter().map(|url| {
+                let searcher = searcher.clone();
+                AbortOnDropHandle::new(tokio::spawn(async move {
+                    (searcher.search_file(&url).await, url)
+                }))
+            });
+            let (mut results, mut external_urls) = (run_concurrently(searches), BTreeSet::new());
+            while let Some((result, url)) = results.try_next().await? {
+                let content = result.unwrap_or_else(|error| {
+                    listing
+                        .errors
+                        .extend((!error.is_not_found()).then_some(error));
+                    MetadataContent::default()
+                });
+                let keys = content.keys.into_iter();
+                copies.extend(keys.map(|(key, source_path)| (key, url.clone(), source_path)));
+                let paths = content.file_paths.into_iter();
+                external_urls.extend(paths.filter(|path| !listing.covers_url(path)));
+                locations.extend(content.locations);
+            }
+            listing.add_siblings(storage, &external_urls).await;
+        }
+        for (key, url, source_path) in copies {
+            let source_path =
+                source_path.filter(|path| listing.hashes.contains(&hash_location(path)));
+            self.metadata_copies
+                .entry(key)
+                .or_default()
+                .insert(MetadataCopy {
+                    path: url,
+                    source_hash: source_path.map(|path| hash_location(&path)),
+                });
+        }
+        self.errors = listing.errors;
+        Ok(())
+    }
+}
+
+fn build_orphan(url: String, size_bytes: u64) -> InventoryFile {
+    InventoryFile {
+        file: DataFile {
+            path: url.into(),
+            size_bytes,
+            record_count: 0,
+            sequence_number: 0,
+            partition_values: Partition::default().encode(),
+        },
+        role: FileRole::Orphan,
+        snapshot_ids: BTreeSet::new(),
+    }
+}
+
+/// Matches checksums, sketches of hashes, markers, and the leases of lakeseek's jobs.
+fn holds_no_values(url: &str) -> bool {
+    let suffixes = [".crc", ".stats", "/_SUCCESS", "/version-hint.text"];
+    url.contains("/_lakeseek-jobs/") && !url.ends_with(".parquet")
+        || suffixes.iter().any(|suffix| url.ends_with(suffix))
+}
+
+fn build_prefix(directory_url: &str) -> String {
+    format!("{}/", strip_scheme(directory_url).trim_end_matches('/'))
 }
 
 fn hash_location(url: &str) -> u128 {

@@ -99,6 +99,16 @@ pub struct PartitionField {
     pub source_id: Option<i32>,
     pub field_id: Option<i32>,
     pub transform: String,
+    pub name: String,
+}
+
+impl PartitionField {
+    /// Returns whether a partition value of `length` characters equals the value of its source.
+    pub(crate) fn preserves_length(&self, length: usize) -> bool {
+        let width = (self.transform.strip_prefix("truncate["))
+            .and_then(|text| text.strip_suffix(']')?.parse().ok());
+        self.transform == "identity" || width.is_some_and(|width| length < width)
+    }
 }
 
 #[derive(Deserialize)]
@@ -108,6 +118,7 @@ struct PartitionFieldJson {
     source_ids: Option<Vec<i32>>,
     field_id: Option<i32>,
     transform: String,
+    name: Option<String>,
 }
 
 impl From<PartitionFieldJson> for PartitionField {
@@ -120,6 +131,7 @@ impl From<PartitionFieldJson> for PartitionField {
             },
             field_id: json.field_id,
             transform: json.transform,
+            name: json.name.unwrap_or_default(),
         }
     }
 }

@@ -12,6 +12,7 @@ use iceberg::spec::{
 };
 
 use super::manifest_store::{ManifestKind, count_live_entries, encode_manifest};
+use super::row_lineage::copy_to_builder;
 use super::summary::ChangeCounts;
 use super::validation::Removals;
 use super::{CommitError, TableWriter};
@@ -124,6 +125,13 @@ impl TableWriter {
                     let entry = Arc::make_mut(&mut entry);
                     entry.status = ManifestStatus::Deleted;
                     entry.snapshot_id = Some(snapshot_id);
+                    // Bounds are column values, which would outlast the file's deleted rows.
+                    entry.data_file = copy_to_builder(&entry.data_file)
+                        .partition_spec_id(sources[0].partition_spec_id)
+                        .lower_bounds(HashMap::new())
+                        .upper_bounds(HashMap::new())
+                        .build()
+                        .map_err(|error| CommitError::InvalidChange(error.to_string()))?;
                 } else if entry.status == ManifestStatus::Added {
                     Arc::make_mut(&mut entry).status = ManifestStatus::Existing;
                 }

@@ -109,6 +109,7 @@ pub(super) fn parse_live_files(
         source_id: Some(field.source_id),
         field_id: Some(field.field_id),
         transform: field.transform.to_string(),
+        name: field.name.clone(),
     });
     let entries = parse_manifest_with_spec(bytes, manifest, fields.collect())
         .map_err(|error| error.to_string())?;

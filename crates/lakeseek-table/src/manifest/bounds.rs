@@ -107,6 +107,13 @@ impl FileBounds {
         })
     }
 
+    pub(super) fn iter_serialized_bounds(&self) -> impl Iterator<Item = &[u8]> {
+        let columns = self.0.iter();
+        columns
+            .flat_map(|column| [column.lower.as_deref(), column.upper.as_deref()])
+            .flatten()
+    }
+
     fn find_column(&self, field_id: i32) -> Option<&ColumnBounds> {
         self.0.iter().find(|column| column.field_id == field_id)
     }
@@ -137,16 +144,20 @@ impl ColumnBounds {
 }
 
 fn decode_bound(bound: &Option<Vec<u8>>, field_type: &FieldType) -> Option<Scalar> {
+    // Writers disagree on the order of UUIDs.
+    decode_value(bound.as_ref()?, field_type).filter(|_| *field_type != FieldType::Uuid)
+}
+
+pub(super) fn decode_value(bytes: &[u8], field_type: &FieldType) -> Option<Scalar> {
     match field_type {
-        FieldType::String | FieldType::Binary | FieldType::Fixed { .. } => {
-            bound.clone().map(Scalar::Bytes)
+        FieldType::String | FieldType::Binary | FieldType::Fixed { .. } | FieldType::Uuid => {
+            Some(Scalar::Bytes(bytes.into()))
         }
-        field_type => decode_number(bound.as_ref()?, field_type),
+        field_type => decode_number(bytes, field_type),
     }
 }
 
-/// Returns `None` for bounds that are unsafe to compare: those of floating-point columns omit NaN,
-/// and writers disagree on the order of UUIDs.
+/// Returns `None` for bounds that are unsafe to compare: those of floating-point columns omit NaN.
 fn decode_number(bytes: &[u8], field_type: &FieldType) -> Option<Scalar> {
     match field_type {
         FieldType::Decimal { .. } => Scalar::from_decimal_bytes(bytes),

@@ -8,6 +8,7 @@ mod avro_rows;
 mod avro_schema;
 mod bounds;
 mod entry;
+mod key_search;
 mod list;
 mod values;
 
@@ -19,6 +20,7 @@ pub use avro::AvroFile;
 pub(crate) use avro_rows::read_avro_columns;
 pub(crate) use bounds::FileBounds;
 pub(crate) use entry::ManifestEntry;
+pub(crate) use key_search::{RecordedKeys, visit_recorded_keys};
 pub use list::{ManifestFile, parse_manifest_list};
 pub(crate) use list::{load_manifest_list, parse_list_header};
 pub(crate) use values::find_partition_type;

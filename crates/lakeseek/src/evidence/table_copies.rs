@@ -1,6 +1,6 @@
 //! Finds the table's files that physically hold a key, whatever deletes and snapshots hide it.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::num::NonZero;
 use std::sync::Arc;
 
@@ -9,8 +9,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use lakeseek_metadata::VersionManifest;
 use lakeseek_storage::Storage;
 use lakeseek_table::{
-    BoundColumns, DataFile, FileRole, FileScan, InventoryFile, KeyBucket, KeySet, LiveFile, Scalar,
-    TableError, TableReader, TableSchema, TableState,
+    BoundColumns, DataFile, FileRole, FileScan, InventoryFile, KeyBucket, KeySet, LiveFile,
+    MetadataCopy, Scalar, TableError, TableReader, TableSchema, TableState,
 };
 use lakeseek_types::Key;
 use lakeseek_types::redaction::redact_urls;
@@ -33,6 +33,8 @@ pub struct TableCopies {
     pub metadata_location: String,
     pub searched_file_count: usize,
     pub files: Vec<FileCopies>,
+    /// The other objects that have the key in their path, or as a bound or a partition value.
+    pub metadata_files: Vec<String>,
     /// The snapshots that list one of `files`, oldest first.
     pub snapshots: Vec<SnapshotCopies>,
     /// Why the search is incomplete.
@@ -63,6 +65,7 @@ pub struct KeySearch {
     table: Arc<TableState>,
     searched_file_count: usize,
     holders: HashMap<Key, Vec<(Arc<InventoryFile>, RowCounts)>>,
+    metadata_copies: HashMap<Key, BTreeSet<MetadataCopy>>,
     errors: Vec<String>,
     retention: Vec<Retention>,
 }
@@ -135,13 +138,14 @@ impl KeySearch {
             filter.may_hold_key(file, bounds)
         };
         let inventory = reader
-            .list_inventory(&table, key_field, is_selected)
+            .list_inventory(&table, key_field, keys.clone(), is_selected)
             .await?;
         let mut search = Self {
             table: table.clone(),
             searched_file_count: inventory.files.len(),
             holders: HashMap::new(),
-            errors: Vec::from_iter(inventory.listing_error.map(|error| error.to_string())),
+            metadata_copies: inventory.metadata_copies,
+            errors: inventory.errors.iter().map(ToString::to_string).collect(),
             retention: Vec::new(),
         };
         for url in bucket_samples.values() {
@@ -192,7 +196,14 @@ impl KeySearch {
             row_count: counts.stored,
             snapshot_ids: item.snapshot_ids.iter().map(i64::to_string).collect(),
         });
+        let iter_holders = || holders.iter().map(|(item, _)| &**item);
+        let holder_paths: HashSet<_> = iter_holders().map(|item| &*item.file.path).collect();
+        let metadata_paths: BTreeSet<_> = (self.metadata_copies.get(key).into_iter().flatten())
+            .filter(|copy| !holder_paths.contains(&*copy.path) && copy.is_confirmed(iter_holders()))
+            .map(|copy| &*copy.path)
+            .collect();
         TableCopies {
+            metadata_files: metadata_paths.into_iter().map(redact_urls).collect(),
             live_row_count: holders.iter().map(|(_, counts)| counts.live).sum(),
             metadata_location: self.table.metadata_location.clone(),
             searched_file_count: self.searched_file_count,

@@ -319,7 +319,9 @@ impl Report<'_> {
         let table = match &self.table_copies {
             None => "skipped",
             Some(_) if self.table_row_count > Some(0) => "present",
-            Some(copies) if !copies.files.is_empty() => "in_table_files",
+            Some(copies) if !copies.files.is_empty() || !copies.metadata_files.is_empty() => {
+                "in_table_files"
+            }
             Some(copies) if !copies.errors.is_empty() => "unknown",
             Some(copies) if !copies.retention.is_empty() && !self.ignores_deleted_objects => {
                 "unknown"
@@ -413,6 +415,8 @@ fn list_table_lines(row_count: u64, copies: &TableCopies) -> Vec<[String; 2]> {
             format!("{} rows ({})", file.row_count, file.kind),
         ]
     }));
+    let metadata_files = copies.metadata_files.iter();
+    lines.extend(metadata_files.map(|path| [path.clone(), "a bound or a partition value".into()]));
     lines.extend(copies.snapshots.iter().map(|snapshot| {
         let mut location = format!("snapshot {}", snapshot.snapshot_id);
         if !snapshot.references.is_empty() {
