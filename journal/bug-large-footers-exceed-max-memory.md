@@ -6,7 +6,7 @@
 
 **Cause.** `FileScanner::open` read a footer whole, and then copied it.
 
-**Fix.** `FooterParser` takes the footer in parts of 8 MiB, and keeps no key-value pair. The row group filter of equality deletes still reads a footer whole, for its statistics.
+**Fix.** `FooterParser` takes the footer in parts of 8 MiB, and keeps no key-value pair. [Concurrent reads](bug-concurrent-footers-exceed-max-memory.md) were bounded later.
 
 **Tests.** `test_a_large_footer_stays_within_max_memory` and `a_large_footer_is_read_in_parts`.
 

@@ -10,4 +10,4 @@
 
 **Tests.** `test_long_lists_are_counted_while_they_are_decoded`.
 
-**Cost.** A lookup of lists reserves 34 bytes per 64-bit element until its run is decoded, so a small node refuses it sooner.
+**Cost.** It first charged 34 bytes per 64-bit element, which [refused small answers](bug-small-list-answer-refused.md).

@@ -5,8 +5,8 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 import pytest
-from harness.processes import get_startup_error
-from harness.table_files import add_field_ids, commit_files, write_file
+from harness.processes import get_startup_error, wait_until
+from harness.table_files import add_field_ids, commit_files, write_equality_deletes, write_file
 
 pytestmark = pytest.mark.skipif(not Path("/proc/self/status").exists(), reason="needs /proc")
 
@@ -16,7 +16,7 @@ LATENCY_PROFILE = {"latency": {"type": "uniform", "min_ms": 50, "max_ms": 51}}
 
 
 @pytest.mark.long
-@pytest.mark.parametrize(("file_count", "row_count"), [(18, 10_000), (64, 2_000)])
+@pytest.mark.parametrize(("file_count", "row_count"), [(24, 10_000), (64, 2_000)])
 def test_indexing_of_included_values_stays_within_max_memory(
     lake, emulator, start_cluster, file_count, row_count
 ):
@@ -39,6 +39,77 @@ def test_a_large_footer_stays_within_max_memory(local_lake, start_cluster):
     [node] = start_cluster(local_lake.build_config() | LIMITS).nodes
     assert node.get_rows(1)["row_count"] == 1
     assert node.read_peak_memory_mib() < MAX_MEMORY_MIB
+
+
+def create_list_table(lake, list_count, list_length):
+    """Each key has one row. The first `list_count` have long lists, and 100,000 have empty ones."""
+    keys = np.arange(list_count + 100_000)
+    offsets = np.minimum(np.arange(len(keys) + 1, dtype=np.int32), list_count) * list_length
+    lists = pa.ListArray.from_arrays(offsets, np.repeat(keys[:list_count], list_length))
+    rows = pa.table({"listener_id": keys, "played_at": keys, "samples": lists})
+    table = lake.create_table(schema=rows.schema)
+    commit_files(table, [write_file(table, add_field_ids(table, rows))])
+    return lake.build_config(included_columns=["samples"], max_included_percent=1_000) | LIMITS
+
+
+def test_included_lists_of_unequal_length_stay_within_max_memory(local_lake, start_cluster):
+    [node] = start_cluster(create_list_table(local_lake, 80, 200_000)).nodes
+    assert node.read_peak_memory_mib() < MAX_MEMORY_MIB
+    assert node.get_index_status()["included_columns"] == ["samples"]
+    for key, list_length in [(0, 200_000), (79, 200_000), (80, 0), (100_079, 0)]:
+        [row] = node.get_rows(key, columns="samples", timeout_ms=60_000)["rows"]
+        assert row["samples"] == [str(key)] * list_length
+
+
+def test_a_row_that_cannot_fit_is_reported(local_lake, start_cluster):
+    cluster = start_cluster(create_list_table(local_lake, 1, 16_000_000))
+    cluster.expect_error("max_memory")
+    [node] = cluster.nodes
+    wait_until(lambda: node.get_index_status()["unreadable_files"], "the unreadable file")
+    response = node.send_get("/v1/indexes/history/rows", key=0, timeout_ms=60_000)
+    error = response.json()["error"]
+    assert error["code"] == "unreadable_file" and "limits.max_memory" in error["message"]
+    assert node.read_peak_memory_mib() < MAX_MEMORY_MIB
+
+
+def test_many_large_footers_stay_within_max_memory(local_lake, start_cluster):
+    rows = pa.table({"listener_id": [1, 1], "played_at": [1, 2], "value": [1, 2]})
+    table = local_lake.create_table(schema=rows.schema)
+    rows = add_field_ids(table, rows)
+    large_file = write_file(
+        table,
+        rows.replace_schema_metadata({"note": "x" * 30_000_000}),
+        writer_options={"row_group_size": 1},
+    )
+    size_bytes = large_file.file_size_in_bytes
+    files = [write_file(table, rows, file_size_in_bytes=size_bytes) for _ in range(16)]
+    for file in files:
+        path = Path(file.file_path.removeprefix("file://"))
+        path.unlink()
+        path.hardlink_to(large_file.file_path.removeprefix("file://"))
+    commit_files(table, files)
+    cluster = start_cluster(local_lake.build_config(included_columns=["value"]) | LIMITS)
+    [node] = cluster.nodes
+    assert node.read_peak_memory_mib() < MAX_MEMORY_MIB
+    commit_files(table, [write_equality_deletes(table, [{"value": 2}])])
+    cluster.wait_for_snapshot(table)
+    assert node.get_rows(1, columns="value")["rows"] == [{"value": "1"}] * len(files)
+    assert node.read_peak_memory_mib() < MAX_MEMORY_MIB
+
+
+def test_statistics_of_many_row_groups_are_read_in_sections(local_lake, start_cluster):
+    numbers = np.arange(40_000)
+    rows = pa.table({"listener_id": numbers // 10, "played_at": numbers})
+    table = local_lake.create_table(schema=rows.schema)
+    options = {"row_group_size": 4}
+    commit_files(table, [write_file(table, add_field_ids(table, rows), writer_options=options)])
+    cluster = start_cluster(local_lake.build_config() | LIMITS)
+    deleted = numbers[::1_999]
+    commit_files(
+        table, [write_equality_deletes(table, [{"played_at": value} for value in deleted])]
+    )
+    cluster.wait_for_snapshot(table)
+    assert {cluster.nodes[0].get_rows(key)["row_count"] for key in deleted // 10} == {9}
 
 
 def test_shards_that_exceed_max_memory_are_refused(local_lake, start_cluster, tmp_path):

@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 import pytest
+from harness.cluster import ARROW_CONTENT_TYPE
 from harness.processes import wait_until
 from harness.table_files import add_field_ids, commit_files, write_file
 
@@ -114,6 +115,23 @@ def test_long_lists_are_counted_while_they_are_decoded(serve_files, value):
     assert error["code"] == "response_too_large" and "max_memory" in error["message"]
     assert post_lookup(node, key=1, columns="samples")["rows"] == [{"samples": []}]
     assert node.read_peak_memory_mib() < MAX_MEMORY_MIB
+
+
+@pytest.mark.parametrize("distinct_count", [100, 1_000_000])
+def test_a_small_answer_of_lists_fits_the_smallest_node(serve_files, distinct_count):
+    row_count, list_length = 1_500, 768
+    values = np.random.default_rng(1).integers(distinct_count, size=row_count * list_length)
+    offsets = np.arange(row_count + 1, dtype=np.int32) * list_length
+    lists = pa.ListArray.from_arrays(offsets, values.astype(np.float32))
+    node = serve_files([build_rows([1] * row_count, samples=lists)], max_memory="256MiB")
+    headers = {"Accept": ARROW_CONTENT_TYPE}
+    response = node.send_get(
+        f"{INDEX_PATH}/rows", headers=headers, key=1, order="asc", timeout_ms=60_000
+    )
+    assert response.ok, response.text
+    samples = pa.ipc.open_stream(response.content).read_all()["samples"].combine_chunks()
+    assert (samples.offsets, samples.values) == (lists.offsets, lists.values)
+    assert node.read_peak_memory_mib() < 256
 
 
 def test_rows_that_wait_for_a_slow_read_are_counted(lake, emulator, start_cluster):

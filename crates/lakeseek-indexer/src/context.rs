@@ -12,6 +12,8 @@ use tokio_util::sync::CancellationToken;
 
 /// The memory of one batch: its reads, its sort buffers, one finished segment, and fragmentation.
 pub const SLOT_MEMORY_BYTES: u64 = 384 << 20;
+/// A row exists as decoded, as encoded, in its entry, in the builder, and twice while it is written.
+const ROW_COPY_COUNT: u64 = 6;
 
 pub struct IndexerContext {
     pub index_store: String,
@@ -42,6 +44,8 @@ pub struct Thresholds {
     pub min_changes_per_checkpoint: u64,
     pub max_run_buffer_bytes: usize,
     pub max_builder_bytes: usize,
+    /// A file is unreadable if decoding the scanned columns of one row takes more memory.
+    pub max_row_bytes: usize,
     /// A step with more bytes of deltas moves its included values to value objects.
     pub max_inline_step_bytes: u64,
     /// How much a step indexes again, for each slot. Commits wait for it.
@@ -59,6 +63,8 @@ impl Thresholds {
         Self {
             max_run_buffer_bytes: scale(self.max_run_buffer_bytes),
             max_builder_bytes: scale(self.max_builder_bytes),
+            max_row_bytes: (self.max_row_bytes)
+                .min((memory.get_max_reservation() / ROW_COPY_COUNT) as usize),
             ..self
         }
     }
@@ -73,6 +79,7 @@ impl Default for Thresholds {
             min_changes_per_checkpoint: 32,
             max_run_buffer_bytes: 96 << 20,
             max_builder_bytes: 64 << 20,
+            max_row_bytes: usize::MAX,
             max_inline_step_bytes: 32 << 20,
             reindexed_bytes_per_slot: 512 << 20,
         }

@@ -7,8 +7,8 @@ use lakeseek_metadata::{IndexDefinition, VersionManifest};
 use lakeseek_parquet::{FileScanner, StorageSource};
 use lakeseek_storage::Storage;
 use lakeseek_table::{
-    DiffOptions, FileTask, FileTracker, SchemaError, TableChange, TableError, TableReader,
-    TableSchema, TableState,
+    DataFile, DiffOptions, FileTask, FileTracker, SchemaError, TableChange, TableError,
+    TableReader, TableSchema, TableState,
 };
 
 use crate::IndexConfig;
@@ -59,7 +59,8 @@ pub(crate) async fn check_budget(
     definition: &IndexDefinition,
     tasks: &[FileTask],
 ) -> Result<()> {
-    let share = sample_value_share(storage, schema, definition, tasks).await;
+    let share =
+        sample_share_by_measure(storage, schema, definition, tasks, |file| file.size_bytes).await;
     let percent = 100.0 * share.unwrap_or(0.0);
     if percent <= config.max_included_percent {
         return Ok(());
@@ -86,33 +87,49 @@ pub(crate) async fn list_sample_tasks(
 }
 
 /// Estimates the included values' share of the bytes of `tasks`, unless no sampled file is readable.
+/// It samples by rows, because a file's size depends on whether it still has a dropped column.
 pub(crate) async fn sample_value_share(
     storage: &Storage,
     schema: &Arc<TableSchema>,
     definition: &IndexDefinition,
     tasks: &[FileTask],
 ) -> Option<f64> {
-    // A file is sampled once for each multiple of the interval that lies within its bytes.
-    let interval_bytes = sum_added_bytes(tasks).div_ceil(SAMPLED_FILE_COUNT).max(1);
+    sample_share_by_measure(storage, schema, definition, tasks, |file| file.record_count).await
+}
+
+/// The estimate is exact if each file's values are proportional to its `get_measure`.
+async fn sample_share_by_measure(
+    storage: &Storage,
+    schema: &Arc<TableSchema>,
+    definition: &IndexDefinition,
+    tasks: &[FileTask],
+    get_measure: fn(&DataFile) -> u64,
+) -> Option<f64> {
+    let files = Vec::from_iter(tasks.iter().filter_map(|task| match task {
+        FileTask::IndexFile { scan, .. } => Some((&scan.file, get_measure(&scan.file).max(1))),
+        _ => None,
+    }));
+    let total_measure = (files.iter()).fold(0, |sum, (_, measure)| measure.saturating_add(sum));
+    let total_bytes = sum_added_bytes(tasks).max(1);
+    // A file is sampled once for each multiple of the interval that lies within its measure.
+    let interval = total_measure.div_ceil(SAMPLED_FILE_COUNT).max(1);
     let (mut samples, mut offset) = (Vec::new(), 0_u64);
-    for task in tasks {
-        let FileTask::IndexFile { scan, .. } = task else {
-            continue;
-        };
-        let (start, file) = (offset, &scan.file);
-        offset = offset.saturating_add(file.size_bytes);
-        let weight = offset.div_ceil(interval_bytes) - start.div_ceil(interval_bytes);
-        samples.extend((weight > 0).then_some(async move {
-            let source = StorageSource::new(storage, &file.path);
-            let scanner = FileScanner::open(source, Some(file.size_bytes))
-                .await
-                .ok()?;
+    for (file, measure) in files {
+        let start = offset;
+        offset = offset.saturating_add(measure);
+        let weight = offset.div_ceil(interval) - start.div_ceil(interval);
+        // The file's share of the bytes, divided by its chance of being sampled.
+        let scale =
+            (file.size_bytes as f64 / total_bytes as f64) / (measure as f64 / total_measure as f64);
+        let get_share = move |scanner: FileScanner| {
             let scanner = scanner.with_raw_values();
             let value_bytes = estimate_value_bytes(&scanner, schema, definition).ok()?;
-            Some((
-                weight as f64,
-                value_bytes as f64 / scanner.size_bytes() as f64,
-            ))
+            Some(scale * value_bytes as f64 / scanner.size_bytes() as f64)
+        };
+        samples.extend((weight > 0).then_some(async move {
+            let source = StorageSource::new(storage, &file.path);
+            let share = FileScanner::inspect_footer(source, Some(file.size_bytes), get_share).await;
+            Some((weight as f64, share.ok()??))
         }));
     }
     // The step reports an unreadable file, and measures the others again.

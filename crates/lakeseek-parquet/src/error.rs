@@ -26,6 +26,12 @@ pub enum DecodeError {
     /// Unlike the others, it depends on the caller's [`GrowthBudget`](crate::GrowthBudget).
     #[error("the decoded values exceed their memory budget")]
     OverBudget,
+    /// See [`RowGroupScan::with_max_row_bytes`](crate::RowGroupScan::with_max_row_bytes).
+    #[error(
+        "decoding row {position} takes over {} MiB, which limits.max_memory allows one row; raise it",
+        max_bytes >> 20
+    )]
+    RowTooLarge { position: u64, max_bytes: usize },
 }
 
 /// Another format that tables use.

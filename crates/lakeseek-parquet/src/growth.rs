@@ -4,6 +4,7 @@
 
 use std::cell::RefCell;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use crate::error::{DecodeError, Result};
 
@@ -30,6 +31,30 @@ pub fn decode_with_budget<T>(budget: Arc<dyn GrowthBudget>, decode: impl FnOnce(
     BUDGET.set(Some(budget));
     let _guard = ResetGuard;
     decode()
+}
+
+/// Runs `decode` with a budget of `max_bytes`. Also returns how many bytes it has taken.
+pub(crate) fn decode_within_limit<T>(
+    max_bytes: usize,
+    decode: impl FnOnce() -> Result<T>,
+) -> Result<(T, usize)> {
+    let budget = Arc::new(FixedBudget {
+        max_bytes,
+        used_bytes: AtomicUsize::new(0),
+    });
+    let output = decode_with_budget(budget.clone(), decode)?;
+    Ok((output, budget.used_bytes.load(Ordering::Relaxed)))
+}
+
+struct FixedBudget {
+    max_bytes: usize,
+    used_bytes: AtomicUsize,
+}
+
+impl GrowthBudget for FixedBudget {
+    fn try_add_bytes(&self, byte_count: usize) -> bool {
+        self.used_bytes.fetch_add(byte_count, Ordering::Relaxed) + byte_count <= self.max_bytes
+    }
 }
 
 /// Takes `byte_count` from the thread's budget, if it has one.

@@ -7,6 +7,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
+use arrow::compute::concat;
 use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowGroups};
 use parquet::arrow::{FieldLevels, ProjectionMask, parquet_to_arrow_field_levels};
 use parquet::basic::Encoding;
@@ -20,6 +21,10 @@ use crate::encoding::hybrid::encode_levels;
 use crate::encoding::values::Values;
 use crate::error::{DecodeError, Result, decode_error};
 use crate::growth::charge_bytes;
+
+/// A column with a leaf of more levels is assembled in parts, which bounds the library's buffers.
+const MAX_UNSPLIT_LEVEL_COUNT: u32 = 16 << 10;
+const PART_COUNT: usize = 16;
 
 /// Runs library code that reports some inconsistent schemas and levels by panicking.
 pub fn catch_library_panic<T>(operation: impl FnOnce() -> Result<T>) -> Result<T> {
@@ -51,32 +56,40 @@ impl Assembler {
 
     /// `pages` holds the result of [`encode_page`] for each of the column's leaves.
     pub fn assemble(&self, pages: Vec<Page>, row_count: usize) -> Result<ArrayRef> {
+        let is_large = (pages.iter()).any(|page| page.num_values() > MAX_UNSPLIT_LEVEL_COUNT);
+        let part_count = if is_large { PART_COUNT } else { 1 };
         let rows = SelectedRows {
             pages,
             row_count,
             metadata: &self.metadata,
         };
         catch_library_panic(|| {
-            let mut reader = ParquetRecordBatchReader::try_new_with_row_groups(
+            let reader = ParquetRecordBatchReader::try_new_with_row_groups(
                 &self.levels,
                 &rows,
-                row_count,
+                row_count.div_ceil(part_count),
                 None,
             )?;
-            let array = reader
-                .next()
-                .ok_or(DecodeError::Truncated)??
-                .column(0)
-                .clone();
-            // The library builds nested arrays unchecked, and corrupt leaves can disagree.
-            array.to_data().validate_full()?;
-            Ok(array)
+            // The reader frees the pages before the parts are concatenated.
+            drop(rows);
+            let mut parts = Vec::new();
+            for batch in reader.take(part_count) {
+                let array = batch?.remove_column(0);
+                // The library builds nested arrays unchecked, and corrupt leaves can disagree.
+                array.to_data().validate_full()?;
+                parts.push(array);
+            }
+            match &parts[..] {
+                [] => Err(DecodeError::Truncated),
+                [array] => Ok(array.clone()),
+                _ => Ok(concat(&Vec::from_iter(parts.iter().map(AsRef::as_ref)))?),
+            }
         })
     }
 }
 
 /// Encodes a leaf's selected rows as an uncompressed version 1 page.
-pub fn encode_page(leaf: LeafData) -> Result<Page> {
+pub fn encode_page(leaf: LeafData, row_count: usize) -> Result<Page> {
     let mut body = Vec::new();
     for levels in [leaf.repetition_levels, leaf.definition_levels] {
         if !levels.is_empty() {
@@ -87,9 +100,17 @@ pub fn encode_page(leaf: LeafData) -> Result<Page> {
             body[start - 4..start].copy_from_slice(&length.to_le_bytes());
         }
     }
-    if let Values::Binary(values) = &leaf.values {
-        charge_bytes(values.data.len())?;
-    }
+    let (value_width, content_bytes) = match &leaf.values {
+        Values::Boolean(_) => (size_of::<u8>(), 0),
+        Values::Bits32(_) => (size_of::<i32>(), 0),
+        Values::Bits64(_) => (size_of::<i64>(), 0),
+        Values::Binary(values) => (size_of::<i32>(), values.data.len()),
+    };
+    // The library holds both levels of a part, and a copy of its values without empty lists.
+    let buffer_bytes = count_largest_part_levels(leaf.repetition_levels, row_count)
+        * (2 * size_of::<i16>() + value_width);
+    charge_bytes(body.len() + content_bytes + buffer_bytes)?;
+    body.reserve_exact(leaf.values.len() * value_width + content_bytes);
     leaf.values.encode_plain(&mut body);
     let level_count = leaf.values.len().max(leaf.definition_levels.len());
     if i32::try_from(level_count.max(body.len())).is_err() {
@@ -106,6 +127,14 @@ pub fn encode_page(leaf: LeafData) -> Result<Page> {
         rep_level_encoding: Encoding::RLE,
         statistics: None,
     })
+}
+
+fn count_largest_part_levels(repetition_levels: &[u8], row_count: usize) -> usize {
+    let mut rows = repetition_levels.chunk_by(|_, &next_level| next_level > 0);
+    let part_row_count = row_count.div_ceil(PART_COUNT);
+    (0..PART_COUNT)
+        .map(|_| rows.by_ref().take(part_row_count).map(<[u8]>::len).sum())
+        .fold(0, usize::max)
 }
 
 struct SelectedRows<'a> {

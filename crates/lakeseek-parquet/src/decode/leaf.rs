@@ -90,8 +90,6 @@ struct Cursor<'a> {
     /// Whether the row that the previous page may have left unfinished is selected.
     is_open_row_selected: bool,
     found_row_count: usize,
-    /// The most repetition levels of one page so far. A page's levels are decoded whole.
-    max_page_level_count: u32,
     values: &'a mut Values,
 }
 
@@ -150,7 +148,6 @@ impl LeafReader {
             next_row: 0,
             is_open_row_selected: false,
             found_row_count: 0,
-            max_page_level_count: 0,
             values,
         };
         self.dictionary_indices.clear();
@@ -169,6 +166,10 @@ impl LeafReader {
             }
         }
         self.gather_entries(&mut cursor)?;
+        if leaf.max_repetition_level > 0 {
+            // `count_element_bytes` gives their memory to the assembler's page.
+            self.dictionary_indices.shrink_to(MAX_INITIAL_CAPACITY);
+        }
         let found_row_count = cursor.found_row_count;
         ensure_valid!(
             found_row_count == selection.row_count,
@@ -214,17 +215,14 @@ impl LeafReader {
                 ranges
             }
             max_level => {
-                let max_count = cursor.max_page_level_count.max(page.header.value_count);
-                charge_bytes((max_count - cursor.max_page_level_count) as usize)?;
-                cursor.max_page_level_count = max_count;
-                let levels = data_page.read_repetition_levels(max_level)?;
-                let ranges = cursor.select_repeated_levels(&levels);
+                let (mut ranges, mut end) = (IndexRanges::new(), 0);
+                let levels = data_page.visit_repetition_runs(max_level, |level, count| {
+                    end += count;
+                    cursor.select_repeated_levels(level, end - count..end, &mut ranges);
+                })?;
                 let element_count: usize = ranges.iter().map(Range::len).sum();
                 charge_bytes(element_count * count_element_bytes(cursor.leaf))?;
-                for range in &ranges {
-                    self.repetition_levels
-                        .extend_from_slice(&levels[range.clone()]);
-                }
+                levels.read_ranges(&ranges, &mut self.repetition_levels)?;
                 ranges
             }
         };
@@ -299,14 +297,18 @@ impl LeafReader {
     }
 }
 
-/// Returns the memory of decoding and assembling one element of a repeated `leaf`, null or not,
-/// without the contents of a byte array.
+/// Returns the peak memory of one element of a repeated `leaf`, null or not, without the contents of
+/// a byte array and the assembler's buffers.
 fn count_element_bytes(leaf: &Leaf) -> usize {
-    // Both levels, in this reader and in the assembler, and a dictionary index.
-    const OVERHEAD_BYTES: usize = 2 * (size_of::<u8>() + size_of::<i16>()) + size_of::<u32>();
-    // The assembler's input page, its null-padded array, and the copy without empty lists.
-    const COPY_COUNT: usize = 3;
-    OVERHEAD_BYTES + COPY_COUNT * leaf.get_value_width().unwrap_or(size_of::<i32>())
+    const LEVEL_BYTES: usize = 2 * size_of::<u8>();
+    // A value is a dictionary index, decoded, in the assembler's page, in an assembled part, and in
+    // the concatenation. Each form is freed once the next one is complete.
+    const COPY_COUNT: usize = 2;
+    let value_bytes = match leaf.physical_type {
+        PhysicalType::BOOLEAN => size_of::<u8>(),
+        _ => leaf.get_value_width().unwrap_or(0).max(size_of::<u32>()),
+    };
+    LEVEL_BYTES + COPY_COUNT * value_bytes
 }
 
 /// Describes a read of `count` of the first `end` values of `page`.
@@ -417,23 +419,29 @@ impl Cursor<'_> {
         ranges
     }
 
-    /// Advances over a page in which each repetition level of zero starts a row.
-    fn select_repeated_levels(&mut self, levels: &[u8]) -> IndexRanges {
-        let mut runs = self.selection.intersect(self.next_row..u64::MAX).peekable();
-        let (mut ranges, mut offset) = (IndexRanges::new(), 0);
-        for row_levels in levels.chunk_by(|_, &next_level| next_level > 0) {
-            if row_levels[0] == 0 {
-                runs.next_if(|run| run.end <= self.next_row);
-                self.is_open_row_selected =
-                    runs.peek().is_some_and(|run| run.contains(&self.next_row));
-                self.found_row_count += usize::from(self.is_open_row_selected);
-                self.next_row = self.next_row.saturating_add(1);
-            }
+    /// Advances over the levels at `indexes`, which all equal `level`, and adds the selected ones to
+    /// `ranges`. Each level of zero starts a row.
+    #[inline]
+    fn select_repeated_levels(
+        &mut self,
+        level: u8,
+        indexes: Range<usize>,
+        ranges: &mut IndexRanges,
+    ) {
+        if level > 0 {
             if self.is_open_row_selected {
-                push_range(&mut ranges, offset..offset + row_levels.len());
+                push_range(ranges, indexes);
             }
-            offset += row_levels.len();
+            return;
         }
-        ranges
+        let first_row = self.next_row;
+        self.next_row = first_row.saturating_add(indexes.len() as u64);
+        self.is_open_row_selected = false;
+        for rows in self.selection.intersect(first_row..self.next_row) {
+            let get_index = |row| indexes.start + (row - first_row) as usize;
+            self.found_row_count += (rows.end - rows.start) as usize;
+            self.is_open_row_selected = rows.end == self.next_row;
+            push_range(ranges, get_index(rows.start)..get_index(rows.end));
+        }
     }
 }

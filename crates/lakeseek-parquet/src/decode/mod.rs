@@ -337,7 +337,8 @@ impl RowDecoder {
             let data_type = self.output_schema.field(index).data_type();
             return flat::build_array(data_type, input.read_leaf(column.leaves.start)?);
         };
-        let encode_leaf = |leaf_index| assembly::encode_page(input.read_leaf(leaf_index)?);
+        let encode_leaf =
+            |leaf_index| assembly::encode_page(input.read_leaf(leaf_index)?, row_count);
         let pages = column.leaves.clone().map(encode_leaf);
         assembler.assemble(pages.collect::<Result<_>>()?, row_count)
     }

@@ -108,6 +108,18 @@ impl<'a> HybridDecoder<'a> {
         Ok(equal_count)
     }
 
+    /// Consumes `count` values, and passes `visit` each value with how often it repeats.
+    #[inline]
+    pub fn visit_runs(&mut self, count: usize, mut visit: impl FnMut(u32, usize)) -> Result<()> {
+        let bit_width = self.bit_width;
+        self.consume(count, |run, indexes| match run {
+            Run::Repeated(_) if indexes.is_empty() => {}
+            Run::Repeated(value) => visit(value, indexes.len()),
+            Run::Packed(bytes) => indexes
+                .for_each(|index| visit(read_bits(bytes, index * bit_width, bit_width) as u32, 1)),
+        })
+    }
+
     /// Consumes `count` values and returns the lowest and the highest, or `(u32::MAX, 0)` for none.
     pub fn find_bounds(&mut self, count: usize) -> Result<(u32, u32)> {
         let (bit_width, mut min, mut max) = (self.bit_width, u32::MAX, 0);

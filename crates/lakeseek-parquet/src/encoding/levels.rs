@@ -27,6 +27,20 @@ pub struct DataPage<'a> {
     pub data: PageData<'a>,
 }
 
+/// The checked repetition levels of a page, in the hybrid encoding.
+pub struct RepetitionLevels<'a> {
+    bytes: Cow<'a, [u8]>,
+    bit_width: usize,
+}
+
+impl RepetitionLevels<'_> {
+    /// Appends the levels at `ranges` to `levels`.
+    pub fn read_ranges(&self, ranges: &[Range<usize>], levels: &mut Vec<u8>) -> Result<()> {
+        HybridDecoder::new(&self.bytes, self.bit_width)?
+            .read_ranges(ranges, levels, |level| level as u8)
+    }
+}
+
 impl<'a> DataPage<'a> {
     /// Decompresses nothing yet.
     #[inline]
@@ -90,6 +104,25 @@ impl<'a> DataPage<'a> {
             .read_values(level_count, &mut levels, |level| level as u8)?;
         check_levels(&levels, max_level)?;
         Ok(levels)
+    }
+
+    /// Passes `visit` each repetition level with how often it repeats, which takes no memory.
+    /// `max_level` must be positive.
+    #[inline]
+    pub fn visit_repetition_runs(
+        &mut self,
+        max_level: u8,
+        mut visit: impl FnMut(u8, usize),
+    ) -> Result<RepetitionLevels<'_>> {
+        let (bit_width, level_count) = (get_bit_width(max_level), self.level_count);
+        let bytes = self.take_levels(self.repetition, bit_width)?;
+        let mut highest_level = 0;
+        HybridDecoder::new(&bytes, bit_width)?.visit_runs(level_count, |level, count| {
+            highest_level = highest_level.max(level as u8);
+            visit(level as u8, count);
+        })?;
+        check_levels(&[highest_level], max_level)?;
+        Ok(RepetitionLevels { bytes, bit_width })
     }
 
     /// Appends the definition levels at `level_ranges` to `levels`, and returns the indexes of

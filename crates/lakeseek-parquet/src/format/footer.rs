@@ -5,6 +5,8 @@
 
 use std::ops::Range;
 
+use lakeseek_types::varint::write_varint;
+
 use super::reader::ByteReader;
 use super::thrift::{BINARY, I32, I64, LIST, STRUCT};
 use crate::compression::Codec;
@@ -71,6 +73,8 @@ pub struct FooterParser {
     /// Where the next element starts in `unparsed_bytes`. A skipped value puts it past their end.
     next_offset: usize,
     is_complete: bool,
+    /// The count and the Thrift bytes of the row groups since the last `take_section`.
+    section: Option<(u64, Vec<u8>)>,
 }
 
 impl FooterParser {
@@ -80,6 +84,30 @@ impl FooterParser {
             footer_offset,
             ..Self::default()
         }
+    }
+
+    /// Keeps the bytes of row groups for [`Self::take_section`].
+    pub fn with_sections(self) -> Self {
+        Self {
+            section: Some(Default::default()),
+            ..self
+        }
+    }
+
+    /// Returns a Thrift `FileMetaData` with the row groups that were parsed since the last call.
+    pub fn take_section(&mut self) -> Option<Vec<u8>> {
+        const NEXT_FIELD: u8 = 1 << 4;
+        const LONG_LIST: u8 = 0xf0;
+        let section = self.section.as_mut().filter(|(count, _)| *count > 0)?;
+        let (group_count, groups) = std::mem::take(section);
+        // The fields are version, schema, num_rows and row_groups. Both numbers are zero.
+        let mut output = vec![NEXT_FIELD | I32, 0, NEXT_FIELD | LIST];
+        output.extend(&self.footer.schema);
+        output.extend([NEXT_FIELD | I64, 0, NEXT_FIELD | LIST, LONG_LIST | STRUCT]);
+        write_varint(&mut output, group_count);
+        output.extend(groups);
+        output.push(0);
+        Some(output)
     }
 
     pub fn add_part(&mut self, part: &[u8]) -> Result<()> {
@@ -95,6 +123,7 @@ impl FooterParser {
         }
         if !self.is_complete {
             self.next_offset -= bytes.drain(..self.next_offset.min(bytes.len())).len();
+            bytes.shrink_to_fit();
             self.unparsed_bytes = bytes;
         }
         Ok(())
@@ -104,7 +133,12 @@ impl FooterParser {
     /// further bytes to skip. Changes nothing if it fails.
     fn parse_element(&mut self, reader: &mut ByteReader) -> Result<usize> {
         if self.pending_group_count > 0 {
+            let start = reader.remaining;
             self.footer.parse_row_group(reader, self.footer_offset)?;
+            if let Some((group_count, groups)) = &mut self.section {
+                *group_count += 1;
+                groups.extend(&start[..start.len() - reader.remaining.len()]);
+            }
             self.pending_group_count -= 1;
         } else if self.pending_pair_count > 0 {
             match reader.read_field_header(&mut 0)? {

@@ -7,13 +7,16 @@ use arrow::array::RecordBatch;
 use super::FileScanner;
 use super::chunk::RetainedChunk;
 use crate::decode::{LeafReader, RowDecoder, Selection};
-use crate::error::{Result, ScanError, WithPath};
+use crate::error::{DecodeError, Result, ScanError, WithPath};
 use crate::format::page::{Page, parse_pages};
+use crate::growth::decode_within_limit;
 use crate::leaf_pages::LeafPages;
 
 pub const MAX_BATCH_ROWS: u64 = 32 << 10;
 /// Batches of wide rows are cut at about this many bytes.
 const TARGET_BATCH_BYTES: u64 = 4 << 20;
+/// A batch of several rows is halved if decoding it takes more memory.
+pub const MAX_BATCH_BYTES: usize = 16 << 20;
 
 /// All rows of a row group, in order. The iteration ends after an error.
 pub struct Batches(State);
@@ -32,6 +35,9 @@ struct StoredRowGroup {
     readers: Vec<LeafReader>,
     remaining_rows: Range<u64>,
     batch_row_count: u64,
+    /// The `batch_row_count` that suits rows of the average size.
+    max_batch_row_count: u64,
+    max_row_bytes: usize,
 }
 
 impl Batches {
@@ -46,6 +52,7 @@ impl Batches {
         rows: Range<u64>,
         chunks: Vec<RetainedChunk>,
         decoded_bytes: u64,
+        max_row_bytes: usize,
     ) -> Self {
         let runs = chunks.iter().flat_map(|chunk| &chunk.runs);
         let stored_bytes: u64 = runs
@@ -53,13 +60,16 @@ impl Batches {
             .map(|bytes| bytes.len() as u64)
             .sum();
         let row_bytes = (stored_bytes.max(decoded_bytes) / (rows.end - rows.start)).max(1);
+        let batch_row_count = (TARGET_BATCH_BYTES / row_bytes).clamp(1, MAX_BATCH_ROWS);
         Self(State::Stored(Box::new(StoredRowGroup {
             file: file.clone(),
             decoder: decoder.clone(),
             readers: Vec::new(),
             chunks,
             remaining_rows: rows,
-            batch_row_count: (TARGET_BATCH_BYTES / row_bytes).clamp(1, MAX_BATCH_ROWS),
+            batch_row_count,
+            max_batch_row_count: batch_row_count,
+            max_row_bytes: max_row_bytes.max(MAX_BATCH_BYTES),
         })))
     }
 }
@@ -83,14 +93,38 @@ impl Iterator for Batches {
 
 impl StoredRowGroup {
     fn decode_batch(&mut self) -> Result<RecordBatch> {
-        let first_row = self.remaining_rows.start;
-        let rows = first_row
-            ..self
-                .remaining_rows
-                .end
-                .min(first_row + self.batch_row_count);
+        let Range { start, end } = self.remaining_rows;
+        loop {
+            let row_count = self.batch_row_count.min(end - start);
+            let max_bytes = match row_count {
+                1 => self.max_row_bytes,
+                _ => MAX_BATCH_BYTES,
+            };
+            match decode_within_limit(max_bytes, || self.decode_rows(start..start + row_count)) {
+                Ok((batch, used_bytes)) => {
+                    if used_bytes <= MAX_BATCH_BYTES / 3 {
+                        self.batch_row_count = self.max_batch_row_count.min(2 * row_count);
+                    }
+                    self.remaining_rows.start += row_count;
+                    return Ok(batch);
+                }
+                Err(DecodeError::OverBudget) if row_count > 1 => {
+                    self.batch_row_count = row_count / 2
+                }
+                Err(DecodeError::OverBudget) => {
+                    return Err(DecodeError::RowTooLarge {
+                        position: start,
+                        max_bytes,
+                    });
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    fn decode_rows(&mut self, rows: Range<u64>) -> Result<RecordBatch> {
+        let first_row = rows.start;
         let is_only_batch = self.readers.is_empty() && rows.end == self.remaining_rows.end;
-        self.remaining_rows.start = rows.end;
         let mut parsed = LeafPages::with_capacity(self.chunks.len());
         for chunk in &self.chunks {
             parse_chunk(chunk, &rows, &mut parsed.pages)?;

@@ -10,7 +10,7 @@ use super::prefetch::PrefetchReader;
 use super::slicing::PageSlicer;
 use crate::checkpoints::{PageCheckpoints, unite_entries};
 use crate::compression::{Codec, Extent};
-use crate::encoding::levels::{DataPage, count_level};
+use crate::encoding::levels::DataPage;
 use crate::error::{DecodeError, Result, ScanError, WithPath, decode_error, ensure_valid};
 use crate::format::page::{Page, PageHeader, PageKind};
 use crate::format::reader::ByteReader;
@@ -238,9 +238,15 @@ impl ChunkScanner<'_> {
             // Version 2 headers state a row count, but some writers split rows over such pages too.
             max_level => {
                 self.slicer.buffer.reset();
-                let levels = DataPage::open(page, self.codec, &mut self.slicer.buffer)?
-                    .read_repetition_levels(max_level)?;
-                Ok((levels[0] == 0, count_level(&levels, 0) as u64))
+                let (mut first_level, mut row_count) = (None, 0);
+                DataPage::open(page, self.codec, &mut self.slicer.buffer)?.visit_repetition_runs(
+                    max_level,
+                    |level, count| {
+                        first_level.get_or_insert(level);
+                        row_count += u64::from(level == 0) * count as u64;
+                    },
+                )?;
+                Ok((first_level == Some(0), row_count))
             }
         }
     }

@@ -5,6 +5,7 @@
 
 mod batches;
 mod chunk;
+mod footer_loading;
 mod location_cost;
 mod prefetch;
 mod row_groups;
@@ -19,13 +20,14 @@ use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 
 pub use self::batches::Batches;
+use self::footer_loading::{read_footer_parts, reserve_tail};
 pub use self::location_cost::MAX_SMALL_ROW_GROUP_BYTES;
 use self::prefetch::{Block, PrefetchReader};
 pub use self::row_groups::{BatchReader, RowGroupScan, ScannedRowGroup};
 use self::source::read_exact;
 pub use self::source::{ByteSource, StorageSource};
 use crate::error::{DecodeError, OtherFormat, Result, ScanError, WithPath, ensure_valid};
-use crate::format::footer::{Footer, FooterParser, RowGroupInfo, parse_trailer};
+use crate::format::footer::{FooterParser, RowGroupInfo, parse_trailer};
 use crate::schema::{FileSchema, encode_physical_schema};
 
 /// The first read covers a file of up to this size.
@@ -33,8 +35,8 @@ const MAX_SMALL_FILE_BYTES: u64 = 1 << 20;
 /// The first read of a larger file, which covers most footers.
 const TAIL_BYTES: u64 = 128 << 10;
 const MAX_FOOTER_BYTES: u64 = 512 << 20;
-/// A larger footer is read in parts of this size.
-const FOOTER_PART_BYTES: u64 = 8 << 20;
+/// The library's decoded metadata takes about ten times the size of its input.
+const FOOTER_SECTION_BYTES: usize = 256 << 10;
 
 /// An open Parquet file. Cheap to clone. Needs a tokio runtime.
 #[derive(Clone)]
@@ -69,15 +71,26 @@ impl FileScanner {
         }
     }
 
+    /// Passes the open file to `inspect`. Any number of calls can run without a memory reservation.
+    pub async fn inspect_footer<T>(
+        source: impl ByteSource,
+        size_hint: Option<u64>,
+        inspect: impl FnOnce(Self) -> T,
+    ) -> Result<T, ScanError> {
+        let size_bytes = match size_hint {
+            Some(size_bytes) => size_bytes,
+            None => source.get_size().await.with_path(source.path())?,
+        };
+        let _permit = reserve_tail(count_tail_bytes(size_bytes)).await;
+        Self::open(source, Some(size_bytes)).await.map(inspect)
+    }
+
     async fn open_with_size(
         source: Arc<dyn ByteSource>,
         size_bytes: u64,
     ) -> Result<Self, ScanError> {
         let path = source.path();
-        let offset = match size_bytes {
-            0..=MAX_SMALL_FILE_BYTES => 0,
-            _ => size_bytes - TAIL_BYTES,
-        };
+        let offset = size_bytes - count_tail_bytes(size_bytes);
         let tail = Block {
             offset,
             bytes: read_exact(source.as_ref(), offset..size_bytes).await?,
@@ -93,14 +106,20 @@ impl FileScanner {
             }
         }
         let footer_offset = footer_offset.with_path(path)?;
-        let (footer, footer_checksum) = load_footer(source.as_ref(), &tail, footer_offset).await?;
+        let (mut parser, mut hasher) = (FooterParser::new(footer_offset), crc32fast::Hasher::new());
+        read_footer_parts(source.as_ref(), &tail, footer_offset, |part| {
+            hasher.update(part);
+            parser.add_part(part)
+        })
+        .await?;
+        let footer = parser.finish().with_path(path)?;
         let (physical_schema, schema) =
             parse_schema(encode_physical_schema(&footer)).with_path(path)?;
         Ok(Self(Arc::new(OpenFile {
             source,
             size_bytes,
             tail,
-            footer_checksum,
+            footer_checksum: hasher.finalize(),
             physical_schema,
             schema,
             row_groups: footer.row_groups.into(),
@@ -127,11 +146,25 @@ impl FileScanner {
         self.0.footer_checksum
     }
 
-    /// Reads the Thrift footer and the trailer again, for callers that need statistics.
-    pub async fn read_footer(&self) -> Result<Bytes, ScanError> {
-        let size_bytes = self.size_bytes();
-        let offset = find_footer_offset(&self.0.tail.bytes, size_bytes).with_path(self.path())?;
-        read_exact(self.0.source.as_ref(), offset..size_bytes).await
+    /// Reads the footer again, for callers that need statistics. Passes `visit` consecutive row
+    /// groups, each time as a Thrift `FileMetaData` with the schema and no optional field.
+    pub async fn visit_footer_sections(
+        &self,
+        mut visit: impl FnMut(&[u8]),
+    ) -> Result<(), ScanError> {
+        let OpenFile { source, tail, .. } = &*self.0;
+        let offset = find_footer_offset(&tail.bytes, self.size_bytes()).with_path(self.path())?;
+        let mut parser = FooterParser::new(offset).with_sections();
+        read_footer_parts(source.as_ref(), tail, offset, |part| {
+            for bytes in part.chunks(FOOTER_SECTION_BYTES) {
+                parser.add_part(bytes)?;
+                if let Some(section) = parser.take_section() {
+                    visit(&section);
+                }
+            }
+            Ok(())
+        })
+        .await
     }
 
     /// The sum of the row groups' row counts.
@@ -193,24 +226,11 @@ impl FileScanner {
     }
 }
 
-/// Parses the footer that starts at file offset `offset` and ends in `tail`. Also returns its CRC-32.
-async fn load_footer(
-    source: &dyn ByteSource,
-    tail: &Block,
-    mut offset: u64,
-) -> Result<(Footer, u32), ScanError> {
-    let (mut parser, mut hasher) = (FooterParser::new(offset), crc32fast::Hasher::new());
-    let mut add_part = |part: &[u8]| {
-        hasher.update(part);
-        parser.add_part(part).with_path(source.path())
-    };
-    while offset < tail.offset {
-        let end = tail.offset.min(offset + FOOTER_PART_BYTES);
-        add_part(&read_exact(source, offset..end).await?)?;
-        offset = end;
+fn count_tail_bytes(size_bytes: u64) -> u64 {
+    match size_bytes {
+        0..=MAX_SMALL_FILE_BYTES => size_bytes,
+        _ => TAIL_BYTES,
     }
-    add_part(&tail.bytes[(offset - tail.offset) as usize..])?;
-    Ok((parser.finish().with_path(source.path())?, hasher.finalize()))
 }
 
 /// Reuses the last result if it can, because parsing costs more than the rest of a small file.

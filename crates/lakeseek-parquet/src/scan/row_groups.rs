@@ -8,7 +8,7 @@ use bytes::Bytes;
 use lakeseek_types::{ByteRange, Location, PagedRowGroup, SmallRowGroup};
 
 use super::FileScanner;
-use super::batches::{Batches, MAX_BATCH_ROWS};
+use super::batches::{Batches, MAX_BATCH_BYTES, MAX_BATCH_ROWS};
 use super::chunk::{ChunkScanner, RetainedChunk};
 use super::location_cost::{
     MAX_COMPARED_BYTES, MAX_SMALL_ROW_GROUP_BYTES, MAX_UNRECORDED_DECODED_BYTES,
@@ -20,6 +20,7 @@ use crate::column_span::{ColumnSpan, encode_boundaries};
 use crate::decode::{RowDecoder, Selection};
 use crate::error::{DecodeError, Result, ScanError, WithPath};
 use crate::format::footer::RowGroupInfo;
+use crate::growth::decode_within_limit;
 use crate::leaf_pages::{LeafPages, encode_chunk_ranges};
 
 /// One row group of a [`RowGroupScan`].
@@ -37,6 +38,7 @@ pub struct RowGroupScan {
     reads_all_leaves: bool,
     finds_boundaries: bool,
     defers_decoding: bool,
+    max_row_bytes: usize,
     group_indexes: std::vec::IntoIter<usize>,
     reader: PrefetchReader,
     slicer: PageSlicer,
@@ -69,6 +71,7 @@ impl RowGroupScan {
             reads_all_leaves,
             finds_boundaries: false,
             defers_decoding: false,
+            max_row_bytes: usize::MAX,
             group_indexes: group_indexes.into_iter(),
             reader,
             slicer: PageSlicer::default(),
@@ -88,6 +91,15 @@ impl RowGroupScan {
     pub fn with_deferred_decoding(self, defers_decoding: bool) -> Self {
         Self {
             defers_decoding,
+            ..self
+        }
+    }
+
+    /// Makes a row fail the scan if decoding it takes more than `max_row_bytes`, or than a batch's
+    /// 16 MiB if that is more.
+    pub fn with_max_row_bytes(self, max_row_bytes: usize) -> Self {
+        Self {
+            max_row_bytes,
             ..self
         }
     }
@@ -141,15 +153,19 @@ impl RowGroupScan {
             location.set_boundaries(&encode_boundaries(&group.chunks, offset, bytes));
         }
         let decoded_bytes = estimate_group_bytes(&pages, leaves);
-        let batches = if !self.defers_decoding
+        let decodes_now = !self.defers_decoding
             && location.row_count <= MAX_BATCH_ROWS
-            && decoded_bytes <= MAX_UNRECORDED_DECODED_BYTES
-        {
-            Batches::from_batch(self.decoder.decode_pages(
-                location.first_row,
-                &pages,
-                Selection::from(&group.rows),
-            )?)
+            && decoded_bytes <= MAX_UNRECORDED_DECODED_BYTES;
+        let selection = Selection::from(&group.rows);
+        let decode = || {
+            self.decoder
+                .decode_pages(location.first_row, &pages, selection)
+        };
+        let decoded = decodes_now
+            .then(|| decode_within_limit(MAX_BATCH_BYTES, decode))
+            .filter(|result| !matches!(result, Err(DecodeError::OverBudget)));
+        let batches = if let Some(result) = decoded {
+            Batches::from_batch(result?.0)
         } else {
             let retain_chunk = |chunk: &Range<u64>| {
                 let chunk =
@@ -166,6 +182,7 @@ impl RowGroupScan {
                 group.rows.clone(),
                 chunks,
                 decoded_bytes,
+                self.max_row_bytes,
             )
         };
         Ok(Some(ScannedRowGroup {
@@ -216,6 +233,7 @@ impl RowGroupScan {
                 group.rows.clone(),
                 chunks,
                 decoded_bytes,
+                self.max_row_bytes,
             ),
         })
     }

@@ -15,6 +15,8 @@ use crate::schema::Leaf;
 
 /// A checkpoint takes about 20 bytes, so this keeps checkpoints within 0.15% of their page.
 const MIN_SLICE_BYTES: usize = 16 << 10;
+/// A [`RowMap`] takes 6 bytes per level, and a page of a few bytes can have millions of levels.
+const MAX_MAPPED_LEVEL_COUNT: u32 = 4 << 20;
 
 /// Reused memory.
 #[derive(Default)]
@@ -81,7 +83,10 @@ impl PageSlicer {
         let is_sliced = (has_indices || plain_layout.is_some())
             && bytes.len() >= 2 * MIN_SLICE_BYTES
             && data_page.data.exceeds_slice_threshold();
-        if !is_sliced && !lists_entries {
+        let has_excessive_levels = !is_dictionary
+            && leaf.max_repetition_level > 0
+            && header.value_count > MAX_MAPPED_LEVEL_COUNT;
+        if !is_sliced && !lists_entries || has_excessive_levels {
             return Ok(None);
         }
         let blocks = match is_sliced {

@@ -18,21 +18,26 @@ pub(super) async fn find_excluded_row_groups(
     may_match: impl Fn(&RowGroupMetaData) -> bool,
 ) -> Result<BTreeSet<u64>, TableError> {
     let mut first_positions = BTreeSet::new();
-    // The scanner skips statistics, and accepts some footers that this parser rejects.
-    if scanner.row_groups().len() > 1
-        && let Ok(metadata) = ParquetMetaDataReader::decode_metadata(&scanner.read_footer().await?)
-    {
-        let mut position = 0_u64;
-        for group in metadata
-            .row_groups()
-            .iter()
-            .filter(|group| group.num_rows() > 0)
-        {
+    if scanner.row_groups().len() <= 1 {
+        return Ok(first_positions);
+    }
+    let (mut position, mut is_decodable) = (0_u64, true);
+    let add_section = |section: &[u8]| {
+        // The scanner skips statistics, and accepts some footers that this parser rejects.
+        let Ok(metadata) = ParquetMetaDataReader::decode_metadata(section) else {
+            is_decodable = false;
+            return;
+        };
+        for group in (metadata.row_groups().iter()).filter(|group| group.num_rows() > 0) {
             if !may_match(group) {
                 first_positions.insert(position);
             }
             position = position.saturating_add_signed(group.num_rows());
         }
+    };
+    scanner.visit_footer_sections(add_section).await?;
+    if !is_decodable {
+        first_positions.clear();
     }
     Ok(first_positions)
 }

@@ -300,7 +300,8 @@ impl Inspector<'_> {
             Footer::Deletes(file) => (&file.path, None, &file.partition_values),
         };
         let source = StorageSource::new(&self.reader.storage, path);
-        let file_schema = match FileScanner::open(source, size_bytes).await {
+        let get_schema = |scanner: FileScanner| scanner.file_schema().clone();
+        let file_schema = match FileScanner::inspect_footer(source, size_bytes, get_schema).await {
             // No name mapping applies to these, and the first builds of 0.1.0 refused them.
             Err(ScanError::Decode {
                 cause: DecodeError::NotParquet(OtherFormat::Avro),
@@ -316,7 +317,7 @@ impl Inspector<'_> {
                     };
                     file_schema
                 }
-                result => result?.file_schema().clone(),
+                result => result?,
             },
         };
         let (schema, file_schema) = (
