@@ -4,6 +4,7 @@ import shutil
 import signal
 
 import pytest
+from harness.lake import Lake, generate_history
 from harness.processes import wait_until
 from harness.rollbacks import (
     ERASED_KEY,
@@ -96,6 +97,35 @@ def test_a_removed_file_is_remembered_after_an_expiry_and_a_lost_store(
     table.add_files([write_input(tmp_path, 1)])
     node.start()
     assert_acceptance_is_required(cluster, node, table)
+
+
+def test_late_removals_of_a_replaced_leader_cause_no_hold(tmp_path, emulator, start_cluster):
+    """The replaced leader runs on a copy of the store, so that its writes can be delayed."""
+    lake = Lake(tmp_path, emulator.url, {"type": "rest", "uri": f"{emulator.url}/_catalog"})
+    table, store, copy = lake.create_table(), tmp_path / "index", tmp_path / "copy"
+    table.append(generate_history(1))
+    cluster = start_cluster(lake.build_config() | {"index_store": str(store)})
+    [node] = cluster.nodes
+    node.stop(signal.SIGTERM)
+    shutil.copytree(store, copy)
+    node.start()
+    replaced = start_cluster(lake.build_config() | {"index_store": str(copy)})
+    cluster.wait_until_ready()
+    node.process.send_signal(signal.SIGSTOP)
+    with table.transaction() as transaction:
+        transaction.append(generate_history(2))
+        transaction.overwrite(generate_history(3))
+    replaced.wait_for_snapshot(table)
+    replaced.nodes[0].stop()
+
+    emulator.add_fault({"type": "hold_reply"}, suffix=".parquet")
+    node.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: emulator.send_control("GET", "held")["count"], "the new leader's step")
+    for path in ("indexes/history/served", "indexes/history/removed"):
+        (copy / path).rename(store / path)
+    emulator.clear_faults()
+    emulator.send_control("DELETE", "held")
+    assert not wait_for_decision(node, table)
 
 
 @pytest.mark.other_build

@@ -351,6 +351,13 @@ impl RollbackGuard {
         let mut paths = changes.restoring_paths;
         paths.retain(|path| record.is_none_or(|record| !record.accepted_paths.contains(path)));
         if self.policy == RollbackPolicy::Hold && !paths.is_empty() {
+            // A replaced leader may have stored a record, and then removals that are not earlier ones.
+            let table_ref = self.check.build_table_ref(&table);
+            let checked_versions = self.records.list_checked_versions(&table_ref);
+            let reload = self.update_records(|records| records.list_checked_versions(&table_ref));
+            if reload.await? != checked_versions {
+                return Err(IndexingError::ServedRecordChanged);
+            }
             let hold = Hold::without_snapshot(Cause::ReaddedFiles);
             return self.start_hold(&table, hold, paths, last_version).await;
         }
