@@ -44,5 +44,5 @@ pub use position::{PositionRange, compute_position};
 pub use probe::{LiveFileSet, ProbeOutput, ProbeQuery, ProbeTarget, probe_segments, sort_hits};
 pub use probe_meter::ProbeLimits;
 pub use segment::{Segment, SlicePlan};
-pub use shared_directory::build_directory_key;
+pub use shared_directory::{build_backup_key, build_directory_key};
 pub use source::{ProbedFile, SegmentSource, evict_pages};

@@ -1,7 +1,7 @@
-//! Page directories that only one shard stores.
+//! Page directories that only two shards store.
 //!
 //! A row group with keys of every shard would have its directory in every shard. Its *shared
-//! directory* is instead an entry under a synthetic key, so it is placed, merged, repaired and
+//! directory* is instead an entry under two synthetic keys, so it is placed, merged, repaired and
 //! dropped with its file as any entry is. The file tables hold only a *stub*: a directory without
 //! columns.
 
@@ -20,6 +20,15 @@ const MARKER_ROW: u64 = 1 << 62;
 /// Returns the key under which the row group at `first_row` of a file has its shared directory.
 pub fn build_directory_key(file_id: FileId, first_row: u64) -> Key {
     Key::from_bytes([KEY_PREFIX, file_id.to_le_bytes(), first_row.to_le_bytes()].as_flattened())
+}
+
+/// Returns the key of the second copy of the directory under `key`. The lowest bit of its hash
+/// differs, so the two never share one of several shards. Release 0.2.0 wrote no second copy.
+pub fn build_backup_key(key: &Key) -> Key {
+    (0..=u32::MAX)
+        .map(|suffix| Key::from_bytes(&[key.as_bytes(), &suffix.to_le_bytes()].concat()))
+        .find(|backup| backup.bucket_hash() % 2 != key.bucket_hash() % 2)
+        .expect("the hash is a bijection of the last four bytes")
 }
 
 pub(crate) fn is_directory_key(key: &Key) -> bool {
@@ -50,7 +59,9 @@ impl SegmentBuilder {
             sums: encode_pages(group),
             ..Entry::new(file_id, location)
         };
-        self.add_entry(build_directory_key(file_id, group.first_row), &entry);
+        let key = build_directory_key(file_id, group.first_row);
+        self.add_entry(build_backup_key(&key), &entry);
+        self.add_entry(key, &entry);
         Location::Pages(Arc::new(PagedRowGroup {
             columns: Vec::new(),
             ..*group

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lakeseek_index::{ProbeTarget, build_directory_key};
+use lakeseek_index::{ProbeTarget, build_backup_key, build_directory_key};
 use lakeseek_types::{OrderRange, ProbeHit};
 
 use crate::error::{ErrorCode, Result};
@@ -25,28 +25,43 @@ impl IndexReader<'_> {
             .filter(|hit| hit.entry.location.is_stub());
         let mut locations =
             BTreeMap::from_iter(stubs.map(|hit| (get_group(hit), hit.entry.location.clone())));
-        let keys = Vec::from_iter(
-            (locations.keys()).map(|&(id, first_row)| build_directory_key(id, first_row)),
-        );
         let scope = ProbeScope {
             state: &lookup.state,
             range: OrderRange::ALL,
             target: &ProbeTarget::Directory,
         };
         let (mut memory, mut held_bytes) = (HeldMemory::default(), 0);
-        let outputs = self.probe_small_keys(scope, &keys).await?;
-        for ((key, probed), location) in keys.iter().zip(outputs).zip(locations.values_mut()) {
-            let mut probed = match probed {
-                Some(probed) => probed,
-                None => self.probe_key(scope, key, held_bytes).await?,
-            };
-            held_bytes += probed.output.memory_bytes;
-            self.query.memory.hold_bytes(&mut memory, held_bytes)?;
-            let hit = probed.output.hits.pop().ok_or_else(|| {
-                ErrorCode::IndexUnavailable
-                    .with_message("the index lacks the page directory of a data file")
-            })?;
-            *location = hit.entry.location;
+        for is_backup in [false, true] {
+            let stubs = (locations.iter_mut()).filter(|(_, location)| location.is_stub());
+            let (keys, stubs): (Vec<_>, Vec<_>) = stubs
+                .map(|(&(file_id, first_row), stub)| {
+                    let key = build_directory_key(file_id, first_row);
+                    (
+                        if is_backup {
+                            build_backup_key(&key)
+                        } else {
+                            key
+                        },
+                        stub,
+                    )
+                })
+                .unzip();
+            let outputs = self.probe_small_keys(scope, &keys).await?;
+            for ((key, probed), stub) in keys.iter().zip(outputs).zip(stubs) {
+                let mut probed = match probed {
+                    Some(probed) => probed,
+                    None => self.probe_key(scope, key, held_bytes).await?,
+                };
+                held_bytes += probed.output.memory_bytes;
+                self.query.memory.hold_bytes(&mut memory, held_bytes)?;
+                if let Some(hit) = probed.output.hits.pop() {
+                    *stub = hit.entry.location;
+                }
+            }
+        }
+        if locations.values().any(|location| location.is_stub()) {
+            return Err(ErrorCode::IndexUnavailable
+                .with_message("the index lacks the page directory of a data file"));
         }
         let mut histories = Vec::from_iter(
             lookup
