@@ -38,6 +38,6 @@ A node verifies a JWT once and caches up to 50,000. Measured on one core of a lo
 
 A reload used to keep the previous tokens after any error. `# TOKEN` has a space, so commenting a token out was an error, and left it valid. Now each line stands alone, and an unreadable file lists nothing. Revoking the whole file on one bad line was rejected: a typo would lock out every caller.
 
-A key claim is bound by column name. Requiring `key_columns` always would catch a later change of `key_column` too, but breaks every existing configuration; it is required only where the listed indexes disagree.
+A key claim is bound by column name. Requiring `key_columns` always would catch a later change of `key_column` too, but breaks every existing configuration; it is required only where the listed indexes disagree, or [after such a change](bug-key-claim-follows-key-column.md).
 
 Tokens without `[tls]` beyond loopback still only warn, because a node cannot see a TLS proxy or a service mesh in front of it.

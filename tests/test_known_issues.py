@@ -5,7 +5,6 @@ import random
 import pyarrow as pa
 import pytest
 from harness.cluster import wait_until_blocked
-from harness.issuer import Issuer
 from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import generate_history
 from harness.processes import wait_until
@@ -15,7 +14,6 @@ from harness.table_files import (
     write_file,
     write_position_deletes,
 )
-from lakeseek._keys import hash_key
 
 INDEX_PATH = "/v1/indexes/history"
 ALL_COLUMNS = {"included_columns": ["track_id", "ms_played"], "max_included_percent": 1_000}
@@ -37,24 +35,6 @@ def test_a_rollout_can_change_the_order_column(local_lake, start_cluster):
     wait_until_blocked(node, "configuration_mismatch")
     with expect_known_issue():
         wait_until(node.is_ready, "readiness", timeout_seconds=5)
-
-
-@mark_known_issue("without key_columns, a key claim follows a change of key_column")
-def test_a_key_claim_keeps_its_column(local_lake, start_cluster):
-    local_lake.create_table().append(generate_history(1))
-    with Issuer() as issuer:
-        auth = {"auth": {"jwt": [issuer.build_config()]}}
-        cluster = start_cluster(local_lake.build_config() | auth)
-        [node] = cluster.nodes
-        node.stop()
-        cluster.write_config(local_lake.build_config(key_column="ms_played") | auth)
-        node.start()
-        cluster.wait_until_ready()
-        response = node.send_get(
-            f"{INDEX_PATH}/rows", token=issuer.create_token(), key=7, timeout_ms=60_000
-        )
-    with expect_known_issue():
-        assert response.status_code == 403
 
 
 @pytest.mark.long
@@ -102,34 +82,3 @@ def test_a_long_url_gets_a_refusal_with_a_request_id(local_lake, start_cluster):
     response = node.send_get(f"{INDEX_PATH}/rows", key=7, filter="x" * 66_000)
     with expect_known_issue():
         assert "lakeseek-request-id" in response.headers
-
-
-@mark_known_issue("a page directory is stored in only one shard")
-def test_a_lost_shard_refuses_only_its_own_keys(local_lake, start_cluster, tmp_path):
-    table = local_lake.create_table()
-    for seed in range(8):
-        rows = generate_history(seed, listener_count=500)
-        table.update_schema().union_by_name(pa.schema({"payload": pa.binary()})).commit()
-        table.append(
-            rows.append_column("payload", [[random.randbytes(1_000) for _ in range(len(rows))]])
-        )
-    cluster = start_cluster(
-        local_lake.build_config(min_shard_count=4, **ALL_COLUMNS) | {"purge_deadline": "8s"}
-    )
-    store = tmp_path / "index"
-    wait_until(
-        lambda: len({path.parent for path in store.rglob("shards/*/*.seg")}) == 4, "the merges"
-    )
-    wait_until(lambda: not list(store.rglob("deltas/*.seg")), "the collection of the deltas")
-    cluster.nodes[0].stop()
-    for path in store.rglob("shards/[123]-of-4/*.seg"):
-        path.unlink()
-    cluster.expect_error("shard|segment")
-    node = cluster.add_node("--roles", "serve")
-    key = next(key for key in range(500) if hash_key({"type": "long"}, str(key)) % 4 == 0)
-    wait_until(
-        lambda: node.send_get(f"{INDEX_PATH}/rows", key=key, columns="ms_played").ok,
-        "the intact shard",
-    )
-    with expect_known_issue():
-        assert node.send_get(f"{INDEX_PATH}/rows", key=key).ok

@@ -2,6 +2,8 @@
 
 import hashlib
 import json
+import shutil
+import signal
 import socket
 import ssl
 import time
@@ -537,3 +539,38 @@ def test_key_claim_applies_to_each_listed_column(start_cluster, config, issuer):
     duration = node.get_rows(7, token=issuer.create_token())["rows"][0]["ms_played"]
     rows = node.get_rows(duration, "durations", token=issuer.create_token(sub=duration))["rows"]
     assert {row["ms_played"] for row in rows} == {duration}
+
+
+@pytest.mark.parametrize("lost_directory", ["index/store", "data_directory"])
+def test_key_claim_keeps_its_column(local_lake, start_cluster, issuer, tmp_path, lost_directory):
+    table = local_lake.create_table()
+    table.append(generate_history(1))
+
+    def build_config(key_column, **settings):
+        auth = {"tokens": TOKENS, "jwt": [issuer.build_config(**settings)]}
+        return local_lake.build_config(key_column=key_column) | {"auth": auth}
+
+    def start_with(key_column, **settings):
+        cluster.write_config(build_config(key_column, **settings))
+        node.start()
+        wait_until(lambda: node.send_get(ROWS, token=HISTORY_TOKEN, key=7).ok, "an answer")
+        response = node.send_get(ROWS, token=issuer.create_token(), key=7, timeout_ms=60_000)
+        wait_until(lambda: list(data_directory.rglob("source")), "the copy of the source record")
+        node.stop(signal.SIGTERM)
+        return response
+
+    cluster = start_cluster(build_config("listener_id"))
+    [node], data_directory = cluster.nodes, cluster.directory / "node-0"
+    node.stop(signal.SIGTERM)
+    table.update_schema().rename_column("listener_id", "user_id").commit()
+    assert start_with("user_id").json()["rows"]
+
+    if lost_directory == "data_directory":
+        shutil.rmtree(data_directory)
+    else:
+        shutil.rmtree(tmp_path / lost_directory)
+        cluster.expect_error("head")
+    refusal = start_with("ms_played")
+    assert_refused(refusal, 403, "forbidden")
+    assert "key_columns" in refusal.text
+    assert start_with("ms_played", key_columns=["ms_played"]).ok

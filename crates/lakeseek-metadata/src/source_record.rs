@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use lakeseek_storage::Storage;
+use lakeseek_types::Version;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -70,6 +71,40 @@ impl SourceAddress {
     }
 }
 
+/// The key column of one version. That of an earlier version sorts first.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct KeyColumn {
+    version: Version,
+    /// As configured.
+    pub name: String,
+    table_uuid: String,
+    field_id: i32,
+}
+
+impl From<&VersionManifest> for KeyColumn {
+    fn from(manifest: &VersionManifest) -> Self {
+        Self {
+            version: manifest.version,
+            name: manifest.definition.configured.key_column.clone(),
+            table_uuid: manifest.table_uuid.clone(),
+            field_id: manifest.definition.key_field_id,
+        }
+    }
+}
+
+impl KeyColumn {
+    /// Compares field ids while the table of `manifest` has this column, and otherwise names.
+    pub fn is_key_of(&self, manifest: &VersionManifest) -> bool {
+        let definition = &manifest.definition;
+        let exists = self.table_uuid == manifest.table_uuid
+            && manifest.schema.find_by_id(self.field_id).is_some();
+        match exists {
+            true => self.field_id == definition.key_field_id,
+            false => self.name == definition.configured.key_column,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SourceRecord {
     /// Orders the copies. It is 0 for a record that was derived from a version.
@@ -87,6 +122,10 @@ pub struct SourceRecord {
     /// The addresses that a replacement has dropped, oldest first, each with its table's UUID.
     #[serde(default)]
     retired_addresses: Vec<(SourceAddress, String)>,
+    /// The column to which a token's key refers by default. Copies merge to the earliest one,
+    /// whatever their `revision`.
+    #[serde(default)]
+    pub(crate) first_key_column: Option<KeyColumn>,
 }
 
 impl StoredFormat for SourceRecord {
@@ -114,6 +153,7 @@ impl SourceRecord {
             is_upgrading: false,
             resolved: BTreeMap::new(),
             retired_addresses: Vec::new(),
+            first_key_column: None,
         }
     }
 

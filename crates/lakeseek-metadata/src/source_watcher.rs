@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::encoding::update_object;
+use crate::source_record::KeyColumn;
 use crate::{
     ConfiguredDefinition, IndexPaths, SourceAddress, SourceMismatch, SourceRecord, VersionError,
     VersionLog, VersionManifest, read_intact_object, write_object,
@@ -166,6 +167,18 @@ impl SourceWatcher {
         Err(SourceMismatch::OutdatedVersion { built }.into())
     }
 
+    /// Returns the name of the index's first key column, if `manifest` has another one. It waits
+    /// until that column is recorded.
+    pub async fn find_replaced_key_column(&self, manifest: &VersionManifest) -> Option<String> {
+        let mut updates = self.known.subscribe();
+        loop {
+            if let Some(first) = updates.borrow_and_update().get_first_key_column() {
+                return (!first.is_key_of(manifest)).then(|| first.name.clone());
+            }
+            updates.changed().await.expect("`self` owns the sender");
+        }
+    }
+
     /// Fails unless this node may index `table`, which it has loaded. If the index has neither a
     /// record nor a `served` version, this node's source becomes the index's.
     pub async fn claim_source(
@@ -179,7 +192,9 @@ impl SourceWatcher {
             !record.has_resolved(&self.own) && snapshot.is_none_or(|it| table.has_ancestor(it.id))
         };
         let is_current = |record: &SourceRecord| {
-            record.table_uuid == table.table_uuid && !needs_resolution(record)
+            record.table_uuid == table.table_uuid
+                && !needs_resolution(record)
+                && (served.is_none() || record.first_key_column.is_some())
         };
         if !self.known.borrow().record.as_ref().is_some_and(is_current) {
             self.update_record(served, |record| {
@@ -346,8 +361,15 @@ impl SourceWatcher {
         let (record, result) = update_object::<SourceRecord, _>(storage, &url, |record| {
             // A record that shares no address with the copy is of a later index with this name.
             let is_related = |copy: &SourceRecord| record.iter().all(|it| copy.is_related(it));
+            let first_key_column = (record.iter().chain(copy.iter().filter(|it| is_related(it))))
+                .filter_map(|it| it.first_key_column.clone())
+                .chain(served.map(Into::into))
+                .min();
             if get_revision(&copy) > get_revision(record) && copy.iter().all(is_related) {
                 record.clone_from(&copy);
+            }
+            if let Some(record) = record {
+                record.first_key_column = first_key_column;
             }
             let previous = record.clone();
             let result = change(record);
@@ -396,6 +418,7 @@ impl SourceWatcher {
             let wait_for_reason = async {
                 while listed.changed().await.is_ok()
                     && get_first_sequence() == first_sequence
+                    && self.known.borrow().get_first_key_column().is_some()
                     && (self.list_manifests().iter())
                         .all(|manifest| self.known.borrow().includes_manifest(&self.own, manifest))
                 {
@@ -416,6 +439,10 @@ impl SourceWatcher {
 }
 
 impl KnownSource {
+    fn get_first_key_column(&self) -> Option<&KeyColumn> {
+        self.record.as_ref()?.first_key_column.as_ref()
+    }
+
     /// Another UUID shows that the record may have changed.
     fn includes_manifest(&self, own: &SourceAddress, manifest: &VersionManifest) -> bool {
         self.includes_version(own, &manifest.definition.configured)

@@ -34,6 +34,19 @@ impl IndexBinding {
         self.check_settings(manifest).await
     }
 
+    /// In another column than the index's first, a token's key would select other people's rows.
+    pub(crate) async fn check_first_key_column(&self, manifest: &VersionManifest) -> Result<()> {
+        match self.source.find_replaced_key_column(manifest).await {
+            None => Ok(()),
+            Some(first) => Err(ErrorCode::Forbidden.with_message(format_args!(
+                "the token's key refers to the index's first key column, {first:?}, which has been \
+                 replaced. If key_column {:?} holds the values of key_claim too, list it in \
+                 key_columns of [[auth.jwt]]",
+                self.configured.key_column
+            ))),
+        }
+    }
+
     /// Consults the record of the index's source only if `manifest` is of another address.
     pub(crate) async fn check_settings(&self, manifest: &VersionManifest) -> Result<()> {
         self.credentials

@@ -98,6 +98,12 @@ impl IndexService {
         query
             .limit_to_deadline(ErrorCode::NotReady, "verifying the index's table", check)
             .await?;
+        if query.needs_first_key_column {
+            let check = self.binding.check_first_key_column(&state.manifest);
+            query
+                .limit_to_deadline(ErrorCode::NotReady, "verifying the key column", check)
+                .await?;
+        }
         let is_aggregate = query.operation == Operation::Aggregate;
         let refinement = Refinement::new(
             &query.request,

@@ -59,6 +59,8 @@ pub struct Query {
     pub(crate) key_indexes: Option<Vec<usize>>,
     /// The text form of the only key that the caller may read.
     pub permitted_key: Option<Arc<str>>,
+    /// Whether `permitted_key` applies only to the first key column that the index has had.
+    pub needs_first_key_column: bool,
     /// Whether the keys are bytes in Base64, if the caller has said so.
     pub has_binary_keys: Option<bool>,
     /// The other parameters.
@@ -122,6 +124,7 @@ impl Query {
             keys,
             key_indexes,
             permitted_key: None,
+            needs_first_key_column: false,
             has_binary_keys: None,
             condition,
             arrival,

@@ -29,6 +29,8 @@ pub struct Caller {
     pub is_admin: bool,
     /// The text form of the only key that the caller may read.
     pub permitted_key: Option<Arc<str>>,
+    /// Whether `permitted_key` applies only to the first key column that the index has had.
+    pub needs_first_key_column: bool,
     /// Selects the caller's limit among `rate_limiters`.
     pub(super) subject: TokenDigest,
     rate_limiters: Option<Arc<SubjectLimiters>>,
@@ -47,6 +49,7 @@ impl Caller {
             can_monitor,
             is_admin: false,
             permitted_key: None,
+            needs_first_key_column: false,
             subject: TokenDigest::default(),
             rate_limiters: rate.map(|rate| Arc::new(SubjectLimiters::new(rate))),
             requested_keys: REQUESTED_KEYS.with_label_values(&[name]),

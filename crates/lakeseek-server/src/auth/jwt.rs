@@ -181,6 +181,7 @@ impl Issuer {
         let key = self.config.key_claim.as_ref().map(get_key).transpose()?;
         let subject = key.clone().or_else(|| get_claim_text(claims, "sub"));
         let mut caller = self.base_caller.clone();
+        caller.needs_first_key_column = key.is_some() && self.config.key_columns.is_empty();
         caller.permitted_key = key.map(Arc::from);
         // A new token of the same subject does not reset its limit.
         caller.subject = compute_digest(&subject.unwrap_or_default());

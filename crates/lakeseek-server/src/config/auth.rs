@@ -90,7 +90,7 @@ pub struct JwtConfig {
     pub indexes: Vec<String>,
     /// The claim that holds the only key that the caller may read.
     pub key_claim: Option<String>,
-    /// The key columns whose values the claim holds. The default is the one that `indexes` share.
+    /// The key columns whose values the claim holds. The default is each index's first one.
     #[serde(default)]
     pub key_columns: Vec<String>,
     /// Allows every key. It is explicit, so that omitting `key_claim` grants nothing.
