@@ -1,4 +1,4 @@
-//! The time in S3 signatures: the local clock, until a store reports that it is wrong.
+//! The time in AWS signatures: the local clock, until a service reports that it is wrong.
 
 use std::sync::atomic::{AtomicI64, Ordering};
 
@@ -13,6 +13,11 @@ pub(crate) fn get_time() -> DateTime<Utc> {
 
 pub(crate) fn is_corrected() -> bool {
     OFFSET_SECONDS.load(Ordering::Relaxed) != 0
+}
+
+/// Services other than S3 report skew only in the message, under the code of any wrong signature.
+pub(crate) fn reports_skew(error_body: &str) -> bool {
+    error_body.contains("Signature expired") || error_body.contains("Signature not yet current")
 }
 
 pub(crate) fn set_time(server_time: DateTime<Utc>) {

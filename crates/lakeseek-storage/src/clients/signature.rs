@@ -21,15 +21,15 @@ pub(crate) const EXPRESS_SERVICE: &str = "s3express";
 /// What a signature is valid for.
 #[derive(Clone, Debug)]
 pub(crate) struct SigningScope {
-    pub service: &'static str,
+    pub service: String,
     pub region: String,
     token_header: &'static str,
 }
 
 impl SigningScope {
-    pub fn new(service: &'static str, region: &str) -> Self {
+    pub fn new(service: &str, region: &str) -> Self {
         Self {
-            service,
+            service: service.into(),
             region: region.into(),
             token_header: SECURITY_TOKEN_HEADER,
         }
@@ -91,7 +91,7 @@ pub(crate) fn replace_signature(
     scope: &SigningScope,
     now: DateTime<Utc>,
 ) -> http::Result<()> {
-    let context = SigningContext::with_service(credential, scope.service, &scope.region, now);
+    let context = SigningContext::with_service(credential, &scope.service, &scope.region, now);
     let headers = request.headers_mut();
     headers.insert("x-amz-date", context.timestamp.parse()?);
     headers.remove(SECURITY_TOKEN_HEADER);
@@ -122,9 +122,14 @@ pub(crate) fn replace_signature(
     let query =
         BTreeMap::from_iter(query.map(|(name, value)| (encode_text(&name), encode_text(&value))));
     let query = Vec::from_iter(query.iter().map(|(name, value)| format!("{name}={value}")));
+    // Services other than S3 encode the path a second time.
+    let path = match &*scope.service {
+        "s3" | EXPRESS_SERVICE => uri.path().to_owned(),
+        _ => Vec::from_iter(uri.path().split('/').map(encode_text)).join("/"),
+    };
     let canonical_request = [
         request.method().as_str(),
-        request.uri().path(),
+        &path,
         &query.join("&"),
         &lines.collect::<String>(),
         &names,

@@ -149,7 +149,7 @@ async fn sign_request(
 ) -> Result<HttpRequest, BoxedError> {
     let credential = credentials.get_credential().await?;
     // The first signature adds the payload's hash, and the second has the corrected time.
-    AwsAuthorizer::new(&credential, scope.service, &scope.region)
+    AwsAuthorizer::new(&credential, &scope.service, &scope.region)
         .try_authorize(&mut request, None)?;
     replace_signature(&mut request, &credential, scope, signing_clock::get_time())?;
     Ok(request)

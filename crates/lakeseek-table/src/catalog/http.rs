@@ -7,7 +7,7 @@ use chrono::DateTime;
 use lakeseek_storage::{ServiceSigner, Storage};
 use parking_lot::Mutex;
 use reqwest::header::{
-    ACCEPT_ENCODING, AUTHORIZATION, CONTENT_ENCODING, HeaderMap, HeaderName, HeaderValue,
+    ACCEPT_ENCODING, AUTHORIZATION, CONTENT_ENCODING, DATE, HeaderMap, HeaderName, HeaderValue,
     RETRY_AFTER,
 };
 use reqwest::{Client, Request, StatusCode, Url, redirect};
@@ -56,6 +56,25 @@ impl HttpClient {
 
     /// Fails without a request until the server's last `Retry-After` has passed.
     pub async fn send_request(
+        &self,
+        request: Request,
+        signer: Option<&ServiceSigner>,
+    ) -> Result<Reply, CatalogError> {
+        if let Some(signer) = signer
+            && let Some(copy) = request.try_clone()
+        {
+            // A request whose signature was refused has not been executed, so it can be repeated.
+            let reply = self.send_once(copy, Some(signer)).await?;
+            let is_skewed = matches!(reply.status.as_u16(), 400 | 403)
+                && signer.correct_clock(&reply.body, reply.get_header(DATE).unwrap_or_default());
+            if !is_skewed {
+                return Ok(reply);
+            }
+        }
+        self.send_once(request, signer).await
+    }
+
+    async fn send_once(
         &self,
         mut request: Request,
         signer: Option<&ServiceSigner>,
