@@ -9,6 +9,7 @@ import ssl
 import time
 import tomllib
 from datetime import UTC, datetime, timedelta
+from email.utils import format_datetime
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -68,6 +69,40 @@ def test_rest_catalog_authentication(start_cluster, rest_lake, gateway, requires
     cluster = start_cluster(config)
     gateway.access_token = "access-token-1"
     assert_commit_is_served(cluster, table, seed=1)
+
+
+def test_catalog_requests_are_signed_with_the_time_of_the_catalog(
+    start_cluster, rest_lake, gateway
+):
+    def check_signing_time(request):
+        if request.path.endswith("/oauth/tokens"):
+            return gateway.authorize_request(request)
+        now = datetime.now(UTC) + offset
+        skew = datetime.fromisoformat(request.headers["X-Amz-Date"]) - now
+        if abs(skew) < timedelta(minutes=5):
+            return gateway.authorize_request(request)
+        message = "Signature expired" if skew < timedelta() else "Signature not yet current"
+        return 403, {"message": message}, {"date": format_datetime(now, usegmt=True)}
+
+    table, offset = rest_lake.create_table("play history"), timedelta(minutes=7)
+    gateway.requires_signature, gateway.handle_mock_request = True, check_signing_time
+    catalog = gateway.build_config(
+        warehouse="bucket/a b", signing_name="s3tables", signing_region="eu-north-1"
+    )
+    config = rest_lake.build_config(table="ravel.play history") | {"catalogs": {"lake": catalog}}
+    cluster = start_cluster(config)
+    offset = -offset
+    assert_commit_is_served(cluster, table, seed=1)
+
+
+def test_query_of_an_unreachable_token_endpoint_is_not_shown(tmp_path, rest_lake, gateway):
+    # The gateway does not speak TLS.
+    url = gateway.url.replace("http:", "https:") + "/token"
+    catalog = gateway.build_config(oauth2_server_uri=f"{url}?code=hidden&auth=hidden")
+    config = rest_lake.build_config() | {"catalogs": {"lake": catalog}}
+    (tmp_path / "lakeseek.toml").write_text(tomli_w.dumps(config))
+    result = run_command("check", "--config", tmp_path / "lakeseek.toml", check=False)
+    assert url in result.stdout and "hidden" not in result.stdout + result.stderr
 
 
 def test_rest_catalog_misconfiguration_is_named(tmp_path, rest_lake, gateway):

@@ -14,7 +14,7 @@ static SECRETS: LazyLock<[Regex; 4]> = LazyLock::new(|| {
         // Users do not escape the reserved characters of a password. Digits and a slash are a port.
         r#"(://[^\s/:"]*:)(?:[^\s/"]*|\d*[^\s\d/"][^\s"]*)(@)"#,
         r#"(https?://)[^\s/:"]+(@)"#,
-        r#"(?i)([?&;][a-z0-9_.-]*(?:password|pwd|secret|token|signature|sig|credential|key)=)[^\s&;"\\)]*()"#,
+        r#"(?i)([?&;][a-z0-9_.-]*(?:password|pwd|secret|token|signature|sig|credential|key|code)=)[^\s&;"\\)]*()"#,
         r#"(?i)(\bpassword=)[^\s&;"\\)]*()"#,
     ]
     .map(|pattern| Regex::new(pattern).expect("the pattern is valid"))
@@ -84,6 +84,7 @@ mod tests {
                 "https://***@host/?api_key=***",
             ),
             ("host=a password=b user=c", "host=a password=*** user=c"),
+            ("https://host/jwks?code=a", "https://host/jwks?code=***"),
             ("http://host:80/a@b", "http://host:80/a@b"),
             (
                 "postgres://user:p@ss@host/db",

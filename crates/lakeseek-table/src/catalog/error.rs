@@ -52,7 +52,7 @@ pub enum CatalogError {
     #[error("SQL catalog query failed: {0}")]
     Sql(#[from] sqlx::Error),
     #[error("catalog request failed: {}", describe_http_error(.0))]
-    Http(#[from] reqwest::Error),
+    Http(#[source] reqwest::Error),
     #[error(
         "the OAuth2 endpoint returned status {status}; check credential, scope and oauth2_server_uri"
     )]
@@ -100,6 +100,16 @@ pub enum CatalogError {
     InvalidMetadata { location: String, reason: String },
     #[error(transparent)]
     Storage(#[from] StorageError),
+}
+
+impl From<reqwest::Error> for CatalogError {
+    /// Removes the URL's query, in which a secret can have any name.
+    fn from(mut error: reqwest::Error) -> Self {
+        if let Some(url) = error.url_mut() {
+            url.set_query(None);
+        }
+        Self::Http(error)
+    }
 }
 
 impl CatalogError {
