@@ -155,7 +155,12 @@ impl WriterOptions {
         let is_sorted = self
             .list_sort_columns()
             .any(|name| name == get_root_name(leaf));
-        self.get_overrides(leaf).statistics.unwrap_or(is_sorted)
+        // Parquet's bounds exclude NaN, so engines that rank it highest would skip its rows.
+        let is_float = matches!(
+            leaf.physical_type(),
+            PhysicalType::FLOAT | PhysicalType::DOUBLE
+        );
+        !is_float && self.get_overrides(leaf).statistics.unwrap_or(is_sorted)
     }
 
     fn get_overrides(&self, leaf: &ColumnDescriptor) -> ColumnOptions {
