@@ -1,6 +1,7 @@
 """`lakeseek write` appends each input's values once, to the place that readers use, or refuses."""
 
 import subprocess
+from datetime import date, datetime
 
 import numpy as np
 import pyarrow as pa
@@ -202,3 +203,25 @@ def test_distant_times_get_their_own_partition_or_are_refused(optimized_lake, tr
         unit = f"datetime64[{transform[0].upper()}]"
         expected = times.astype(unit).astype(np.int64).tolist()
         assert sorted(file.partition[0] for file in lake.list_live_files()) == expected
+
+
+@pytest.mark.parametrize(
+    ("marker", "refused", "accepted"),
+    [
+        (("legacyDateTime", ""), date(1582, 10, 14), date(1582, 10, 15)),
+        (("version", "2.4.8"), [date(1, 1, 1)], [date(2020, 1, 1), None]),
+        (("legacyINT96", ""), datetime(1899, 12, 31, 23, 59, 59), datetime(1900, 1, 1)),
+    ],
+)
+def test_an_early_date_in_the_legacy_calendar_is_refused(optimized_lake, marker, refused, accepted):
+    def write_input(value, name, text):
+        rows = ROWS.append_column("born", pa.array([value] * len(ROWS)))
+        return lake.write_input(
+            rows.replace_schema_metadata({f"org.apache.spark.{name}": text}), "a"
+        )
+
+    lake = optimized_lake
+    lake.run_json("write", "history", write_input(accepted, *marker), *CREATION)
+    lake.run_json("write", "history", write_input(refused, "version", "3.5.1"))
+    assert "legacy calendar" in lake.run_failing("write", "history", write_input(refused, *marker))
+    assert lake.catalog.load_table("ravel.history").scan().count() == 2 * len(ROWS)

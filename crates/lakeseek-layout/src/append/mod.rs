@@ -14,6 +14,7 @@
 //! # }
 //! ```
 
+mod calendar;
 mod conversion;
 mod partition_directories;
 
@@ -40,6 +41,7 @@ use crate::commit::{NewFile, SnapshotChange, TableDefinition, TableWriter, Trans
 use crate::error::{LayoutError, Result};
 use crate::job::{Job, RunningJob, build_summary_properties, recover_expired_jobs};
 use crate::verification::{RowDigest, Verifier};
+use calendar::check_calendar;
 use conversion::{InputConverter, check_int96_precision};
 use partition_directories::check_directory_columns;
 pub use partition_directories::check_new_table_columns;
@@ -183,6 +185,7 @@ impl<'a> ClusteredAppend<'a> {
         self.converter
             .convert_batch(&RecordBatch::new_empty(scanner.arrow_schema()))?;
         check_int96_precision(&scanner).await?;
+        check_calendar(&scanner).await?;
         self.progress
             .planned_row_count
             .fetch_add(scanner.row_count(), Ordering::Relaxed);

@@ -1,0 +1,69 @@
+//! Refuses the dates and times that Spark has stored in its legacy calendar.
+//!
+//! That calendar is Julian before 1582-10-15, and has other time zone offsets before 1900. Only the
+//! input's footer says so. In a new file, the same numbers would mean other dates.
+
+use std::sync::LazyLock;
+
+use arrow::array::{ArrayData, AsArray, make_array};
+use arrow::compute::{cast, min};
+use arrow::datatypes::{DataType, Date32Type, TimeUnit, TimestampSecondType};
+use lakeseek_parquet::FileScanner;
+use regex::bytes::Regex;
+
+use crate::error::{LayoutError, Result};
+
+/// 1582-10-15, in days since 1970.
+const MIN_DATE: i32 = -141_427;
+/// 1900-01-01T00:00:00Z, in seconds since 1970.
+const MIN_TIMESTAMP: i64 = -2_208_988_800;
+
+/// Matches the footer's key-value pairs. In Thrift, `\x18` and a length precede the value.
+static LEGACY_MARKER: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(concat!(
+        r"(?s-u)org\.apache\.spark\.(?:(?<all>legacyDateTime|version\x18.[12]\.)",
+        r"|legacyINT96|version\x18.3\.0\.)"
+    ))
+    .expect("the pattern is valid")
+});
+
+/// Fails if the file has a value that differs between its calendar and Iceberg's.
+pub(super) async fn check_calendar(scanner: &FileScanner) -> Result<()> {
+    let footer = scanner.read_footer().await?;
+    let markers = LEGACY_MARKER.captures_iter(&footer);
+    let Some(includes_dates) = markers.map(|marker| marker.name("all").is_some()).max() else {
+        return Ok(());
+    };
+    for (index, field) in scanner.arrow_schema().fields().iter().enumerate() {
+        if !field.data_type().is_temporal() && !field.data_type().is_nested() {
+            continue;
+        }
+        let mut reader = scanner.read(&[index], |_| true)?;
+        while let Some((_, batch)) = reader.next_batch().await? {
+            if has_early_value(&batch.column(0).to_data(), includes_dates) {
+                return Err(LayoutError::InvalidInput {
+                    column: field.name().clone(),
+                    reason: "holds a date before 1582-10-15 or a time before 1900 in Spark's \
+                             legacy calendar; export it with the rebase mode CORRECTED"
+                        .into(),
+                });
+            }
+        }
+    }
+    Ok(())
+}
+
+fn has_early_value(data: &ArrayData, includes_dates: bool) -> bool {
+    let array = make_array(data.clone());
+    match data.data_type() {
+        DataType::Date32 if includes_dates => {
+            min(array.as_primitive::<Date32Type>()).is_some_and(|date| date < MIN_DATE)
+        }
+        DataType::Timestamp(_, zone) => {
+            let seconds = cast(&array, &DataType::Timestamp(TimeUnit::Second, zone.clone()))
+                .expect("a coarser unit holds every value");
+            min(seconds.as_primitive::<TimestampSecondType>()).is_some_and(|it| it < MIN_TIMESTAMP)
+        }
+        _ => (data.child_data().iter()).any(|child| has_early_value(child, includes_dates)),
+    }
+}
