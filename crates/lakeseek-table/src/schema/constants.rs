@@ -8,8 +8,9 @@ use arrow::array::{
 };
 use arrow::buffer::OffsetBuffer;
 use arrow::compute::{concat, take};
-use arrow::datatypes::{DataType, Decimal128Type, DecimalType};
+use arrow::datatypes::{DataType, Decimal128Type, DecimalType, TimeUnit};
 use arrow::error::ArrowError;
+use chrono::{DateTime, NaiveDateTime};
 use lakeseek_types::{parse_decimal, read_order_values};
 use serde_json::Value;
 
@@ -148,6 +149,23 @@ fn convert_json_array(json: &Value, field: &Field, data_type: &DataType) -> Opti
     concat(&items.iter().map(AsRef::as_ref).collect::<Vec<_>>()).ok()
 }
 
+/// Reads the forms of ISO 8601 that Arrow lacks: a signed year, and a time without seconds.
+fn parse_extended_timestamp(text: &str, unit: TimeUnit) -> Option<ArrayRef> {
+    let time = ["%FT%T%.f", "%FT%R"].into_iter().find_map(|format| {
+        let with_offset = DateTime::parse_from_str(text, &format!("{format}%#z"));
+        let without_offset = NaiveDateTime::parse_from_str(text, format);
+        (with_offset
+            .map(|it| it.to_utc())
+            .or(without_offset.map(|it| it.and_utc())))
+        .ok()
+    })?;
+    let value = match unit {
+        TimeUnit::Nanosecond => time.timestamp_nanos_opt()?,
+        _ => time.timestamp_micros(),
+    };
+    Some(Arc::new(Int64Array::from(vec![value])))
+}
+
 fn convert_json_primitive(
     json: &Value,
     field_type: &FieldType,
@@ -166,10 +184,12 @@ fn convert_json_primitive(
         }
         (_, DataType::Timestamp(unit, _)) => {
             let in_utc = cast_exactly(
-                &StringArray::from(vec![text]),
+                &StringArray::from(vec![&*text]),
                 &DataType::Timestamp(*unit, None),
-            )
-            .ok()?;
+            );
+            let in_utc = in_utc
+                .ok()
+                .or_else(|| parse_extended_timestamp(&text, *unit))?;
             return relabel_array(&in_utc, data_type).ok();
         }
         _ => return cast_exactly(&StringArray::from(vec![text]), data_type).ok(),

@@ -1,0 +1,82 @@
+"""Values at the edge of their type, which only some writers produce."""
+
+import json
+
+import duckdb
+import pyarrow as pa
+import pytest
+from harness.known_issues import expect_known_issue, mark_known_issue
+from harness.lake import generate_history
+from harness.table_files import add_field_ids, commit_files, read_object, write_file, write_object
+
+ROWS_PATH = "/v1/indexes/history/rows"
+
+
+def serve_with_fields(lake, start_cluster, fields, content=None):
+    """Serve one file with a row of key 7, in a version 3 table that also has `fields`."""
+    table = lake.create_table()
+    file = write_file(table, add_field_ids(table, pa.table({"listener_id": [7]})))
+    if content:
+        write_object(table, file.file_path, content)
+    commit_files(table, [file])
+    metadata = json.loads(read_object(table, table.metadata_location)) | {"format-version": 3}
+    metadata["schemas"][0]["fields"] += [{"id": 5 + i} | field for i, field in enumerate(fields)]
+    write_object(table, table.metadata_location, json.dumps(metadata).encode())
+    index = {"metadata_location": table.metadata_location, "key_column": "listener_id"}
+    return start_cluster(lake.build_config() | {"indexes": [{"name": "history", **index}]}).nodes[0]
+
+
+def encode_file(directory, expression):
+    duckdb.connect().execute(f"""
+        COPY (SELECT 7::BIGINT AS listener_id, {expression} AS value)
+        TO '{directory}/row.parquet' (FIELD_IDS {{listener_id: 1, value: 5}})
+    """)
+    return (directory / "row.parquet").read_bytes()
+
+
+def test_timestamp_defaults_may_omit_seconds_or_have_a_signed_year(local_lake, start_cluster):
+    cases = [
+        ("timestamp", "2020-01-02T03:04", "2020-01-02T03:04:00"),
+        ("timestamp_ns", "2020-01-02T03:04", "2020-01-02T03:04:00"),
+        ("timestamptz", "2020-01-02T03:04+01:00", "2020-01-02T02:04:00Z"),
+        ("timestamp", "+10000-01-01T00:00:00.000001", "+010000-01-01T00:00:00.000001"),
+        ("timestamptz", "-0001-01-01T00:00:00+00:00", "-000001-01-01T00:00:00Z"),
+    ]
+    fields = [
+        {"name": f"time_{index}", "type": type_name, "initial-default": default}
+        for index, (type_name, default, _) in enumerate(cases)
+    ]
+    [row] = serve_with_fields(local_lake, start_cluster, fields).get_rows(7)["rows"]
+    assert [row[field["name"]] for field in fields] == [expected for *_, expected in cases]
+
+
+def test_the_unit_of_an_unannotated_timestamp_is_not_guessed(local_lake, start_cluster, tmp_path):
+    fields, content = [{"name": "value", "type": "timestamp"}], encode_file(tmp_path, "1::BIGINT")
+    node = serve_with_fields(local_lake, start_cluster, fields, content)
+    refusal = node.send_get(ROWS_PATH, key=7)
+    assert refusal.status_code == 422 and "Int64" in refusal.text, refusal.text
+    assert node.get_rows(7, columns="listener_id")["rows"] == [{"listener_id": "7"}]
+
+
+@mark_known_issue("the variant library cannot decode a date beyond the year 262,142")
+def test_a_variant_with_an_infinite_date_is_served(local_lake, start_cluster, tmp_path):
+    fields = [{"name": "value", "type": "variant"}]
+    content = encode_file(tmp_path, "'infinity'::DATE::VARIANT")
+    response = serve_with_fields(local_lake, start_cluster, fields, content).send_get(
+        ROWS_PATH, key=7
+    )
+    with expect_known_issue():
+        assert response.ok, response.text
+
+
+@pytest.mark.parametrize("value_type", [pa.float32(), pa.float64()], ids=str)
+def test_readers_skip_no_written_nan(optimized_lake, value_type):
+    lake, values = optimized_lake, pa.array([1.0, float("nan"), -0.0], value_type)
+    rows = generate_history(1, 3, listener_count=1).append_column("score", values)
+    properties = {"write.parquet.stats-enabled.column.score": "true"}
+    table = lake.create_table(schema=rows.schema, properties=properties)
+    lake.run_json("write", "history", lake.write_input(rows, "rows"))
+    [task], copy_path = table.refresh().scan().plan_files(), lake.directory / "copy.parquet"
+    copy_path.write_bytes(read_object(table, task.file.file_path))
+    query = f"SELECT count(*) FROM '{copy_path}' WHERE score > 48"
+    assert duckdb.connect().execute(query).fetchall() == [(1,)]
