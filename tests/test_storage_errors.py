@@ -253,3 +253,30 @@ def test_values_that_one_node_receives_corrupted_are_kept(emulator, lake, start_
     new_node = cluster.add_node("--roles", "serve")
     wait_until(new_node.is_ready, "readiness")
     assert_table_is_served([new_node], table, listener_count=500)
+
+
+def test_manifest_that_the_leader_receives_corrupted_causes_no_rebuild(
+    emulator, lake, history_table, start_cluster
+):
+    is_corrupting, restored_paths = threading.Event(), []
+
+    def corrupt_manifests(request):
+        status, body, headers = forward_request(request, emulator.url)
+        if is_corrupting.is_set() and "/versions/" in request.path.partition("?")[0]:
+            if request.command == "PUT":
+                restored_paths.append(request.path)
+            elif body and status == 200:
+                body = body[:-1] + bytes([body[-1] ^ 1])
+        return status, body, headers
+
+    with MockServer(corrupt_manifests) as store:
+        cluster = start_cluster(build_proxied_config(lake, store) | {"purge_deadline": "8s"})
+        [node] = cluster.nodes
+        is_corrupting.set()
+        wait_until(
+            lambda: len(restored_paths) > 1 or "rebuilding" in node.read_log(), "two verifications"
+        )
+        is_corrupting.clear()
+        history_table.append(generate_history(2))
+        cluster.wait_for_snapshot(history_table)
+        assert node.read_log().count("building the index") == 1

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use lakeseek_metadata::{
-    DamageReport, FileIdSet, MissingWork, StoredFormat, VersionManifest, read_object,
+    DamageReport, FileIdSet, MissingWork, StoredFormat, VersionError, VersionManifest, read_object,
 };
 use lakeseek_replica::{read_gaps, request_version_restore, visit_file_records};
 use lakeseek_table::{FileTracker, IndexedFiles, TableState};
@@ -12,7 +12,7 @@ use lakeseek_types::Version;
 use tokio::time::{Instant, sleep};
 
 use crate::build_state::BuildState;
-use crate::error::{Result, TaskError};
+use crate::error::{IndexingError, Result, TaskError};
 use crate::publication::IndexWriter;
 use crate::tracker_store::sample_object;
 
@@ -30,10 +30,17 @@ pub(crate) async fn load_or_restore_version(
         Err(error) if error.is_index_damage() => {}
         result => return result,
     }
-    if !writer.index.versions.restore_version(version).await? {
-        request_version_restore(&writer.context.cluster, &writer.index.config.name, version).await;
+    let (cluster, index) = (&writer.context.cluster, &writer.index);
+    let is_restored = index.versions.restore_version(version).await?
+        || request_version_restore(cluster, &index.config.name, version).await;
+    match read_version(writer, version, true).await {
+        // A rebuild would stop commits for as long as it takes, and could not be read either.
+        Err(IndexingError::Version(VersionError::Corrupt { url, .. })) if is_restored => {
+            let message = format!("{url} was verified or restored, but this node reads it corrupt");
+            Err(TaskError::transient(message).into())
+        }
+        result => result,
     }
-    read_version(writer, version, true).await
 }
 
 async fn read_version(

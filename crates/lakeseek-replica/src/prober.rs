@@ -84,7 +84,9 @@ impl Prober {
         }
         let cluster = &self.resources.context.cluster;
         match self.restore_lock.try_lock() {
-            Ok(_guard) => request_version_restore(cluster, &self.index_name, version).await,
+            Ok(_guard) => {
+                request_version_restore(cluster, &self.index_name, version).await;
+            }
             Err(_) => drop(self.restore_lock.lock().await),
         }
         self.log.load(version).await

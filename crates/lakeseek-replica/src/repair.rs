@@ -185,7 +185,12 @@ pub(crate) async fn handle_restore(
 }
 
 /// Asks other nodes in turn to restore the manifest and the live set of `version`, until one has.
-pub async fn request_version_restore(cluster: &Cluster, index_name: &str, version: Version) {
+/// Returns whether one has.
+pub async fn request_version_restore(
+    cluster: &Cluster,
+    index_name: &str,
+    version: Version,
+) -> bool {
     let members = cluster.subscribe_members().borrow().clone();
     let peers = members.iter().filter(|node| node.id != cluster.node().id);
     for peer in peers.choose_multiple(&mut lakeseek_runtime::Random, RESTORE_PEER_COUNT) {
@@ -193,9 +198,10 @@ pub async fn request_version_restore(cluster: &Cluster, index_name: &str, versio
         let rpc = cluster.rpc();
         let call = rpc.call_typed(address, RESTORE_VERSION_METHOD, request, RESTORE_TIMEOUT);
         if call.await.unwrap_or(false) {
-            return;
+            return true;
         }
     }
+    false
 }
 
 /// Notices damage to stored segments, which nothing else reads while replicas have copies.
