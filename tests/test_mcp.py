@@ -1,11 +1,13 @@
 """`lakeseek mcp`, through the official MCP client."""
 
 import json
+import subprocess
 from collections import Counter
 
 import mcp
 import pyarrow as pa
 import pytest
+from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import HISTORY_INDEX, Lake, generate_history
 from harness.processes import BINARY, run_command
 
@@ -143,3 +145,19 @@ async def test_a_map_may_have_the_key_that_the_json_library_reserves(local_lake,
     async with create_client(node) as client:
         for answer in (json.loads(output), await get_result(client, "get_rows", key="7")):
             assert [row["tags"] for row in answer["rows"]] == maps
+
+
+@mark_known_issue("the MCP library ignores a line that its JSON parser refuses")
+def test_a_request_with_a_lone_surrogate_gets_a_reply(node):
+    client = {"name": "test", "version": "1"}
+    parameters = {"protocolVersion": "2025-06-18", "capabilities": {}, "clientInfo": client}
+    messages = [
+        {"id": 1, "method": "initialize", "params": parameters},
+        {"method": "notifications/initialized"},
+        {"id": 2, "method": "tools/call", "params": {"name": "\ud800"}},
+    ]
+    lines = "".join(json.dumps({"jsonrpc": "2.0"} | message) + "\n" for message in messages)
+    command = [BINARY, "mcp", "--url", node.url]
+    replies = subprocess.check_output(command, input=lines, text=True, timeout=120).splitlines()
+    with expect_known_issue():
+        assert len(replies) == 2
