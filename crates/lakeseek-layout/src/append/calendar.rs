@@ -17,6 +17,7 @@ use crate::error::{LayoutError, Result};
 const MIN_DATE: i32 = -141_427;
 /// 1900-01-01T00:00:00Z, in seconds since 1970.
 const MIN_TIMESTAMP: i64 = -2_208_988_800;
+const MAX_MARKER_BYTES: usize = 32;
 
 /// Matches the footer's key-value pairs. In Thrift, `\x18` and a length precede the value.
 static LEGACY_MARKER: LazyLock<Regex> = LazyLock::new(|| {
@@ -29,9 +30,16 @@ static LEGACY_MARKER: LazyLock<Regex> = LazyLock::new(|| {
 
 /// Fails if the file has a value that differs between its calendar and Iceberg's.
 pub(super) async fn check_calendar(scanner: &FileScanner) -> Result<()> {
-    let footer = scanner.read_footer().await?;
-    let markers = LEGACY_MARKER.captures_iter(&footer);
-    let Some(includes_dates) = markers.map(|marker| marker.name("all").is_some()).max() else {
+    let (mut window, mut includes_dates) = (Vec::new(), None);
+    let visit = scanner.visit_footer_bytes(|part| {
+        window.drain(..window.len().saturating_sub(MAX_MARKER_BYTES));
+        window.extend_from_slice(part);
+        for marker in LEGACY_MARKER.captures_iter(&window) {
+            includes_dates = includes_dates.max(Some(marker.name("all").is_some()));
+        }
+    });
+    visit.await?;
+    let Some(includes_dates) = includes_dates else {
         return Ok(());
     };
     for (index, field) in scanner.arrow_schema().fields().iter().enumerate() {

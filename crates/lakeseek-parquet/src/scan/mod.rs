@@ -167,6 +167,17 @@ impl FileScanner {
         .await
     }
 
+    /// Reads the footer again, and passes `visit` consecutive parts of its bytes.
+    pub async fn visit_footer_bytes(&self, mut visit: impl FnMut(&[u8])) -> Result<(), ScanError> {
+        let OpenFile { source, tail, .. } = &*self.0;
+        let offset = find_footer_offset(&tail.bytes, self.size_bytes()).with_path(self.path())?;
+        read_footer_parts(source.as_ref(), tail, offset, |part| {
+            visit(part);
+            Ok(())
+        })
+        .await
+    }
+
     /// The sum of the row groups' row counts.
     pub fn row_count(&self) -> u64 {
         self.row_groups().last().map_or(0, |group| group.rows.end)
