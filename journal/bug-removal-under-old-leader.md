@@ -8,7 +8,7 @@
 
 **Fix.** The served record says whether the removals up to its version are stored. Release 0.2.0 drops that field, and so does a node's copy. A leader that finds it unset reads the table's history, including the expired snapshots that the last 100 metadata files list.
 
-**Rejected.** Reading the history under every new leader would add the manifests of up to 100 commits to each failover.
+**Rejected.** Reading the history under every new leader would add the manifests of up to 1,000 commits to each failover.
 
 **Cost.** The first publication after an upgrade or a lost store reads those, and each live manifest once.
 

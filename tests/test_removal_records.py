@@ -4,6 +4,7 @@ import shutil
 import signal
 
 import pytest
+from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import Lake, generate_history
 from harness.processes import wait_until
 from harness.rollbacks import (
@@ -18,7 +19,7 @@ from harness.rollbacks import (
     wait_for_recorded_snapshot,
     write_input,
 )
-from harness.table_files import compact_table, expire_old_snapshots, read_object, write_object
+from harness.table_files import expire_old_snapshots, read_object, write_object
 from history.previous_release import RELEASE_BINARIES
 
 PREVIOUS_BINARY = RELEASE_BINARIES["0.2.0"]
@@ -71,7 +72,16 @@ def test_a_commit_that_only_changes_the_spelling_is_followed(tmp_path, local_lak
     assert not wait_for_decision(node, table)
 
 
-@pytest.mark.parametrize("evidence", ["leader_disk", "other_disk", "metadata_file"])
+@pytest.mark.parametrize(
+    "evidence",
+    [
+        "leader_disk",
+        "other_disk",
+        "metadata_file",
+        "manifest",
+        pytest.param("none", marks=mark_known_issue("nothing names the removed file any more")),
+    ],
+)
 def test_a_removed_file_is_remembered_after_an_expiry_and_a_lost_store(
     evidence, tmp_path, local_lake, start_cluster
 ):
@@ -85,17 +95,21 @@ def test_a_removed_file_is_remembered_after_an_expiry_and_a_lost_store(
     if evidence == "metadata_file":
         table.maintenance.expire_snapshots().by_id(table.snapshots()[0].snapshot_id).commit()
     else:
-        compact_table(table)
+        if evidence != "manifest":
+            table.overwrite(table.scan().to_arrow())
         wait_for_recorded_snapshot(cluster, table)
         expire_old_snapshots(table)
         delete_old_metadata_files(table)
     for running in cluster.nodes:
         running.stop(signal.SIGTERM)
-    if evidence == "metadata_file":
+    if not evidence.endswith("_disk"):
         shutil.rmtree(directory)
     lose_index_store(cluster, tmp_path)
     table.add_files([write_input(tmp_path, 1)])
     node.start()
+    is_held = wait_for_decision(node, table)
+    with expect_known_issue():
+        assert is_held
     assert_acceptance_is_required(cluster, node, table)
 
 

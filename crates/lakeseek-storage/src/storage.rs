@@ -285,6 +285,10 @@ impl Storage {
         Ok(self.get_metadata(url).await?.size)
     }
 
+    pub async fn get_modified_time(&self, url: &str) -> Result<DateTime<Utc>> {
+        Ok(self.get_metadata(url).await?.last_modified)
+    }
+
     /// Returns `None` if the store reports none.
     pub async fn get_etag(&self, url: &str) -> Result<Option<ETag>> {
         Ok(self.get_metadata(url).await?.e_tag.map(ETag))

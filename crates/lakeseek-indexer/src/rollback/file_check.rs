@@ -4,14 +4,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use lakeseek_metadata::ServedRecord;
+use lakeseek_storage::StorageError;
 use lakeseek_table::{FileTracker, PathHash, TableState};
 use lakeseek_types::Version;
 
 use super::check::{RollbackCheck, ServedFiles};
 use super::removed_paths::RemovedPaths;
 use crate::error::Result;
+
+/// Between a leader's clock and that of the table's store.
+const MAX_CLOCK_SKEW_MS: u64 = 60 * 60 * 1000;
+const HEAD_CONCURRENCY: usize = 64;
 
 /// The files of a version that is not published yet.
 pub(crate) struct NextFiles<'a> {
@@ -39,6 +44,8 @@ pub(super) struct FileCheck<'a> {
     next: &'a NextFiles<'a>,
     /// The files that were served last, as far as they are known.
     tracker: FileTracker,
+    /// If false, `tracker` is empty, and every file of `table` looks new.
+    has_served_files: bool,
     /// Whether `tracker` is one of `table`.
     is_same_table: bool,
     /// Whether it has the last served snapshot, and `table` descends from that.
@@ -67,6 +74,7 @@ impl<'a> FileCheck<'a> {
             check,
             table,
             next,
+            has_served_files: tracker.is_some(),
             tracker: tracker.unwrap_or_default(),
             is_same_table: manifest.is_some(),
             is_ancestor: newer_record
@@ -93,6 +101,7 @@ impl<'a> FileCheck<'a> {
                 files.earlier_removals = files.tracker.compare_paths(&tracker).removed;
                 (files.tracker, files.is_ancestor) = (tracker, table.has_ancestor(recorded.id));
                 (files.is_same_table, files.is_same_generation) = (true, false);
+                files.has_served_files = true;
             }
         }
         Ok(files)
@@ -107,7 +116,12 @@ impl<'a> FileCheck<'a> {
             return Ok(hashes);
         }
         let table = reader.restore_expired_ancestors(self.table).await?;
-        let mut batches = (empty.stream_untracked_removals(reader, &table, &self.tracker)).await?;
+        let recent = (empty.stream_untracked_removals(reader, &table, &self.tracker)).await?;
+        let mut batches = recent.chain(
+            self.tracker
+                .stream_expired_removals(reader, self.table)
+                .await?,
+        );
         while let Some(paths) = batches.try_next().await? {
             hashes.extend(self.hash_removals(&paths));
         }
@@ -166,11 +180,7 @@ impl<'a> FileCheck<'a> {
             changes.removes_rows |= !paths.is_empty();
             changes.untracked_paths.extend(self.hash_removals(&paths));
             if counts_untracked {
-                let mut paths = paths;
-                let served = self
-                    .tracker
-                    .select_tracked_paths(&paths.keys().copied().collect());
-                paths.retain(|hash, _| !served.contains(hash));
+                let paths = self.tracker.omit_tracked_paths(paths);
                 changes
                     .restoring_paths
                     .extend(self.select_readded(&paths, removed).await?);
@@ -197,16 +207,45 @@ impl<'a> FileCheck<'a> {
         let live =
             (self.tracker).select_tracked_paths(&spellings.iter().flatten().copied().collect());
         let with_deletes = self.tracker.select_paths_with_deletes(&live);
-        let mut readded = Vec::new();
-        for (hash, hashes) in paths.keys().zip(spellings) {
+        let (mut readded, mut unknown) = (Vec::new(), Vec::new());
+        for ((hash, path), hashes) in paths.iter().zip(spellings) {
             let [file_marker, alias_marker] = build_alias_markers(*hash, &hashes);
-            let is_readded = if hashes.iter().any(|hash| live.contains(hash)) {
-                hashes.iter().any(|hash| with_deletes.contains(hash))
+            if hashes.iter().any(|hash| live.contains(hash)) {
+                readded.extend(
+                    hashes
+                        .iter()
+                        .any(|hash| with_deletes.contains(hash))
+                        .then_some(*hash),
+                );
+            } else if hashes.iter().any(|hash| removed.contains(hash))
+                || removed.contains(&file_marker) && !removed.contains(&alias_marker)
+            {
+                readded.push(*hash);
             } else {
-                hashes.iter().any(|hash| removed.contains(hash))
-                    || removed.contains(&file_marker) && !removed.contains(&alias_marker)
+                unknown.push((*hash, path.clone()));
+            }
+        }
+        let evicted_until_ms = removed.get_evicted_until_unix_ms();
+        if evicted_until_ms == 0 || !self.has_served_files {
+            return Ok(readded);
+        }
+        // A file was written before its removal, so a later one cannot be among the evicted ones.
+        let storage = &self.check.storage;
+        let read_time = |(hash, path): (PathHash, Arc<str>)| async move {
+            (hash, storage.get_modified_time(&path).await)
+        };
+        let mut times = stream::iter(unknown)
+            .map(read_time)
+            .buffered(HEAD_CONCURRENCY);
+        while let Some((hash, time)) = times.next().await {
+            let may_be_evicted = match time {
+                Err(StorageError::NotFound { .. }) => false,
+                Err(StorageError::Rejected { .. } | StorageError::InvalidUrl { .. }) => true,
+                time => {
+                    time?.timestamp_millis() <= (evicted_until_ms + MAX_CLOCK_SKEW_MS).cast_signed()
+                }
             };
-            readded.extend(is_readded.then_some(*hash));
+            readded.extend(may_be_evicted.then_some(hash));
         }
         Ok(readded)
     }

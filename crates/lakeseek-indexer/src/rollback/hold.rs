@@ -56,8 +56,8 @@ impl fmt::Display for Hold {
                     .into()
             }
             (Cause::ReaddedFiles, ..) => {
-                "data files whose rows were removed have been added to the table again, or have lost \
-                the delete files that removed them".into()
+                "removed rows may return, because data files have been added to the table again, have \
+                lost delete files that still apply, or are older than the record of removed files".into()
             }
             (Cause::Logged, ..) => format!(
                 "the table's snapshot log shows a rollback from snapshot {served_id}, which may have \

@@ -21,4 +21,6 @@ pub(crate) use check::find_logged_rollback;
 pub(crate) use file_check::NextFiles;
 pub(crate) use guard::RollbackGuard;
 pub(crate) use held_repair::repair_held_index;
+#[cfg(test)]
+pub(crate) use removed_paths::RemovedPaths;
 pub(crate) use run_directories::RunDirectories;

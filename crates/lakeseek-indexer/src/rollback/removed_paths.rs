@@ -20,6 +20,7 @@ const MAX_MERGED_PATH_COUNT: usize = 1 << 18;
 /// as much memory as the file tracker takes.
 const MIN_KEPT_PATH_COUNT: usize = 1_000_000;
 const KEPT_PATHS_PER_FILE: usize = 3;
+/// A new file that is older than an evicted run causes a hold, so recent runs stay.
 const MIN_RETENTION_MS: u64 = 7 * 24 * 60 * 60 * 1000;
 
 #[derive(Serialize, Deserialize)]
@@ -45,7 +46,7 @@ impl StoredFormat for Run {
     }
 }
 
-pub(super) struct RemovedPaths {
+pub(crate) struct RemovedPaths {
     directories: RunDirectories,
     /// By name, which is oldest first.
     runs: BTreeMap<String, Run>,

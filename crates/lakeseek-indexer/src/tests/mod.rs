@@ -3,6 +3,7 @@
 mod auditor;
 mod node;
 mod recovery;
+mod removals;
 mod repair;
 mod simulation;
 mod table;

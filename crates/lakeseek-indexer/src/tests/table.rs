@@ -170,7 +170,11 @@ impl TestTable {
         files.flatten().flatten().collect()
     }
 
-    async fn commit_files(&mut self, removed_paths: &[String], files: Vec<NewFile>) -> Vec<String> {
+    pub async fn commit_files(
+        &mut self,
+        removed_paths: &[String],
+        files: Vec<NewFile>,
+    ) -> Vec<String> {
         let change = SnapshotChange {
             removed_paths: removed_paths.to_vec(),
             ..SnapshotChange::from_added_files(files)
@@ -266,7 +270,7 @@ impl TestTable {
         RecordBatch::try_new(self.writer.arrow_schema().unwrap(), columns.into()).unwrap()
     }
 
-    async fn write_data_file(&mut self, rows: Vec<Row>) -> NewFile {
+    pub async fn write_data_file(&mut self, rows: Vec<Row>) -> NewFile {
         let encoded = EncodedFile::from_rows(
             &self.build_batch(&rows),
             &WriterOptions::new("id", Some("time")),

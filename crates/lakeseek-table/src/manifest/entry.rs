@@ -1,6 +1,7 @@
 //! Manifest entries, with inherited values filled in.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 
@@ -117,6 +118,39 @@ pub(super) fn parse_manifest(
         }
     }
     Ok(entries)
+}
+
+impl ManifestFile {
+    /// Returns the paths of the entries in `bytes` that record a removal.
+    pub(crate) fn parse_deleted_paths(&self, bytes: &[u8]) -> Result<Vec<Arc<str>>, TableError> {
+        let mut paths = Vec::new();
+        let parse = AvroFile::parse(bytes).and_then(|file| {
+            file.read_records(|decoder, record_type| {
+                let (mut status, mut path) = (None, None);
+                for field in decoder.read_fields(record_type)? {
+                    match field.name.as_str() {
+                        "status" => status = decoder.read_long(&field.avro_type)?,
+                        "data_file" => {
+                            for field in decoder.read_fields(&field.avro_type)? {
+                                match field.name.as_str() {
+                                    "file_path" => path = decoder.read_string(&field.avro_type)?,
+                                    _ => decoder.skip_value(&field.avro_type)?,
+                                }
+                            }
+                        }
+                        _ => decoder.skip_value(&field.avro_type)?,
+                    }
+                }
+                paths.extend(
+                    path.filter(|_| status == Some(STATUS_DELETED))
+                        .map(Arc::from),
+                );
+                Ok(())
+            })
+        });
+        parse.map_err(|error| error.with_path(&self.path))?;
+        Ok(paths)
+    }
 }
 
 struct EntryReader<'a> {

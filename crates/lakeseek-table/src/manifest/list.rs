@@ -24,6 +24,7 @@ pub struct ManifestFile {
     pub added_snapshot_id: Option<i64>,
     pub added_file_count: Option<i64>,
     pub existing_file_count: Option<i64>,
+    pub deleted_file_count: Option<i64>,
     pub first_row_id: Option<i64>,
 }
 
@@ -130,6 +131,9 @@ fn read_manifest_file(
             }
             "existing_files_count" | "existing_data_files_count" => {
                 manifest.existing_file_count = decoder.read_long(avro_type)?
+            }
+            "deleted_files_count" | "deleted_data_files_count" => {
+                manifest.deleted_file_count = decoder.read_long(avro_type)?
             }
             "first_row_id" => manifest.first_row_id = decoder.read_long(avro_type)?,
             "key_metadata" => {

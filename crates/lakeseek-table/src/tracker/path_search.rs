@@ -13,8 +13,9 @@ use crate::manifest::{ManifestFile, load_manifest_list, stream_manifests};
 use crate::{TableError, TableReader, TableState};
 
 /// Bounds the reads of `stream_untracked_removals`.
-const MAX_SEARCHED_COMMIT_COUNT: usize = 100;
-const LIST_CONCURRENCY: usize = 8;
+const MAX_SEARCHED_COMMIT_COUNT: usize = 1000;
+const MAX_SEARCHED_MANIFEST_BYTES: i64 = 1 << 30;
+const LIST_CONCURRENCY: usize = 16;
 /// A batch ends with the manifest in which it reaches this size.
 const BATCH_PATH_COUNT: usize = 100_000;
 
@@ -80,13 +81,48 @@ impl FileTracker {
             Ok(before)
         }));
         let lists = stream::iter(loads).buffered(LIST_CONCURRENCY);
-        let replaced: Vec<_> = lists.map(ignore_unreadable).try_concat().await?;
-        let batches = stream_paths(reader, table, replaced).map_ok(|mut paths| {
-            let live = next.select_tracked_paths(&paths.keys().copied().collect());
-            paths.retain(|hash, _| !live.contains(hash));
-            paths
+        let mut replaced: Vec<_> = lists.map(ignore_unreadable).try_concat().await?;
+        let mut size_bytes = 0_i64;
+        replaced.retain(|manifest| {
+            size_bytes = size_bytes.saturating_add(manifest.size_bytes);
+            size_bytes <= MAX_SEARCHED_MANIFEST_BYTES
         });
-        Ok(batches.boxed())
+        let batches = stream_paths(reader, table, replaced);
+        Ok(batches
+            .map_ok(|paths| next.omit_tracked_paths(paths))
+            .boxed())
+    }
+
+    /// Streams the untracked files whose removal the manifests of the oldest snapshot of `table`
+    /// still record. No other manifest lists those files.
+    pub async fn stream_expired_removals<'a>(
+        &'a self,
+        reader: &'a TableReader,
+        table: &TableState,
+    ) -> Result<PathStream<'a>, TableError> {
+        let list = load_manifest_list(&reader.storage, table.iter_history().last());
+        let mut manifests = ignore_unreadable(list.await)?;
+        manifests
+            .retain(|manifest| !manifest.holds_deletes && manifest.deleted_file_count != Some(0));
+        let read_paths = move |manifest: ManifestFile| async move {
+            let bytes = reader.storage.get(&manifest.path).await;
+            let bytes = bytes.map_err(|error| TableError::storage(&manifest.path, error))?;
+            let paths = manifest.parse_deleted_paths(&bytes)?.into_iter();
+            Ok(self.omit_tracked_paths(paths.map(pair_with_hash).collect()))
+        };
+        let batches = stream::iter(manifests)
+            .map(read_paths)
+            .buffered(LIST_CONCURRENCY);
+        Ok(batches.map(ignore_unreadable).boxed())
+    }
+
+    pub fn omit_tracked_paths(
+        &self,
+        mut paths: BTreeMap<PathHash, Arc<str>>,
+    ) -> BTreeMap<PathHash, Arc<str>> {
+        let tracked = self.select_tracked_paths(&paths.keys().copied().collect());
+        paths.retain(|hash, _| !tracked.contains(hash));
+        paths
     }
 }
 

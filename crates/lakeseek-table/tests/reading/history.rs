@@ -251,3 +251,35 @@ async fn a_branch_uses_the_current_schema_and_a_tag_that_of_its_snapshot() {
         .unwrap();
     assert_eq!(source.load().await.unwrap().schema.schema_id, 1);
 }
+
+#[tokio::test]
+async fn a_deletion_vector_restores_rows_only_if_it_lacks_a_replaced_position() {
+    let cases = [
+        (vec![0, 1], false, false),
+        (vec![0, 1], true, false),
+        (vec![1], false, true),
+    ];
+    for (positions, is_expired, expected) in cases {
+        for erasure in &ERASURES[..2] {
+            let mut table = TestTable::new();
+            let file = table.append_rows(&[(1, 1), (2, 2), (3, 3)]).await;
+            let replaced = table.commit_file(erasure(&file.path), &[]).await;
+            table.index_and_check().await;
+            let served = table.index.tracker.clone();
+            let vector = Content::Vector(file.path.clone(), positions.clone());
+            table.commit_file(vector, &[&replaced]).await;
+            if is_expired {
+                table.expire_snapshots().await;
+            }
+            table.index_and_check().await;
+            let (reader, state) = (table.index.create_reader(), table.build_state());
+            let dropped =
+                served.find_dropped_deletes(&reader, &state, &table.index.tracker, true, true);
+            assert_eq!(
+                !dropped.await.unwrap().is_empty(),
+                expected,
+                "{positions:?}"
+            );
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! The record of removed files stays bounded, and still stops a file whose hash it has evicted.
+
+use std::time::Duration;
+
+use lakeseek_table::PathHash;
+use tokio::time::sleep;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::node::TestNode;
+use super::table::{INDEX_NAME, TestTable};
+use crate::rollback::{RemovedPaths, RunDirectories};
+
+const RETENTION_TIMEOUT: Duration = Duration::from_secs(8 * 24 * 60 * 60);
+
+async fn load_removed_paths(table: &TestTable, node: usize) -> RemovedPaths {
+    let (index_store, directory) = (&table.config.index_store, table.get_data_directory(node));
+    let directories =
+        RunDirectories::new(&table.storage, index_store, INDEX_NAME, Some(&directory));
+    RemovedPaths::load(directories).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_whose_removal_was_evicted_is_held_when_it_is_added_again() {
+    let mut table = TestTable::create().await;
+    let file = table.write_data_file(vec![(3, -1)]).await;
+    let mut removed = load_removed_paths(&table, 1).await;
+    let hash = xxh3_128(file.path.as_bytes()) as PathHash;
+    removed.add_paths([hash].into(), 1, 1).await.unwrap();
+    let rows = std::mem::take(&mut table.model.rows);
+    sleep(RETENTION_TIMEOUT).await;
+    removed
+        .add_paths((0..1_000_000).collect(), 2, 1)
+        .await
+        .unwrap();
+    assert!(!removed.contains(&hash));
+
+    let node = TestNode::start(&table, 2, "serve,index").await;
+    node.check_snapshot(&table.model).await;
+    table.append_files(1, 0..3).await;
+    node.check_snapshot(&table.model).await;
+    // The copy of the evicted run is not restored.
+    load_removed_paths(&table, 1).await;
+    assert_eq!(table.list_index_objects("/removed/").await.len(), 1);
+    table.commit_files(&[], vec![file]).await;
+    node.wait_until_blocked("rollback").await;
+    table.find_rollback().await.unwrap().accept().await.unwrap();
+    table.model.rows.extend(rows);
+    node.check_snapshot(&table.model).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_disk_restores_lost_and_damaged_runs_but_no_merged_one() {
+    let table = TestTable::create().await;
+    let mut removed = load_removed_paths(&table, 1).await;
+    for hash in 1..=2 {
+        removed.add_paths([hash].into(), hash, 1).await.unwrap();
+        load_removed_paths(&table, 2).await;
+    }
+    let [url] = &table.list_index_objects("/removed/").await[..] else {
+        panic!("expected one merged run");
+    };
+    for is_lost in [true, false] {
+        match is_lost {
+            true => table.storage.delete(url).await.unwrap(),
+            false => table.storage.put(url, "damaged".into()).await.unwrap(),
+        }
+        load_removed_paths(&table, 2).await;
+        let removed = load_removed_paths(&table, 3 + usize::from(is_lost)).await;
+        assert!(removed.contains(&1) && removed.contains(&2));
+    }
+}
