@@ -8,6 +8,6 @@
 
 **Fix.** The leader checks and records the table's descent every 2 s of that wait.
 
-**Tests.** `test_promises_hold_under_faults[index_store]` showed it once. It has no deterministic test.
+**Tests.** `test_promises_hold_under_faults[index_store]` showed it once. `a_history_that_is_deleted_during_the_reconstruction_of_a_tracker_causes_no_hold` shows it in simulated time.
 
 **Cost.** Up to 23 more loads of the table.

@@ -1,6 +1,7 @@
 //! Indexing resumes after crashes, and rebuilds after the loss of index objects.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use lakeseek_metadata::{IndexPaths, VersionState, read_object};
 use lakeseek_test_support::wait_until;
@@ -138,6 +139,27 @@ async fn a_lost_tracker_is_reconstructed_without_indexing_a_file_again() {
             .to_treemap()
             .is_superset(&first.live_files.to_treemap())
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_history_that_is_deleted_during_the_reconstruction_of_a_tracker_causes_no_hold() {
+    let (mut table, _) = corrupt_stopped_index(&["/deltas/", "/shards/", "/checkpoints/"]).await;
+    // The delete file must go too, because its manifest names the served snapshot.
+    let files = table.storage.list("s3://lake/table/data").await.unwrap();
+    table
+        .compact_files(&Vec::from_iter(files.into_iter().map(|file| file.url)))
+        .await;
+    let leader = TestNode::start(&table, 2, "index").await;
+    let mut leadership = leader.context.cluster.subscribe_leadership();
+    leadership.wait_for(Option::is_some).await.unwrap();
+    // Without a replica, the leader waits 4 s of simulated time for a repair of the shards.
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let paths = Vec::from_iter(table.model.rows.keys().cloned());
+    table.compact_files(&paths).await;
+    table.expire_snapshots().await;
+    table.delete_old_metadata_files().await;
+    let node = TestNode::start(&table, 3, "serve").await;
+    node.check_snapshot(&table.model).await;
 }
 
 #[tokio::test(start_paused = true)]

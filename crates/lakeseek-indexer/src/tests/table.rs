@@ -249,6 +249,12 @@ impl TestTable {
         self.publish_metadata().await;
     }
 
+    pub async fn delete_old_metadata_files(&self) {
+        for entry in self.writer.metadata().metadata_log() {
+            self.storage.delete(&entry.metadata_file).await.unwrap();
+        }
+    }
+
     async fn update_metadata(&mut self, updates: Value) {
         let updates = serde_json::from_value(updates).unwrap();
         let update = self.writer.try_update_metadata(Vec::new(), updates);
