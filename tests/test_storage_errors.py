@@ -8,6 +8,7 @@ import pytest
 import requests
 import tomli_w
 from harness.cluster import Node
+from harness.erasure import verify_key
 from harness.gateways import forward_request
 from harness.lake import assert_table_is_served, generate_history
 from harness.mock_server import MockServer
@@ -253,6 +254,22 @@ def test_values_that_one_node_receives_corrupted_are_kept(emulator, lake, start_
     new_node = cluster.add_node("--roles", "serve")
     wait_until(new_node.is_ready, "readiness")
     assert_table_is_served([new_node], table, listener_count=500)
+
+
+def test_missing_bucket_is_no_proof_that_a_file_is_deleted(emulator, lake, start_cluster):
+    table = lake.create_table()
+    table.append(generate_history(1))
+    [old_path] = [task.file.file_path for task in table.scan().plan_files()]
+    table.delete("listener_id = 7")
+
+    def hide_bucket(request):
+        if f"s3:/{request.path}" == old_path:
+            return 404, b"<Error><Code>NoSuchBucket</Code></Error>", {"connection": "close"}
+        return forward_request(request, emulator.url)
+
+    with MockServer(hide_bucket) as store:
+        report = verify_key(start_cluster(build_proxied_config(lake, store)), "7")
+    assert report["table_result"] == "unknown" and "NoSuchBucket" in str(report)
 
 
 def test_manifest_that_the_leader_receives_corrupted_causes_no_rebuild(

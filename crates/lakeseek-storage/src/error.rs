@@ -15,6 +15,8 @@ pub enum RejectionKind {
     Denied,
     /// The object is in an archive storage class.
     Archived,
+    /// The bucket does not exist at this endpoint, which proves nothing about the object.
+    MissingBucket,
     /// The range ends after the object.
     OutOfRange,
     /// The store lacks the operation.

@@ -22,9 +22,9 @@ const THROTTLING_CODES: [&str; 7] = [
 ];
 /// The error codes of S3 and Azure for an object in an archive storage class.
 const ARCHIVED_CODES: [&str; 3] = ["InvalidObjectState", "BlobArchived", "BlobBeingRehydrated"];
+/// The error codes of S3, GCS and Azure.
+const MISSING_BUCKET_CODES: [&str; 3] = ["NoSuchBucket", "ContainerNotFound", "FilesystemNotFound"];
 const CLOCK_SKEW_CODE: &str = "RequestTimeTooSkewed";
-/// STS reports a late clock with this message, under the code of any wrong signature.
-const STS_CLOCK_SKEW_MESSAGE: &str = "Signature expired";
 /// Codes that come with status 400 or 403, and after which a newly signed request can succeed.
 const TRANSIENT_CODES: [&str; 5] = [
     "ExpiredToken",
@@ -87,7 +87,7 @@ impl ErrorResponse {
         };
         let server_time = parse_date(&headers.date);
         if let Some(server_time) =
-            server_time.filter(|_| code == CLOCK_SKEW_CODE || body.contains(STS_CLOCK_SKEW_MESSAGE))
+            server_time.filter(|_| code == CLOCK_SKEW_CODE || signing_clock::reports_skew(&body))
         {
             signing_clock::set_time(server_time);
         }
@@ -107,6 +107,7 @@ impl ErrorResponse {
     pub fn get_rejection(&self) -> Option<RejectionKind> {
         Some(match self.status {
             405 | 501 => RejectionKind::Unsupported,
+            404 if MISSING_BUCKET_CODES.contains(&&*self.code) => RejectionKind::MissingBucket,
             404 | 408 | 500.. => return None,
             _ if self.is_temporary_refusal() => return None,
             _ if ARCHIVED_CODES.contains(&self.code.as_str()) => RejectionKind::Archived,

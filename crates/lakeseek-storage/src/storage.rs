@@ -335,6 +335,15 @@ impl Storage {
         let _permit = self.acquire_read_permit().await;
         let options = self.build_get_options().with_head(true);
         let response = retry_if_stalled(0, || store.get_opts(&path, options.clone())).await;
+        // A HEAD response has no body, so only a GET tells a missing bucket from a missing object.
+        if matches!(response, Err(object_store::Error::NotFound { .. }))
+            && self.get_routes().is_some()
+            && matches!(self.resolve_url(url)?, ObjectUrl::Remote(_))
+        {
+            let options = self.build_get_options().with_range(Some(0..1));
+            let read = retry_if_stalled(0, || store.get_opts(&path, options.clone())).await;
+            read.with_url(url)?;
+        }
         Ok(response.with_url(url)?.meta)
     }
 

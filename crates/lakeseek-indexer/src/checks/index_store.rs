@@ -77,7 +77,11 @@ async fn find_ignored_header(
 
 fn classify_error(error: StorageError) -> CheckError {
     let hint = match &error {
-        StorageError::NotFound { .. } => "the bucket of index_store does not exist",
+        StorageError::NotFound { .. }
+        | StorageError::Rejected {
+            kind: RejectionKind::MissingBucket,
+            ..
+        } => "the bucket of index_store does not exist",
         StorageError::Rejected {
             kind: RejectionKind::Denied,
             ..

@@ -147,14 +147,19 @@ fn classify_error(error: TableError) -> CheckError {
                 "the store refuses the credentials, or they may not read the table's files",
             ))
         }
-        StorageError::NotFound { .. } if error.blocking_file().is_some() => {
-            CheckError::UnreadableSnapshot(
-                anyhow!(error).context(
-                    "a file is missing; if the table was moved, set storage.path_mappings",
-                ),
-            )
-        }
         StorageError::NotFound { .. }
+        | StorageError::Rejected {
+            kind: RejectionKind::MissingBucket,
+            ..
+        } if error.get_unreadable_file().is_some() => CheckError::UnreadableSnapshot(
+            anyhow!(error)
+                .context("a file is missing; if the table was moved, set storage.path_mappings"),
+        ),
+        StorageError::NotFound { .. }
+        | StorageError::Rejected {
+            kind: RejectionKind::MissingBucket,
+            ..
+        }
         | StorageError::InvalidUrl { .. }
         | StorageError::InvalidConfig { .. } => CheckError::Misconfigured(error.into()),
         _ => CheckError::Unreachable(error.into()),
