@@ -17,6 +17,12 @@
 
 **Cost.** One more load at each start. A changed resolved address, and each further address in an upgrade from a development build, need `accept-source`.
 
-**Open.** One absolute path or host name can lead to a copy on another machine. Serving only reads the catalog, and a byte-for-byte copy gives the same replies, so no address tells them apart. `test_copy_at_the_same_absolute_path_is_refused` shows it.
+**One address, two catalogs.** An absolute path or host name can lead to a copy on another machine. Serving only reads the catalog, and a byte-for-byte copy gives the same replies, so nothing can refuse it at start. It does no harm until the original gets a commit, and from then on the nodes disagree.
+
+While the leader's table is unchanged, it asks one other node every 5 s whether that node's table is newer (`source_comparison.rs`, RPC method 51). If so, the leader stops advancing the watermark and reports `source_conflict`. `test_leader_on_a_copy_at_the_same_absolute_path_is_not_fresh` shows it. It costs one load per index every 5 s.
+
+Moving leadership to the newer node was rejected: a staging copy with a commit of its own is newer too, and would replace production's table. Having every node poll was rejected for its load at 1,000 nodes.
+
+**What remains.** Answers are fresh until the next comparison with a node that reads the original. If no such node runs, or the copy has later commits of its own, the cluster sees exactly what it would see if the copy were the original. `test_copy_at_the_same_absolute_path_is_refused` remains an expected failure.
 
 The reproductions of the upgrade waited for format level 3, and were rerun with level 4.

@@ -169,7 +169,41 @@ def test_old_name_answers_after_a_rename_until_a_copy_takes_it(lake, history_tab
     assert_table_is_served([old_node], table)
 
 
-@mark_known_issue("a copy of the catalog at the same absolute path or host name is not recognized")
+@pytest.mark.parametrize("change", ["delete", "drop_column"])
+def test_leader_on_a_copy_at_the_same_absolute_path_is_not_fresh(
+    change, local_lake, start_cluster, tmp_path, monkeypatch
+):
+    table = local_lake.create_table()
+    table.append(generate_history(1))
+    # As on two machines, this path leads to another file in each process.
+    catalog = {"type": "sql", "uri": "sqlite:////proc/self/cwd/catalog.db"}
+    (tmp_path / "copy").mkdir()
+    shutil.copy(tmp_path / "catalog.db", tmp_path / "copy")
+    monkeypatch.chdir(tmp_path / "copy")
+    cluster = start_cluster(local_lake.build_config() | {"catalogs": {"lake": catalog}})
+    monkeypatch.chdir(tmp_path)
+    leader, server = cluster.nodes[0], cluster.add_node("--roles", "serve")
+    cluster.wait_until_ready()
+    if change == "delete":
+        table.delete("listener_id = 7")
+    else:
+        table.update_schema().delete_column("track_id").commit()
+    for node in cluster.nodes:
+        wait_until_blocked(node, "source_conflict")
+    assert server.url in leader.get_index_status()["blocked"]["message"]
+    wait_until(lambda: leader.get_rows(7)["lag_ms"] > 4_000, "growing lag")
+    assert server.get_rows(7)["stale"]
+
+    leader.stop(signal.SIGTERM)
+    leader.start()
+    cluster.wait_until_ready()
+    column_names = set(table.schema().column_names)
+    wait_until(lambda: set(server.get_rows(8)["rows"][0]) == column_names, "the current schema")
+    cluster.wait_for_snapshot(table, node=server)
+    wait_until(lambda: not server.get_rows(7)["stale"], "a fresh answer")
+
+
+@mark_known_issue("a copy at the same address is recognized only beside a newer catalog")
 def test_copy_at_the_same_absolute_path_is_refused(
     local_lake, start_cluster, tmp_path, monkeypatch
 ):

@@ -32,6 +32,14 @@ pub enum IndexingError {
     #[error(transparent)]
     Source(#[from] SourceError),
     #[error(
+        "node {node_url} loads a newer state of the table than the leader {leader_url}, from the \
+         same address. One of them reads a copy of the catalog; correct or stop that node"
+    )]
+    SourceConflict {
+        leader_url: String,
+        node_url: String,
+    },
+    #[error(
         "included_columns would copy about {percent}% of the table's bytes; max_included_percent is \
          {max_percent}. Sort the table by the key, include fewer columns, or raise max_included_percent"
     )]
@@ -106,6 +114,7 @@ impl IndexingError {
         let reason = match self {
             Self::Rollback(_) => ROLLBACK,
             Self::InvalidDefinition(_) | Self::AmbiguousColumn(_) => "invalid_definition",
+            Self::SourceConflict { .. } => "source_conflict",
             _ if self.is_source_mismatch() => CONFIGURATION_MISMATCH,
             _ if self.is_access_denied() => ACCESS_DENIED,
             _ if self.is_read_restricted() => READ_RESTRICTED,

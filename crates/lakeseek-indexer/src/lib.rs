@@ -32,6 +32,7 @@ mod removed_indexes;
 mod rollback;
 mod session;
 mod sort_columns;
+mod source_comparison;
 mod status;
 mod step;
 mod task_encoding;

@@ -14,7 +14,7 @@ use crate::removed_indexes::collect_removed_indexes;
 use crate::rollback::RunDirectories;
 use crate::session::lead_index;
 use crate::worker::Worker;
-use crate::{IndexHandle, IndexerContext, RollbackPolicy, leadership_transfer};
+use crate::{IndexHandle, IndexerContext, RollbackPolicy, leadership_transfer, source_comparison};
 
 /// By name, each started index with its own context.
 pub(crate) type StartedIndexes = Arc<Mutex<BTreeMap<String, (Arc<IndexerContext>, IndexHandle)>>>;
@@ -38,6 +38,7 @@ impl Indexing {
             build_indexes_url(&context.index_store),
             context.purge_deadline,
         ));
+        source_comparison::register_handler(&context, indexes.clone());
         let is_indexer = context.cluster.node().roles.index;
         let worker = is_indexer.then(|| Worker::register(&context));
         let dispatcher = is_indexer.then(|| {

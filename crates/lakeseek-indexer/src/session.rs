@@ -27,6 +27,7 @@ use crate::included::exclude_oversized_columns;
 use crate::publication::IndexWriter;
 use crate::rollback::repair_held_index;
 use crate::sort_columns::SortColumnResolver;
+use crate::source_comparison::SourceComparison;
 use crate::status::{StatusReport, get_unix_time_ms, report_failed_sessions};
 use crate::tracker_store::TrackerCopies;
 use crate::verification::{handle_damage_report, load_or_restore_version, reconstruct_tracker};
@@ -146,6 +147,7 @@ async fn verify_source(context: &IndexerContext, index: &IndexHandle) -> bool {
 struct Session {
     writer: IndexWriter,
     source: TableSource,
+    comparison: SourceComparison,
     agreement: Arc<Agreement>,
     /// Continues the active version. `None` if there is none, or if its metadata is lost.
     current: Option<Build>,
@@ -170,6 +172,7 @@ impl Session {
         let mut session = Self {
             writer,
             source,
+            comparison: SourceComparison::default(),
             agreement,
             current: None,
             damaged_generation: None,
@@ -545,7 +548,9 @@ impl Session {
         };
         let is_synced =
             served.snapshot == poll.get_snapshot() && served.schema == poll.table.schema;
-        if is_synced {
+        let (cluster, index) = (&self.writer.context.cluster, &self.writer.index);
+        let compared = self.comparison.check_table(cluster, index, &poll.table);
+        if is_synced && compared.is_ok() {
             self.writer
                 .record_catalog_read(served.version, poll.started_at);
         }
@@ -568,7 +573,7 @@ impl Session {
         if needs_version && let Some(plan) = build.advance_to_table(&mut self.writer, poll).await? {
             self.writer.publish_build(&mut build.state, &plan).await?;
         }
-        Ok(())
+        compared
     }
 
     /// Repairs the objects of the served version, or fails with index damage.

@@ -17,6 +17,7 @@ pub const LEGACY_BATCH_METHOD: u8 = FIRST_BULK_METHOD;
 pub const MERGE_DELTAS_METHOD: u8 = 33;
 pub const PURGE_DELTAS_METHOD: u8 = 34;
 pub const RUN_BATCH_METHOD: u8 = 35;
+pub const COMPARE_TABLE_METHOD: u8 = 51;
 pub const COUNT_COPIES_METHOD: u8 = 56;
 pub const LIST_LOADABLE_METHOD: u8 = 57;
 pub const RESTORE_VERSION_METHOD: u8 = 58;
