@@ -6,10 +6,12 @@
 
 **Cause.** A conditional write held `flock` across its comparison and rename, and nobody can break that lock.
 
-**Fix.** Exclusion no longer depends on the lock. A writer announces its file under `NAME.commit#NUMBER`, and deletes all other such files before it compares. If writer A renames between B's comparison and B's rename, B's listing missed A's file, so A announced later, listed B's file and deleted it; B's rename then fails. The lock remains to avoid repetitions and to exclude release 0.2.0. A writer that gives up on it after 200 ms also deletes that release's staged files.
+**Fix.** Exclusion no longer depends on the lock. A writer announces its file under `NAME.commit#NUMBER`, and deletes all other such files before it compares. If writer A renames between B's comparison and B's rename, B's listing missed A's file, so A announced later, listed B's file and deleted it; B's rename then fails. A lock on the object remains, only to avoid repetitions.
+
+**First attempt.** It kept the exclusive lock on the directory, and went on without it after 200 ms. A writer of 0.2.0 could then take that lock between another writer's listing and rename, and both writes succeeded. Writers now hold the directory's lock in shared mode, which excludes 0.2.0 and not each other.
 
 **Rejected.** Links to numbered names need no lock, but release 0.2.0 and backup tools read the plain name.
 
-**Tests.** `local_conditional_writes_stay_atomic_while_a_paused_writer_holds_the_lock`.
+**Tests.** `local_conditional_writes_stay_atomic_while_a_paused_writer_holds_the_lock` and `local_conditional_write_never_overlaps_one_of_release_0_2_0`.
 
-**Cost.** A rename and a listing for each conditional write. During an upgrade, a 0.2.0 writer is not excluded if the paused holder resumes, and the 0.2.0 writer stages and syncs its file, all between another writer's listing and rename.
+**Cost.** A rename, a listing and a read for each conditional write. A process of 0.2.0 that is paused inside a write still blocks all others.

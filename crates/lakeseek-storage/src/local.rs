@@ -3,8 +3,9 @@
 //! The entity tag is a hash of the content, as on S3. A writer syncs a staged file and renames it
 //! to `NAME.commit#NUMBER`. It deletes every other such file of the object, compares the content,
 //! and renames its file to `NAME`. Of two overlapping writers, at least one therefore finds its file
-//! deleted, and starts again. A lock on the directory avoids that, but a writer waits only briefly
-//! for it, because its holder may be paused. Readers take no lock.
+//! deleted, and starts again. A lock on the object avoids that, but a writer waits only briefly for
+//! it, because its holder may be paused. Release 0.2.0 instead locks the directory exclusively, so
+//! each writer holds a shared lock on it. Readers take no lock.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
@@ -18,11 +19,12 @@ use tempfile::TempPath;
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 
-use crate::staged_files::{is_legacy_staged_name, strip_staging_suffix};
+use crate::staged_files::strip_staging_suffix;
 use crate::{ETag, PutCondition, PutOutcome, RejectionKind, Result, StorageError};
 
-/// Bounds the wait for a process that was paused while it held the directory lock.
-const LOCK_TIMEOUT: Duration = Duration::from_millis(200);
+/// Bounds the wait for a process that was paused while it held the object's lock.
+const OBJECT_LOCK_TIMEOUT: Duration = Duration::from_millis(200);
+const DIRECTORY_LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_WRITE_ATTEMPTS: usize = 10;
 /// A longer range, which may come from corrupt metadata, is compared with the file's size before
 /// its buffer is allocated.
@@ -94,22 +96,25 @@ fn attempt_write(
     staged_file.sync_all()?;
 
     let directory = File::open(directory_path)?;
-    let has_lock = wait_for_lock(&directory)?;
+    wait_for_lock(|| directory.try_lock_shared(), DIRECTORY_LOCK_TIMEOUT)?;
+    let object = File::open(path);
+    if let Ok(object) = &object {
+        let _ = wait_for_lock(|| object.try_lock(), OBJECT_LOCK_TIMEOUT);
+    }
+    // A writer that cannot succeed must not interrupt one that can.
+    if read_state(path)? != *condition {
+        return Ok(PutOutcome::Conflict);
+    }
     fs::rename(&staged_path, &commit_path)?;
     for entry in fs::read_dir(directory_path)? {
         let entry = entry?;
         let is_competing = strip_staging_suffix(&entry.file_name().to_string_lossy())
-            .is_some_and(|name| name == commit_name || !has_lock && is_legacy_staged_name(name));
+            .is_some_and(|name| name == commit_name);
         if is_competing && entry.path() != *commit_path {
             fs::remove_file(entry.path())?;
         }
     }
-    let actual_state = match fs::read(path) {
-        Ok(current_content) => PutCondition::Matches(compute_etag(&current_content)),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => PutCondition::Absent,
-        Err(error) => return Err(error),
-    };
-    if actual_state != *condition {
+    if read_state(path)? != *condition {
         return Ok(PutOutcome::Conflict);
     }
     commit_path.persist(path)?;
@@ -118,15 +123,24 @@ fn attempt_write(
     Ok(PutOutcome::Written(compute_etag(content)))
 }
 
-/// Returns false after [`LOCK_TIMEOUT`].
-fn wait_for_lock(directory: &File) -> io::Result<bool> {
-    let deadline = Instant::now() + LOCK_TIMEOUT;
-    while Instant::now() < deadline {
-        match directory.try_lock() {
-            Ok(()) => return Ok(true),
-            Err(TryLockError::WouldBlock) => std::thread::sleep(Duration::from_millis(1)),
-            Err(error) => return Err(error.into()),
+fn read_state(path: &Path) -> io::Result<PutCondition> {
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(PutCondition::Absent),
+        content => Ok(PutCondition::Matches(compute_etag(&content?))),
+    }
+}
+
+fn wait_for_lock(
+    try_lock: impl Fn() -> std::result::Result<(), TryLockError>,
+    timeout: Duration,
+) -> io::Result<()> {
+    let deadline = Instant::now() + timeout;
+    loop {
+        match try_lock() {
+            Err(TryLockError::WouldBlock) if Instant::now() < deadline => {
+                std::thread::sleep(Duration::from_millis(1))
+            }
+            result => return Ok(result?),
         }
     }
-    Ok(false)
 }

@@ -284,14 +284,31 @@ async fn read_limit_is_shared_by_clones() {
 async fn local_conditional_writes_stay_atomic_while_a_paused_writer_holds_the_lock() {
     let directory = tempfile::tempdir().unwrap();
     let paused_writer = std::fs::File::open(directory.path()).unwrap();
-    paused_writer.lock().unwrap();
-    let staged_paths = ["counter.commit#1", ".tmpAb12cD#0"].map(|name| directory.path().join(name));
-    for path in &staged_paths {
-        std::fs::write(path, "0").unwrap();
+    paused_writer.lock_shared().unwrap();
+    let [path, staged_path] =
+        ["counter", "counter.commit#1"].map(|name| directory.path().join(name));
+    for path in [&path, &staged_path] {
+        std::fs::write(path, [0]).unwrap();
     }
+    let object = std::fs::File::open(path).unwrap();
+    object.lock().unwrap();
     let storage = Storage::new(StorageConfig::with_placeholder_keys("http://127.0.0.1:1")).unwrap();
     let url = format!("{}/counter", directory.path().display());
     join_all((0..8).map(|_| increment_counter(&storage, &url))).await;
     assert_eq!(storage.get(&url).await.unwrap()[..], [8]);
-    assert!(!staged_paths.iter().any(|path| path.exists()));
+    assert!(!staged_path.exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn local_conditional_write_never_overlaps_one_of_release_0_2_0() {
+    let directory = tempfile::tempdir().unwrap();
+    let earlier_writer = std::fs::File::open(directory.path()).unwrap();
+    earlier_writer.lock().unwrap();
+    let storage = Storage::new(StorageConfig::with_placeholder_keys("http://127.0.0.1:1")).unwrap();
+    let url = format!("{}/counter", directory.path().display());
+    let write = storage.put_if(&url, vec![1].into(), PutCondition::Absent);
+    assert!(write.await.is_err());
+    earlier_writer.unlock().unwrap();
+    increment_counter(&storage, &url).await;
+    assert_eq!(storage.get(&url).await.unwrap()[..], [1]);
 }
