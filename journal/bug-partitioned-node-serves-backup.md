@@ -10,8 +10,12 @@
 
 **Rejected.** Without the indexers' proof, every short outage would refuse an index whose catalog is down. The head's modification time survives a snapshot, and a restore that deletes newer object versions.
 
-**Limits.** A firewall that rejects connections looks like a stopped node. Waiting for those too would add 46 s to every replacement of a crashed indexer. A backup with a pending version, restored within 2 s of its activation, looks like a slow activation; refusing then would stop all lookups whenever a leader fails in mid-publication.
+**A rejecting firewall** looked like a stopped node, so the indexer did not wait. From another machine the two cannot be told apart, and now both count as silent. On one machine they can: each node binds its advertised RPC address as a UDP socket, and the indexer skips the wait only if it can bind that itself.
 
-**Tests.** `partitions.rs` in the cluster simulation, and the model of the start check.
+**A backup with a pending version,** restored within 2 s of the activation, looked like a slow activation. The first attempt let no read of a pending head confirm a lookup. Lookups then waited for the slowest writes, which raised the simulated p99 of confirmations from under 55 ms to 356 ms. It also needed an exception for a store that refuses writes, which would otherwise stop all lookups. Now such a read counts only if its modification time equals that of a read under the lease. The two writes are at least 2 s apart, so a resolution of 1 s suffices.
 
-**Cost.** After a store outage or pause of over 45 s, an index that is behind its table or has no catalog is held. A new indexer with a silent member delays commits by up to 46 s. If it replaces the only node and the table has changed, it also refuses lookups: for 53 s, against 6 s before (measured). A store with a latency above 1.5 s, formerly 2.5 s, causes repeated holds. `cluster/members` has two more optional fields.
+**Limits.** A restore within those 2 s that also keeps the modification time, such as deleting the newest object version, gives the node exactly the replies of a slow activation. An address that is forwarded from the indexer's own machine to another network namespace can be bound while its node runs.
+
+**Tests.** `partitions.rs` in the cluster simulation, the model of the start check, and `test_a_node_behind_a_rejecting_firewall_does_not_serve_a_backup`.
+
+**Cost.** After a store outage or pause of over 45 s, an index that is behind its table or has no catalog is held. A new indexer with a silent member delays commits by up to 46 s. If it replaces the only node and the table has changed, it also refuses lookups: for 53 s, against 6 s before (measured). A store with a latency above 1.5 s, formerly 2.5 s, causes repeated holds. `cluster/members` has two more optional fields. A member that crashed on another machine now counts as silent too. A node that first reads a pending version without a lease answers only after its activation.

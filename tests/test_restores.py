@@ -10,7 +10,6 @@ import pytest
 import requests
 from harness.cluster import Cluster, Node, StartCluster, wait_until_blocked
 from harness.emulator import Emulator
-from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import HISTORY_INDEX, Lake, assert_table_is_served, generate_history
 from harness.processes import reserve_port, run_command, wait_until
 from pyiceberg.table import Table
@@ -102,8 +101,10 @@ def test_an_indexer_that_joins_and_stops_during_a_pause_is_not_overlooked(
     paused.process.send_signal(signal.SIGSTOP)
     shutil.copytree(tmp_path / "index", tmp_path / "backup")
     local_table.delete(f"listener_id = {ERASED_KEY}")
-    cluster.wait_for_snapshot(local_table, node=cluster.add_node())
-    cluster.nodes[1].stop()
+    indexer = cluster.add_node()
+    wait_until(indexer.is_ready, "the delayed publication", timeout_seconds=180)
+    cluster.wait_for_snapshot(local_table, node=indexer)
+    indexer.stop()
     replace_directory(tmp_path / "index", tmp_path / "backup")
     (tmp_path / "catalog.db").rename(tmp_path / "unavailable.db")
     paused.process.send_signal(signal.SIGCONT)
@@ -394,7 +395,7 @@ def test_shards_that_are_newer_than_a_restored_head_are_repaired(
     assert_table_is_served([node], table)
 
 
-@mark_known_issue("a new indexer takes a node whose address refuses connections for stopped")
+@pytest.mark.long
 def test_a_node_behind_a_rejecting_firewall_does_not_serve_a_backup(
     tmp_path, local_lake, local_table, start_cluster
 ):
@@ -412,5 +413,4 @@ def test_a_node_behind_a_rejecting_firewall_does_not_serve_a_backup(
     (tmp_path / "catalog.db").rename(tmp_path / "unavailable.db")
     paused.process.send_signal(signal.SIGCONT)
     response = paused.send_get("/v1/indexes/history/rows", key=ERASED_KEY, timeout_ms=30_000)
-    with expect_known_issue():
-        assert response.status_code == 503
+    assert response.status_code == 503

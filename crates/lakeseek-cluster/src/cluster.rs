@@ -19,7 +19,7 @@ use crate::head::HeadRequest;
 use crate::membership::{Membership, may_be_copied_store};
 use crate::rpc::{
     HEAD_METHOD, INDEXER_REPORT_METHOD, Identity, LAST_SEEN_METHOD, Router, Rpc, SYNC_AGES_METHOD,
-    TcpTransport, Transport, accept_connections,
+    TcpTransport, Transport, accept_connections, hold_address,
 };
 use crate::runtime::{SystemRuntime, TaskGroup};
 use crate::store::IndexStore;
@@ -91,6 +91,7 @@ impl Cluster {
             router.clone(),
             tasks.clone(),
         ));
+        tasks.spawn(hold_address(node.rpc_address.clone()));
         let transport = Arc::new(TcpTransport::new(identity, tasks.clone()));
         Ok(Self::start_tasks(
             node,

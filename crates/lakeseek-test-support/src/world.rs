@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash};
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -46,6 +46,8 @@ pub struct Conditions {
     /// Requests fail for the URLs that start with one of these.
     pub failing_prefixes: Vec<String>,
     pub nodes_without_store: BTreeSet<NodeIndex>,
+    /// Whether the reads of those nodes fail even if the store returns before the reply.
+    pub loses_read_requests: bool,
     /// Pairs of sender and receiver.
     pub blocked_links: BTreeSet<(NodeIndex, NodeIndex)>,
     pub wall_clock_errors_s: BTreeMap<NodeIndex, f64>,
@@ -70,7 +72,8 @@ pub struct World {
     /// The index store.
     pub objects: Mutex<Objects>,
     pub(crate) table_objects: Mutex<Objects>,
-    pub(crate) write_times: Mutex<BTreeMap<String, DateTime<Utc>>>,
+    /// Conditional writes do not change these.
+    pub write_times: Mutex<BTreeMap<String, DateTime<Utc>>>,
     pub disks: Mutex<BTreeMap<NodeId, Arc<Disk>>>,
     pub endpoints: Mutex<BTreeMap<NodeIndex, (ProcessId, Arc<Router>)>>,
     pub conditions: Mutex<Conditions>,
@@ -201,11 +204,11 @@ pub struct Disk {
 
 #[async_trait]
 impl Store for Disk {
-    async fn read(&self, path: &str) -> Result<Option<(Bytes, ETag)>, String> {
+    async fn read(&self, path: &str) -> Result<Option<(Bytes, ETag, SystemTime)>, String> {
         let files = self.files.lock();
         Ok(files
             .get(path)
-            .map(|bytes| (bytes.clone(), compute_etag(bytes))))
+            .map(|bytes| (bytes.clone(), compute_etag(bytes), SystemTime::UNIX_EPOCH)))
     }
 
     async fn write_if(
@@ -425,7 +428,7 @@ impl Store for Process {
         self.world.conditions.lock().min_read_interval
     }
 
-    async fn read(&self, path: &str) -> Result<Option<(Bytes, ETag)>, String> {
+    async fn read(&self, path: &str) -> Result<Option<(Bytes, ETag, SystemTime)>, String> {
         let world = &self.world;
         *world
             .traffic
@@ -444,16 +447,16 @@ impl Store for Process {
         }
         let (before, after) = world.sample_store_delays();
         sleep(before).await;
-        if world
-            .conditions
-            .lock()
-            .nodes_without_store
-            .contains(&self.node)
-        {
+        let is_request_lost = {
+            let conditions = world.conditions.lock();
+            conditions.loses_read_requests && conditions.nodes_without_store.contains(&self.node)
+        };
+        if is_request_lost {
             sleep(after).await;
             return Err("the store is unreachable".into());
         }
         let object = world.objects.lock().get(path).cloned();
+        let write_time = world.write_times.lock().get(path).copied();
         sleep(after).await;
         self.check_store_connection()?;
         Ok(object.map(|stored| {
@@ -461,7 +464,11 @@ impl Store for Process {
             if world.sample_store_fault() {
                 bytes[world.sample_index(stored.len())] ^= 1;
             }
-            (bytes.into(), compute_etag(&stored))
+            (
+                bytes.into(),
+                compute_etag(&stored),
+                write_time.unwrap_or_default().into(),
+            )
         }))
     }
 
@@ -479,6 +486,11 @@ impl Store for Process {
 }
 
 impl Transport for Process {
+    /// Only a killed process refuses connections.
+    fn has_stopped(&self, _address: &str) -> BoxFuture<'static, bool> {
+        Box::pin(std::future::ready(true))
+    }
+
     fn send(
         &self,
         address: &str,

@@ -7,7 +7,7 @@
 //! the objects are from a backup too.
 
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use lakeseek_storage::{ETag, Storage};
 use lakeseek_types::StoredFormat;
@@ -17,7 +17,7 @@ use super::protocol::{Activator, Head, LEASE_PERIOD, Observation};
 use super::start_check::is_regression;
 use super::watcher::{HeadState, HeadTracker};
 use crate::store::{IndexStore, Record, Stored};
-use crate::{ClusterError, FormatLevel, Store};
+use crate::{BootTime, ClusterError, FormatLevel, Store};
 
 const REPAIR_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -96,8 +96,8 @@ impl HeadTracker {
         let result = self.context.store.read_record(&self.path).await;
         *self.read_error.lock() = result.as_ref().err().cloned();
         let outcome = match result {
-            Ok(Stored::Valid(head, _)) if !is_regression(&head, &known) => {
-                self.record_observation(Observation::from_read(head, started_at));
+            Ok(Stored::Valid(head, _, modified_at)) if !is_regression(&head, &known) => {
+                self.record_read(head, Some(modified_at), started_at);
                 *self.last_read.lock() = Some((head, started_at));
                 "valid"
             }
@@ -114,6 +114,23 @@ impl HeadTracker {
             .with_label_values(&[self.index.as_str(), outcome])
             .inc();
         outcome == "valid"
+    }
+
+    /// A pending version may have been activated since the lease ended, and `head` restored from a
+    /// backup. So such a read confirms the active version only if `modified_at` is unchanged.
+    /// Otherwise requests wait for the activation.
+    fn record_read(&self, head: Head, modified_at: Option<SystemTime>, started_at: BootTime) {
+        let mut observation = Observation::from_read(head, started_at);
+        if head.pending.is_some() && head.active.is_some() {
+            let (read, now) = (modified_at.map(|time| (head, time)), self.context.now());
+            let mut leased_read = self.leased_read.lock();
+            if (self.get_view()).is_some_and(|view| view.observation.covers(now)) {
+                *leased_read = read.or(*leased_read);
+            } else if read.is_none() || read != *leased_read {
+                observation.valid_until = BootTime::default();
+            }
+        }
+        self.record_observation(observation);
     }
 
     pub async fn run_repairs(self: Arc<Self>) {
@@ -140,7 +157,7 @@ impl HeadTracker {
             if let (Some(head), Some(etag)) = (stored, &etag)
                 && !is_regression(&head, &known)
             {
-                self.record_observation(Observation::from_read(head, started_at));
+                self.record_read(head, None, started_at);
                 return Ok((head, etag.clone()));
             }
             let runtime = &self.context.tasks.runtime;

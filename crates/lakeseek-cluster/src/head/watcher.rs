@@ -2,10 +2,10 @@
 
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
-use lakeseek_types::Version;
+use lakeseek_types::{FileId, Version};
 use parking_lot::Mutex;
 use prometheus::{Counter, CounterVec, IntGaugeVec, register_counter_vec, register_int_gauge_vec};
 use tokio::sync::{Notify, watch};
@@ -98,6 +98,8 @@ pub(super) struct HeadTracker {
     pub pauses: Mutex<PauseDetector>,
     /// The last valid head that this node read, and the start of that read.
     pub last_read: Mutex<Option<(Head, BootTime)>>,
+    /// The last head that this node read under a lease, and its modification time in the store.
+    pub leased_read: Mutex<Option<(Head, SystemTime)>>,
     /// Why the last read of the head failed.
     pub read_error: Mutex<Option<ClusterError>>,
     /// The RPC address of a peer that lacked the method of the last start check.
@@ -133,6 +135,7 @@ impl HeadWatcher {
             newest_proposal: AtomicU64::default(),
             pauses: Mutex::default(),
             last_read: Mutex::default(),
+            leased_read: Mutex::default(),
             read_error: Mutex::default(),
             incompatible_peer: Mutex::default(),
             check_requested: Notify::new(),
@@ -196,7 +199,11 @@ impl HeadWatcher {
     pub fn get_hold_error(&self) -> Option<ClusterError> {
         let (index, now) = (self.0.index.clone(), self.0.context.now());
         let is_unconfirmed = match self.0.get_checked_view() {
-            Some(checked) => checked.is_in_gap(now),
+            Some(checked) => {
+                checked.is_in_gap(now)
+                    && (self.0.last_read.lock())
+                        .is_none_or(|(_, started_at)| now > started_at + MAX_UNCONFIRMED_TIME)
+            }
             None => now > self.0.started_at + MAX_UNCONFIRMED_TIME,
         };
         if !is_unconfirmed {
@@ -274,6 +281,12 @@ impl HeadWatcher {
     /// Returns `None` until a head has been read. The result may be out of date.
     pub fn get_latest(&self) -> Option<HeadState> {
         self.0.get_head().map(HeadState::from)
+    }
+
+    /// Returns the next file id, if [`Head::has_versions_ahead_of_clock`].
+    pub fn get_suspect_id_limit(&self) -> Option<FileId> {
+        let head = self.0.get_head().filter(Head::has_versions_ahead_of_clock);
+        head.map(|head| head.next_file_id)
     }
 
     pub fn subscribe(&self) -> watch::Receiver<Option<HeadState>> {

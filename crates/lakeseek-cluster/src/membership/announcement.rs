@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::{MEMBERS_PATH, MemberTable, MembersRecord, Membership, Notice};
 use crate::BootTime;
-use crate::rpc::{NOTICE_METHOD, RpcError};
+use crate::rpc::NOTICE_METHOD;
 use crate::start_check::MAX_PROVABLE_GAP;
 use crate::topology::FAN_OUT;
 
@@ -162,11 +162,17 @@ impl Membership {
     async fn inform_node(&self, node: NodeInfo) {
         let (rpc, address) = (&self.context.rpc, &node.rpc_address);
         let notice = Notice::NewLeader(self.context.node.clone());
-        let call = || rpc.call_typed::<_, ()>(address, NOTICE_METHOD, &notice, NOTICE_TIMEOUT);
-        // A node without the handler is starting, or takes no proof from indexers.
-        let is_silent =
-            |error: &RpcError| !error.is_connection_refused() && !error.is_unknown_method();
-        let _ = RetryPolicy::URGENT.run(call, is_silent).await;
+        let send_notice = || async {
+            match (rpc.call_typed(address, NOTICE_METHOD, &notice, NOTICE_TIMEOUT)).await {
+                // A node without the handler is starting, or takes no proof from indexers.
+                Err(error) if error.is_unknown_method() => Ok(()),
+                Err(error) if error.is_connection_refused() => {
+                    (rpc.transport.has_stopped(address).await.then_some(())).ok_or(error)
+                }
+                result => result,
+            }
+        };
+        let _ = RetryPolicy::URGENT.run(send_notice, |_| true).await;
         if let Some(join) = &mut self.table.lock().join {
             join.informed_ids.insert(node.id);
         }

@@ -199,7 +199,7 @@ impl Membership {
             context.store.read_record::<MembersRecord>(MEMBERS_PATH),
             context.store.read_record::<LeaderRecord>(LEADER_PATH),
         );
-        if let Ok(Stored::Valid(MembersRecord { nodes, .. }, _)) = members {
+        if let Ok(Stored::Valid(MembersRecord { nodes, .. }, ..)) = members {
             nodes.into_iter().for_each(|node| table.list.insert(node));
         }
         let membership = Arc::new(Self {
@@ -220,7 +220,7 @@ impl Membership {
             left: context.tasks.shutdown.child_token(),
             context: context.clone(),
         });
-        if let Ok(Stored::Valid(record, _)) = leader {
+        if let Ok(Stored::Valid(record, ..)) = leader {
             membership.record_progress(record.progress);
         }
         membership.publish_members();

@@ -19,6 +19,7 @@ use tokio_util::codec::FramedRead;
 
 use super::frame::{Frame, FrameCodec, FrameKind, MAX_CALLS_IN_FLIGHT, write_frames};
 use super::identity::is_rejection;
+use super::liveness::is_unused_local_address;
 use super::{CONNECTION_REFUSED, FIRST_BULK_METHOD, Identity, Reply, Transport};
 use crate::runtime::TaskGroup;
 
@@ -85,6 +86,10 @@ impl TcpTransport {
 }
 
 impl Transport for TcpTransport {
+    fn has_stopped(&self, address: &str) -> BoxFuture<'static, bool> {
+        Box::pin(is_unused_local_address(address.into()))
+    }
+
     fn send(
         &self,
         address: &str,

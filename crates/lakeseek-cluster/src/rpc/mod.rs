@@ -8,6 +8,7 @@
 mod client;
 mod frame;
 mod identity;
+mod liveness;
 pub mod methods;
 mod server;
 
@@ -23,6 +24,7 @@ use serde::de::DeserializeOwned;
 
 pub(crate) use client::TcpTransport;
 pub(crate) use identity::Identity;
+pub(crate) use liveness::hold_address;
 pub(crate) use server::accept_connections;
 
 use crate::ClusterError;
@@ -46,7 +48,8 @@ pub(crate) const SYNC_AGES_METHOD: u8 = 10;
 /// Release 0.1.0 rejects an unknown method with these words too.
 const NO_HANDLER: &str = "has no handler";
 
-/// The cause of a [`Transport`] failure if no process listens at the address.
+/// The cause of a [`Transport`] failure if no process listens at the address, or a firewall
+/// rejects the connection.
 pub const CONNECTION_REFUSED: &str = "connection refused";
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -84,6 +87,9 @@ pub trait Transport: Send + Sync {
         method: u8,
         request: Bytes,
     ) -> BoxFuture<'static, Result<Reply, String>>;
+
+    /// Returns whether the process at `address`, which refuses connections, has provably stopped.
+    fn has_stopped(&self, address: &str) -> BoxFuture<'static, bool>;
 }
 
 /// One node's handlers, by method.

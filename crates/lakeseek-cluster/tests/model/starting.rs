@@ -37,6 +37,7 @@ enum Defect {
     JoiningIndexerSendsNoNotice,
     JoiningIndexerIgnoresLostNotice,
     NoHoldAfterShortPause,
+    IndexersProveLongGap,
     RestartedIndexerCounts,
     /// An indexer reports only the heads that it has received.
     ProposalsAreNotReported,
@@ -78,7 +79,6 @@ const GAPS: StartModel = StartModel {
 };
 
 const LONG_GAPS: StartModel = StartModel {
-    pause_count: 1,
     has_long_pauses: true,
     ..GAPS
 };
@@ -241,6 +241,9 @@ impl StartModel {
         }
         let last_seen = self.list_last_seen(node);
         let checked = node.view.as_mut()?;
+        if self.has_defect(Defect::IndexersProveLongGap) {
+            checked.gap_started_at = checked.gap_started_at.and(checked.held_since);
+        }
         *checked = checked.apply_proof(&proof, &last_seen).unwrap_or(*checked);
         Some(())
     }
@@ -431,7 +434,7 @@ impl Model for StartModel {
 
 #[test]
 fn start_check_is_safe() {
-    for model in [RESTARTS, ROLLBACK, GAPS, LONG_GAPS] {
+    for model in [RESTARTS, ROLLBACK, LONG_GAPS] {
         run_checker(model).assert_properties();
     }
 }
@@ -450,6 +453,8 @@ fn every_defect_has_a_counterexample() {
         (GAPS, Defect::NoHoldAfterShortPause),
         (GAPS, Defect::RestartedIndexerCounts),
         (GAPS, Defect::ProposalsAreNotReported),
+        (LONG_GAPS, Defect::NoHoldAfterLongPause),
+        (LONG_GAPS, Defect::IndexersProveLongGap),
     ] {
         let defect = Some(defect);
         run_checker(StartModel { defect, ..model }).assert_any_discovery(MONOTONIC);

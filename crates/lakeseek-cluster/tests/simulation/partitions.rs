@@ -8,11 +8,12 @@ use tokio::time::sleep;
 use crate::nodes::{INDEX, Simulation};
 use crate::restores::{assert_held, set_catalog_outage};
 use crate::scenarios::{SERVING_NODE, run_scenario};
-use crate::world::{Conditions, Objects};
+use crate::world::{Conditions, HEAD_PATH, Objects};
 
 fn isolate_serving_node(simulation: &Simulation) {
     let mut conditions = simulation.world.conditions.lock();
     conditions.nodes_without_store.insert(SERVING_NODE);
+    conditions.loses_read_requests = true;
     for peer in 0..SERVING_NODE + 3 {
         (conditions.blocked_links).extend([(peer, SERVING_NODE), (SERVING_NODE, peer)]);
     }
@@ -90,10 +91,19 @@ fn restarted_indexers_do_not_wait_for_a_node_that_lists_them() {
     });
 }
 
+#[test]
+fn backup_with_a_pending_version_is_not_served_just_after_its_activation() {
+    restore_pending_head(Duration::from_secs(2));
+}
+
 /// A known issue: the node cannot tell this from a slow activation.
 #[test]
 #[should_panic(expected = "stale answer")]
-fn backup_with_a_pending_version_is_not_served_just_after_its_activation() {
+fn backup_with_a_pending_version_and_its_modification_time_is_not_served() {
+    restore_pending_head(Duration::ZERO);
+}
+
+fn restore_pending_head(write_time_increase: Duration) {
     run_scenario(async |simulation, _| {
         let mut states = simulation
             .get_cluster(SERVING_NODE)
@@ -109,6 +119,8 @@ fn backup_with_a_pending_version_is_not_served_just_after_its_activation() {
         isolate_serving_node(simulation);
         simulation.wait_for_publication(10).await;
         restore_store(simulation, backup);
+        let write_times = &simulation.world.write_times;
+        *write_times.lock().entry(HEAD_PATH.into()).or_default() += write_time_increase;
         sleep(Duration::from_secs(10)).await;
     });
 }
