@@ -10,8 +10,12 @@
 
 **Rejected.** A session id in manifests would have to be compared at every use of a number, and 0.2.0 drops it. Dropping caches after a gap misses a merge in flight, and shard manifests that outlive a restore. A larger random part puts versions far ahead of the clock, so that they would decrease after a restore with correct clocks.
 
-**Limits.** With a slow clock, a given lost number still returns with a probability of about 1 in 100,000 (computed). An index that 0.2.0 has left wrong has no trace of it: its segments and manifests are consistent. Only `verify` finds it, and a rebuild corrects it.
+**Existing damage.** Release 0.2.0 repeated numbers only while they were ahead of its leader's clock. The head shows that, in `version_clock_offset` and in the active version's time. Upgraded nodes then refuse all lookups, and the audit indexes every file again. The leader's first allocation changes the head, so it first stores the finding in `suspect`. The head does not show whether there was a restore, so a slow clock alone causes this too.
 
-**Test.** `leader_with_a_slow_clock_repeats_no_version_after_a_restore` in the cluster simulation.
+**Limits.** With a slow clock, a given lost number still returns with a probability of about 1 in 100,000 (computed). No choice of numbers avoids that: after a restore, the leader's only inputs are the backup, its clock and its random numbers, and the lost leader may have had the same ones. Wrong rows also need a node or a shard manifest that has kept that very version through the restore.
+
+A publication by a 0.2.0 leader with a correct clock removes the sign from the head. The segments and manifests are consistent, so only a comparison of every key with the table finds the damage then, as `verify` does. Doing that in every upgrade would cost as much as a rebuild, and all lookups would have to be refused until it ends.
+
+**Tests.** `clocks.rs` in the cluster simulation, and `test_index_whose_versions_may_have_repeated_is_refused_and_then_corrected`. Both files have an expected failure for their limit.
 
 **Cost.** Versions are no longer consecutive. If a head is lost within a poll of an allocation, and a node whose clock is over 1 s slow replaces it, the index is rebuilt.

@@ -20,6 +20,7 @@ use crate::build_state::BuildState;
 use crate::config::MAX_SHARD_COUNT;
 use crate::dispatch::Dispatcher;
 use crate::error::{IndexingError, Result};
+use crate::reindexing::record_suspect_files;
 use crate::rollback::RollbackGuard;
 use crate::status::get_unix_time_ms;
 use crate::step::StepPlan;
@@ -82,6 +83,9 @@ impl IndexWriter {
     ) -> Result<Self> {
         let name = &index.config.name;
         let mut publisher = context.cluster.open_publisher(name, epoch).await?;
+        if let Some(version) = publisher.get_state().active {
+            record_suspect_files(&context, &index, version).await?;
+        }
         let (version, file_ids) = publisher.allocate(0).await?;
         let storage = context.storage.with_verified_reads();
         let temporary_directory = context.data_directory.join("checkpoints").join(name);

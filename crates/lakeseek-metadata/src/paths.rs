@@ -13,6 +13,7 @@
 //! indexes/NAME/INCARNATION/GENERATION/shards/...            shard manifests and merged segments
 //! indexes/NAME/INCARNATION/GENERATION/build                 an unpublished large commit
 //! indexes/NAME/INCARNATION/GENERATION/damaged               a request to rebuild
+//! indexes/NAME/INCARNATION/GENERATION/suspect               files that an upgrade indexes again
 //! ```
 
 use lakeseek_storage::{ReadPurpose, ReadUsage, join_url};
@@ -176,6 +177,10 @@ impl GenerationPaths {
         &self.url
     }
 
+    pub fn find_index_name(&self) -> Option<&str> {
+        find_index_name(&self.url)
+    }
+
     /// Compares incarnation and generation, because nodes may spell the index store differently.
     pub fn is_same_generation(&self, other: &Self) -> bool {
         (self.url.rsplit('/').take(2)).eq(other.url.rsplit('/').take(2))
@@ -220,6 +225,10 @@ impl GenerationPaths {
         let directory = Self::build_shard_directory_name(shard);
         let suffix = lakeseek_runtime::random::<u64>();
         format!("{directory}/{sequence}-{suffix:016x}.seg")
+    }
+
+    pub fn suspect_files_url(&self) -> String {
+        self.object_url("suspect")
     }
 
     pub fn live_files_url(&self, version: Version) -> String {

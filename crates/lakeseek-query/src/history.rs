@@ -184,15 +184,6 @@ impl IndexReader<'_> {
         keys: Vec<Key>,
     ) -> Result<Vec<KeyHistory>> {
         let state = request.state;
-        if !state.manifest.reindexing.audit.is_complete() {
-            let activity = "checking the files that an earlier release indexed";
-            let wait = async {
-                state.wait_for_audit_findings().await;
-                Result::<_>::Ok(())
-            };
-            Box::pin((self.query).limit_to_deadline(ErrorCode::IndexUnavailable, activity, wait))
-                .await?;
-        }
         let is_positional = state.manifest.definition.included_columns.is_some()
             && (request.cursor).is_some_and(|cursor| cursor.is_positional);
         let scope = ProbeScope {

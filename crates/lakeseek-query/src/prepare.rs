@@ -65,6 +65,19 @@ impl KeyHistory {
     }
 }
 
+/// A lookup that fails here is repeated if a later version is active.
+async fn wait_for_inspection(query: &Query, state: &VersionState) -> Result<()> {
+    let code = ErrorCode::IndexUnavailable;
+    let activity = "checking the files that an earlier release indexed";
+    let inspection = async {
+        match state.wait_for_inspection().await {
+            true => Ok(()),
+            false => Err(code.with_message(format_args!("this node is behind in {activity}"))),
+        }
+    };
+    query.limit_to_deadline(code, activity, inspection).await
+}
+
 impl PreparedLookup {
     /// Drops the rows of a decoded batch that are outside the range or before the cursor.
     pub fn keep_page_rows(&self, batch: RecordBatch) -> Result<RecordBatch> {
@@ -130,6 +143,9 @@ impl PreparedLookup {
             history_hash: cursor.history_hash,
             is_positional: cursor.schema_hash == !plan.schema_hash,
         });
+        if !state.manifest.reindexing.audit.is_complete() {
+            Box::pin(wait_for_inspection(query, state)).await?;
+        }
         let history_request = HistoryRequest {
             state,
             page,

@@ -1,131 +1,113 @@
 //! Finds the lookups that a node must refuse until the leader's audit is complete.
 //!
 //! A leader of an earlier release runs no such audit, and goes on misreading files. So the node
-//! inspects each version itself, and its findings only grow. An inspection of all files can take
-//! long, so a second task inspects only the new ones.
+//! inspects each version before it answers from it, and its findings only grow. It begins while the
+//! version is pending, and inspects only what has changed since an inspected ancestor.
 
-use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::ensure;
 use lakeseek_metadata::{VersionManifest, VersionState};
 use lakeseek_runtime::RetryPolicy;
-use lakeseek_table::{InspectionCause, TableReader};
-use lakeseek_types::{FileId, Version};
-use tokio::time::{Instant, sleep, timeout};
+use lakeseek_table::{FileTracker, InspectionCause, TableReader};
+use lakeseek_types::FileId;
+use tokio::time::timeout;
 
 use super::MAX_FOOTER_COUNT;
 use super::inspection::{
     FileInspector, MAX_INSPECTED_FILE_COUNT, build_inspection, is_skipped_without_proof,
 };
+use super::repeated_versions::{find_suspect_id_limit, read_suspect_id_limit};
 use crate::tracker_store::TrackerStore;
 use crate::{IndexHandle, IndexerContext};
-
-/// Lookups stop waiting for the inspections of a task once one takes longer, or fails.
-const INSPECTION_TIMEOUT: Duration = Duration::from_secs(1);
-/// The pause after a slow inspection of all files, as a multiple of its duration.
-const PAUSE_FACTOR: u32 = 4;
-
-/// An index into `AuditFindings::last_versions`.
-#[derive(Clone, Copy, PartialEq)]
-enum AuditScope {
-    AllFiles,
-    NewFiles,
-}
 
 struct LocalAudit<'a> {
     context: &'a IndexerContext,
     index: &'a IndexHandle,
-    scope: AuditScope,
-    /// The last inspected version, and the id above those of its files.
-    inspected: Option<(Arc<VersionManifest>, FileId)>,
+    /// The last inspected version.
+    manifest: Option<Arc<VersionManifest>>,
+    /// The files of that version or of an ancestor, if they were read.
+    baseline: Option<Baseline>,
+}
+
+/// A version whose files need no second inspection.
+struct Baseline {
+    schema_fingerprint: u64,
+    tracker: FileTracker,
+    /// Exceeds the ids of its files.
+    file_id_limit: FileId,
 }
 
 /// Lookups wait for it, so it must not run at low priority.
 pub(crate) async fn run_local_audit(context: Arc<IndexerContext>, index: IndexHandle) {
-    let [all_files, new_files] =
-        [AuditScope::AllFiles, AuditScope::NewFiles].map(|scope| LocalAudit {
-            context: &context,
-            index: &index,
-            scope,
-            inspected: None,
-        });
-    tokio::join!(all_files.follow_versions(), new_files.follow_versions());
+    let mut audit = LocalAudit {
+        context: &context,
+        index: &index,
+        manifest: None,
+        baseline: None,
+    };
+    let findings = &index.versions.audit_findings;
+    let (mut updates, mut failure_count) = (index.versions.subscribe(), 0);
+    loop {
+        let listed = updates.borrow_and_update().clone();
+        let mut states = [listed.active, listed.pending].into_iter().flatten();
+        let Some(state) =
+            states.find(|state| !(findings.borrow()).has_inspected_version(state.manifest.version))
+        else {
+            match updates.changed().await {
+                Ok(()) => continue,
+                Err(_) => return,
+            }
+        };
+        if let Err(error) = audit.inspect_version(&state).await {
+            if failure_count == 0 {
+                tracing::warn!(index = index.config.name, %error, "cannot check the files that an earlier release indexed");
+            }
+            failure_count += 1;
+            let delay = RetryPolicy::BACKGROUND.get_delay(failure_count);
+            let _ = timeout(delay, updates.changed()).await;
+            continue;
+        }
+        failure_count = 0;
+        findings.send_modify(|findings| findings.add_inspected_version(state.manifest.version));
+    }
 }
 
 impl LocalAudit<'_> {
-    async fn follow_versions(mut self) {
-        let (versions, scope) = (&self.index.versions, self.scope);
-        let (mut listed, mut failure_count) = (versions.subscribe(), 0);
-        let set_last_version = |version| {
-            (versions.audit_findings)
-                .send_modify(|findings| findings.last_versions[scope as usize] = version)
-        };
-        loop {
-            let active = listed.borrow_and_update().active.clone();
-            if let Some(state) = active {
-                let started_at = Instant::now();
-                let result = {
-                    let mut inspection = pin!(self.inspect_version(&state));
-                    match timeout(INSPECTION_TIMEOUT, &mut inspection).await {
-                        Ok(result) => result,
-                        Err(_) => {
-                            set_last_version(Version::MAX);
-                            inspection.await
-                        }
-                    }
-                };
-                if let Err(error) = result {
-                    if failure_count == 0 {
-                        tracing::warn!(index = self.index.config.name, %error, "cannot check the files that an earlier release indexed");
-                    }
-                    set_last_version(Version::MAX);
-                    failure_count += 1;
-                    sleep(RetryPolicy::BACKGROUND.get_delay(failure_count)).await;
-                    continue;
-                }
-                failure_count = 0;
-                let is_exhaustive = scope == AuditScope::AllFiles;
-                (versions.audit_findings)
-                    .send_modify(|findings| findings.has_inspected_all_files |= is_exhaustive);
-                if started_at.elapsed() < INSPECTION_TIMEOUT {
-                    set_last_version(state.manifest.version);
-                } else if is_exhaustive {
-                    set_last_version(Version::MAX);
-                    sleep(started_at.elapsed() * PAUSE_FACTOR).await;
-                }
-            }
-            if listed.changed().await.is_err() {
-                return;
-            }
-        }
-    }
-
     async fn inspect_version(&mut self, state: &VersionState) -> anyhow::Result<()> {
-        let (manifest, file_id_limit) = (&state.manifest, state.live_files.get_id_limit());
-        let has_current_leader =
-            |manifest: &VersionManifest| manifest.reindexing.audit.get_remaining_ids().is_some();
-        let needs_inspection = match &self.inspected {
-            None => self.scope == AuditScope::AllFiles,
-            // A leader of this release adds no errors.
-            Some((previous, previous_limit)) => {
-                previous.version != manifest.version
-                    && !(has_current_leader(previous) && has_current_leader(manifest))
-                    && (self.scope == AuditScope::AllFiles || *previous_limit < file_id_limit)
-            }
-        };
-        if needs_inspection
-            && !manifest.reindexing.audit.is_complete()
-            && manifest.totals.file_count > 0
-        {
-            Box::pin(self.inspect_files(state)).await?;
+        let manifest = &state.manifest;
+        if manifest.reindexing.audit.is_complete() || manifest.totals.file_count == 0 {
+            (self.manifest, self.baseline) = (Some(manifest.clone()), None);
+            return Ok(());
         }
-        self.inspected = Some((manifest.clone(), file_id_limit));
+        let mut chain = None;
+        if let Some(previous) = &self.manifest {
+            let manifests = self.index.versions.list_manifests(state, previous.version);
+            chain = manifests.await.ok();
+        }
+        // A leader of this release adds no errors.
+        let has_current_leader = |manifest: &Arc<VersionManifest>| {
+            manifest.reindexing.audit.get_remaining_ids().is_some()
+        };
+        if !(chain.as_ref()).is_some_and(|chain| chain.iter().all(has_current_leader)) {
+            let baseline = (self.baseline.as_ref())
+                .filter(|it| chain.is_some() && it.schema_fingerprint == state.schema_fingerprint);
+            self.baseline = Some(Baseline {
+                tracker: Box::pin(self.inspect_files(state, baseline)).await?,
+                schema_fingerprint: state.schema_fingerprint,
+                file_id_limit: state.live_files.get_id_limit(),
+            });
+        }
+        self.manifest = Some(manifest.clone());
         Ok(())
     }
 
-    async fn inspect_files(&self, state: &VersionState) -> anyhow::Result<()> {
+    /// Adds to the findings, and returns the tracker of `state`.
+    async fn inspect_files(
+        &self,
+        state: &VersionState,
+        baseline: Option<&Baseline>,
+    ) -> anyhow::Result<FileTracker> {
         let (manifest, findings) = (&state.manifest, &self.index.versions.audit_findings);
         let storage = (self.context.storage.with_hedged_reads()).with_verified_reads();
         let store = TrackerStore {
@@ -133,9 +115,12 @@ impl LocalAudit<'_> {
             paths: state.paths.clone(),
             temporary_directory: &self.context.data_directory.join("merges"),
         };
-        let (table, tracker) = tokio::join!(
+        // The leader stores the limit before it changes the head, so the head is checked first.
+        let is_head_suspect = find_suspect_id_limit(self.context, self.index, manifest).is_some();
+        let (table, tracker, suspect_id_limit) = tokio::join!(
             self.index.source.table_source.load(),
-            store.load_tracker(&manifest.tracker_log)
+            store.load_tracker(&manifest.tracker_log),
+            read_suspect_id_limit(&storage, &state.paths)
         );
         let (current_table, tracker) = (table?, tracker?);
         let served_table = tracker.select_tracked_snapshot(&current_table);
@@ -143,8 +128,13 @@ impl LocalAudit<'_> {
         let mut table = served_table.unwrap_or_else(|| Arc::unwrap_or_clone(current_table));
         table.schema = manifest.schema.clone();
         let (reader, totals) = (TableReader::new(storage.clone()), tracker.get_totals());
-        if self.scope == AuditScope::AllFiles
-            && !(tracker.find_outdated_manifests(&reader, &table).await?).is_empty()
+        let additions = match baseline {
+            Some(baseline) => tracker.select_new_manifests(&baseline.tracker),
+            None => tracker.clone(),
+        };
+        if is_head_suspect
+            || !tracker.list_file_ids(&(0..suspect_id_limit?), 1).is_empty()
+            || !(additions.find_outdated_manifests(&reader, &table).await?).is_empty()
         {
             findings.send_modify(|findings| findings.affects_all_keys = true);
         }
@@ -153,7 +143,7 @@ impl LocalAudit<'_> {
         let cause = InspectionCause::Upgrade {
             includes_first_builds: audit.includes_first_builds(),
             // Reading all footers of a large table is left to the leader.
-            finds_corruption: self.inspected.is_none()
+            finds_corruption: baseline.is_none()
                 && totals.data_file_count + totals.delete_file_count <= MAX_FOOTER_COUNT as u64,
         };
         let mut inspection = build_inspection(
@@ -163,17 +153,13 @@ impl LocalAudit<'_> {
             &table.schema,
         );
         let mut file_ids = audit.get_remaining_ids().cloned().unwrap_or(0..FileId::MAX);
-        match &self.inspected {
-            Some((_, file_id_limit)) if self.scope == AuditScope::NewFiles => {
-                file_ids.start = *file_id_limit
+        if let Some(baseline) = baseline {
+            let deletes = additions.list_untargeted_deletes();
+            if deletes.is_empty() {
+                file_ids.start = file_ids.start.max(baseline.file_id_limit);
+            } else if deletes.is_subset(&baseline.tracker.list_untargeted_deletes()) {
+                inspection.first_footer_id = baseline.file_id_limit;
             }
-            Some((previous, file_id_limit))
-                if (previous.generation, &previous.schema)
-                    == (manifest.generation, &manifest.schema) =>
-            {
-                inspection.first_footer_id = *file_id_limit
-            }
-            _ => {}
         }
         let inspector = FileInspector {
             tracker: &tracker,
@@ -205,6 +191,6 @@ impl LocalAudit<'_> {
                 }
             });
         }
-        Ok(())
+        Ok(tracker)
     }
 }

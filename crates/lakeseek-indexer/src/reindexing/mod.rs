@@ -6,6 +6,7 @@
 
 mod inspection;
 mod local_audit;
+mod repeated_versions;
 
 use std::ops::Range;
 
@@ -20,6 +21,8 @@ use self::inspection::{
     list_first_ids,
 };
 pub(crate) use self::local_audit::run_local_audit;
+use self::repeated_versions::read_suspect_id_limit;
+pub(crate) use self::repeated_versions::record_suspect_files;
 use crate::batch::{TASK_OVERHEAD_BYTES, estimate_scan_cost_bytes};
 use crate::build_state::BuildState;
 use crate::error::Result;
@@ -156,8 +159,12 @@ impl ReindexingPlanner<'_> {
         let mut files = inspector
             .inspect_next_files(&mut file_ids, MAX_FOOTER_COUNT)
             .await?;
+        let paths = self.writer.paths.generation(self.state.generation);
+        let suspect_id_limit = read_suspect_id_limit(&self.writer.storage, &paths).await?;
         files.retain(|file| {
-            file.suspect_extent.is_some() || is_skipped_without_proof(reindexing, file)
+            file.file_id < suspect_id_limit
+                || file.suspect_extent.is_some()
+                || is_skipped_without_proof(reindexing, file)
         });
         let suspects = files
             .into_iter()

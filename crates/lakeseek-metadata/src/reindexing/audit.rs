@@ -4,9 +4,8 @@
 //! finished, or while an earlier release leads, each node searches for itself and keeps
 //! [`AuditFindings`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::time::Duration;
 
 use lakeseek_table::FileExtent;
 use lakeseek_types::{FileId, Key, OrderRange, Version};
@@ -18,9 +17,7 @@ use crate::VersionState;
 const AUDIT_REVISION: u8 = 1;
 /// Bounds the work of a lookup. With more suspect files, all lookups are refused.
 const MAX_SUSPECT_FILE_COUNT: usize = 10_000;
-/// A lookup then goes on with the findings of earlier versions. Otherwise frequent commits would stop a
-/// large, intact index for the whole upgrade.
-const MAX_INSPECTION_WAIT: Duration = Duration::from_secs(1);
+const RETAINED_VERSION_COUNT: usize = 16;
 
 /// The default is that of a version whose writer did not know of the search.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -84,10 +81,8 @@ impl Audit {
 /// What one node has found in the versions whose audit is incomplete.
 #[derive(Clone, Debug, Default)]
 pub struct AuditFindings {
-    /// Whether this node has inspected a whole version, or loaded one with a complete audit.
-    pub has_inspected_all_files: bool,
-    /// For each of the node's two inspection tasks. Lookups of a later version wait for it.
-    pub last_versions: [Version; 2],
+    /// The last versions whose suspect files are all among these findings.
+    inspected_versions: VecDeque<Version>,
     pub affects_all_keys: bool,
     /// Whether a repair has skipped a file whose bucket is unproven.
     pub affects_repaired_keys: bool,
@@ -95,6 +90,15 @@ pub struct AuditFindings {
 }
 
 impl AuditFindings {
+    pub fn has_inspected_version(&self, version: Version) -> bool {
+        self.inspected_versions.contains(&version)
+    }
+
+    pub fn add_inspected_version(&mut self, version: Version) {
+        self.inspected_versions.push_front(version);
+        self.inspected_versions.truncate(RETAINED_VERSION_COUNT);
+    }
+
     pub fn add_suspect_file(&mut self, file_id: FileId, extent: FileExtent) {
         self.affects_all_keys |= self.suspect_files.len() == MAX_SUSPECT_FILE_COUNT;
         if !self.affects_all_keys {
@@ -107,21 +111,16 @@ impl VersionState {
     /// Returns whether this node has yet to find out which lookups an earlier release affects.
     pub fn lacks_audit_findings(&self) -> bool {
         !self.manifest.reindexing.audit.is_complete()
-            && !self.audit_findings.borrow().has_inspected_all_files
+            && self.audit_findings.borrow().inspected_versions.is_empty()
     }
 
-    /// Waits until this node has findings for this version, whose audit is incomplete.
-    pub async fn wait_for_audit_findings(&self) {
+    /// Waits until this node has inspected this version, whose audit is incomplete. Returns false if
+    /// the node has skipped it for a later one.
+    pub async fn wait_for_inspection(&self) -> bool {
         let (mut findings, version) = (self.audit_findings.clone(), self.manifest.version);
-        let _ = findings
-            .wait_for(|findings| findings.has_inspected_all_files)
-            .await;
-        // A leader of this release adds no errors.
-        if self.manifest.reindexing.audit.revision < AUDIT_REVISION {
-            let inspection = findings
-                .wait_for(|findings| findings.last_versions.iter().all(|last| version <= *last));
-            let _ = tokio::time::timeout(MAX_INSPECTION_WAIT, inspection).await;
-        }
+        let inspection = findings
+            .wait_for(|findings| findings.inspected_versions.iter().any(|it| *it >= version));
+        (inspection.await).is_ok_and(|findings| findings.has_inspected_version(version))
     }
 
     /// Returns whether an earlier release may have left wrong entries of any key.

@@ -1,6 +1,6 @@
 //! Selects tracked files and manifests that have to be indexed again.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::ops::Range;
 
 use futures::TryStreamExt;
@@ -24,6 +24,23 @@ impl FileTracker {
         }
         file_ids.sort_unstable();
         file_ids
+    }
+
+    /// Returns the manifests that `earlier` lacks, as a tracker that serves only for inspections.
+    pub fn select_new_manifests(&self, earlier: &Self) -> Self {
+        let mut tracker = self.clone();
+        (tracker.manifests).retain(|id, _| !earlier.manifests.contains_key(id));
+        tracker
+    }
+
+    /// Lists the compared fields of each delete that names no data file. Release 0.2.0 missed only
+    /// such deletes.
+    pub fn list_untargeted_deletes(&self) -> BTreeSet<&[i32]> {
+        let manifests = (self.manifests.values()).filter_map(TrackedManifest::as_deletes);
+        (manifests.flat_map(|manifest| &manifest.deletes))
+            .filter(|delete| delete.target_hashes.is_empty())
+            .map(|delete| delete.file.equality_field_ids().unwrap_or_default())
+            .collect()
     }
 
     /// Returns the tracked manifests of `state` whose partition values now read differently, for
