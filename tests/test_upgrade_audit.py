@@ -1,6 +1,10 @@
 """An upgraded node serves no entry that release 0.2.0 left wrong, and its leader corrects them."""
 
+import random
+import re
 import signal
+import struct
+import zlib
 
 import pyarrow as pa
 import pytest
@@ -107,7 +111,6 @@ def test_rows_that_a_repair_dropped_are_refused_and_then_restored(local_lake, st
     assert set(wait_until(lambda: count_bucketed_rows(node), "the audit")) == {2}
 
 
-@mark_known_issue("lookups wait only 1 s for the inspection of an earlier leader's new version")
 def test_error_of_an_earlier_leader_is_refused_during_a_slow_inspection(
     lake, emulator, start_cluster
 ):
@@ -118,21 +121,131 @@ def test_error_of_an_earlier_leader_is_refused_during_a_slow_inspection(
     cluster.wait_until_ready()
     emulator.add_fault({"type": "error", "status": 503}, suffix=".parquet")
     wait_for_table(node, next(steps))
-    values = read_case_values(node, "renamed_key")
-    with expect_known_issue():
-        assert values is None
+    assert read_case_values(node, "renamed_key") is None
 
 
-@mark_known_issue("release 0.2.0 recorded no fingerprint of the files that it indexed")
-def test_change_of_a_file_that_an_earlier_release_indexed_is_noticed(local_lake, start_cluster):
-    table = local_lake.create_table(schema=TAGGED_ROWS.schema)
-    file, other = (write_file(table, add_field_ids(table, TAGGED_ROWS[key:])) for key in (1, 2))
+def build_index_with_lost_delete(cluster, table):
+    """The index lacks a delete of its snapshot, as after a merge across a repeated version."""
+    file = write_file(table, add_field_ids(table, TAGGED_ROWS))
     commit_files(table, [file])
+    deletes, other = (write_position_deletes(table, [(file.file_path, row)]) for row in (1, 2))
+    commit_files(table, [deletes])
+    content = read_object(table, deletes.file_path)
+    write_object(table, deletes.file_path, read_object(table, other.file_path))
+    node = add_previous_node(cluster)
+    assert [node.get_rows(key)["row_count"] for key in (1, 2)] == [1, 0]
+    write_object(table, deletes.file_path, content)
+    node.stop(signal.SIGTERM)
+    return node
+
+
+def record_slow_clock(head_path, delay_ms):
+    """Changes the head as the publication of a leader does whose clock is `delay_ms` behind."""
+    content = bytearray(head_path.read_bytes()[:-14])
+    for field, change in [(b"version_clock_offset", delay_ms), (b"synced_at_unix_ms", -delay_ms)]:
+        # In MessagePack, 0xCF starts an integer of 8 bytes.
+        offset = content.index(field + b"\xcf") + len(field) + 1
+        [value] = struct.unpack_from(">Q", content, offset)
+        struct.pack_into(">Q", content, offset, value + change)
+    content += zlib.crc32(content).to_bytes(4, "little")
+    head_path.write_bytes(content + f"\n{zlib.crc32(content):08x}\n".encode())
+
+
+def test_index_whose_versions_may_have_repeated_is_refused_and_then_corrected(
+    tmp_path, local_lake, start_cluster
+):
+    table = local_lake.create_table(schema=TAGGED_ROWS.schema)
+    cluster = start_cluster(build_keyed_config(local_lake, "history"), node_count=0)
+    leader = build_index_with_lost_delete(cluster, table)
+    record_slow_clock(tmp_path / "index/store/indexes/history/head", 300_000)
+    leader.start()
+    cluster.wait_until_ready()
+    node, path = cluster.add_node(), "/v1/indexes/history/rows"
+
+    def is_refused():
+        response = node.send_get(path, key=1)
+        assert response.status_code == 503
+        return "an earlier release may have" in response.text
+
+    wait_until(is_refused, "the findings")
+    leader.stop(signal.SIGTERM)
+    assert wait_until(lambda: node.send_get(path, key=1), "the audit").json()["row_count"] == 0
+    assert node.get_rows(2)["row_count"] == 1
+
+
+@mark_known_issue("a later leader with a correct clock removes the only sign of repeated versions")
+def test_repeated_version_without_a_sign_in_the_head_is_corrected(local_lake, start_cluster):
+    table = local_lake.create_table(schema=TAGGED_ROWS.schema)
+    cluster = start_cluster(build_keyed_config(local_lake, "history"), node_count=0)
+    build_index_with_lost_delete(cluster, table)
+    node = cluster.add_node()
+    response = wait_until(lambda: node.send_get("/v1/indexes/history/rows", key=1), "an answer")
+    with expect_known_issue():
+        assert response.json()["row_count"] == 0
+
+
+@pytest.mark.parametrize(
+    ("changed_keys", "tag_bytes", "has_included_columns"),
+    [([2, 1], 1, False), ([3, 4], 1 << 19, False), ([2, 1], 1, True)],
+    ids=["swapped", "large", "included"],
+)
+@pytest.mark.parametrize("is_positional", [True, False], ids=["position", "equality"])
+def test_change_of_a_file_that_an_earlier_release_indexed_is_noticed(
+    is_positional,
+    changed_keys,
+    tag_bytes,
+    has_included_columns,
+    tmp_path,
+    local_lake,
+    start_cluster,
+):
+    table = local_lake.create_table(schema=TAGGED_ROWS.schema)
+    tags = ["a", random.Random(1).randbytes(tag_bytes).hex()]
+    file, changed, intact = (
+        write_file(table, add_field_ids(table, pa.table({"id": keys, "tag": tags})))
+        for keys in ([1, 2], changed_keys, [5, 6])
+    )
+    commit_files(table, [file, intact])
+    config = build_keyed_config(local_lake, "history")
+    if has_included_columns:
+        config["purge_deadline"] = "8s"
+        config["indexes"][0] |= {"included_columns": ["tag"], "max_included_percent": 1_000}
+    cluster = start_cluster(config, node_count=0)
+    leader = add_previous_node(cluster)
+    if has_included_columns:
+        wait_until(lambda: any((tmp_path / "index").rglob("*.values")), "a value object")
+    leader.stop(signal.SIGTERM)
+    content = read_object(table, file.file_path)
+    write_object(table, file.file_path, read_object(table, changed.file_path))
+    if is_positional:
+        deletes = write_position_deletes(table, sorted((it.file_path, 0) for it in (file, intact)))
+    else:
+        deletes = write_equality_deletes(table, [{"tag": "a"}])
+    commit_files(table, [deletes])
+    wait_for_table(node := cluster.add_node(), table)
+    path = "/v1/indexes/history/summary"
+    assert "changed since it was indexed" in node.send_get(path, key=1, timeout_ms=60_000).text
+    assert [node.get_rows(key)["row_count"] for key in (5, 6)] == [0, 1]
+    assert not re.search(r"\nlakeseek_indexed_files_total [1-9]", node.send_get("/metrics").text)
+
+    write_object(table, file.file_path, content)
+    wait_until(lambda: node.send_get(path, key=1), "the retry")
+    assert [node.get_rows(key)["row_count"] for key in (1, 2)] == [0, 1]
+
+
+def test_delete_applies_to_files_of_an_earlier_release_without_live_rows(local_lake, start_cluster):
+    table = local_lake.create_table(schema=TAGGED_ROWS.schema)
+    erased, file, other = (
+        write_file(table, add_field_ids(table, TAGGED_ROWS.slice(key, 1))) for key in range(3)
+    )
+    commit_files(table, [erased, file])
+    commit_files(table, [write_equality_deletes(table, [{"id": 0}])])
     cluster = start_cluster(build_keyed_config(local_lake, "history"), node_count=0)
     add_previous_node(cluster).stop(signal.SIGTERM)
     write_object(table, file.file_path, read_object(table, other.file_path))
-    commit_files(table, [write_position_deletes(table, [(file.file_path, 0)])])
+    by_value = write_equality_deletes(table, [{"tag": ""}, {"tag": "z"}])
+    commit_files(table, [write_position_deletes(table, [(file.file_path, 0)]), by_value])
     wait_for_table(node := cluster.add_node(), table)
-    response = node.send_get("/v1/indexes/history/summary", key=1)
-    with expect_known_issue():
-        assert not response.ok or response.json()["row_count"] == 0
+    assert not node.get_index_status()["unreadable_files"]
+    for key in range(3):
+        assert node.get_json("/v1/indexes/history/summary", key=key)["row_count"] == 0

@@ -58,6 +58,8 @@ pub(crate) struct BatchRequest {
     pub tasks: Vec<FileTask>,
     /// Of the indexed files that `tasks` read again.
     pub fingerprints: Fingerprints,
+    /// The files whose task has failed before. `None` if the leader knows no `unverified_files`.
+    pub retried_file_ids: Option<FileIdSet>,
 }
 
 /// From a leader of release 0.2.0 or earlier.
@@ -99,6 +101,8 @@ pub(crate) struct BatchOutput {
     /// decoding before this field.
     pub key_shards: Vec<(FileId, Shard)>,
     pub fingerprints: Fingerprints,
+    /// See `BuildState::unverified_files`.
+    pub unverified_files: FileIdSet,
 }
 
 /// What some tasks found out about included values.

@@ -202,7 +202,9 @@ impl Build {
             // The stored build names objects that are garbage now.
             self.state.save(writer).await?;
         }
-        let is_complete = plan.is_complete && self.state.pending_files.0.is_empty();
+        let is_complete = plan.is_complete
+            && self.state.pending_files.0.is_empty()
+            && self.state.unverified_files.0.is_empty();
         if is_complete {
             self.retry_schedule
                 .confirm_files(&mut self.state.unreadable_files)?;
@@ -316,7 +318,7 @@ impl Build {
         let mut retries = self
             .retry_schedule
             .select_retries(&self.state.unreadable_files)?;
-        retries.unindexed_files.extend(pending_files);
+        (retries.unindexed_files).extend(pending_files | &self.state.unverified_files.0);
         let planner = ReindexingPlanner {
             writer,
             tracker: &self.tracker,
@@ -481,6 +483,8 @@ impl Build {
     ) -> Result<()> {
         let mut tracker = self.tracker.clone();
         let mut change = TrackerChange::decode(&plan.tracker_change)?;
+        let indexed_ids = output.fingerprints.range(..plan.added_file_ids.start);
+        change.include_files(&tracker, &indexed_ids.map(|(id, _)| *id).collect());
         change.set_fingerprints(&output.fingerprints);
         tracker.apply(&change)?;
         let store = writer.open_tracker_store(self.state.generation);

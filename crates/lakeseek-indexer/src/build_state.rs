@@ -51,6 +51,9 @@ pub(crate) struct BuildState {
     /// The tracked files that a step has deferred, or did not index before an interruption.
     #[serde(default)]
     pub pending_files: FileIdSet,
+    /// The indexed files that lack new deletes, and may have changed. The next step indexes them again.
+    #[serde(default)]
+    pub unverified_files: FileIdSet,
     /// Whether `deltas` can hold values that a completed step has removed.
     #[serde(default)]
     pub needs_purge: bool,
@@ -100,6 +103,7 @@ impl BuildState {
             step_versions: Vec::new(),
             unreadable_files: Vec::new(),
             pending_files: FileIdSet::default(),
+            unverified_files: FileIdSet::default(),
             needs_purge: false,
             plan: None,
         }
@@ -262,6 +266,8 @@ impl BuildState {
             }
         }
         self.removed_files.0 |= &self.pending_files.0;
+        self.unverified_files.0 |= output.unverified_files.0;
+        self.unverified_files.0 -= &plan.removed_file_ids.0;
         self.needs_purge |= plan.removes_values;
         self.deltas.extend(output.deltas);
         self.added_files.0.insert_range(plan.added_file_ids.clone());

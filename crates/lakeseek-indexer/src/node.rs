@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use lakeseek_metadata::{build_indexes_url, maintain_local_records};
+use lakeseek_replica::Prober;
 use lakeseek_runtime::exit_on_panic;
 use parking_lot::Mutex;
 
@@ -70,8 +71,16 @@ impl Indexing {
 
     /// Announces the settings of `index` in place of any earlier ones, and follows its table until
     /// `context.shutdown` is cancelled.
-    pub fn start_index(&self, context: Arc<IndexerContext>, index: IndexHandle) {
+    pub fn start_index(
+        &self,
+        context: Arc<IndexerContext>,
+        index: IndexHandle,
+        prober: Arc<Prober>,
+    ) {
         let name = &index.config.name;
+        if let Some(worker) = &self.worker {
+            (worker.indexes.lock()).insert(name.clone(), (index.versions.clone(), prober));
+        }
         self.indexes
             .lock()
             .insert(name.clone(), (context.clone(), index.clone()));
@@ -107,6 +116,9 @@ impl Indexing {
     /// Withdraws the announcement. An index that no node announces is deleted later.
     pub fn remove_index(&self, name: &str) {
         self.indexes.lock().remove(name);
+        if let Some(worker) = &self.worker {
+            worker.indexes.lock().remove(name);
+        }
         self.context.cluster.remove_status(&build_status_key(name));
     }
 }

@@ -100,6 +100,8 @@ pub(crate) struct StepOutput {
     pub checked_files: FileIdSet,
     #[serde(default)]
     pub fingerprints: Fingerprints,
+    #[serde(default)]
+    pub unverified_files: FileIdSet,
 }
 
 impl StoredFormat for StepOutput {
@@ -230,7 +232,9 @@ impl StepPlan {
     fn build_request(&self, batch_index: usize) -> BatchRequest {
         let tasks = self.get_batch(batch_index);
         let file_ids = tasks.iter().filter_map(FileTask::get_file_id);
+        let is_retried = |id: &FileId| self.retried_tasks.contains(&TaskId::DataFile(*id));
         BatchRequest {
+            retried_file_ids: Some(FileIdSet(file_ids.clone().filter(is_retried).collect())),
             context: self.context.clone(),
             tasks: tasks.to_vec(),
             fingerprints: file_ids
@@ -314,6 +318,7 @@ impl StepRun {
         self.output.covered_files.extend(output.covered_files);
         self.output.included += output.included;
         self.output.unclustered_files.0 |= output.unclustered_files.0;
+        self.output.unverified_files.0 |= output.unverified_files.0;
         self.output.fingerprints.extend(output.fingerprints);
         for (file_id, shard) in output.key_shards {
             let extent = self.plan.extents.get(&TaskId::DataFile(file_id));
@@ -384,7 +389,8 @@ impl StepRun {
     /// Stores the inline segments as one delta, and then the progress of a durable step.
     async fn save_output(&mut self) -> Result<()> {
         self.store_inline_segments().await?;
-        if self.plan.is_durable {
+        // A leader of release 0.2.0 would take the tasks of `unverified_files` for complete.
+        if self.plan.is_durable && self.output.unverified_files.0.is_empty() {
             write_object(&self.storage, &self.plan.output_url(), &self.output).await?;
         }
         (self.has_unsaved_progress, self.saved_at) = (false, Instant::now());

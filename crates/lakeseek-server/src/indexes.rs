@@ -133,8 +133,11 @@ impl IndexSet {
             has_credentials = access.has_credentials.clone();
             self.vended_accesses.insert(name, access);
         }
-        self.indexing
-            .start_index(context.build_indexer_context(shutdown), handle);
+        self.indexing.start_index(
+            context.build_indexer_context(shutdown),
+            handle,
+            prober.clone(),
+        );
         let service = IndexService::new(
             self.engine.clone(),
             head,

@@ -138,7 +138,7 @@ impl TestNode {
             source,
             versions: versions.clone(),
         };
-        Indexing::start(context.clone()).start_index(context.clone(), handle);
+        Indexing::start(context.clone()).start_index(context.clone(), handle, prober.clone());
         let settings = QuerySettings {
             latency_target: Duration::from_millis(60),
             stale_after: Duration::from_secs(180),

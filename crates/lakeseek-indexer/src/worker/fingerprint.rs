@@ -22,25 +22,29 @@ impl ContentHasher {
     }
 
     pub fn add_location(&mut self, location: &Location) {
-        let mut add_range = |range: &ByteRange| self.0.update(&range.checksum.to_be_bytes());
-        match location {
-            Location::RowGroup(group) => add_range(&group.range),
-            Location::Pages(group) => {
-                for column in &group.columns {
-                    let pages = column.pages.iter().map(|page| &page.range);
-                    column
-                        .dictionary
-                        .iter()
-                        .chain(pages)
-                        .for_each(&mut add_range);
-                }
-            }
+        for range in list_ranges(location) {
+            self.0.update(&range.checksum.to_be_bytes());
         }
     }
 
     pub fn into_checksum(self) -> u32 {
         self.0.finalize()
     }
+}
+
+pub(super) fn list_ranges(location: &Location) -> Vec<ByteRange> {
+    match location {
+        Location::RowGroup(group) => vec![group.range],
+        Location::Pages(group) => Vec::from_iter(group.columns.iter().flat_map(|column| {
+            let pages = column.pages.iter().map(|page| page.range);
+            column.dictionary.into_iter().chain(pages)
+        })),
+    }
+}
+
+pub(super) fn build_change_error(file: &DataFile) -> TaskError {
+    let cause = "it has changed since it was indexed; restore it, or replace it in a commit";
+    TaskError::in_file(&file.path, cause)
 }
 
 /// Returns `FileFingerprint::etag_checksum`. A failure costs only a comparison of the contents.
@@ -75,9 +79,6 @@ pub(super) async fn check_fingerprint(
     }
     match hasher.into_checksum() == expected.content_checksum {
         true => Ok(()),
-        false => Err(TaskError::in_file(
-            &file.path,
-            "it has changed since it was indexed; restore it, or replace it in a commit",
-        )),
+        false => Err(build_change_error(file)),
     }
 }

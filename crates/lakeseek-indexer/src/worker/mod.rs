@@ -3,6 +3,7 @@
 //! A batch is one tokio task, so it uses one core. Its files are read concurrently.
 
 mod clustering;
+mod comparison;
 mod delete_failures;
 mod file;
 mod fingerprint;
@@ -13,14 +14,16 @@ mod removal;
 mod run_buffer;
 mod run_sorter;
 mod sink;
+mod stored_entries;
 
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use lakeseek_cluster::{Cluster, FormatLevel};
 use lakeseek_index::SegmentRef;
+use lakeseek_metadata::FileIdSet;
 use lakeseek_metadata::find_read_usage;
 use lakeseek_parquet::{FileScanner, StorageSource};
 use lakeseek_replica::IndexingPriority;
@@ -35,12 +38,14 @@ use prometheus::{IntCounter, register_int_counter};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::comparison::{Comparison, FileComparer};
 use self::delete_failures::{DeleteFailures, MAX_OMITTED_DELETE_COUNT};
 use self::fingerprint::{check_fingerprint, read_etag_checksum};
 use self::sink::RecordSink;
 pub(crate) use self::sink::store_delta;
+use self::stored_entries::{OpenIndexes, StoredEntries};
 use crate::batch::{
-    BatchOutput, BatchRequest, Fingerprints, LegacyBatchRequest, SLOT_COUNT_STATUS,
+    BatchOutput, BatchRequest, Fingerprints, LegacyBatchRequest, SLOT_COUNT_STATUS, TaskContext,
     WORKER_REVISION, estimate_cost_bytes,
 };
 use crate::covering::CoveringPlan;
@@ -62,6 +67,7 @@ const MAX_TASK_MIB: u64 = 32;
 const MAX_LARGE_READS_PER_CORE: usize = 48;
 /// Reads of smaller files are bound by latency, and limited only by `MAX_CONCURRENT_MIB`.
 const MIN_LARGE_FILE_BYTES: u64 = 2 << 20;
+const MAX_CONCURRENT_COMPARISONS: usize = 16;
 
 static INDEXED_BYTES: LazyLock<IntCounter> = LazyLock::new(|| {
     register_int_counter!(
@@ -90,6 +96,9 @@ pub(crate) struct Worker {
     core_count: usize,
     memory: MemoryBudget,
     cluster: Cluster,
+    pub indexes: OpenIndexes,
+    /// Bounds the memory of the probes of [`FileComparer`].
+    comparison_permits: Semaphore,
     priority: IndexingPriority,
 }
 
@@ -122,6 +131,8 @@ impl Worker {
             core_count: context.background.metrics().num_workers(),
             memory: context.memory.clone(),
             cluster: context.cluster.clone(),
+            indexes: Mutex::default(),
+            comparison_permits: Semaphore::new(MAX_CONCURRENT_COMPARISONS),
             priority: context.indexing_priority.clone(),
         });
         worker.update_slots();
@@ -135,6 +146,7 @@ impl Worker {
                     context,
                     tasks,
                     fingerprints: Default::default(),
+                    retried_file_ids: None,
                 },
                 0,
             )
@@ -236,7 +248,8 @@ impl Worker {
         let large_file_storage =
             &file_storage.with_read_limit(MAX_LARGE_READS_PER_CORE * self.core_count / slot_count);
         let delete_failures = &DeleteFailures::new(max_omitted_count);
-        let fingerprints = &request.fingerprints;
+        let (fingerprints, retried_ids) =
+            (&request.fingerprints, request.retried_file_ids.as_ref());
         let run_within_budget = |task: FileTask| {
             let (worker, sink, budget) = (&self, &sink, &budget);
             async move {
@@ -253,7 +266,14 @@ impl Worker {
                     _ => file_storage,
                 };
                 let result = worker
-                    .run_task(&task, storage, sink, delete_failures, fingerprints)
+                    .run_task(
+                        &task,
+                        storage,
+                        sink,
+                        delete_failures,
+                        fingerprints,
+                        retried_ids,
+                    )
                     .await;
                 result.or_else(|error| {
                     TaskFailure::from_error(task, error).map(|failure| vec![failure])
@@ -277,6 +297,7 @@ impl Worker {
         sink: &RecordSink<'_>,
         delete_failures: &DeleteFailures,
         fingerprints: &Fingerprints,
+        retried_file_ids: Option<&FileIdSet>,
     ) -> Result<Vec<TaskFailure>, TaskError> {
         let check_file =
             |file_id, file| check_fingerprint(storage, file, fingerprints.get(file_id).copied());
@@ -287,11 +308,35 @@ impl Worker {
                     .await;
             }
             FileTask::ResolveDeletes { file_id, deletes } => {
-                let resolution = check_file(file_id, &deletes.scan.file)
-                    .and_then(|()| self.resolve_deletes(*file_id, deletes, sink));
+                let resolution = async {
+                    match retried_file_ids.filter(|_| !fingerprints.contains_key(file_id)) {
+                        Some(retried_ids) => {
+                            let is_retry = retried_ids.0.contains(*file_id);
+                            let comparison = self.compare_file(
+                                *file_id,
+                                deletes,
+                                storage,
+                                sink.context,
+                                is_retry,
+                            );
+                            let Comparison::Unchanged(fingerprint) = comparison.boxed().await?
+                            else {
+                                sink.unverified_files.lock().0.insert(*file_id);
+                                return Ok(());
+                            };
+                            (sink.fingerprints.lock()).extend(fingerprint.map(|it| (*file_id, it)));
+                        }
+                        None => check_file(file_id, &deletes.scan.file).await?,
+                    }
+                    self.resolve_deletes(*file_id, deletes, sink).await
+                };
                 delete_failures
                     .read_deletes(&deletes.scan, resolution)
                     .await
+            }
+            // The file may have changed, so it does not count as scanned.
+            FileTask::ScanRemovedFile { file_id, .. } if !fingerprints.contains_key(file_id) => {
+                Ok(())
             }
             FileTask::ScanRemovedFile { file_id, file } => {
                 let scan = |()| removal::write_removed_rows(file, storage, sink);
@@ -318,6 +363,49 @@ impl Worker {
             }
         };
         result.map(|()| Vec::new())
+    }
+
+    async fn compare_file(
+        &self,
+        file_id: FileId,
+        deletes: &NewDeletes,
+        storage: &Storage,
+        context: &TaskContext,
+        is_retry: bool,
+    ) -> Result<Comparison, TaskError> {
+        let _permit = self.comparison_permits.acquire().await;
+        let comparison = async {
+            let (cluster, indexes, reader) = (&self.cluster, &self.indexes, &self.table_reader);
+            let opening = StoredEntries::open(
+                &self.index_storage,
+                cluster,
+                indexes,
+                &context.paths,
+                file_id,
+            );
+            let Some(entries) = opening.await? else {
+                return Ok(Comparison::Inconclusive);
+            };
+            let comparer = FileComparer {
+                storage,
+                reader,
+                context,
+                entries,
+                deletes,
+            };
+            comparer.compare_file().await
+        };
+        match comparison.await.map_err(anyhow::Error::downcast) {
+            Err(Ok(error)) => Err(error),
+            Err(Err(error)) if is_retry => {
+                let cause = format_args!("cannot compare it with the index: {error}");
+                Err(TaskError::in_file(&deletes.scan.file.path, cause))
+            }
+            Ok(comparison) if !is_retry => Ok(comparison),
+            // A damaged index must not delay deletes, and resolving all deletes of a retry would
+            // store erased keys again.
+            _ => Ok(Comparison::Inconclusive),
+        }
     }
 
     async fn index_file(

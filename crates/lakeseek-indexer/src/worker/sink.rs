@@ -75,6 +75,7 @@ pub(super) struct RecordSink<'a> {
     pub included: Mutex<IncludedOutput>,
     pub unclustered_files: Mutex<FileIdSet>,
     pub fingerprints: Mutex<Fingerprints>,
+    pub unverified_files: Mutex<FileIdSet>,
     pub key_shards: Mutex<Vec<(FileId, Shard)>>,
     storage: &'a Storage,
     builder: Mutex<SegmentBuilder>,
@@ -98,6 +99,7 @@ impl<'a> RecordSink<'a> {
             covered_files: Mutex::default(),
             unclustered_files: Mutex::default(),
             fingerprints: Mutex::default(),
+            unverified_files: Mutex::default(),
             key_shards: Mutex::default(),
         }
     }
@@ -219,6 +221,7 @@ impl<'a> RecordSink<'a> {
             included: self.included.into_inner(),
             unclustered_files: self.unclustered_files.into_inner(),
             fingerprints: self.fingerprints.into_inner(),
+            unverified_files: self.unverified_files.into_inner(),
             key_shards: self.key_shards.into_inner(),
             failures: Vec::new(),
         })

@@ -106,6 +106,17 @@ impl TableReader {
         key_field_id: i32,
         deletes: &NewDeletes,
     ) -> Result<BatchStream<BTreeMap<Key, RowSet>>, TableError> {
+        let positions = self.load_new_positions(schema, deletes).await?;
+        self.group_rows_by_key(schema, key_field_id, &deletes.scan.file, positions)
+            .await
+    }
+
+    /// Returns the positions of [`Self::resolve_row_deletes`], and those of rows without a key.
+    pub async fn load_new_positions(
+        &self,
+        schema: &TableSchema,
+        deletes: &NewDeletes,
+    ) -> Result<RoaringTreemap, TableError> {
         let mut positions = self.load_deleted_positions(schema, &deletes.scan).await?;
         match (self.load_positions(&deletes.scan.file, &deletes.replaced_deletes)).await {
             // They may have expired since the diff.
@@ -115,8 +126,7 @@ impl TableReader {
         for run in deletes.known_positions.runs() {
             positions.remove_range(run.clone());
         }
-        self.group_rows_by_key(schema, key_field_id, &deletes.scan.file, positions)
-            .await
+        Ok(positions)
     }
 
     /// Streams the non-null keys of an equality delete file. A key may be in several batches.

@@ -405,10 +405,13 @@ impl DiffContext<'_> {
                 FileAction::Keep | FileAction::ResolveDeletes(_)
                     if self.retries.unresolved_files.contains(&file_id) =>
                 {
-                    plan.tasks.push(FileTask::ResolveDeletes {
-                        file_id,
-                        deletes: planner.list_row_deletes(&file.entry),
-                    })
+                    // Without a fingerprint, the worker must know which rows the index has.
+                    let deletes = match file.tracked.fingerprint == Default::default() {
+                        true => planner.build_scan(&file.entry).into(),
+                        false => planner.list_row_deletes(&file.entry),
+                    };
+                    plan.tasks
+                        .push(FileTask::ResolveDeletes { file_id, deletes })
                 }
                 FileAction::Keep => {}
                 FileAction::ResolveDeletes(deletes) => plan

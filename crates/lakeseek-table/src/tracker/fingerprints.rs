@@ -42,7 +42,19 @@ impl FileTracker {
 }
 
 impl TrackerChange {
-    /// Records the fingerprints of files that this change adds.
+    /// Makes the change rewrite the manifests of `tracker` that have any of `file_ids`.
+    pub fn include_files(&mut self, tracker: &FileTracker, file_ids: &RoaringTreemap) {
+        for (id, manifest) in (tracker.manifests.iter()).take_while(|_| !file_ids.is_empty()) {
+            let mut files = manifest.as_data().into_iter().flat_map(|it| &it.files);
+            if files.any(|file| file_ids.contains(file.id))
+                && !self.removed_manifest_ids.contains(id)
+            {
+                (self.inserted_manifests.entry(*id)).or_insert_with(|| manifest.clone());
+            }
+        }
+    }
+
+    /// Records the fingerprints of files in the manifests that this change writes.
     pub fn set_fingerprints(&mut self, fingerprints: &BTreeMap<FileId, FileFingerprint>) {
         for manifest in self.inserted_manifests.values_mut() {
             let TrackedManifest::Data(manifest) = manifest else {

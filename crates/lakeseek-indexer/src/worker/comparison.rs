@@ -1,0 +1,154 @@
+//! Compares a data file that has no fingerprint with its entries, before a delete is resolved in it.
+//!
+//! Release 0.2.0 recorded no fingerprints, and a reconstructed tracker has none. But an entry has the
+//! checksums of its row group, and the key of any live row leads to one.
+
+use std::collections::BTreeSet;
+
+use futures::TryStreamExt;
+use lakeseek_parquet::{FileScanner, StorageSource};
+use lakeseek_storage::Storage;
+use lakeseek_table::{FileFingerprint, NewDeletes, TableReader};
+use lakeseek_types::{ByteRange, Key, KeyColumn, Location};
+use tokio::task::yield_now;
+
+use super::fingerprint::{ContentHasher, build_change_error, list_ranges, read_etag_checksum};
+use super::stored_entries::StoredEntries;
+use crate::batch::TaskContext;
+use crate::error::TaskError;
+
+/// Bounds the probes for one row group, and those for the deleted rows of one file.
+const MAX_PROBED_KEY_COUNT: usize = 32;
+
+pub(super) enum Comparison {
+    /// The deletes select the right entries. There is a fingerprint if the whole file was compared.
+    Unchanged(Option<FileFingerprint>),
+    /// Only indexing the file again is certain to apply the deletes.
+    Inconclusive,
+}
+
+pub(super) struct FileComparer<'a> {
+    pub storage: &'a Storage,
+    pub reader: &'a TableReader,
+    pub context: &'a TaskContext,
+    pub entries: StoredEntries<'a>,
+    pub deletes: &'a NewDeletes,
+}
+
+impl FileComparer<'_> {
+    /// Fails with a [`TaskError`] if the file is unreadable or has changed, and with another error if
+    /// the index is unreadable. Rows that earlier deletes have removed can look like a change, so the
+    /// repetition of the task has all deletes of the file.
+    pub async fn compare_file(&self) -> anyhow::Result<Comparison> {
+        if self.has_entries_of_deleted_rows().await? {
+            return Ok(Comparison::Unchanged(None));
+        }
+        let (schema, scan) = (&self.context.schema, &self.deletes.scan);
+        let describe = |error: anyhow::Error| TaskError::in_file(&scan.file.path, error);
+        let etag_checksum = read_etag_checksum(self.storage, &scan.file).await;
+        let deleted = self.reader.load_deleted_positions(schema, scan).await;
+        let deleted = deleted.map_err(TaskError::from)?;
+        let source = StorageSource::new(self.storage, &scan.file.path);
+        let scanner = FileScanner::open(source, Some(scan.file.size_bytes)).await;
+        let scanner = scanner.map_err(TaskError::from)?.with_raw_values();
+        let projection = schema
+            .plan_projection(
+                &scanner.arrow_schema(),
+                &[self.context.definition.key_field_id],
+            )
+            .map_err(|error| describe(error.into()))?;
+        let mut row_groups =
+            (scanner.scan(projection.source_columns())).map_err(TaskError::from)?;
+        let (mut hasher, mut is_conclusive) = (ContentHasher::new(&scanner), true);
+        while let Some(group) = row_groups.next_row_group().await.map_err(TaskError::from)? {
+            hasher.add_location(&group.location);
+            let (mut live_keys, mut position) = (BTreeSet::new(), group.location.first_row());
+            for batch in group.batches {
+                let batch = projection
+                    .apply(
+                        &batch.map_err(TaskError::from)?,
+                        &scan.file.partition_values,
+                    )
+                    .map_err(|error| describe(error.into()))?;
+                let keys =
+                    KeyColumn::new(batch.column(0)).map_err(|error| describe(error.into()))?;
+                for row in 0..batch.num_rows() {
+                    if live_keys.len() < MAX_PROBED_KEY_COUNT && !deleted.contains(position) {
+                        live_keys.extend(keys.get(row));
+                    }
+                    position += 1;
+                }
+            }
+            if live_keys.is_empty() {
+                is_conclusive = false;
+            } else if !self.has_indexed_bytes(&group.location, live_keys).await? {
+                return Err(build_change_error(&scan.file).into());
+            }
+            yield_now().await;
+        }
+        let fingerprint = FileFingerprint {
+            content_checksum: hasher.into_checksum(),
+            etag_checksum,
+        };
+        Ok(match is_conclusive {
+            true => Comparison::Unchanged(Some(fingerprint)),
+            false => Comparison::Inconclusive,
+        })
+    }
+
+    /// Saves reading the whole file when a few keys are deleted by position, as in an erasure.
+    async fn has_entries_of_deleted_rows(&self) -> anyhow::Result<bool> {
+        if (self.deletes.scan.deletes.iter()).any(|file| file.equality_field_ids().is_some()) {
+            return Ok(false);
+        }
+        let (schema, key_field_id) = (&self.context.schema, self.context.definition.key_field_id);
+        let positions = (self.reader.load_new_positions(schema, self.deletes)).await;
+        let mut positions = positions.map_err(TaskError::from)?;
+        let resolution = (self.reader).resolve_row_deletes(schema, key_field_id, self.deletes);
+        let (mut batches, mut key_count) = (resolution.await.map_err(TaskError::from)?, 0);
+        while let Some(rows_by_key) = batches.try_next().await.map_err(TaskError::from)? {
+            key_count += rows_by_key.len();
+            if key_count > MAX_PROBED_KEY_COUNT {
+                return Ok(false);
+            }
+            for (key, rows) in rows_by_key {
+                let entries = self.entries.list_entries(&key).await?;
+                for row in rows.iter() {
+                    if entries.iter().any(|entry| entry.rows.contains(row)) {
+                        positions.remove(row);
+                    }
+                }
+            }
+        }
+        Ok(positions.is_empty())
+    }
+
+    /// Returns whether an entry of one of `keys` has the checksums of the row group at `location`.
+    async fn has_indexed_bytes(
+        &self,
+        location: &Location,
+        keys: BTreeSet<Key>,
+    ) -> anyhow::Result<bool> {
+        for key in keys {
+            let mut entries = self.entries.list_entries(&key).await?.into_iter();
+            let Some(entry) = entries.find(|it| it.location.first_row() == location.first_row())
+            else {
+                continue;
+            };
+            let ranges = list_ranges(&self.entries.resolve_location(entry.location).await?);
+            if ranges == list_ranges(location) {
+                return Ok(true);
+            }
+            // An earlier release may have divided the row group differently.
+            for range in ranges {
+                let path = &self.deletes.scan.file.path;
+                let bytes = (self.storage.get_range(path, range.offset..range.end())).await?;
+                if ByteRange::from_bytes(range.offset, &bytes) != Some(range) {
+                    return Ok(false);
+                }
+            }
+            return Ok(true);
+        }
+        Ok(false)
+    }
+}
