@@ -253,6 +253,11 @@ impl Cluster {
         self.membership.get_statuses(key)
     }
 
+    /// On the leader, lists the other members that have a status whose key starts with `prefix`.
+    pub fn list_peers_with_status(&self, prefix: &str) -> Vec<NodeId> {
+        self.membership.list_peers_with_status(prefix)
+    }
+
     /// On the leader, sends `progress` to all nodes within about a second. Ignored elsewhere.
     pub fn report_progress(&self, index: &str, progress: IndexProgress) {
         if self.membership.leadership.borrow().is_some() {

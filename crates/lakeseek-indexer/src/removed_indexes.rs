@@ -105,13 +105,12 @@ async fn group_objects(
     Ok(urls_by_index)
 }
 
-/// Returns no index unless every member has announced one of those in the store.
+/// Returns no index unless every member has announced its indexes.
 fn select_removed(cluster: &Cluster, mut urls_by_index: UrlsByIndex) -> UrlsByIndex {
     let mut known_node_ids = HashSet::from([cluster.node().id]);
+    known_node_ids.extend(cluster.list_peers_with_status(&build_status_key("")));
     urls_by_index.retain(|name, urls| {
-        let statuses = cluster.get_statuses(&build_status_key(name));
-        known_node_ids.extend(statuses.iter().map(|(node_id, _)| *node_id));
-        statuses.is_empty() && !urls.is_empty()
+        cluster.get_statuses(&build_status_key(name)).is_empty() && !urls.is_empty()
     });
     let members = cluster.subscribe_members().borrow().clone();
     match members.iter().all(|node| known_node_ids.contains(&node.id)) {

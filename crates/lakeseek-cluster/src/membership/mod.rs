@@ -249,6 +249,13 @@ impl Membership {
         self.left.cancelled().await;
     }
 
+    pub fn list_peers_with_status(&self, prefix: &str) -> Vec<NodeId> {
+        (self.table.lock().health.iter())
+            .filter(|(_, health)| health.status.keys().any(|key| key.starts_with(prefix)))
+            .map(|(id, _)| *id)
+            .collect()
+    }
+
     pub fn get_statuses(&self, key: &str) -> Vec<(NodeId, Bytes)> {
         let own_id = self.context.node.id;
         let own_value = self
