@@ -12,11 +12,11 @@ groups:
       - alert: LakeseekIndexNotReady
         expr: >-
           max by (job, index) (lakeseek_index_ready) == 0
-          unless max by (job, index) (lakeseek_indexing_remaining_bytes) > 0
+          unless max by (job, index) (resets(lakeseek_indexing_remaining_bytes[3m])) > 0
         for: 10m
         labels: { severity: critical }
         annotations:
-          summary: "No node can serve index {{ $labels.index }}, and no backfill is running."
+          summary: "No node can serve index {{ $labels.index }}, and no backfill is progressing."
           runbook: docs/operations.md#lakeseekindexnotready
       - alert: LakeseekLookupsRefused
         expr: >-
@@ -103,6 +103,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks the active version of {{ $value }} shards of {{ $labels.index }}."
           runbook: docs/operations.md#lakeseekshardslagging
+      - alert: LakeseekShardMaintenanceFailing
+        expr: increase(lakeseek_shard_errors_total[5m]) > 0
+        for: 30m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot merge or collect shards, so erased values can stay."
+          runbook: docs/operations.md#lakeseekshardmaintenancefailing
       - alert: LakeseekDeletionsFailing
         expr: increase(lakeseek_failed_deletions_total[35m]) > 0
         for: 1h

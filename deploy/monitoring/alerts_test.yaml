@@ -52,3 +52,23 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="LakeseekDeletionsFailing", alertstate="firing"})
         eval_time: 70m
         exp_samples: [{ labels: '{instance="a"}', value: 1 }]
+  - name: one node's merges keep failing, and another's fail once
+    interval: 1m
+    input_series:
+      - { series: 'lakeseek_shard_errors_total{instance="a"}', values: 0+20x60 }
+      - { series: 'lakeseek_shard_errors_total{instance="b"}', values: 0 1x60 }
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples: [{ labels: '{instance="a"}', value: 1 }]
+  - name: one backfill progresses, and another hangs while its table grows
+    interval: 1m
+    input_series:
+      - { series: 'lakeseek_index_ready{job="a", index="running"}', values: 0x30 }
+      - { series: 'lakeseek_index_ready{job="a", index="hung"}', values: 0x30 }
+      - { series: 'lakeseek_indexing_remaining_bytes{job="a", index="running"}', values: 99-1x30 }
+      - { series: 'lakeseek_indexing_remaining_bytes{job="a", index="hung"}', values: 99+1x30 }
+    promql_expr_test:
+      - expr: count by (index) (ALERTS{alertname="LakeseekIndexNotReady", alertstate="firing"})
+        eval_time: 20m
+        exp_samples: [{ labels: '{index="hung"}', value: 1 }]

@@ -79,6 +79,7 @@ impl GarbageCollector {
                     .with_label_values(&[&name])
                     .set(collection.size_bytes as i64),
                 Err(error) => {
+                    Collection::count_failure();
                     tracing::warn!(index = name, %error, "garbage collection failed; it will be retried");
                 }
             }

@@ -51,6 +51,12 @@ pub struct Collection {
     pub size_bytes: u64,
 }
 
+impl Collection {
+    pub fn count_failure() {
+        METRICS.failed_deletions.inc();
+    }
+}
+
 impl Roots {
     pub fn new(last_version: Version) -> Self {
         Self {
@@ -156,7 +162,7 @@ pub async fn delete_objects(storage: &Storage, urls: Vec<String>) -> Result<(), 
         .map(Ok)
         .try_for_each_concurrent(DELETE_CONCURRENCY, delete_object)
         .await
-        .inspect_err(|_| METRICS.failed_deletions.inc())
+        .inspect_err(|_| Collection::count_failure())
 }
 
 /// Returns the time since `object` was written. Unlike a timer, it outlasts restarts.
@@ -191,6 +197,7 @@ pub(crate) async fn collect_as_replica(prober: Arc<Prober>) {
         match pass.await {
             Ok(collection) => previous = collection,
             Err(error) => {
+                Collection::count_failure();
                 tracing::warn!(index = prober.index_name, %error, "garbage collection failed; it will be retried");
             }
         }

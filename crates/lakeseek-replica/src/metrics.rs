@@ -68,7 +68,7 @@ impl Metrics {
             )?,
             failed_deletions: register_int_counter!(
                 "lakeseek_failed_deletions_total",
-                "Garbage collection passes that could not delete an index object."
+                "Failures to find or delete unreferenced index objects."
             )?,
             merges: register_int_counter!(
                 "lakeseek_merges_total",
