@@ -4,12 +4,12 @@ import threading
 from datetime import date, datetime
 
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
-from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import generate_history
 from harness.optimizer import count_rows, read_report
 from harness.processes import run_command, wait_until
-from harness.table_files import add_field_ids, commit_files, write_file
+from harness.table_files import add_field_ids, commit_files, write_file, write_position_deletes
 
 UPGRADE = {"action": "upgrade-format-version", "format-version": 3}
 
@@ -134,13 +134,23 @@ def test_merges_beside_a_long_one_keep_row_ids_after_an_upgrade(optimized_lake):
     assert read_lineage(lake) == expected
 
 
-@mark_known_issue("the `iceberg` crate cannot represent a record count of -1")
-def test_a_file_with_an_unknown_record_count_is_rewritten(optimized_lake):
-    lake, table = optimized_lake, optimized_lake.create_table()
-    commit_files(
-        table, [write_file(table, add_field_ids(table, generate_history(1, 10)), record_count=-1)]
-    )
-    result = run_command("optimize", "--rewrite-all", "--config", lake.config_path, check=False)
-    assert not lake.list_orphans()
-    with expect_known_issue():
-        assert result.returncode == 0, result.stderr
+@pytest.mark.parametrize("command", ["optimize", "write"])
+def test_an_unknown_record_count_allows_commits(local_lake, start_cluster, tmp_path, command):
+    table, rows = local_lake.create_table(), generate_history(1, 30)
+    parts = [add_field_ids(table, rows.slice(start, 2)) for start in range(0, 20, 2)]
+    files = [write_file(table, part, record_count=-1) for part in parts]
+    # An append merges this many manifests.
+    for file in files:
+        commit_files(table, [file])
+    commit_files(table, [write_position_deletes(table, [(files[0].file_path, 0)])])
+    cluster = start_cluster(local_lake.build_config())
+    arguments, expected = [], rows[1:20]
+    if command == "write":
+        pq.write_table(rows[20:], tmp_path / "input.parquet")
+        arguments, expected = ["history", tmp_path / "input.parquet"], rows[1:]
+    run_command(command, *arguments, "--config", cluster.config_path)
+    counts = [task.file.record_count for task in table.refresh().scan().plan_files()]
+    assert sorted(counts) == ([-1] * 10 + [10] if command == "write" else [19])
+    assert count_rows(table.scan().to_arrow()) == count_rows(expected)
+    cluster.wait_for_snapshot(table)
+    run_command("verify", "--config", cluster.config_path)

@@ -3,7 +3,7 @@
 use std::num::NonZeroU64;
 use std::ops::Range;
 
-use lakeseek_types::varint::{read_varint, write_varint};
+use lakeseek_types::varint::{encode_zigzag, read_varint, write_varint};
 
 use crate::error::{IndexError, Result, ensure_valid};
 
@@ -31,8 +31,7 @@ fn gather_payload(word: u64) -> u64 {
 /// Maps a wrapping difference to a small number if its magnitude is small.
 #[inline(always)]
 pub(crate) fn encode_difference(value: u64, base: u64) -> u64 {
-    let difference = value.wrapping_sub(base) as i64;
-    ((difference << 1) ^ (difference >> 63)) as u64
+    encode_zigzag(value.wrapping_sub(base) as i64)
 }
 
 #[inline(always)]

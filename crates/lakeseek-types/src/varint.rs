@@ -27,6 +27,11 @@ pub fn read_varint(input: &mut &[u8]) -> Option<u64> {
 }
 
 #[inline]
+pub fn encode_zigzag(value: i64) -> u64 {
+    ((value << 1) ^ (value >> 63)) as u64
+}
+
+#[inline]
 pub fn decode_zigzag(value: u64) -> i64 {
     (value >> 1).cast_signed() ^ -(value & 1).cast_signed()
 }

@@ -21,6 +21,7 @@ use super::compatibility::{
     unpack_header_schema,
 };
 use super::manifest_parsing::{ParseError, parse_entries, parse_live_files};
+use super::row_counts::{check_count_sum, parse_with_unknown_counts, restore_unknown_counts};
 use super::row_lineage::inherit_first_row_ids;
 
 pub(super) const DEFAULT_CACHE_BYTES: u64 = 1 << 30;
@@ -111,8 +112,9 @@ impl ManifestStore {
         let path = snapshot.manifest_list();
         let load = async {
             let bytes = self.storage.get(path).await?;
-            let list = parse_manifest_list(&bytes, snapshot)
-                .map_err(|source| build_parse_error(path, source.into()))?;
+            let list =
+                parse_with_unknown_counts(&bytes, |bytes| parse_manifest_list(bytes, snapshot))
+                    .map_err(|source| build_parse_error(path, source.into()))?;
             Ok(Arc::new(list))
         };
         self.lists.get_or_insert_async(path, load).await
@@ -122,8 +124,9 @@ impl ManifestStore {
         let path = &manifest.manifest_path;
         let load = async {
             let bytes = self.storage.get(path).await?;
-            let mut entries = parse_entries(&bytes, manifest)
-                .map_err(|source| build_parse_error(path, source))?;
+            let mut entries =
+                parse_with_unknown_counts(&bytes, |bytes| parse_entries(bytes, manifest))
+                    .map_err(|source| build_parse_error(path, source))?;
             inherit_first_row_ids(manifest, &mut entries)?;
             Ok(Arc::new(entries))
         };
@@ -218,9 +221,8 @@ impl ManifestStore {
         };
         writer.add_manifests(manifests.iter().cloned())?;
         writer.close().await?;
-        self.storage
-            .put(snapshot.manifest_list(), read_buffer(&buffer).await?)
-            .await?;
+        let bytes = restore_unknown_counts(read_buffer(&buffer).await?, &manifests)?;
+        self.storage.put(snapshot.manifest_list(), bytes).await?;
         self.lists
             .insert(snapshot.manifest_list().to_owned(), Arc::new(manifests));
         Ok(())
@@ -240,6 +242,7 @@ pub(super) async fn encode_manifest(
     kind: ManifestKind,
     entries: &[ManifestEntryRef],
 ) -> Result<(ManifestFile, Bytes), CommitError> {
+    check_count_sum(entries)?;
     let (spec, schema) = find_writable_spec(metadata, kind.spec_id, &path)?;
     let partition_type = spec.partition_type(schema)?;
     let buffer = FileIO::new_with_memory();
@@ -289,7 +292,9 @@ pub(super) async fn encode_manifest(
     if manifest.min_sequence_number == UNASSIGNED_SEQUENCE_NUMBER {
         manifest.min_sequence_number = next_sequence_number;
     }
-    Ok((manifest, read_buffer(&buffer).await?))
+    let bytes =
+        restore_unknown_counts(read_buffer(&buffer).await?, std::slice::from_ref(&manifest))?;
+    Ok((manifest, bytes))
 }
 
 /// Returns the spec `spec_id` and a schema that it is valid for, to write the manifest at `path`.

@@ -19,6 +19,7 @@ mod manifest_parsing;
 mod manifest_store;
 mod metadata;
 mod outcome;
+mod row_counts;
 mod row_lineage;
 mod snapshot;
 mod summary;

@@ -7,6 +7,7 @@ use iceberg::spec::{
 };
 
 use super::CommitError;
+use super::row_counts::UNKNOWN_COUNT;
 
 /// Gives row ids from `next_row_id` to the data manifests that have none, and returns their count.
 pub(super) fn assign_first_row_ids(manifests: &mut [ManifestFile], next_row_id: u64) -> u64 {
@@ -36,6 +37,12 @@ pub(super) fn inherit_first_row_ids(
     };
     for entry in entries {
         if entry.is_alive() && entry.data_file.first_row_id().is_none() {
+            if entry.record_count() == UNKNOWN_COUNT {
+                return Err(CommitError::UnsupportedManifest {
+                    path: manifest.manifest_path.clone(),
+                    reason: "its row ids depend on a record_count of -1".into(),
+                });
+            }
             let file = copy_to_builder(&entry.data_file)
                 .partition_spec_id(manifest.partition_spec_id)
                 .first_row_id(Some(next_row_id as i64))

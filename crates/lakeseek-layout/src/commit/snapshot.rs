@@ -14,6 +14,7 @@ use iceberg::spec::{
 
 use super::carry_over::{CarriedManifest, MAX_MANIFEST_ENTRIES, group_sources};
 use super::manifest_store::{ManifestKind, count_live_entries};
+use super::row_counts::UNKNOWN_COUNT;
 use super::row_lineage::assign_first_row_ids;
 use super::summary::ChangeCounts;
 use super::validation::{Removals, SearchedManifests, validate_change};
@@ -185,6 +186,12 @@ impl TableWriter {
             .with_schema_id(metadata.current_schema_id());
         let snapshot = if metadata.format_version() >= FormatVersion::V3 {
             let row_count = assign_first_row_ids(&mut manifests, metadata.next_row_id());
+            if row_count >= UNKNOWN_COUNT {
+                return Err(CommitError::Unsupported {
+                    table: self.name.clone(),
+                    feature: "a row count of -1 in format version 3".into(),
+                });
+            }
             builder
                 .with_row_range(metadata.next_row_id(), row_count)
                 .build()

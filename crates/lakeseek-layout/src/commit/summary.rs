@@ -10,6 +10,7 @@ use iceberg::spec::{
 };
 
 use super::SnapshotChange;
+use super::row_counts::UNKNOWN_COUNT;
 use super::row_lineage::copy_to_builder;
 
 /// The keys of each running total in a snapshot summary, of its increase and of its decrease.
@@ -86,6 +87,7 @@ impl ChangeCounts {
                 counts.insert(total_key.to_owned(), total);
             }
         }
+        counts.retain(|key, count| key != "deleted-records" || *count < UNKNOWN_COUNT);
         let mut properties = change.summary_properties.clone();
         properties.extend(
             counts

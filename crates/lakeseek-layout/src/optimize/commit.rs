@@ -182,7 +182,7 @@ impl ChangeBuilder<'_> {
         }
         let positions = (deleted - omitted)
             .into_iter()
-            .take_while(|position| *position < scan.file.record_count);
+            .take_while(|position| *position < input.row_count);
         Ok(Some(
             positions
                 .map(|position| input.first_origin + position)

@@ -411,6 +411,7 @@ impl Optimizer {
         let file_schema = schema.build_writer_schema()?;
         let partitioner = Partitioner::new(&self.table, target, &file_schema)?;
         Ok(Arc::new(Rewriter {
+            storage: self.table.storage().with_verified_reads(),
             reader: self.reader.clone(),
             schema,
             memory_limit_bytes: self

@@ -7,8 +7,10 @@ use arrow::buffer::BooleanBuffer;
 use arrow::compute::filter_record_batch;
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::metadata_columns::{last_updated_sequence_number_field, row_id_field};
+use lakeseek_parquet::{FileScanner, StorageSource};
+use lakeseek_storage::Storage;
 use lakeseek_table::{
-    Field, FieldIds, FieldType, FileScan, LiveFile, TableReader, TableSchema, TableState,
+    DataFile, Field, FieldIds, FieldType, FileScan, LiveFile, TableReader, TableSchema, TableState,
 };
 use roaring::RoaringTreemap;
 
@@ -45,6 +47,8 @@ pub(super) fn build_output_schema(state: &TableState) -> TableSchema {
 pub(super) struct InputFile {
     pub file: LiveFile,
     pub first_origin: u64,
+    /// From the footer, if the manifest does not record it.
+    pub row_count: u64,
     /// The deleted positions that the rewrite left out. Set when the file is opened.
     pub omitted_positions: OnceLock<RoaringTreemap>,
 }
@@ -56,6 +60,7 @@ pub(super) struct Rewrite {
 }
 
 pub(super) struct Rewriter {
+    pub storage: Storage,
     pub reader: TableReader,
     /// From [`build_output_schema`].
     pub schema: TableSchema,
@@ -90,8 +95,15 @@ impl Rewriter {
                 });
             }
             let first_origin = row_count;
-            row_count += file.scan.file.record_count;
+            row_count += match (file.scan.file.record_count, file.first_row_id) {
+                (0, None) => {
+                    let source = StorageSource::new(&self.storage, &file.scan.file.path);
+                    Box::pin(FileScanner::open(source, None)).await?.row_count()
+                }
+                (record_count, _) => record_count,
+            };
             inputs.push(Arc::new(InputFile {
+                row_count: row_count - first_origin,
                 file,
                 first_origin,
                 omitted_positions: OnceLock::new(),
@@ -142,7 +154,10 @@ impl Rewriter {
     async fn open_file(self: Arc<Self>, input: Arc<InputFile>) -> Result<RowSource> {
         let scan = &input.file.scan;
         let all_rows = FileScan {
-            file: scan.file.clone(),
+            file: DataFile {
+                record_count: input.row_count,
+                ..scan.file.clone()
+            },
             deletes: Vec::new(),
         };
         let field_ids = self.schema.field_ids();
@@ -151,7 +166,7 @@ impl Rewriter {
                 .scan_file(&self.schema, &all_rows, &field_ids, FieldIds::Include),
             self.reader.load_deleted_positions(&self.schema, scan),
         )?;
-        deleted.remove_range(scan.file.record_count..);
+        deleted.remove_range(input.row_count..);
         input.omitted_positions.get_or_init(|| deleted);
         let mut next_position = 0;
         let batches = batches.map(move |batch| {

@@ -7,7 +7,7 @@ use std::borrow::Cow;
 use std::collections::HashMap;
 use std::io::{self, Read};
 
-use lakeseek_types::varint::{decode_zigzag, read_varint, write_varint};
+use lakeseek_types::varint::{decode_zigzag, encode_zigzag, read_varint, write_varint};
 
 use super::avro_schema::{AvroField, AvroType, LogicalType, parse_schema};
 use crate::{Scalar, TableError};
@@ -92,6 +92,25 @@ impl<'a> AvroFile<'a> {
             bytes.extend(text);
         }
         [&bytes[..], &[0], self.sync_marker, self.blocks].concat()
+    }
+
+    /// Returns the file, uncompressed, with `map_value` applied to the integer fields `names`.
+    pub fn encode_with_mapped_values(
+        self,
+        names: &[&str],
+        map_value: fn(i64) -> i64,
+    ) -> Result<Vec<u8>, DecodeError> {
+        let (mut records, mut record_count) = (Vec::new(), 0);
+        self.read_records(|decoder, record_type| {
+            record_count += 1;
+            decoder.copy_record(record_type, names, map_value, &mut records)
+        })?;
+        let mut blocks = Vec::new();
+        write_varint(&mut blocks, 2 * record_count);
+        write_varint(&mut blocks, 2 * records.len() as u64);
+        blocks.extend(records.iter().chain(self.sync_marker));
+        let blocks = &blocks;
+        Ok(AvroFile { blocks, ..self }.encode_with_header("avro.codec", "null"))
     }
 
     /// Calls `read_record`, which must consume one value, for each record of the file.
@@ -223,6 +242,35 @@ impl<'a> Decoder<'a> {
         Ok(variants
             .get(index)
             .ok_or("an Avro union index is out of range")?)
+    }
+
+    /// See [`AvroFile::encode_with_mapped_values`].
+    fn copy_record(
+        &mut self,
+        record_type: &AvroType,
+        names: &[&str],
+        map_value: fn(i64) -> i64,
+        output: &mut Vec<u8>,
+    ) -> Result<(), DecodeError> {
+        for field in record_type.get_fields() {
+            let start = self.0;
+            let avro_type = self.resolve_union(&field.avro_type)?;
+            let value = self.0;
+            output.extend(&start[..start.len() - value.len()]);
+            if let AvroType::Record(_) = avro_type {
+                self.copy_record(avro_type, names, map_value, output)?;
+                continue;
+            }
+            self.skip_value(avro_type)?;
+            if names.contains(&&*field.name)
+                && let Some(number) = Decoder(value).read_long(avro_type)?
+            {
+                write_varint(output, encode_zigzag(map_value(number)));
+            } else {
+                output.extend(&value[..value.len() - self.0.len()]);
+            }
+        }
+        Ok(())
     }
 
     pub fn skip_value(&mut self, avro_type: &AvroType) -> Result<(), DecodeError> {
