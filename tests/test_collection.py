@@ -3,6 +3,7 @@
 import signal
 import time
 
+from harness.erasure import backdate_files, read_files
 from harness.lake import HISTORY_INDEX, assert_table_is_served
 from harness.processes import wait_until
 
@@ -45,6 +46,47 @@ def test_a_removed_index_is_deleted_although_no_leader_lasts_half_the_deadline(
         return False
 
     wait_until(is_deleted_after_restart, "the deletion", 90)
+
+
+def test_an_abandoned_rebuild_is_deleted_although_no_server_lasts_half_the_deadline(
+    tmp_path, local_lake, local_table, start_cluster
+):
+    cluster = start_cluster(local_lake.build_config() | {"purge_deadline": "32s"})
+    cluster.nodes[0].stop(signal.SIGTERM)
+    [deltas] = (tmp_path / "index/store/indexes/history").glob("*/*/deltas")
+    number = int(deltas.parent.name) + 1
+    path = deltas.parents[1] / f"{number}/deltas/{number}-0.seg"
+    path.parent.mkdir(parents=True)
+    path.write_bytes(b"an erased key")
+    backdate_files(deltas.parents[2] / "head")
+    server = cluster.add_node("--roles", "serve")
+
+    def is_deleted_after_restart():
+        server.stop(signal.SIGTERM)
+        end = time.monotonic() + 15
+        server.start()
+        wait_until(lambda: not path.exists() or time.monotonic() > end, "the end of the run")
+        return not path.exists()
+
+    wait_until(is_deleted_after_restart, "the deletion")
+
+
+def test_the_time_without_a_readable_index_counts_across_restarts(
+    emulator, lake, history_table, start_cluster
+):
+    cluster = start_cluster(lake.build_config() | {"purge_deadline": "8s"})
+    [node], directory = cluster.nodes, cluster.directory
+    wait_until(lambda: list(directory.rglob("*.seg")), "a segment on the disk")
+    node.stop(signal.SIGTERM)
+    cluster.write_config(lake.build_config())
+    emulator.add_fault({"type": "error", "status": 400}, prefix="index/store/indexes/history/")
+    node.start()
+    markers = wait_until(lambda: list(directory.rglob("unplaced")), "the marker")
+    node.stop()
+    assert list(directory.rglob("*.seg"))
+    backdate_files(*markers)
+    node.start()
+    wait_until(lambda: all(path.suffix != ".seg" for path in read_files(directory)), "the deletion")
 
 
 def test_a_denied_deletion_is_counted(emulator, lake, history_table, start_cluster):

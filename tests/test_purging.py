@@ -14,7 +14,7 @@ import requests
 from harness.answers import assert_rows_are_served
 from harness.cluster import Cluster, Node, StartCluster
 from harness.emulator import Emulator
-from harness.erasure import find_copies, list_holders
+from harness.erasure import backdate_files, find_copies, list_holders
 from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import Lake
 from harness.processes import wait_until
@@ -219,6 +219,34 @@ def test_an_unpublished_rebuild_is_purged_or_discarded(
         notes = [row["note"] for row in node.get_rows(key, columns="note")["rows"]]
         assert sorted(notes) == ([] if key == 7 else [f"first-of-{key}.", f"last-of-{key}."])
         assert node.get_rows(key)["row_count"] == len(notes)
+
+
+def test_the_time_of_a_failing_rebuild_counts_across_restarts(
+    tmp_path, lake, emulator, start_cluster
+):
+    table = create_table_from_rows(lake, build_rows(range(KEY_COUNT), "last"))
+    [last_task], store = table.scan().plan_files(), tmp_path / "s3/index"
+    table.append(pa.concat_tables([build_rows(range(KEY_COUNT), "first"), build_filler_rows()]))
+    cluster = start_cluster(lake.build_config(key_column="key", order_column="number"))
+    [node] = cluster.nodes
+    node.stop(signal.SIGTERM)
+    cluster.write_config(build_config(lake))
+    emulator.add_fault({"type": "hold_reply"}, suffix=last_task.file.file_path.rsplit("/")[-1])
+    node.start()
+    wait_until(lambda: list_holders(b"first-of-7.", store), "the rebuild's first delta")
+    # Its purge makes the rebuild store its state.
+    commit_files(table, [write_equality_deletes(table, [{"key": 7}])])
+    cluster.wait_for_snapshot(table)
+    wait_for_purge(lambda: list_holders(b"first-of-7.", store))
+    node.stop(signal.SIGTERM)
+    assert list_holders(b"first-of-8.", store)
+    previous_id = table.current_snapshot().parent_snapshot_id
+    table.manage_snapshots().set_current_snapshot(previous_id).commit()
+    backdate_files(*store.rglob("deltas/*"))
+    cluster.write_config(cluster.config | {"purge_deadline": "10m"})
+    node.start()
+    wait_until(lambda: "discarded a rebuild" in node.read_log(), "the end of the rebuild", 20)
+    assert not list(store.glob("store/indexes/history/*/build"))
 
 
 def start_hanging_build(lake, emulator, start_cluster, store):

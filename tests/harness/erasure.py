@@ -35,6 +35,12 @@ def read_files(*directories: Path) -> dict[Path, bytes]:
     return contents
 
 
+def backdate_files(*paths: Path) -> None:
+    """Make them older than the default `purge_deadline`."""
+    for path in paths:
+        os.utime(path, (0, path.stat().st_mtime - 86_400))
+
+
 def list_holders(text: bytes, directory: Path) -> dict[Path, bytes]:
     contents = read_files(directory).items()
     return {path: content for path, content in contents if text in expand_frames(content)}
