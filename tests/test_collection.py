@@ -48,6 +48,17 @@ def test_a_removed_index_is_deleted_although_no_leader_lasts_half_the_deadline(
     wait_until(is_deleted_after_restart, "the deletion", 90)
 
 
+def restart_until(condition, node, uptime_seconds):
+    def holds_after_restart():
+        node.stop(signal.SIGTERM)
+        node.start()
+        end = time.monotonic() + uptime_seconds
+        wait_until(lambda: condition() or time.monotonic() > end, "the end of the run")
+        return condition()
+
+    wait_until(holds_after_restart, "the deletion")
+
+
 def test_an_abandoned_rebuild_is_deleted_although_no_server_lasts_half_the_deadline(
     tmp_path, local_lake, local_table, start_cluster
 ):
@@ -60,33 +71,21 @@ def test_an_abandoned_rebuild_is_deleted_although_no_server_lasts_half_the_deadl
     path.write_bytes(b"an erased key")
     backdate_files(deltas.parents[2] / "head")
     server = cluster.add_node("--roles", "serve")
-
-    def is_deleted_after_restart():
-        server.stop(signal.SIGTERM)
-        end = time.monotonic() + 15
-        server.start()
-        wait_until(lambda: not path.exists() or time.monotonic() > end, "the end of the run")
-        return not path.exists()
-
-    wait_until(is_deleted_after_restart, "the deletion")
+    restart_until(lambda: not path.exists(), server, uptime_seconds=15)
 
 
 def test_the_time_without_a_readable_index_counts_across_restarts(
     emulator, lake, history_table, start_cluster
 ):
-    cluster = start_cluster(lake.build_config() | {"purge_deadline": "8s"})
-    [node], directory = cluster.nodes, cluster.directory
-    wait_until(lambda: list(directory.rglob("*.seg")), "a segment on the disk")
-    node.stop(signal.SIGTERM)
-    cluster.write_config(lake.build_config())
+    cluster = start_cluster(lake.build_config() | {"purge_deadline": "16s"})
+    [node] = cluster.nodes
+
+    def has_segments():
+        return any(path.suffix == ".seg" for path in read_files(cluster.directory))
+
+    wait_until(has_segments, "a segment on the disk")
     emulator.add_fault({"type": "error", "status": 400}, prefix="index/store/indexes/history/")
-    node.start()
-    markers = wait_until(lambda: list(directory.rglob("unplaced")), "the marker")
-    node.stop()
-    assert list(directory.rglob("*.seg"))
-    backdate_files(*markers)
-    node.start()
-    wait_until(lambda: all(path.suffix != ".seg" for path in read_files(directory)), "the deletion")
+    restart_until(lambda: not has_segments(), node, uptime_seconds=7)
 
 
 def test_a_denied_deletion_is_counted(emulator, lake, history_table, start_cluster):

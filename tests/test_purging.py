@@ -225,12 +225,13 @@ def test_the_time_of_a_failing_rebuild_counts_across_restarts(
     tmp_path, lake, emulator, start_cluster
 ):
     table = create_table_from_rows(lake, build_rows(range(KEY_COUNT), "last"))
-    [last_task], store = table.scan().plan_files(), tmp_path / "s3/index"
+    [last_task], store = table.scan().plan_files(), tmp_path / "store"
     table.append(pa.concat_tables([build_rows(range(KEY_COUNT), "first"), build_filler_rows()]))
-    cluster = start_cluster(lake.build_config(key_column="key", order_column="number"))
+    settings = {"index_store": str(store)}
+    cluster = start_cluster(lake.build_config(key_column="key", order_column="number") | settings)
     [node] = cluster.nodes
     node.stop(signal.SIGTERM)
-    cluster.write_config(build_config(lake))
+    cluster.write_config(build_config(lake) | settings)
     emulator.add_fault({"type": "hold_reply"}, suffix=last_task.file.file_path.rsplit("/")[-1])
     node.start()
     wait_until(lambda: list_holders(b"first-of-7.", store), "the rebuild's first delta")
@@ -245,8 +246,8 @@ def test_the_time_of_a_failing_rebuild_counts_across_restarts(
     backdate_files(*store.rglob("deltas/*"))
     cluster.write_config(cluster.config | {"purge_deadline": "10m"})
     node.start()
-    wait_until(lambda: "discarded a rebuild" in node.read_log(), "the end of the rebuild", 20)
-    assert not list(store.glob("store/indexes/history/*/build"))
+    wait_until(lambda: "discarded a rebuild" in node.read_log(), "the end of the rebuild")
+    assert not list(store.glob("indexes/history/*/build"))
 
 
 def start_hanging_build(lake, emulator, start_cluster, store):
@@ -349,6 +350,8 @@ def test_a_lost_value_object_stops_neither_purges_nor_other_keys(
     table.append(second_rows)
     lost_path = wait_for_value_object(b"second-of-7.", store)
     assert lost_path != base_path
+    # The purge must not replace the object before it is lost.
+    emulator.add_fault({"type": "error", "status": 500}, method="GET", suffix=".values")
     commit_files(table, [write_equality_deletes(table, [{"key": 7}])])
     cluster.wait_for_snapshot(table, node=server)
     indexer.stop()
@@ -356,6 +359,7 @@ def test_a_lost_value_object_stops_neither_purges_nor_other_keys(
         key for key in range(KEY_COUNT) if f"-of-{key}.".encode() in lost_path.read_bytes()
     }
     delete_object(emulator, store, lost_path)
+    emulator.clear_faults()
 
     wait_for_purge(lambda: list_holders(b"first-of-7.", store))
     for key in set(range(KEY_COUNT)) - {7}:

@@ -15,6 +15,8 @@ from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import Lake, generate_history
 from harness.mock_server import MockServer
 from harness.processes import BINARY, run_command, wait_until
+from harness.table_files import expire_old_snapshots
+from pyiceberg.types import StringType
 
 ROWS = generate_history(1, 10)
 DENIAL = (403, b"<Error><Code>AccessDenied</Code></Error>", {})
@@ -125,7 +127,7 @@ def test_commits_to_a_copy_keep_the_metadata_file_of_the_original(lake, tmp_path
     copy.transaction().set_properties(properties).commit_transaction()
     config_path.write_text(tomli_w.dumps(lake.build_config(table="ravel.copy")))
     for _ in range(3):
-        run_command(*arguments)
+        run_command(*arguments, "--allow-duplicates")
     assert len(lake.catalog.load_table("ravel.history").scan().to_arrow()) == len(ROWS)
 
 
@@ -198,7 +200,6 @@ def test_one_denied_deletion_does_not_disable_the_records_of_a_job(optimized_lak
     lake.wait_for_cleanup()
 
 
-@mark_known_issue("a repeated `write` cannot be told from a second append of the same rows")
 def test_repeating_a_write_of_unknown_outcome_appends_its_rows_once(optimized_lake):
     lake, table = optimized_lake, optimized_lake.create_table()
     arguments = ["write", "history", lake.write_input(ROWS), "--config", lake.config_path]
@@ -210,9 +211,44 @@ def test_repeating_a_write_of_unknown_outcome_appends_its_rows_once(optimized_la
 
     with lake.intercept_requests(deny_access_from_the_commit_on):
         assert "unknown whether snapshot" in run_command(*arguments, check=False).stderr
+    snapshot_id = table.refresh().current_snapshot().snapshot_id
+    lake.run_json("optimize", "--rewrite-all")
+    table.refresh().update_schema().add_column("added", StringType()).commit()
+    result = run_command(*arguments, check=False)
+    assert len(table.refresh().scan().to_arrow()) == len(ROWS)
+    assert result.returncode == 1 and f"snapshot {snapshot_id} has already" in result.stderr
+    assert not [path for path in lake.list_orphans() if path.endswith(".parquet")]
+    run_command(*arguments, "--allow-duplicates")
+    pq.write_table(ROWS[1:], arguments[2])
+    run_command(*arguments)
+    assert len(table.refresh().scan().to_arrow()) == 3 * len(ROWS) - 1
+
+
+def test_a_write_that_is_repeated_during_its_commit_appends_its_rows_once(optimized_lake):
+    lake, table, results = optimized_lake, optimized_lake.create_table(), []
+    arguments = ["write", "history", lake.write_input(ROWS), "--config", lake.config_path]
+
+    def repeat_before_first_commit(request):
+        if is_commit(request) and not results:
+            results.append(None)
+            results[0] = run_command(*arguments, check=False)
+
+    with lake.intercept_requests(repeat_before_first_commit):
+        stderr = run_command(*arguments, check=False).stderr
+    assert len(table.refresh().scan().to_arrow()) == len(ROWS)
+    assert results[0].returncode == 0 and "has already appended" in stderr
+
+
+@mark_known_issue("only its snapshot records the inputs of a `write`")
+def test_a_write_is_not_repeated_after_its_snapshot_has_expired(optimized_lake):
+    lake, table = optimized_lake, optimized_lake.create_table()
+    arguments = ["write", "history", lake.write_input(ROWS), "--config", lake.config_path]
+    run_command(*arguments)
+    table.refresh().append(ROWS[:1])
+    expire_old_snapshots(table)
     run_command(*arguments, check=False)
     with expect_known_issue():
-        assert len(table.refresh().scan().to_arrow()) == len(ROWS)
+        assert len(table.refresh().scan().to_arrow()) == len(ROWS) + 1
 
 
 def test_a_killed_job_is_recovered_once_its_lease_duration_has_passed(optimized_lake):

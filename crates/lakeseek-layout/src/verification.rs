@@ -38,6 +38,10 @@ impl AddAssign for RowDigest {
 }
 
 impl RowDigest {
+    pub fn hash_with(self, text: &str) -> u64 {
+        combine_hashes(self.hash_sum, xxh3_64(text.as_bytes()))
+    }
+
     pub fn from_columns(columns: &[ArrayRef]) -> Result<Self> {
         let row_count = columns.first().map_or(0, |column| column.len());
         let hashes = hash_rows(columns, row_count)?;
@@ -54,9 +58,12 @@ fn combine_hashes(first: u64, second: u64) -> u64 {
 
 fn hash_rows(columns: &[ArrayRef], row_count: usize) -> Result<Vec<u64>> {
     let mut hashes = vec![1; row_count];
-    for column in columns {
+    for (column, index) in columns.iter().zip(0..) {
         for (hash, value_hash) in hashes.iter_mut().zip(hash_values(column)?) {
-            *hash = combine_hashes(*hash, value_hash);
+            // Omits nulls, so that a column that the table gains changes no idempotency key.
+            if value_hash != 0 {
+                *hash = combine_hashes(*hash ^ index, value_hash);
+            }
         }
     }
     Ok(hashes)

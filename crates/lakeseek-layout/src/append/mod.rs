@@ -100,6 +100,7 @@ pub struct ClusteredAppend<'a> {
     input_digest: Arc<Mutex<RowDigest>>,
     sources: Vec<SortInput>,
     progress: Arc<Progress>,
+    input_name: Option<String>,
 }
 
 impl<'a> ClusteredAppend<'a> {
@@ -136,12 +137,18 @@ impl<'a> ClusteredAppend<'a> {
             lease_duration: options.lease_duration,
             input_digest: Arc::default(),
             sources: Vec::new(),
+            input_name: None,
             progress,
         })
     }
 
     pub fn progress(&self) -> Arc<Progress> {
         self.progress.clone()
+    }
+
+    /// Makes the commit fail if the branch has a snapshot with the same rows and `input_name`.
+    pub fn refuse_repetition(&mut self, input_name: String) {
+        self.input_name = Some(input_name);
     }
 
     /// Adds a stream of rows. Different streams are read and sorted in parallel.
@@ -242,7 +249,10 @@ impl<'a> ClusteredAppend<'a> {
         if files.is_empty() {
             return Ok(AppendReport::default());
         }
+        let digest = *self.input_digest.lock();
         let change = SnapshotChange {
+            idempotency_key: (self.input_name.as_ref())
+                .map(|name| format!("{:016x}", digest.hash_with(name))),
             summary_properties: build_summary_properties(),
             ..SnapshotChange::from_added_files(files)
         };

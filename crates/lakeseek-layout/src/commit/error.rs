@@ -35,6 +35,8 @@ pub enum CommitError {
     /// Plan the change again from the current snapshot.
     #[error("data file {0} got row ids after it was read")]
     RowIdsAssigned(String),
+    #[error("snapshot {snapshot_id} has already appended the same rows from the same files")]
+    Repeated { snapshot_id: i64 },
     #[error("every attempt to commit to table {0} conflicted with other commits")]
     TooManyConflicts(String),
     /// The snapshot may be committed, now or later. Keep its files, and do not repeat the change.

@@ -13,6 +13,7 @@ use super::SnapshotChange;
 use super::row_counts::UNKNOWN_COUNT;
 use super::row_lineage::copy_to_builder;
 
+pub(super) const IDEMPOTENCY_KEY_PROPERTY: &str = "lakeseek.idempotency-key";
 /// The keys of each running total in a snapshot summary, of its increase and of its decrease.
 const SUMMARY_TOTALS: [[&str; 3]; 6] = [
     ["total-data-files", "added-data-files", "deleted-data-files"],
@@ -89,6 +90,8 @@ impl ChangeCounts {
         }
         counts.retain(|key, count| key != "deleted-records" || *count < UNKNOWN_COUNT);
         let mut properties = change.summary_properties.clone();
+        let key = change.idempotency_key.clone();
+        properties.extend(key.map(|key| (IDEMPOTENCY_KEY_PROPERTY.to_owned(), key)));
         properties.extend(
             counts
                 .into_iter()

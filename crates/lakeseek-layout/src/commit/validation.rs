@@ -10,6 +10,7 @@ use iceberg::spec::{
 };
 
 use super::manifest_store::ManifestStore;
+use super::summary::IDEMPOTENCY_KEY_PROPERTY;
 use super::{CommitError, FileContent, SnapshotChange};
 
 /// A manifest entry with the id of its partition spec.
@@ -167,14 +168,22 @@ fn check_no_rollback(
     parent: Option<&SnapshotRef>,
     change: &SnapshotChange,
 ) -> Result<(), CommitError> {
+    let ancestors = std::iter::successors(parent, |snapshot| {
+        metadata.snapshot_by_id(snapshot.parent_snapshot_id()?)
+    })
+    .take(metadata.snapshots().len());
+    if let Some(key) = &change.idempotency_key
+        && let Some(snapshot) = ancestors.clone().find(|snapshot| {
+            (snapshot.summary().additional_properties).get(IDEMPOTENCY_KEY_PROPERTY) == Some(key)
+        })
+    {
+        let snapshot_id = snapshot.snapshot_id();
+        return Err(CommitError::Repeated { snapshot_id });
+    }
     let Some(read_snapshot_id) = change.read_snapshot_id else {
         return Ok(());
     };
-    let ancestors = std::iter::successors(parent, |snapshot| {
-        metadata.snapshot_by_id(snapshot.parent_snapshot_id()?)
-    });
     let mut ids = ancestors
-        .take(metadata.snapshots().len())
         .flat_map(|snapshot| [Some(snapshot.snapshot_id()), snapshot.parent_snapshot_id()]);
     match ids.any(|id| id == Some(read_snapshot_id)) {
         true => Ok(()),

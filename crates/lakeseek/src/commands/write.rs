@@ -6,6 +6,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
+use lakeseek_layout::LayoutError;
 use lakeseek_layout::append::{ClusteredAppend, check_new_table_columns, define_table};
 use lakeseek_layout::commit::{CommitError, TableWriter};
 use lakeseek_layout::optimize::{review_commits, review_path_mappings};
@@ -35,6 +36,9 @@ pub struct Arguments {
     /// Confirm that no writer of a Glue table uses a lock manager, and that every reader finds the files that storage.path_mappings redirects.
     #[arg(long)]
     force: bool,
+    /// Append the rows even if a snapshot has already appended the same rows from the same files.
+    #[arg(long)]
+    allow_duplicates: bool,
     #[command(flatten)]
     pub writing: WritingArguments,
 }
@@ -92,7 +96,16 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         progress.add_count(1);
     }
     drop(progress);
-    let report = show_progress(append.progress(), append.commit(&cancel_on_signal()?)).await?;
+    if !arguments.allow_duplicates {
+        urls.sort_unstable();
+        append.refuse_repetition(urls.join("\n"));
+    }
+    let report = match show_progress(append.progress(), append.commit(&cancel_on_signal()?)).await {
+        Err(LayoutError::Commit(error @ CommitError::Repeated { .. })) => {
+            bail!("{error}; to append them again, add --allow-duplicates")
+        }
+        result => result?,
+    };
     let text = match report.snapshot_id {
         _ if arguments.writing.json => serde_json::to_string(&report)?,
         None => format!("{}: the inputs have no rows", target.name),

@@ -266,6 +266,9 @@ pub struct SnapshotChange {
     pub unaffected_manifests: HashSet<String>,
     /// Defaults to a random id.
     pub snapshot_id: Option<i64>,
+    /// Identifies the change in the snapshot summary. The commit fails if an unexpired snapshot of
+    /// the branch has the same one.
+    pub idempotency_key: Option<String>,
     /// Extra entries of the snapshot summary.
     pub summary_properties: HashMap<String, String>,
 }
