@@ -148,6 +148,20 @@ def test_batch_answers_each_key_within_the_size_limit(node, expected):
     assert (response.status_code, response.json()["error"]["code"]) == (422, "response_too_large")
 
 
+@pytest.mark.parametrize(
+    ("filter_bytes", "header_bytes"), [(66_000, 1), (200_000, 1), (1, 400_000)]
+)
+def test_an_oversized_head_gets_a_refusal(node, filter_bytes, header_bytes):
+    assert node.send_get(ROWS_PATH, key=5).ok
+    headers = {"x-padding": "x" * header_bytes}
+    response = node.send_get(ROWS_PATH, headers=headers, key=5, filter="x" * filter_bytes)
+    error = response.json()["error"]
+    assert (response.status_code, error["code"]) == (422, "request_too_large")
+    assert error["request_id"] == response.headers["lakeseek-request-id"]
+    assert "POST" in error["message"]
+    assert node.send_get(ROWS_PATH, key=5).ok
+
+
 def test_summary_reads_only_the_entries_that_the_range_cuts(node, expected):
     for bounds, rows, file_count in [({}, expected[5], 0), (SPRING, select_spring(expected[5]), 2)]:
         summary = node.get_json(SUMMARY_PATH, key=5, explain="true", **bounds)

@@ -6,8 +6,8 @@ use std::pin::pin;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use http::HeaderValue;
 use http::header::CONNECTION;
+use http::{HeaderMap, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
@@ -21,6 +21,8 @@ use tokio_rustls::TlsAcceptor;
 
 use super::SharedApi;
 use super::connection::{Activity, ConnectionSet, GuardedStream, MAX_HEAD_BYTES};
+use super::oversized_head::{RefusalFilter, build_oversized_head_error};
+use super::request_id::RequestId;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -140,7 +142,7 @@ where
         activity,
         round_trip,
     } = client;
-    let activity = &*activity;
+    let (api, activity, mut stream) = (&api, &*activity, RefusalFilter::new(stream));
     let service = service_fn(move |request| {
         let api = api.load_full();
         activity.start_request();
@@ -154,21 +156,30 @@ where
             Ok::<_, Infallible>(response)
         }
     });
-    let connection = http1::Builder::new()
-        .header_read_timeout(None)
-        .max_buf_size(MAX_HEAD_BYTES)
-        .writev(true)
-        .serve_connection(TokioIo::new(stream), service);
-    let mut connection = pin!(connection);
-    let result = tokio::select! {
-        biased;
-        result = &mut connection => result,
-        () = activity.wait_for_drain() => {
-            connection.as_mut().graceful_shutdown();
-            connection.await
+    let result = {
+        let mut connection = pin!(
+            http1::Builder::new()
+                .header_read_timeout(None)
+                .max_buf_size(MAX_HEAD_BYTES)
+                .writev(true)
+                .serve_connection(TokioIo::new(&mut stream), service)
+        );
+        tokio::select! {
+            biased;
+            result = &mut connection => result,
+            () = activity.wait_for_drain() => {
+                connection.as_mut().graceful_shutdown();
+                connection.await
+            }
         }
     };
-    if let Err(error) = result {
+    if stream.has_oversized_head {
+        let request_id = RequestId::from_headers(&HeaderMap::new());
+        let response = (api.load()).finish_response(Err(build_oversized_head_error()), request_id);
+        if let Err(error) = Box::pin(stream.send_refusal(response)).await {
+            tracing::debug!(%error, "a client connection with an oversized head failed");
+        }
+    } else if let Err(error) = result {
         tracing::debug!(%error, "a client connection failed");
     }
 }

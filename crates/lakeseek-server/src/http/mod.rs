@@ -6,6 +6,7 @@ mod listener;
 mod lookups;
 mod metrics;
 mod openapi;
+mod oversized_head;
 mod page;
 mod refusals;
 mod request_id;
@@ -152,15 +153,21 @@ impl Api {
         round_trip: Duration,
     ) -> HttpResponse {
         let request_id = RequestId::from_headers(request.headers());
-        let mut response = self
-            .route_request(request, (request_id, round_trip))
-            .await
-            .unwrap_or_else(|error| {
-                REFUSALS
-                    .with_label_values(&[<&str>::from(error.code)])
-                    .inc();
-                response::build_refusal(&error, request_id)
-            });
+        let result = self.route_request(request, (request_id, round_trip)).await;
+        self.finish_response(result, request_id)
+    }
+
+    fn finish_response(
+        &self,
+        result: Result<HttpResponse, LookupError>,
+        request_id: RequestId,
+    ) -> HttpResponse {
+        let mut response = result.unwrap_or_else(|error| {
+            REFUSALS
+                .with_label_values(&[<&str>::from(error.code)])
+                .inc();
+            response::build_refusal(&error, request_id)
+        });
         let id_value =
             HeaderValue::try_from(request_id.to_string()).expect("hexadecimal digits are valid");
         response.headers_mut().insert(
