@@ -1,5 +1,7 @@
 """Indexing stays within max_memory, whatever the decoded size of files and footers."""
 
+import base64
+import random
 from pathlib import Path
 
 import numpy as np
@@ -29,6 +31,21 @@ def test_indexing_of_included_values_stays_within_max_memory(
     config = lake.build_config(included_columns=["text"], max_included_percent=1_000)
     [node] = start_cluster(config | LIMITS).nodes
     assert node.read_peak_memory_mib() < MAX_MEMORY_MIB
+
+
+@pytest.mark.long
+def test_a_merge_of_one_key_stays_within_max_memory(local_lake, start_cluster):
+    values = [random.randbytes(10_000) for _ in range(48)]
+    rows = pa.table({"listener_id": [1] * 48, "played_at": range(48), "payload": values})
+    table = local_lake.create_table(schema=rows.schema)
+    rows = add_field_ids(table, rows)
+    # The record count makes each file a batch of its own, as a file of 1 GiB would be.
+    commit_files(table, [write_file(table, rows, record_count=70_000_000) for _ in range(400)])
+    config = local_lake.build_config(included_columns=["payload"], max_included_percent=1_000)
+    [node] = start_cluster(config | LIMITS).nodes
+    assert node.read_peak_memory_mib() < MAX_MEMORY_MIB
+    answer = node.get_rows(1, columns="payload", to=1, timeout_ms=60_000)
+    assert answer["rows"] == [{"payload": base64.b64encode(values[0]).decode()}] * 400
 
 
 def test_a_large_footer_stays_within_max_memory(local_lake, start_cluster):

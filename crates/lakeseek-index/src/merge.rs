@@ -23,6 +23,8 @@ use crate::segment::Segment;
 use crate::writer::SegmentWriter;
 
 const READ_AHEAD_BLOCK_COUNT: usize = 16;
+/// A large key has a block of its own size.
+const MAX_READ_AHEAD_BYTES: u64 = 64 << 10;
 const PREFETCH_DISTANCE_BYTES: usize = 96;
 const RECENT_REFERENCE_COUNT: usize = 4096;
 /// With fewer shards, nearly every shared range has entries in each of them.
@@ -348,7 +350,14 @@ impl KeyCursor {
             if start >= end {
                 return Ok(None);
             }
-            self.unread_blocks.start = end.min(start + READ_AHEAD_BLOCK_COUNT);
+            let max_end = end.min(start + READ_AHEAD_BLOCK_COUNT);
+            let exceeds_read_ahead = |last: &usize| {
+                let range = (self.segment.metadata.key_blocks).get_byte_range(start..last + 1);
+                range.end - range.start > MAX_READ_AHEAD_BYTES
+            };
+            self.unread_blocks.start = (start + 1..max_end)
+                .find(exceeds_read_ahead)
+                .unwrap_or(max_end);
             self.buffer = self
                 .segment
                 .metadata

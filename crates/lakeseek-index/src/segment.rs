@@ -93,6 +93,30 @@ impl Segment {
         blocks.get_byte_range(blocks.find_blocks(&compute_position_range(shard)))
     }
 
+    /// Returns the size of the largest key block, which a merge holds in memory.
+    pub fn measure_largest_key_block(&self) -> u64 {
+        (self.find_largest_key_block()).map_or(0, |index| self.measure_key_block(index) as u64)
+    }
+
+    /// Returns whether the largest key block has inline included values.
+    pub fn has_values_in_largest_key_block(&self) -> Result<bool> {
+        let Some(index) = self.find_largest_key_block() else {
+            return Ok(false);
+        };
+        let block = self.metadata.key_blocks.read_block(&*self.source, index)?;
+        let (mut input, mut records) = (Decoder(&block), KeyRecords::default());
+        while !input.is_empty() {
+            let (_key, body) = (input.read_bytes()?, input.read_bytes()?);
+            records.read_body(body, 0)?;
+        }
+        Ok((records.entries.iter()).any(|(_, stored)| stored.entry.has_included_values()))
+    }
+
+    fn find_largest_key_block(&self) -> Option<usize> {
+        (0..self.metadata.key_blocks.handles.len())
+            .max_by_key(|index| self.measure_key_block(*index))
+    }
+
     /// Plans a copy of the blocks that `shard` needs. Reads nothing.
     pub fn plan_slice(&self, shard: Shard) -> Result<SlicePlan> {
         let original = &*self.metadata;

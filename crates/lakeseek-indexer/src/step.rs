@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use lakeseek_cluster::BootTime;
-use lakeseek_index::{SegmentRef, combine_segments};
+use lakeseek_index::{Segment, SegmentRef, combine_segments};
 use lakeseek_metadata::{
     CoveredFiles, FileIdSet, GenerationPaths, SnapshotRef, StoredFormat, read_intact_object, v1,
     write_object,
@@ -40,7 +40,9 @@ use crate::reindexing::ReindexingProgress;
 use crate::worker::store_delta;
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
-const MAX_INLINE_BYTES: usize = 16 << 20;
+const MAX_INLINE_BYTES: usize = 8 << 20;
+/// A step moves its included values to value objects if combining gives one key more than this.
+const MAX_COMBINED_KEY_BYTES: u64 = 2 << 20;
 
 /// One diff and how it is divided. It does not depend on the table's metadata, which may expire.
 #[derive(Serialize, Deserialize)]
@@ -136,6 +138,7 @@ struct StepRun {
     /// Lacks the records in `inline_segments` until the next save.
     output: StepOutput,
     inline_segments: Vec<Bytes>,
+    has_large_key: bool,
     has_unsaved_progress: bool,
     saved_at: Instant,
 }
@@ -162,6 +165,7 @@ pub(crate) async fn run_step(
         counters,
         output,
         inline_segments: Vec::new(),
+        has_large_key: false,
         has_unsaved_progress: false,
         saved_at: Instant::now(),
     };
@@ -347,7 +351,7 @@ impl StepRun {
             .iter()
             .map(|delta| delta.info.size_bytes + delta.info.value_bytes);
         let mut writes_values = plan.context.definition.included_columns.is_some()
-            && sizes.sum::<u64>() > thresholds.max_inline_step_bytes;
+            && (self.has_large_key || sizes.sum::<u64>() > thresholds.max_inline_step_bytes);
         loop {
             let slot_count = dispatcher.count_slots();
             let groups = plan_merge_round(&self.output.deltas, slot_count, writes_values);
@@ -378,6 +382,8 @@ impl StepRun {
     async fn store_inline_segments(&mut self) -> Result<()> {
         if !self.inline_segments.is_empty() {
             let segment = combine_segments(self.inline_segments.clone())?;
+            let key_bytes = Segment::from_bytes(segment.0.clone())?.measure_largest_key_block();
+            self.has_large_key |= key_bytes > MAX_COMBINED_KEY_BYTES;
             self.output
                 .deltas
                 .push(store_delta(&self.storage, &self.plan.context, segment).await?);

@@ -71,6 +71,12 @@ impl OwnedFloor {
 }
 
 impl ValueStore<'_> {
+    /// Returns the `object_bytes` with which a rewrite stays within `memory_bytes`. It holds three
+    /// batches, their decoded rows, and two objects of up to four times that size.
+    pub fn choose_object_bytes(memory_bytes: u64) -> usize {
+        (memory_bytes as usize / 16).clamp(VALUE_OBJECT_BYTES / 8, VALUE_OBJECT_BYTES)
+    }
+
     /// Writes `input` to `output` with its included values in uploaded objects, and without the
     /// rows that are dead at `floor`.
     pub async fn rewrite_values(

@@ -37,8 +37,12 @@ pub fn set_node_limit(limit_bytes: u64) {
 }
 
 /// Keeps free memory, for the reason given at [`delay_memory_release`], and starts a thread that releases
-/// it while the process holds over half of the node's limit, or is idle.
-pub fn retain_memory_while_busy() -> io::Result<()> {
+/// it while the process holds over half of the node's limit, or is idle. A node with a small
+/// `initial_limit_bytes` keeps none.
+pub fn retain_memory_while_busy(initial_limit_bytes: u64) -> io::Result<()> {
+    /// Kept memory becomes the threads' 4 MiB pages, of which no release frees the unused part. That
+    /// adds about 150 MiB during a merge.
+    const MIN_LIMIT_FOR_RETENTION: u64 = 1 << 30;
     /// A negative delay would disable explicit releases too.
     const MAX_PURGE_DELAY_MS: c_long = i32::MAX as c_long;
     /// Short enough that little is allocated meanwhile.
@@ -46,6 +50,10 @@ pub fn retain_memory_while_busy() -> io::Result<()> {
     const MAX_CHECK_INTERVAL: Duration = Duration::from_secs(1);
     /// A release costs page faults, so the next one waits for growth by this part of the limit.
     const MIN_GROWTH_DIVISOR: u64 = 32;
+    if initial_limit_bytes < MIN_LIMIT_FOR_RETENTION {
+        set_purge_delay(0);
+        return Ok(());
+    }
     set_purge_delay(MAX_PURGE_DELAY_MS);
     // This cancels the release that was scheduled with the default delay.
     release_free_memory();

@@ -72,7 +72,15 @@ impl ObjectWriter {
             }
             let (block_rows, open_index) = (&rows[..count], self.open_object(level));
             let object = &mut self.open_objects[open_index];
-            let offset = object.bytes.len();
+            let (offset, max_bytes) = (
+                object.bytes.len(),
+                MAX_OBJECT_SIZE_RATIO * self.object_bytes,
+            );
+            if offset > self.object_bytes {
+                // Doubling would copy the object twice more, and the last time for one block.
+                (object.bytes)
+                    .reserve_exact((max_bytes + 2 * MAX_BLOCK_STRING_BYTES).saturating_sub(offset));
+            }
             self.encoder
                 .write_block(key, buffer, block_rows, &mut object.bytes)?;
             add_address(BlockAddress {
@@ -83,7 +91,7 @@ impl ObjectWriter {
                 row_count: count as u64,
                 has_block_only_rows: block_rows.iter().any(|row| buffer.is_block_only(*row)),
             });
-            self.finish_objects(MAX_OBJECT_SIZE_RATIO * self.object_bytes);
+            self.finish_objects(max_bytes);
             rows = &rows[count..];
         }
         Ok(())

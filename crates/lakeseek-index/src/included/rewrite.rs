@@ -220,10 +220,14 @@ impl<W: Write> ValueRewriter<W> {
             keys.push(part);
         }
         reads.sort_unstable_by_key(|read| (read.object_index, read.range.start));
+        // A batch with blocks of hundreds of objects could otherwise hold a gap of each.
+        let mut spare_bytes = (self.options.object_bytes as u64).max(MAX_GAP_BYTES);
         reads.dedup_by(|next, previous| {
+            let gap_bytes = next.range.start.saturating_sub(previous.range.end);
             let is_near = next.object_index == previous.object_index
-                && next.range.start <= previous.range.end + MAX_GAP_BYTES;
+                && gap_bytes <= MAX_GAP_BYTES.min(spare_bytes);
             if is_near {
+                spare_bytes -= gap_bytes;
                 previous.range.end = next.range.end;
                 previous.blocks.append(&mut next.blocks);
             }
@@ -401,7 +405,10 @@ impl<W: Write> ValueRewriter<W> {
             let mut addresses = rewritten.iter().filter(|item| item.0 == level).peekable();
             while buffer.row_count() > 0 || addresses.peek().is_some() {
                 let max_row_count = 2 * buffer.row_count() + MAX_PENDING_ROW_COUNT;
+                // The size of compressed blocks does not bound that of their rows.
+                let max_bytes = 2 * buffer.count_memory_bytes() + self.options.object_bytes;
                 while buffer.row_count() < max_row_count
+                    && buffer.count_memory_bytes() < max_bytes
                     && let Some((_, address)) = addresses.next()
                 {
                     let object = address.get_object(self.input.value_objects())?;

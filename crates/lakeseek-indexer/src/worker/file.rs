@@ -157,6 +157,10 @@ impl FileIndexer<'_> {
         if let Some(rows) = &mut self.included_rows {
             rows.restart_at(location.first_row());
         }
+        let max_bytes = match self.included_rows {
+            Some(_) => MAX_ROW_GROUP_BYTES.min(self.sink.thresholds.max_run_buffer_bytes),
+            None => MAX_ROW_GROUP_BYTES,
+        };
         let mut entry = Entry::new(self.record.file_id, location);
         for (batch_index, batch) in batches.enumerate() {
             let keys = self.add_batch(&mut sorter, &batch?)?;
@@ -176,9 +180,7 @@ impl FileIndexer<'_> {
                 .included_rows
                 .as_ref()
                 .map_or(0, EncodedRows::memory_bytes);
-            if sorter.memory_bytes() + self.grouper.memory_bytes() + included_bytes
-                >= MAX_ROW_GROUP_BYTES
-            {
+            if sorter.memory_bytes() + self.grouper.memory_bytes() + included_bytes >= max_bytes {
                 self.drain_entries(&mut sorter, &mut entry).await?;
             }
             if is_large {

@@ -26,7 +26,7 @@ use crate::manifest::ResolvedManifest;
 use crate::metrics::METRICS;
 use crate::peer_reads::ShardPeers;
 use crate::repair::SegmentVerifier;
-use crate::values::{OwnedFloor, VALUE_OBJECT_BYTES, ValueStore};
+use crate::values::{OwnedFloor, ValueStore};
 use crate::{MAX_BASE_SEGMENTS, MAX_TAIL_BYTES, TIER_SIZE_RATIO};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -36,6 +36,8 @@ const ACTIVATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// by the ratio. Writing out fewer would rewrite the recent run too often.
 const MIN_INLINE_BUDGET_BYTES: u64 = 1 << 20;
 const VALUE_TO_INLINE_RATIO: u64 = 32;
+/// A merge holds several copies of the inline rows of one key, so no budget lets those exceed this.
+const MAX_INLINE_KEY_BYTES: u64 = 8 << 20;
 
 /// Each kind does all that the previous one does.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
@@ -464,7 +466,9 @@ impl<'a> Merger<'a> {
                             || has_retired_values(&state)),
                 cleared_columns: state.version.manifest.definition.list_retired_columns(),
                 drops_damaged_blocks: kind == MergeKind::Salvage,
-                object_bytes: VALUE_OBJECT_BYTES,
+                object_bytes: ValueStore::choose_object_bytes(
+                    self.shard.resources.context.memory.get_max_reservation(),
+                ),
             };
             let values = self.open_value_store();
             let output = directory.create_output()?;
@@ -537,5 +541,7 @@ fn exceeds_inline_budget(state: &ShardState, shard: Shard) -> bool {
     let budget_bytes = (state.version.manifest.covering.included.max_inline_bytes >> shard.bits)
         .max(first.info().value_bytes / VALUE_TO_INLINE_RATIO)
         .max(MIN_INLINE_BUDGET_BYTES);
+    let key_sizes = (state.segments[1..].iter()).map(Segment::measure_largest_key_block);
     list_sizes(&state.segments[1..]).iter().sum::<u64>() > budget_bytes
+        || key_sizes.sum::<u64>() > MAX_INLINE_KEY_BYTES
 }

@@ -36,11 +36,14 @@ pub struct MemoryPlan {
 }
 
 impl Config {
+    /// Returns the bytes of `limits.max_memory`, or of its default.
+    pub fn resolve_memory_limit(&self) -> u64 {
+        (self.limits.max_memory).map_or_else(choose_default_limit, |size| size.as_u64())
+    }
+
     pub(crate) fn plan_memory(&self) -> anyhow::Result<MemoryPlan> {
         let limits = &self.limits;
-        let limit_bytes = limits
-            .max_memory
-            .map_or_else(choose_default_limit, |size| size.as_u64());
+        let limit_bytes = self.resolve_memory_limit();
         let cache_bytes = self.cache_size.as_u64().min(limit_bytes / 6);
         let free_bytes = limit_bytes - BASE_BYTES - limit_bytes / 6 - cache_bytes;
         let index_count = self.indexes.len() as u64;

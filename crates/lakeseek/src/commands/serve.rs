@@ -14,8 +14,8 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    retain_memory_while_busy()?;
     let config = Config::load(&arguments.config.path)?;
+    retain_memory_while_busy(config.resolve_memory_limit())?;
     run_node(
         config,
         &arguments.config.path,
