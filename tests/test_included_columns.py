@@ -414,3 +414,101 @@ def test_a_dropped_column_leaves_the_included_bytes(local_lake, start_cluster):
         lambda: 0 < node.get_index_status()["included_bytes"] < initial_bytes / 2,
         "the new estimate",
     )
+
+
+def test_a_drop_and_a_rewrite_in_one_poll_leave_the_remaining_bytes(local_lake, start_cluster):
+    columns = {
+        name: [random.randbytes(size) for _ in range(1_000)]
+        for name, size in [("small", 16), ("payload", 600)]
+    }
+    rows = pa.table({"listener_id": range(1_000), "played_at": [1] * 1_000} | columns)
+    table = local_lake.create_table(schema=rows.schema)
+    files = [write_file(table, add_field_ids(table, rows)) for _ in range(10)]
+    commit_files(table, files)
+    settings = {"included_columns": list(columns), "max_included_percent": 1_000}
+    cluster = start_cluster(local_lake.build_config(**settings))
+    [node] = cluster.nodes
+    node.stop()
+    table.update_schema().delete_column("payload").commit()
+    rows = add_field_ids(table, rows.drop_columns("payload"))
+    new_files = [write_file(table, rows) for _ in range(5)]
+    commit_files(table, new_files[:4], [file.file_path for file in files[:4]])
+    node.start()
+    cluster.wait_for_snapshot(table)
+    estimated_bytes = node.get_index_status()["included_bytes"]
+    commit_files(table, new_files[4:])
+    wait_until(lambda: node.get_index_status()["included_bytes"] != estimated_bytes, "the append")
+    file_bytes = node.get_index_status()["included_bytes"] - estimated_bytes
+    assert estimated_bytes == pytest.approx(10 * file_bytes, rel=0.01)
+
+
+def test_a_summary_reads_only_the_blocks_of_rows_without_sums(local_lake, start_cluster):
+    def build_rows(times):
+        return [{"listener_id": 1, "played_at": time, "amount": (time or 0) + 7} for time in times]
+
+    # The last two files are too small to keep their entries.
+    parts = [build_rows(range(start, start + 3_000)) for start in (0, 3_000, 6_000)]
+    parts += [build_rows([8_000, 8_001]), build_rows([None])]
+    schema = pa.Table.from_pylist(parts[0]).schema
+    table = local_lake.create_table(schema=schema)
+    files = [
+        write_file(table, add_field_ids(table, pa.Table.from_pylist(rows, schema)))
+        for rows in parts
+    ]
+    commit_files(table, files)
+    settings = {"included_columns": ["amount"], "max_included_percent": 1_000}
+    cluster = start_cluster(
+        local_lake.build_config(sum_columns=["amount"], **settings) | {"purge_deadline": "16s"}
+    )
+    [node] = cluster.nodes
+    wait_for_value_objects(node, 1)
+    rows = [row for part in parts for row in part]
+
+    def check_summary(times=None):
+        """Return the number of bytes that it has read."""
+        bounds = {"from": times.start, "to": times.stop} if times else {}
+        summary = node.get_json(
+            "/v1/indexes/history/summary", key=1, explain="true", timeout_ms=60_000, **bounds
+        )
+        expected = [row for row in rows if not times or row["played_at"] in times]
+        values = [row["played_at"] for row in expected if row["played_at"] is not None]
+        assert summary["row_count"] == len(expected)
+        assert (int(summary["min"]), int(summary["max"])) == (min(values), max(values))
+        assert int(summary["sums"]["amount"]) == sum(row["amount"] for row in expected)
+        reads = [read for read in summary["explain"]["reads"] if read["kind"] == "primary"]
+        assert all(read["path"].endswith(".values") for read in reads)
+        return sum(read["length"] for read in reads)
+
+    assert check_summary(range(6_000)) == 0
+    assert 0 < check_summary() < check_summary(range(1, 8_999))
+    check_summary(range(2_990, 6_010))
+    commit_files(table, [write_position_deletes(table, [(files[1].file_path, 0)])])
+    cluster.wait_for_snapshot(table)
+    del rows[3_000]
+    check_summary(range(6_000))
+    check_summary()
+
+
+@pytest.mark.parametrize("columns", ["ms_played", "track_id"])
+def test_a_change_after_the_cursor_of_a_long_history_ends_it(local_lake, start_cluster, columns):
+    table = local_lake.create_table()
+    table.append(generate_history(1, 6_000, listener_count=1).sort_by("played_at"))
+    settings = {"included_columns": ["ms_played"], "max_included_percent": 1_000}
+    [task] = table.scan().plan_files()
+    # Its row has no entry, so a cursor of other columns records positions.
+    table.append(generate_history(2, 1, listener_count=1))
+    cluster = start_cluster(local_lake.build_config(**settings))
+    [node] = cluster.nodes
+    # The next merge, which retires a cursor's version, is over a minute away.
+    wait_for_value_objects(node, 0, columns="ms_played")
+    parameters = {"key": 0, "limit": 5, "columns": columns, "timeout_ms": 60_000}
+
+    def get_status_after(commit_change):
+        cursor = node.get_json(ROWS_PATH, **parameters)["next_cursor"]
+        commit_change()
+        cluster.wait_for_snapshot(table)
+        return node.send_get(ROWS_PATH, cursor=cursor, **parameters).status_code
+
+    deletes = write_position_deletes(table, [(task.file.file_path, 5_999)])
+    assert get_status_after(lambda: commit_files(table, [deletes])) == 409
+    assert get_status_after(lambda: compact_table(table)) == 200

@@ -1,17 +1,12 @@
 """Known issues of lookups and of a node's resources. The README describes each."""
 
-import random
-
-import pyarrow as pa
-import pytest
 from harness.cluster import wait_until_blocked
 from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import generate_history
 from harness.processes import wait_until
 from harness.table_files import (
-    add_field_ids,
     commit_files,
-    write_file,
+    write_equality_deletes,
     write_position_deletes,
 )
 
@@ -37,23 +32,8 @@ def test_a_rollout_can_change_the_order_column(local_lake, start_cluster):
         wait_until(node.is_ready, "readiness", timeout_seconds=5)
 
 
-@pytest.mark.long
-@mark_known_issue("a merge holds all inline included values of one key")
-def test_a_merge_of_one_key_stays_within_max_memory(local_lake, start_cluster):
-    values = [random.randbytes(10_000) for _ in range(48)]
-    rows = pa.table({"listener_id": [1] * 48, "played_at": range(48), "payload": values})
-    table = local_lake.create_table(schema=rows.schema)
-    rows = add_field_ids(table, rows)
-    # The record count makes each file a batch of its own, as a file of 1 GiB would be.
-    commit_files(table, [write_file(table, rows, record_count=70_000_000) for _ in range(400)])
-    config = local_lake.build_config(included_columns=["payload"], max_included_percent=1_000)
-    [node] = start_cluster(config | {"limits": {"max_memory": "256MiB"}}).nodes
-    with expect_known_issue():
-        assert node.read_peak_memory_mib() < 256
-
-
-@mark_known_issue("above 4,096 included rows, a cursor covers only the rows before it")
-def test_any_change_of_a_long_history_ends_a_cursor(local_lake, start_cluster):
+@mark_known_issue("above 4,096 included rows, an old cursor covers only the rows before it")
+def test_any_change_of_a_long_history_ends_an_old_cursor(local_lake, start_cluster):
     table = local_lake.create_table()
     table.append(generate_history(1, 6_000, listener_count=1).sort_by("played_at"))
     cluster = start_with_value_objects(local_lake, start_cluster)
@@ -61,24 +41,9 @@ def test_any_change_of_a_long_history_ends_a_cursor(local_lake, start_cluster):
     cursor = node.get_rows(0, limit=5)["next_cursor"]
     commit_files(table, [write_position_deletes(table, [(task.file.file_path, 5_999)])])
     cluster.wait_for_snapshot(table)
-    response = node.send_get(f"{INDEX_PATH}/rows", key=0, limit=5, cursor=cursor)
+    for _ in range(8):
+        commit_files(table, [write_equality_deletes(table, [{"listener_id": 1}])])
+        cluster.wait_for_snapshot(table)
+    response = node.send_get(f"{INDEX_PATH}/rows", key=0, timeout_ms=60_000, limit=5, cursor=cursor)
     with expect_known_issue():
         assert response.status_code == 409
-
-
-@mark_known_issue("summary reads all included values of its key")
-def test_a_summary_of_included_columns_takes_no_read(local_lake, start_cluster):
-    local_lake.create_table().append(generate_history(1, 6_000, listener_count=1))
-    [node] = start_with_value_objects(local_lake, start_cluster).nodes
-    answer = node.get_json(f"{INDEX_PATH}/summary", key=0, explain="true")
-    with expect_known_issue():
-        assert answer["explain"]["reads"] == []
-
-
-@mark_known_issue("the HTTP library refuses a long URL before lakeseek sees it")
-def test_a_long_url_gets_a_refusal_with_a_request_id(local_lake, start_cluster):
-    local_lake.create_table()
-    [node] = start_cluster(local_lake.build_config()).nodes
-    response = node.send_get(f"{INDEX_PATH}/rows", key=7, filter="x" * 66_000)
-    with expect_known_issue():
-        assert "lakeseek-request-id" in response.headers

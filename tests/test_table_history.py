@@ -1,5 +1,7 @@
 """Branches, expiry, recreated tables, and files that cannot be read."""
 
+import time
+
 from harness.answers import assert_rows_are_served
 from harness.cluster import StartCluster, wait_until_blocked
 from harness.emulator import Emulator
@@ -204,6 +206,40 @@ def test_an_unreadable_manifest_leaves_the_last_snapshot_served(
     cluster.wait_for_snapshot(table)
     assert_table_is_served(cluster.nodes, table)
     wait_until(lambda: not cluster.nodes[0].get_rows(3)["stale"], "a fresh answer")
+
+
+def test_a_shard_split_ends_no_cursor_early(local_lake, start_cluster, tmp_path):
+    table = local_lake.create_table()
+    table.append(generate_history(1))
+    cluster = start_cluster(local_lake.build_config())
+
+    def get_shard_count():
+        return cluster.nodes[0].get_index_status()["shard_count"]
+
+    initial_shard_count = get_shard_count()
+    earlier_cursor = cluster.nodes[0].get_rows(7, limit=5)["next_cursor"]
+    compaction_start = time.monotonic()
+    compact_table(table)
+    cluster.wait_for_snapshot(table)
+    later_cursor = cluster.nodes[0].get_rows(7, limit=5)["next_cursor"]
+    expected = cluster.nodes[0].get_rows(7)["rows"][5:]
+    node = cluster.add_node("--roles", "serve")
+    cluster.wait_until_ready()
+
+    def check_cursors():
+        """Return whether every new shard had committed its merge before."""
+        count = get_shard_count()
+        manifests = list((tmp_path / "index").glob(f"**/*-of-{count}/manifest"))
+        assert node.get_rows(7, cursor=later_cursor, timeout_ms=60_000)["rows"] == expected
+        response = node.send_get(
+            "/v1/indexes/history/rows", key=7, cursor=earlier_cursor, timeout_ms=60_000
+        )
+        # A cursor outlives a compaction for at least 5 s.
+        if response.status_code != 409 or time.monotonic() - compaction_start < 5:
+            assert response.json().get("rows") == expected, response.text
+        return initial_shard_count < count == len(manifests)
+
+    wait_until(check_cursors, "the split")
 
 
 def test_a_new_node_continues_a_cursor_after_a_compaction(local_lake, start_cluster):

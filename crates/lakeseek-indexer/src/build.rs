@@ -58,6 +58,8 @@ pub(crate) struct Build {
     pub superseded_step_count: u32,
     /// How many dropped or retyped included columns the estimate of the values is known to omit.
     omitted_column_count: usize,
+    /// The values' share of the current plan's snapshot, if the estimate has to be corrected.
+    sampled_value_share: Option<f64>,
 }
 
 impl Build {
@@ -82,6 +84,7 @@ impl Build {
             needs_checkpoint,
             superseded_step_count: 0,
             omitted_column_count: 0,
+            sampled_value_share: None,
         })
     }
 
@@ -282,23 +285,39 @@ impl Build {
         })
     }
 
-    /// Takes dropped and retyped columns out of the estimate of the included values. A removed file
-    /// subtracts only the current columns, so their bytes would stay forever.
-    async fn update_included_estimate(&mut self, writer: &IndexWriter, poll: &TablePoll) {
-        let (definition, table) = (&self.state.definition, &poll.table);
-        let columns = definition.included_columns.iter().flatten();
-        let lost_count = columns.filter(|column| column.field_id.is_none()).count();
-        if std::mem::replace(&mut self.omitted_column_count, lost_count) == lost_count {
-            return;
+    fn count_lost_columns(&self) -> usize {
+        let columns = self.state.definition.included_columns.iter().flatten();
+        columns.filter(|column| column.field_id.is_none()).count()
+    }
+
+    /// Returns the included values' share of the table, if the estimate may count a lost column.
+    async fn sample_remaining_values(
+        &mut self,
+        writer: &IndexWriter,
+        poll: &TablePoll,
+    ) -> Option<f64> {
+        if self.omitted_column_count == self.count_lost_columns() {
+            return None;
         }
-        // A failed estimate must not delay commits. The next leader repeats it.
+        let (definition, table) = (&self.state.definition, &poll.table);
         let tasks = list_sample_tasks(&writer.table_reader, table, definition).await;
         let tasks = tasks.unwrap_or_else(|error| {
             tracing::warn!(index = writer.index.config.name, %error, "cannot sample the included values");
             Vec::new()
         });
         let share = sample_value_share(&writer.storage, &table.schema, definition, &tasks).await;
-        if let Some(share) = share {
+        // A failed estimate must not delay commits. The next leader repeats it.
+        if share.is_none() {
+            self.omitted_column_count = self.count_lost_columns();
+        }
+        share
+    }
+
+    /// Takes dropped and retyped columns out of the estimate of the included values. A removed file
+    /// subtracts only the current columns, so their bytes would stay forever.
+    fn update_included_estimate(&mut self) {
+        if let Some(share) = self.sampled_value_share.take() {
+            self.omitted_column_count = self.count_lost_columns();
             let sampled_bytes = (share * self.state.totals.table_bytes as f64) as u64;
             let included = &mut self.state.covering.included;
             included.estimated_bytes = included.estimated_bytes.min(sampled_bytes);
@@ -307,7 +326,6 @@ impl Build {
 
     /// Sets `state.plan`, unless the diff has to be repeated.
     async fn plan_step(&mut self, writer: &mut IndexWriter, poll: &TablePoll) -> Result<()> {
-        self.update_included_estimate(writer, poll).await;
         let pending_files = &self.state.pending_files.0;
         let max_file_count = writer.context.thresholds.max_step_file_count;
         let options = DiffOptions {
@@ -361,6 +379,10 @@ impl Build {
             return Ok(());
         }
         let plan = self.assemble_plan(writer, poll, change, &retries, version)?;
+        self.sampled_value_share = match plan.is_complete {
+            true => self.sample_remaining_values(writer, poll).await,
+            false => None,
+        };
         self.adopt_plan(writer, StepPlan { reindexing, ..plan })
             .await
     }
@@ -504,7 +526,10 @@ impl Build {
             .await?;
         match plan.purge {
             Some(_) => self.state.record_purge(plan, output),
-            None => (self.state).record_step(plan, output, &tracker, &writer.index.config),
+            None => {
+                (self.state).record_step(plan, output, &tracker, &writer.index.config);
+                self.update_included_estimate();
+            }
         }
         if writer.context.cluster.get_format_level() >= FormatLevel::V0_3 {
             self.state.share_row_deletes();

@@ -146,18 +146,21 @@ impl IndexService {
         let mut lookup =
             PreparedLookup::new(self.create_reader(query), plan, refinement, state).await?;
         lookup.fingerprint ^= self.fingerprint_salt;
-        // Included values are compared with the cursor when they are read.
-        if let Some(cursor) = lookup.cursor
-            && lookup.plan.included_sources.is_none()
-            && !lookup.histories[0].matches_cursor(cursor)
-        {
+        if let Some(cursor) = lookup.cursor {
             let continuation = Continuation {
                 lookup: &lookup,
                 cursor,
                 versions: &self.versions,
                 reader: self.create_reader(query),
             };
-            Box::pin(continuation.check_unchanged_rows(state)).await?;
+            // Included values are compared with the cursor when they are read.
+            if lookup.plan.included_sources.is_none() && !lookup.histories[0].matches_cursor(cursor)
+            {
+                Box::pin(continuation.check_unchanged_rows(state)).await?;
+            }
+            if lookup.plan.definition.included_columns.is_some() {
+                Box::pin(continuation.check_later_rows()).await?;
+            }
         }
         Ok(Arc::new(lookup))
     }

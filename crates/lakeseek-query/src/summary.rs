@@ -3,19 +3,33 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use lakeseek_index::{ProbeOutput, ProbeTarget};
+use lakeseek_replica::MAX_INLINE_PROBE_BYTES;
 use lakeseek_types::{Entry, OrderBounds, Sums};
+use tokio::time::timeout;
 
 use crate::error::{ErrorCode, Result};
-use crate::fetch::HitIndex;
+use crate::fetch::{FetchReport, HitIndex};
+use crate::history::KeyHistory;
+use crate::included::RowRuns;
+use crate::memory::HeldMemory;
 use crate::plan::ColumnPlan;
 use crate::prepare::PreparedLookup;
-use crate::probing::IndexReader;
+use crate::probing::{IndexReader, ProbeScope};
 use crate::result::{Content, LookupResult, Summary};
+
+/// A run in a half-full node of [`RowRuns`].
+const RUN_BYTES: usize = 2 * 3 * size_of::<u64>();
 
 pub(crate) async fn execute_summary(
     reader: IndexReader<'_>,
     lookup: &Arc<PreparedLookup>,
 ) -> Result<LookupResult> {
+    if let Some((entries, _memory)) = probe_listed_entries(reader, lookup).await {
+        let (summary, report) = summarize_included_rows(reader, lookup, entries).await?;
+        let content = Content::Summary(summary);
+        return Ok(LookupResult { content, report });
+    }
     let plan = &lookup.plan;
     let mut summary = Summary::new(plan);
     let mut uncovered_hits = Vec::new();
@@ -37,6 +51,100 @@ pub(crate) async fn execute_summary(
         content: Content::Summary(summary),
         report,
     })
+}
+
+/// Returns the entries of a key whose values the lookup would read from blocks. The blocks alone
+/// suffice, so a failure is no refusal.
+async fn probe_listed_entries(
+    reader: IndexReader<'_>,
+    lookup: &PreparedLookup,
+) -> Option<(ProbeOutput, HeldMemory)> {
+    let (history, state, range) = (&lookup.histories[0], &lookup.state, lookup.page.range);
+    if history.values.as_ref()?.probed.output.blocks.is_empty() {
+        return None;
+    }
+    let (target, held_bytes) = (ProbeTarget::ENTRIES, history.count_held_bytes());
+    let probe = reader.probe_key(
+        ProbeScope {
+            state,
+            range,
+            target,
+        },
+        &history.key,
+        held_bytes,
+    );
+    let mut probed = timeout(reader.get_max_wait(), probe).await.ok()?.ok()?;
+    let (hits, memory) = (&probed.output.hits, &reader.query.memory);
+    KeyHistory::check_readable(state, &history.key, range, hits).ok()?;
+    let run_count: usize = hits.iter().map(|hit| hit.entry.rows.runs().len()).sum();
+    let byte_count = probed.output.memory_bytes + (run_count * RUN_BYTES) as u64;
+    memory.check_entry_size(held_bytes, byte_count).ok()?;
+    memory.hold_bytes(&mut probed.memory, byte_count).ok()?;
+    memory.record_entry_bytes(held_bytes + byte_count);
+    Some((probed.output, probed.memory))
+}
+
+/// Adds up the `entries` that have sums, and reads the blocks that can hold any other row.
+async fn summarize_included_rows(
+    reader: IndexReader<'_>,
+    lookup: &Arc<PreparedLookup>,
+    entries: ProbeOutput,
+) -> Result<(Summary, FetchReport)> {
+    let (is_large, owned_lookup) = (
+        entries.memory_bytes > MAX_INLINE_PROBE_BYTES,
+        lookup.clone(),
+    );
+    let add_entries = move || {
+        let (mut summary, mut summed_runs) = (Summary::new(&owned_lookup.plan), RowRuns::new());
+        let mut bounds = Vec::from_iter(entries.blocks.iter().map(|block| block.order_bounds));
+        for entry in entries.hits.iter().map(|hit| &hit.entry) {
+            let Some(sums) = get_covering_sums(&owned_lookup, entry) else {
+                bounds.push(entry.order_bounds);
+                continue;
+            };
+            summary.add_entry(entry, &sums);
+            let runs = entry.rows.runs().iter();
+            summed_runs.extend(runs.map(|run| ((entry.file_id, run.start), run.end)));
+        }
+        Ok((summary, summed_runs, BoundsSet::new(bounds)))
+    };
+    let (mut summary, summed_runs, unsummed_bounds) =
+        reader.run_computation(is_large, add_entries).await?;
+    let is_needed = |bounds: &OrderBounds| unsummed_bounds.overlaps(bounds);
+    let add_rows = |_, batch| summary.add_rows(&lookup.plan, &batch);
+    let report = (reader.read_remaining_values(lookup, summed_runs, is_needed, add_rows)).await?;
+    Ok((summary, report))
+}
+
+/// Tells whether any of several bounds overlaps other bounds.
+struct BoundsSet {
+    has_nulls: bool,
+    /// Each minimum, ascending, with the highest maximum up to there.
+    ranges: Vec<(i64, i64)>,
+}
+
+impl BoundsSet {
+    fn new(mut bounds: Vec<OrderBounds>) -> Self {
+        bounds.sort_unstable_by_key(|bounds| bounds.min);
+        let add_bounds = |max: &mut i64, bounds: &OrderBounds| {
+            *max = bounds.max.max(*max);
+            Some((bounds.min, *max))
+        };
+        Self {
+            has_nulls: bounds.iter().any(|bounds| bounds.has_nulls),
+            ranges: (bounds.iter().filter(|bounds| bounds.has_values()))
+                .scan(i64::MIN, add_bounds)
+                .collect(),
+        }
+    }
+
+    fn overlaps(&self, other: &OrderBounds) -> bool {
+        let count = self.ranges.partition_point(|(min, _)| *min <= other.max);
+        self.has_nulls && other.has_nulls
+            || self.ranges[..count]
+                .last()
+                .is_some_and(|(_, max)| *max >= other.min)
+    }
 }
 
 /// Returns the entry's sums, if its covering values describe exactly its rows in the range.

@@ -115,7 +115,12 @@ impl IndexReader<'_> {
         let state = state.clone();
         let values = Arc::new(KeyValues { state, key, probed });
         if is_positional {
-            let digest = PageDigest::new(request.cursor, values.compute_hash(), u64::MAX);
+            let digest = PageDigest::new(
+                request.cursor,
+                values.compute_hash(),
+                request.state.manifest.version,
+                u64::MAX,
+            );
             return Ok(KeyScan::new(
                 index,
                 values,

@@ -4,6 +4,10 @@
 //! whether the earlier pages are still right. It covers the whole range if that is short. In a long
 //! one it covers the rows returned so far, so a page need not read what follows it. A lookup of
 //! other columns digests the positions of the rows in place of their values.
+//!
+//! The cursor also identifies its version, against which later rows are compared while it is recent.
+
+use lakeseek_types::Version;
 
 use crate::history::CursorState;
 use crate::memory::HeldMemory;
@@ -11,18 +15,21 @@ use crate::paging::PageRequest;
 
 /// Up to this many stored rows, reading the whole range takes no more requests than a page does.
 pub(super) const MAX_WHOLE_RANGE_ROW_COUNT: u64 = 4_096;
+/// A cursor's header has this many bits of its version, above the identity and a flag.
+const VERSION_BITS: u32 = 16;
 
 /// Digests the rows of one page of one key.
 pub(crate) struct PageDigest {
     /// The cursor's digest, unless this is a first page.
     expected: Option<u64>,
     covers_whole_range: bool,
-    /// Identifies the stored rows and their visibility, in 63 bits.
+    /// Identifies the stored rows and their visibility.
     identity: u64,
+    version: Version,
     /// Whether the rows of earlier pages must be read and compared.
     pub checks_earlier_rows: bool,
     /// Of the rows of earlier pages, or of all if `covers_whole_range`.
-    earlier_sum: u64,
+    pub(super) earlier_sum: u64,
     /// The rank and hash of each other row.
     pub(super) later_rows: Vec<(i64, u64)>,
     /// Holds `later_rows`.
@@ -30,20 +37,26 @@ pub(crate) struct PageDigest {
 }
 
 impl PageDigest {
-    pub fn new(cursor: Option<CursorState>, history_hash: u128, stored_row_count: u64) -> Self {
+    pub fn new(
+        cursor: Option<CursorState>,
+        history_hash: u128,
+        version: Version,
+        stored_row_count: u64,
+    ) -> Self {
         let cursor_hash = cursor.map(|cursor| cursor.history_hash);
-        let identity = history_hash as u64 >> 1;
-        let header = cursor_hash.map(|hash| (hash >> 64) as u64);
-        let covers_whole_range = header
-            .map_or(stored_row_count <= MAX_WHOLE_RANGE_ROW_COUNT, |header| {
-                header & 1 == 1
-            });
+        let identity = extract_identity(history_hash as u64);
+        let header = cursor.map(DigestHeader::from_cursor);
+        let covers_whole_range = header.map_or(
+            stored_row_count <= MAX_WHOLE_RANGE_ROW_COUNT,
+            DigestHeader::covers_whole_range,
+        );
         Self {
             expected: cursor_hash.map(|hash| hash as u64),
             covers_whole_range,
             identity,
+            version,
             checks_earlier_rows: covers_whole_range
-                || header.is_none_or(|header| header >> 1 != identity),
+                || header.is_none_or(|header| !header.has_identity(history_hash)),
             earlier_sum: 0,
             later_rows: Vec::new(),
             memory: HeldMemory::default(),
@@ -76,6 +89,36 @@ impl PageDigest {
         let earlier_sum =
             (self.expected.filter(|_| !self.checks_earlier_rows)).unwrap_or(self.earlier_sum);
         let sum = page_rows.fold(earlier_sum, |sum, (_, hash)| sum.wrapping_add(*hash));
-        u128::from(self.identity << 1 | u64::from(self.covers_whole_range)) << 64 | u128::from(sum)
+        let header = self.version << (u64::BITS - VERSION_BITS)
+            | self.identity << 1
+            | u64::from(self.covers_whole_range);
+        u128::from(header) << 64 | u128::from(sum)
     }
+}
+
+/// The upper half of the `history_hash` that a [`PageDigest`] has built.
+#[derive(Clone, Copy)]
+pub(crate) struct DigestHeader(u64);
+
+impl DigestHeader {
+    pub fn from_cursor(cursor: CursorState) -> Self {
+        Self((cursor.history_hash >> 64) as u64)
+    }
+
+    pub fn covers_whole_range(self) -> bool {
+        self.0 & 1 == 1
+    }
+
+    /// `history_hash` is that of a history of included values.
+    pub fn has_identity(self, history_hash: u128) -> bool {
+        extract_identity(self.0) == extract_identity(history_hash as u64)
+    }
+
+    pub fn has_version(self, version: Version) -> bool {
+        self.0 >> (u64::BITS - VERSION_BITS) == version % (1 << VERSION_BITS)
+    }
+}
+
+fn extract_identity(bits: u64) -> u64 {
+    bits << VERSION_BITS >> (VERSION_BITS + 1)
 }

@@ -9,10 +9,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lakeseek_index::LiveFileSet;
 use lakeseek_index::included::{RowBuffer, ValueBlock};
-use lakeseek_types::FileId;
+use lakeseek_types::{FileId, OrderBounds};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{ColumnSource, KeyValues, PageDigest};
+use super::{ColumnSource, KeyValues, PageDigest, RowRuns};
 use crate::error::{ErrorCode, Result};
 use crate::paging::PageRequest;
 use crate::plan::ColumnPlan;
@@ -43,6 +43,7 @@ pub(super) struct KeyScan {
     ranks: Vec<Option<i64>>,
     /// Whether a key delete applies, for each file whose record has been checked.
     pub deleted_files: HashMap<FileId, bool>,
+    omitted_runs: RowRuns,
 }
 
 impl KeyScan {
@@ -70,7 +71,15 @@ impl KeyScan {
             margin_ratio: 1,
             ranks: Vec::new(),
             deleted_files: HashMap::new(),
+            omitted_runs: RowRuns::new(),
         }
+    }
+
+    /// Omits `runs`, and the blocks whose bounds `is_needed` rejects.
+    pub fn omit_rows(&mut self, runs: RowRuns, is_needed: impl Fn(&OrderBounds) -> bool) {
+        let blocks = &self.values.probed.output.blocks;
+        (self.unread_blocks).retain(|index| is_needed(&blocks[*index].order_bounds));
+        self.omitted_runs = runs;
     }
 
     /// Returns the page's limit, if the blocks after the page need not be read.
@@ -224,7 +233,12 @@ impl KeyScan {
                     .take_while(|delete| delete.file_id == file_id)
                     .any(|delete| delete.rows.contains(buffer.positions[row]))
             };
-            if is_live && !is_deleted() {
+            let is_omitted = || {
+                let position = buffer.positions[row];
+                let mut runs = self.omitted_runs.range((file_id, 0)..=(file_id, position));
+                runs.next_back().is_some_and(|(_, end)| position < *end)
+            };
+            if is_live && !is_deleted() && !is_omitted() {
                 rows.push(row);
             }
         }

@@ -11,25 +11,27 @@ mod directories;
 mod key_scan;
 mod rounds;
 
+use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 use std::sync::{Arc, LazyLock, OnceLock};
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use lakeseek_index::included::{Level, RowBuffer, build_key_array};
 use lakeseek_metadata::{VersionManifest, VersionState};
-use lakeseek_types::{Key, OrderRange};
+use lakeseek_types::{FileId, Key, OrderBounds, OrderRange};
 use prometheus::{IntCounter, register_int_counter};
 use xxhash_rust::xxh3::Xxh3Default;
 
 pub(crate) use self::block_only::BlockOnlyKey;
 pub(crate) use self::covering::{LayoutPlan, plan_layouts};
-pub(crate) use self::digest::PageDigest;
+pub(crate) use self::digest::{DigestHeader, PageDigest};
 use self::key_scan::{KeyScan, ScanTarget};
 use crate::cursor::build_change_error;
 use crate::error::Result;
 use crate::fetch::FetchReport;
 use crate::history::KeyHistory;
 use crate::memory::HeldMemory;
+use crate::paging::PageRequest;
 use crate::plan::ColumnPlan;
 use crate::prepare::PreparedLookup;
 use crate::probing::{IndexReader, Probed};
@@ -41,6 +43,9 @@ static INCLUDED_LOOKUPS: LazyLock<IntCounter> = LazyLock::new(|| {
     )
     .expect("the metric is registered once")
 });
+
+/// The end of each run of row positions, by its file and its start.
+pub(crate) type RowRuns = BTreeMap<(FileId, u64), u64>;
 
 /// Where the values of a decoded column are.
 #[derive(Clone, Copy)]
@@ -98,6 +103,10 @@ impl KeyValues {
 }
 
 impl KeyHistory {
+    fn get_values(&self) -> Arc<KeyValues> {
+        self.values.clone().expect("the history has values")
+    }
+
     pub fn from_values(
         state: &Arc<VersionState>,
         key: Key,
@@ -133,11 +142,16 @@ impl IndexReader<'_> {
         INCLUDED_LOOKUPS.inc_by(lookup.histories.len() as u64);
         let page = lookup.page;
         let start_scan = |(index, history): (usize, &KeyHistory)| {
-            let values = history.values.clone().expect("the history has values");
+            let values = history.get_values();
             let digest = (page.limit.is_some() || page.after.is_some()).then(|| {
                 let blocks = values.probed.output.blocks.iter();
                 let stored_row_count = blocks.map(|block| block.row_count).sum();
-                PageDigest::new(lookup.cursor, history.hash, stored_row_count)
+                PageDigest::new(
+                    lookup.cursor,
+                    history.hash,
+                    lookup.state.manifest.version,
+                    stored_row_count,
+                )
             });
             let target = ScanTarget::Values(lookup.plan.clone());
             KeyScan::new(index, values, page, target, digest)
@@ -156,6 +170,52 @@ impl IndexReader<'_> {
             }
         }
         Ok(report)
+    }
+
+    /// Like [`Self::read_values`] for one key, but omits `omitted_runs`, and reads only the blocks
+    /// whose bounds `is_needed` accepts.
+    pub async fn read_remaining_values(
+        self,
+        lookup: &PreparedLookup,
+        omitted_runs: RowRuns,
+        is_needed: impl Fn(&OrderBounds) -> bool,
+        consume: impl FnMut(usize, RecordBatch) -> Result<()>,
+    ) -> Result<FetchReport> {
+        INCLUDED_LOOKUPS.inc();
+        let (values, plan) = (lookup.histories[0].get_values(), lookup.plan.clone());
+        let target = ScanTarget::Values(plan.clone());
+        let mut scan = KeyScan::new(0, values, lookup.page, target, None);
+        scan.omit_rows(omitted_runs, is_needed);
+        let convert = move |key: &_, buffer: &_, rows: &_| build_batch(&plan, key, buffer, rows);
+        let (_, mut report) = self.scan_keys([scan].into(), convert, consume).await?;
+        report.read_end = report.read_end.max(lookup.probe_end);
+        Ok(report)
+    }
+
+    /// Digests all included values of the visible rows of `history` in the range of `page`.
+    pub async fn digest_values(
+        self,
+        plan: &Arc<ColumnPlan>,
+        history: &KeyHistory,
+        page: PageRequest,
+    ) -> Result<u64> {
+        let (target, digest) = (
+            ScanTarget::Values(plan.clone()),
+            PageDigest::new(None, 0, 0, 0),
+        );
+        let scan = KeyScan::new(
+            0,
+            history.get_values(),
+            page.to_whole_range(),
+            target,
+            Some(digest),
+        );
+        let (scans, _) = self
+            .scan_keys([scan].into(), |_, _, _| Ok(()), |_, ()| Ok(()))
+            .await?;
+        Ok((scans.iter().flat_map(|scan| &scan.digest))
+            .map(|digest| digest.earlier_sum)
+            .sum())
     }
 }
 
