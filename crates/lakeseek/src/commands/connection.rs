@@ -18,13 +18,13 @@ const HEALTH_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Connection")]
 pub struct ConnectionArguments {
-    /// A node or a load balancer. Separate several with commas.
+    /// A node or a load balancer. Separate several with commas [default: http://127.0.0.1:7480].
+    #[allow(rustdoc::bare_urls)]
     #[arg(
         long = "url",
         env = "LAKESEEK_URL",
         value_name = "URL",
-        value_delimiter = ',',
-        default_value = DEFAULT_URL
+        value_delimiter = ','
     )]
     urls: Vec<String>,
     /// The bearer token. The environment variable keeps it out of the process list.
@@ -38,7 +38,7 @@ pub struct ConnectionArguments {
 impl ConnectionArguments {
     /// Replaces the default of `--url` by running members of the cluster of `config`.
     pub async fn with_recorded_nodes(mut self, config: &Config) -> anyhow::Result<Self> {
-        if self.urls != [DEFAULT_URL] {
+        if !self.urls.is_empty() {
             return Ok(self);
         }
         let mut members = list_members(config).await?;
@@ -64,7 +64,7 @@ impl ConnectionArguments {
 
     /// Like [`Self::with_recorded_nodes`], and fails if `--url` leads to another cluster.
     pub async fn with_verified_nodes(self, config: &Config) -> anyhow::Result<Self> {
-        if self.urls != [DEFAULT_URL] {
+        if !self.urls.is_empty() {
             let members = list_members(config).await?;
             for url in &self.urls {
                 self.check_membership(url, &members).await?;
@@ -104,7 +104,14 @@ impl ConnectionArguments {
             urls: vec![url.clone()],
             ..self.clone()
         };
-        self.urls.iter().map(select_url).collect()
+        self.list_urls().iter().map(select_url).collect()
+    }
+
+    fn list_urls(&self) -> Vec<String> {
+        match self.urls.is_empty() {
+            true => vec![DEFAULT_URL.into()],
+            false => self.urls.clone(),
+        }
     }
 
     pub fn create_client(self) -> anyhow::Result<Client> {
@@ -116,6 +123,7 @@ impl ConnectionArguments {
     }
 
     pub fn into_config(self) -> anyhow::Result<ClientConfig> {
+        let urls = self.list_urls();
         let ca_certificates_pem = self
             .ca_file
             .map(|path| {
@@ -125,7 +133,7 @@ impl ConnectionArguments {
         Ok(ClientConfig {
             bearer_token: self.token,
             ca_certificates_pem,
-            ..ClientConfig::new(self.urls)
+            ..ClientConfig::new(urls)
         })
     }
 }
@@ -139,4 +147,24 @@ async fn list_members(config: &Config) -> anyhow::Result<Vec<NodeInfo>> {
         config.index_store
     );
     Ok(members)
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command, FromArgMatches};
+
+    use super::*;
+
+    #[test]
+    fn the_default_url_counts_as_given_if_it_is_explicit() {
+        for arguments in [&["get"][..], &["get", "--url", DEFAULT_URL]] {
+            let command = ConnectionArguments::augment_args(Command::new("get"));
+            let matches = command
+                .mut_arg("urls", |it| it.env(None))
+                .get_matches_from(arguments);
+            let connection = ConnectionArguments::from_arg_matches(&matches).unwrap();
+            assert_eq!(connection.urls.is_empty(), arguments.len() == 1);
+            assert_eq!(connection.list_urls(), [DEFAULT_URL]);
+        }
+    }
 }
