@@ -98,6 +98,13 @@ impl VersionLog {
     pub fn build_unchecked_status_key(&self) -> String {
         format!("unchecked/{}", self.index_name)
     }
+
+    /// Returns no record if the stored object is missing or corrupt.
+    pub async fn read_served_records(&self) -> Result<ServedRecords, VersionError> {
+        let url = IndexPaths::new(&self.index_store_url, &self.index_name, 0).served_records_url();
+        let records = read_intact_object(&self.storage, &url).await?;
+        Ok(records.unwrap_or_default())
+    }
 }
 
 /// Returns the copies of a few peers.

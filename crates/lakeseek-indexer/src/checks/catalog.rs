@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lakeseek_cluster::{BootTime, HeadWatcher};
-use lakeseek_metadata::{ListedVersions, VersionManifest};
+use lakeseek_metadata::{ServedRecord, VersionManifest};
 use lakeseek_runtime::RetryPolicy;
 use lakeseek_table::TableState;
 use tokio::time::{sleep, timeout};
@@ -30,7 +30,9 @@ pub async fn run_catalog_checks(head: HeadWatcher, index: IndexHandle) {
             if failure_count == 0 {
                 sleep(head.get_check_delay()).await;
             }
-            let _ = timeout(ATTEMPT_TIMEOUT, check_catalog(&head, &index)).await;
+            if let Ok(Err(error)) = timeout(ATTEMPT_TIMEOUT, check_catalog(&head, &index)).await {
+                tracing::debug!(%error, "cannot compare the head with the catalog");
+            }
             sleep(RetryPolicy::BACKGROUND.get_delay(failure_count + 1)).await;
         };
         failure_count = tokio::select! {
@@ -41,28 +43,52 @@ pub async fn run_catalog_checks(head: HeadWatcher, index: IndexHandle) {
     }
 }
 
-async fn check_catalog(head: &HeadWatcher, index: &IndexHandle) {
+async fn check_catalog(head: &HeadWatcher, index: &IndexHandle) -> anyhow::Result<()> {
     let started_at = BootTime::now();
-    let table = match index.source.table_source.load().await {
-        Ok(table) => table,
-        Err(error) => return tracing::debug!(%error, "cannot compare the head with the catalog"),
-    };
-    let is_current = |listed: &ListedVersions| {
-        listed
-            .active
-            .as_ref()
-            .is_some_and(|active| reflects_table(&active.manifest, &table))
-    };
+    let first = index.source.table_source.load().await?;
     let mut listed = index.versions.subscribe();
-    let active = (listed.wait_for(is_current).await.ok()).and_then(|listed| listed.active.clone());
-    if let Some(active) = active
-        && index.source.check_version(&active.manifest).await.is_ok()
-        && index.source.check_loaded_table().is_ok()
-        // A backup also matches a table that was rolled back to it. The leader then decides.
-        && find_logged_rollback(&table, Some(&(&*active.manifest).into())).is_none()
-    {
-        head.record_catalog_read(active.manifest.version, started_at);
+    listed.mark_changed();
+    let (manifest, table) = loop {
+        listed.changed().await?;
+        let Some(active) = listed.borrow_and_update().active.clone() else {
+            continue;
+        };
+        let manifest = active.manifest.clone();
+        if reflects_table(&manifest, &first) {
+            break (manifest, first);
+        }
+        // Under frequent commits, the leader skips most snapshots.
+        if let Some(snapshot) = manifest.snapshot
+            && manifest.table_uuid == first.table_uuid
+            && !first.has_ancestor(snapshot.id)
+            && (first.snapshot_log.iter()).all(|entry| entry.snapshot_id != snapshot.id)
+        {
+            let second = index.source.table_source.load().await?;
+            if is_committed_between(snapshot.id, &first, &second) {
+                break (manifest, second);
+            }
+        }
+    };
+    index.source.check_version(&manifest).await?;
+    index.source.check_loaded_table()?;
+    // A backup also matches a table that was rolled back to it. The leader then decides.
+    let mut record = ServedRecord::from(&*manifest);
+    if find_logged_rollback(&table, Some(&record)).is_some() {
+        let records = index.versions.read_served_records().await?;
+        record.abandoned = (records.find(&record.table)).and_then(|stored| stored.abandoned);
     }
+    if find_logged_rollback(&table, Some(&record)).is_none() {
+        head.record_catalog_read(manifest.version, started_at);
+    }
+    Ok(())
+}
+
+/// Returns whether the history of `second` has `snapshot_id`, and the snapshot of `first` before it.
+fn is_committed_between(snapshot_id: i64, first: &TableState, second: &TableState) -> bool {
+    let first_id = first.snapshot.as_ref().map(|commit| commit.snapshot_id);
+    (second.iter_history())
+        .skip_while(|commit| commit.snapshot_id != snapshot_id)
+        .any(|commit| commit.parent_snapshot_id == first_id)
 }
 
 fn reflects_table(manifest: &VersionManifest, table: &TableState) -> bool {
