@@ -1,9 +1,11 @@
 """A node without peers passes its start check with a read of the catalog."""
 
 import threading
-from concurrent.futures import ThreadPoolExecutor
+import time
 
-from harness.lake import assert_table_is_served, generate_history
+from harness.gateways import forward_request
+from harness.lake import Lake, assert_table_is_served, generate_history
+from harness.mock_server import MockServer
 from harness.processes import wait_until
 from harness.rollbacks import assert_acceptance_is_required, erase_key, roll_back_table
 
@@ -23,24 +25,32 @@ def test_a_node_starts_without_an_indexer_after_an_accepted_rollback(
     assert_table_is_served([server], local_table)
 
 
-def test_a_node_starts_while_the_leader_skips_most_snapshots(
-    local_lake, local_table, start_cluster
-):
-    cluster = start_cluster(local_lake.build_config(), node_count=0)
-    # Nothing listens at this address.
-    leader = cluster.add_node("--advertise-host", "127.0.0.2")
-    leader.url = leader.url.replace("127.0.0.2", "127.0.0.1")
-    cluster.wait_until_ready()
-    is_stopped = threading.Event()
+def test_a_node_starts_while_the_leader_skips_most_snapshots(tmp_path, emulator, start_cluster):
+    lake = Lake(tmp_path, emulator.url, {"type": "rest", "uri": f"{emulator.url}/_catalog"})
+    table, lock = lake.create_table(), threading.Lock()
 
-    def append_rows():
-        while not is_stopped.wait(0.1):
-            local_table.append(generate_history(2, row_count=1))
+    reply, expiry_time = None, 0
 
-    with ThreadPoolExecutor() as executor:
-        writer = executor.submit(append_rows)
-        try:
-            wait_until(cluster.add_node("--roles", "serve").is_ready, "the start check")
-        finally:
-            is_stopped.set()
-        writer.result()
+    def commit_around_read(request):
+        """The leader sees no snapshot that the other node reads. A load needs two equal replies."""
+        nonlocal reply, expiry_time
+        with lock:
+            if not request.headers["x-starting-node"] or "/tables/" not in request.path:
+                return forward_request(request, emulator.url)
+            if time.monotonic() > expiry_time:
+                table.append(generate_history(1, row_count=1))
+                reply = forward_request(request, emulator.url, ["if-none-match"])
+                table.append(generate_history(2, row_count=1))
+                expiry_time = time.monotonic() + 1
+            return reply
+
+    with MockServer(commit_around_read) as proxy:
+        catalog = {"type": "rest", "uri": f"{proxy.url}/_catalog"}
+        cluster = start_cluster(lake.build_config() | {"catalogs": {"lake": catalog}}, node_count=0)
+        # Nothing listens at this address.
+        leader = cluster.add_node("--advertise-host", "127.0.0.2")
+        leader.url = leader.url.replace("127.0.0.2", "127.0.0.1")
+        cluster.wait_until_ready()
+        catalog["headers"] = {"x-starting-node": "true"}
+        cluster.write_config(cluster.config)
+        wait_until(cluster.add_node("--roles", "serve").is_ready, "the start check")

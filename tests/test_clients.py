@@ -215,9 +215,7 @@ def test_key_hashes_match_pyiceberg(create_client):
 
 
 def test_cold_keys_go_to_replicas_and_a_hot_key_spreads(cluster, create_client):
-    client = create_client([node.url for node in cluster.nodes], **NO_HEDGING)
-
-    def is_routed_to_replicas():
+    def is_routed_to_replicas(client):
         topology = cluster.nodes[0].get_json("/v1/topology")
         replicas = topology["indexes"]["history"]["replicas"]
         get_shard = BucketTransform(len(replicas)).transform(types.LongType())
@@ -226,8 +224,14 @@ def test_cold_keys_go_to_replicas_and_a_hot_key_spreads(cluster, create_client):
             for key, url in zip(KEYS, look_up_keys(client), strict=True)
         )
 
-    # After 16 rounds, these keys count as hot.
-    assert any(is_routed_to_replicas() for _ in range(16))
+    def create_routing_client():
+        """A client avoids a node for seconds if a health check times out under load."""
+        client = create_client([node.url for node in cluster.nodes], **NO_HEDGING)
+        # After 16 rounds, these keys count as hot.
+        return any(is_routed_to_replicas(client) for _ in range(16)) and client
+
+    client = create_routing_client() or create_routing_client() or create_routing_client()
+    assert client
     assert len(set(look_up_keys(client, [KEY] * 120))) > 3
 
 

@@ -40,7 +40,7 @@ def find_footer_offset(emulator, path):
 
 
 def is_periodic_poll(path):
-    return path.startswith(("_catalog/", "index/store/cluster/")) or path.endswith(("/head", "/manifest"))
+    return "/cluster/" in path or "_catalog/" in path or path.endswith(("/head", "/manifest"))
 
 
 @pytest.mark.parametrize(
