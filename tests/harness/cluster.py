@@ -39,8 +39,10 @@ class Node(ServerProcess):
         """Return whether every index can answer. For `/ready`, one is enough."""
         if not self.send_get("/ready").ok:
             return False
-        status = self.send_get("/v1/status")  # It is refused if the node expects a token.
-        return not status.ok or all(index["ready"] for index in status.json()["indexes"])
+        if status := self.send_get("/v1/status"):
+            return all(index["ready"] for index in status.json()["indexes"])
+        log = self.read_log()  # The node expects a token.
+        return log.count("building the index") <= log.count("first version of a generation")
 
     def get_index_status(self, index="history"):
         return self.get_json(f"/v1/indexes/{index}")
