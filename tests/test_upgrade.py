@@ -1,4 +1,4 @@
-"""A cluster upgrades from the previous release."""
+"""A cluster upgrades from the previous release, whose nodes have their own catalog addresses."""
 
 import signal
 from pathlib import Path
@@ -30,9 +30,8 @@ pytestmark = [
 def test_rolling_upgrade_refuses_no_lookup(index_settings: dict[str, Any], tmp_path: Path) -> None:
     with Deployment(tmp_path, 1, OPERATIONS_PER_SECOND, [PREVIOUS_BINARY]) as deployment:
         deployment.index_settings = index_settings
-        deployment.has_one_catalog_address = True
         deployment.start_processes()
-        upgrade_cluster(deployment)
+        upgrade_cluster(deployment, earlier_level=1)
     report = check_history(tmp_path)
     assert not report["first_violations"], report
 
@@ -42,7 +41,7 @@ def test_upgrade_from_0_2_0_survives_faults_and_a_downgrade(tmp_path):
     with Deployment(tmp_path, 1, OPERATIONS_PER_SECOND, [RELEASE_BINARIES["0.2.0"]]) as deployment:
         deployment.index_settings = INCLUDED_COLUMNS
         deployment.start_processes()
-        upgrade_cluster(deployment, has_downgrade=True)
+        upgrade_cluster(deployment, earlier_level=3, has_downgrade=True)
     report = check_history(tmp_path)
     assert not report["first_violations"], report
 

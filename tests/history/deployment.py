@@ -65,9 +65,7 @@ class ProxiedNode(Node):
         config_path = self.data_directory.with_suffix(".toml")
         endpoint = self.storage_proxy.url if uses_proxies else deployment.emulator.url
         host = ADVERTISED_HOST if uses_proxies else "127.0.0.1"
-        catalog_url = (
-            deployment.emulator if deployment.has_one_catalog_address else self.catalog_proxy
-        ).url
+        catalog_url = self.catalog_proxy.url
         config_path.write_text(
             tomli_w.dumps(build_config(endpoint, catalog_url, deployment.index_settings))
         )
@@ -105,7 +103,6 @@ class Deployment(contextlib.ExitStack):
         self.started_node_count = 0
         self.fault_log = RecordLog(directory / FAULTS_FILE)
         self.is_index_damaged = False
-        self.has_one_catalog_address = False
         self.index_settings: dict[str, Any] = {}
 
     def start_processes(self, node_count: int = len(NODE_ROLES)) -> None:

@@ -11,7 +11,8 @@ import tempfile
 import time
 from pathlib import Path
 
-from harness.processes import BINARY, set_test_environment, wait_until
+from harness.cluster import Node
+from harness.processes import BINARY, run_command, set_test_environment, wait_until
 
 from history.checker import check_history, exit_with_report
 from history.deployment import NODE_ROLES, Deployment, ProxiedNode
@@ -39,7 +40,20 @@ def restart_node(deployment: Deployment, node: ProxiedNode, program: Path) -> No
     deployment.wait_for_new_commit()
 
 
-def upgrade_nodes(deployment: Deployment, has_faults: bool) -> float:
+def accept_catalog_addresses(deployment: Deployment) -> None:
+    """Release 0.1.0 has no `accept-source`, so a temporary node records each node's address."""
+    paths = [node.data_directory.with_suffix(".toml") for node in deployment.nodes]
+    arguments = ["serve", "--config", paths[0], "--roles", "serve"]
+    node = Node(arguments, deployment.directory / "temporary.log")
+    deployment.callback(node.stop)
+    command = ["accept-source", "history", "--url", node.url, "--config"]
+    wait_until(lambda: run_command(*command, paths[0], check=False).returncode == 0, "the join")
+    for path in paths[1:]:
+        run_command(*command, path)
+    node.stop(signal.SIGTERM)
+
+
+def upgrade_nodes(deployment: Deployment, earlier_level: int, has_faults: bool) -> float:
     """Return a time at which the earlier binary still ran.
 
     In the mixed cluster, nodes of each release lead, index, hold replicas and serve.
@@ -50,7 +64,7 @@ def upgrade_nodes(deployment: Deployment, has_faults: bool) -> float:
     deployment.rng.shuffle(others)
     for node in others:
         restart_node(deployment, node, BINARY)
-    earlier_level = get_format_level(others[0])
+    assert get_format_level(others[0]) == earlier_level
     if has_faults:
         for fault in (pause_leader_and_server, kill_leader):
             run_fault(deployment, fault)
@@ -59,7 +73,7 @@ def upgrade_nodes(deployment: Deployment, has_faults: bool) -> float:
         with stop_nodes([last_indexer], signal.SIGTERM):
             deployment.wait_for_new_commit([last_indexer])
     deployment.wait_for_new_commit()
-    assert get_format_level(first_leader) == earlier_level < FORMAT_LEVEL
+    assert get_format_level(first_leader) == earlier_level
     last_time = time.monotonic()
     restart_node(deployment, last_indexer, BINARY)
     return last_time
@@ -81,10 +95,12 @@ def downgrade_and_upgrade_again(deployment: Deployment) -> float:
     return last_time
 
 
-def upgrade_cluster(deployment: Deployment, has_downgrade: bool = False) -> None:
+def upgrade_cluster(deployment: Deployment, earlier_level: int, has_downgrade: bool = False) -> None:
     start_time, generations = time.monotonic(), list_generations(deployment)
     assert len(generations) == 1
-    last_time = upgrade_nodes(deployment, has_faults=has_downgrade)
+    if earlier_level == 1:
+        accept_catalog_addresses(deployment)
+    last_time = upgrade_nodes(deployment, earlier_level, has_faults=has_downgrade)
     if has_downgrade:
         last_time = downgrade_and_upgrade_again(deployment)
 
@@ -114,6 +130,7 @@ def upgrade_cluster(deployment: Deployment, has_downgrade: bool = False) -> None
 def main() -> None:
     parser = argparse.ArgumentParser(prog="python -m history.upgrade", description=__doc__)
     parser.add_argument("earlier_binary", type=Path)
+    parser.add_argument("--level", type=int, default=3, help="the earlier binary's format level")
     parser.add_argument("--downgrade", action="store_true")
     parser.add_argument("--nodes", type=int, default=len(NODE_ROLES))
     parser.add_argument("--rate", type=float, default=300, help="operations per second")
@@ -125,7 +142,7 @@ def main() -> None:
     print(f"seed {options.seed}; the history and logs are in {directory}")
     with Deployment(directory, options.seed, options.rate, [options.earlier_binary]) as deployment:
         deployment.start_processes(options.nodes)
-        upgrade_cluster(deployment, options.downgrade)
+        upgrade_cluster(deployment, options.level, options.downgrade)
     exit_with_report(check_history(directory))
 
 
