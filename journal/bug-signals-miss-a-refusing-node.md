@@ -10,4 +10,6 @@
 
 **Tests.** `test_a_misspelled_name_in_an_existing_index_changes_nothing` and the three after it in `tests/test_reload.py`.
 
+**Open.** A rollout that waits for `/ready` cannot change `order_column`. The first restarted node looks exactly like a node of a second deployment that shares the index by mistake. If it answered, it would apply `from`, `to` and `limit` to another column than its own. If it were ready while it refuses, this bug would return. SIGHUP, or an index with a new name, makes the change.
+
 **Cost.** A scrape takes up to 2 s longer while an index cannot answer.

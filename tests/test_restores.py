@@ -1,5 +1,6 @@
 """The start check: no answer from a restored index store, and the hold that this can cause."""
 
+import re
 import shutil
 import signal
 import socket
@@ -208,6 +209,8 @@ def test_a_cold_start_without_the_catalog_is_held_until_the_head_is_accepted(
         cluster.wait_until_ready()
         assert_table_is_served(cluster.nodes, local_table)
         assert first.get_rows(ERASED_KEY)["stale"]
+        metrics = first.send_get("/metrics").text
+        assert float(re.search(r"\nlakeseek_lag_seconds\S* (.*)", metrics)[1]) < 3600
 
     restart_nodes(cluster)
     assert_index_is_held(first)

@@ -122,6 +122,20 @@ def test_error_of_an_earlier_leader_is_refused_during_a_slow_inspection(
     emulator.add_fault({"type": "error", "status": 503}, suffix=".parquet")
     wait_for_table(node, next(steps))
     assert read_case_values(node, "renamed_key") is None
+    assert node.send_get("/ready").status_code == 503
+
+
+def test_dropped_table_does_not_stop_the_upgrade_of_another_index(local_lake, start_cluster):
+    names = ["history", "dropped"]
+    for name in names:
+        local_lake.create_table(name, TAGGED_ROWS.schema).append(TAGGED_ROWS)
+    cluster = start_cluster(build_keyed_config(local_lake, *names), node_count=0)
+    add_previous_node(cluster)
+    local_lake.catalog.drop_table("ravel.dropped")
+    node = cluster.add_node()
+    wait_until(lambda: node.send_get("/ready"), "readiness")
+    assert node.get_rows(1)["row_count"] == 1
+    wait_until(lambda: "does not exist, so" in node.send_get("/v1/status").text, "the cause")
 
 
 def build_index_with_lost_delete(cluster, table):

@@ -95,7 +95,9 @@ def downgrade_and_upgrade_again(deployment: Deployment) -> float:
     return last_time
 
 
-def upgrade_cluster(deployment: Deployment, earlier_level: int, has_downgrade: bool = False) -> None:
+def upgrade_cluster(
+    deployment: Deployment, earlier_level: int, has_downgrade: bool = False
+) -> None:
     start_time, generations = time.monotonic(), list_generations(deployment)
     assert len(generations) == 1
     if earlier_level == 1:

@@ -322,7 +322,7 @@ impl SourceWatcher {
         self.load_table().await.map(Some)
     }
 
-    async fn has_table(&self, name: &str) -> Result<bool, SourceError> {
+    pub async fn has_table(&self, name: &str) -> Result<bool, SourceError> {
         let check = timeout(LOAD_TIMEOUT, self.table_source.has_table(name));
         Ok(check.await.map_err(|_| SourceError::Timeout)??)
     }

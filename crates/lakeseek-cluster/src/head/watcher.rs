@@ -306,6 +306,17 @@ impl HeadWatcher {
         }
     }
 
+    /// Like [`Self::get_observed_lag`], and takes an unknown lag from the head's wall time. That is
+    /// no bound, so it is only for monitoring.
+    pub fn estimate_lag(&self) -> Duration {
+        let is_unknown = self.get_freshness(Version::MAX).lag_ms == UNKNOWN_LAG_MS;
+        let active = (self.0.get_head()).and_then(|head| head.active.filter(|_| is_unknown));
+        let unix_time = self.0.context.tasks.runtime.get_unix_time();
+        let age =
+            active.map(|it| unix_time.saturating_sub(Duration::from_millis(it.synced_at_unix_ms)));
+        self.get_observed_lag().max(age.unwrap_or_default())
+    }
+
     /// Returns the leader's last report that reached this node.
     pub fn get_progress(&self) -> Option<IndexProgress> {
         self.0.progress.get_report()

@@ -63,6 +63,8 @@ pub(crate) async fn run_local_audit(context: Arc<IndexerContext>, index: IndexHa
             if failure_count == 0 {
                 tracing::warn!(index = index.config.name, %error, "cannot check the files that an earlier release indexed");
             }
+            let has_table = index.source.has_table(&index.definition.table).await;
+            findings.send_modify(|it| it.is_table_missing = matches!(has_table, Ok(false)));
             failure_count += 1;
             let delay = RetryPolicy::BACKGROUND.get_delay(failure_count);
             let _ = timeout(delay, updates.changed()).await;

@@ -83,6 +83,8 @@ impl Audit {
 pub struct AuditFindings {
     /// The last versions whose suspect files are all among these findings.
     inspected_versions: VecDeque<Version>,
+    /// Whether the last inspection failed because the catalog no longer has the table.
+    pub is_table_missing: bool,
     pub affects_all_keys: bool,
     /// Whether a repair has skipped a file whose bucket is unproven.
     pub affects_repaired_keys: bool,
@@ -95,6 +97,7 @@ impl AuditFindings {
     }
 
     pub fn add_inspected_version(&mut self, version: Version) {
+        self.is_table_missing = false;
         self.inspected_versions.push_front(version);
         self.inspected_versions.truncate(RETAINED_VERSION_COUNT);
     }

@@ -107,7 +107,7 @@ impl IndexGauges {
         );
         if let Some(freshness) = version.map(|version| service.head.get_freshness(version)) {
             let lag = Duration::from_millis(freshness.lag_ms);
-            set_value(&self.lag, lag.as_secs_f64());
+            set_value(&self.lag, service.head.estimate_lag().as_secs_f64());
             set_value(
                 &self.stale,
                 (lag > stale_after || freshness.stale_reason.is_some()).into(),

@@ -40,8 +40,11 @@ async fn load_active_state(service: &IndexService) -> Result<Arc<VersionState>, 
 }
 
 fn explain_audit(state: &VersionState) -> Option<LookupError> {
-    let message = "the files that an earlier release indexed are being checked";
-    (state.suspects_all_keys()).then(|| ErrorCode::NotReady.with_message(message))
+    state.suspects_all_keys().then(build_audit_error)
+}
+
+fn build_audit_error() -> LookupError {
+    ErrorCode::NotReady.with_message("the files that an earlier release indexed are being checked")
 }
 
 async fn explain_mismatch(service: &IndexService) -> Option<LookupError> {
@@ -88,7 +91,15 @@ async fn check_index(
             _ => Err(error),
         };
     }
-    if let Err(error) = load_active_state(service).await {
+    let check_version = async {
+        let state = load_active_state(service).await?;
+        if !state.manifest.reindexing.audit.is_complete() {
+            let inspection = tokio::time::timeout(VERSION_TIMEOUT, state.wait_for_inspection());
+            inspection.await.map_err(|_| build_audit_error())?;
+        }
+        Ok::<_, LookupError>(())
+    };
+    if let Err(error) = check_version.await {
         return Ok(Err(explain_exemption(name, service).ok_or(error)?));
     }
     check_prerequisites(api, name, index).map(Ok)
@@ -115,6 +126,11 @@ fn explain_exemption(name: &str, service: &IndexService) -> Option<LookupError> 
         _ if service.head.get_latest()?.active.is_some() => {
             if let Some(error) = service.versions.record_gate.get_unchecked_error() {
                 return Some(ErrorCode::NotReady.with_message(error));
+            }
+            if service.versions.audit_findings.borrow().is_table_missing {
+                return Some(ErrorCode::NotReady.with_message(format_args!(
+                    "the table of index {name} does not exist, so the files that an earlier release indexed cannot be checked"
+                )));
             }
             let active = service.versions.subscribe().borrow().active.clone();
             let active = active.filter(|active| !active.lacks_audit_findings());
