@@ -10,7 +10,7 @@
 
 **Rejected.** Without the indexers' proof, every short outage would refuse an index whose catalog is down. The head's modification time survives a snapshot, and a restore that deletes newer object versions.
 
-**A rejecting firewall** looked like a stopped node, so the indexer did not wait. From another machine the two cannot be told apart, and now both count as silent. On one machine they can: each node binds its advertised RPC address as a UDP socket, and the indexer skips the wait only if it can bind that itself.
+**A rejecting firewall** looked like a stopped node, so the indexer did not wait. From another machine the two cannot be told apart, and now both count as silent. On one machine they can: each node binds an abstract Unix socket that is named after its address. The indexer skips the wait only if that address is local, and it can bind the socket itself. A UDP socket on the RPC port was tried first, but other programs can hold that.
 
 **A backup with a pending version,** restored within 2 s of the activation, looked like a slow activation. The first attempt let no read of a pending head confirm a lookup. Lookups then waited for the slowest writes, which raised the simulated p99 of confirmations from under 55 ms to 356 ms. It also needed an exception for a store that refuses writes, which would otherwise stop all lookups. Now such a read counts only if its modification time equals that of a read under the lease. The two writes are at least 2 s apart, so a resolution of 1 s suffices.
 

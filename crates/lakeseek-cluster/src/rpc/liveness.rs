@@ -1,35 +1,48 @@
 //! Tells a stopped process on this machine from a running one behind a firewall.
 //!
-//! Both refuse connections. So each node also binds its advertised RPC address as a UDP socket, which
-//! carries no traffic. Only a process on the same machine can bind it, once the node has stopped.
+//! Both refuse connections. So each node also binds an abstract Unix socket, which is named after its
+//! advertised RPC address and carries no traffic. Only Linux has those; elsewhere nothing is proven.
 
-use std::collections::BTreeSet;
 use std::future::pending;
 use std::io;
 
 use lakeseek_runtime::RetryPolicy;
-use tokio::net::{UdpSocket, lookup_host};
+use tokio::net::{UdpSocket, UnixListener, lookup_host};
+use xxhash_rust::xxh3::xxh3_64;
 
-/// Binds each IP address of `address` that belongs to this machine.
-async fn bind_local_addresses(address: &str) -> io::Result<Vec<UdpSocket>> {
-    let mut sockets = Vec::new();
-    for resolved in BTreeSet::from_iter(lookup_host(address).await?) {
-        match UdpSocket::bind(resolved).await {
-            Err(error) if error.kind() == io::ErrorKind::AddrNotAvailable => {}
-            result => sockets.push(result?),
-        }
-    }
-    Ok(sockets)
+fn bind_marker(address: &str) -> io::Result<UnixListener> {
+    UnixListener::bind(format!("\0lakeseek/{:016x}", xxh3_64(address.as_bytes())))
 }
 
-/// Keeps `address` bound until the future is dropped.
+/// Keeps the marker of `address` bound until the future is dropped.
 pub(crate) async fn hold_address(address: String) {
-    let bind = || bind_local_addresses(&address);
-    let _sockets = RetryPolicy::BACKGROUND.run(bind, |_| true).await;
+    let bind = || async { bind_marker(&address) };
+    let _marker = RetryPolicy::BACKGROUND.run(bind, |_| true).await;
     pending().await
 }
 
-/// Returns whether `address` belongs to this machine, and no running node holds it.
+/// Returns whether `address` belongs to this network namespace, and no running node holds it.
 pub(super) async fn is_unused_local_address(address: String) -> bool {
-    (bind_local_addresses(&address).await).is_ok_and(|sockets| !sockets.is_empty())
+    for resolved in Vec::from_iter(lookup_host(&address).await.into_iter().flatten()) {
+        if UdpSocket::bind((resolved.ip(), 0)).await.is_ok() {
+            return bind_marker(&address).is_ok();
+        }
+    }
+    false
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_a_node_keeps_a_local_address_in_use() {
+        let other_program = UdpSocket::bind("127.0.0.77:0").await.unwrap();
+        let address = other_program.local_addr().unwrap().to_string();
+        let mut node = Box::pin(hold_address(address.clone()));
+        assert!(futures::poll!(&mut node).is_pending());
+        assert!(!is_unused_local_address(address.clone()).await);
+        drop(node);
+        assert!(is_unused_local_address(address).await);
+    }
 }
