@@ -94,13 +94,11 @@ impl IndexWriter {
         let head = publisher.get_state();
         let paths = IndexPaths::new(&context.index_store, name, head.incarnation);
         let rollback_guard = RollbackGuard::open(
-            &storage,
+            &context,
+            &index,
             &paths,
-            &index.config,
-            context.cluster.open_head(name),
             head.get_newest_version(),
             &temporary_directory,
-            context.build_run_directories(name),
         )
         .await?;
         Ok(Self {

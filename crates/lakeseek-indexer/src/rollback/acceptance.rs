@@ -11,7 +11,7 @@ use lakeseek_metadata::{
 };
 use lakeseek_storage::Storage;
 use lakeseek_table::{Descent, FileTracker, PathHash, RestorationOptions, TableState};
-use lakeseek_types::Version;
+use lakeseek_types::{KeyType, Version};
 
 use super::check::RollbackCheck;
 use super::file_check::{FileCheck, NextFiles};
@@ -103,6 +103,10 @@ impl PendingRollback {
         Some(self.table.snapshot.as_ref()?.snapshot_id)
     }
 
+    pub fn find_key_type(&self) -> Option<KeyType> {
+        self.table.schema.find_by_id(self.key_field_id?)?.key_type()
+    }
+
     /// Lists the keys whose rows may return, as requests spell them. Returns `None` if neither the
     /// index nor the table still has the files of the served snapshot.
     pub async fn list_restored_keys(&mut self) -> Result<Option<Vec<String>>> {
@@ -134,10 +138,7 @@ impl PendingRollback {
         };
         let replaced_files = restoration.list_replaced_files(reader, table).await?;
         let keys = scan.list_keys(&restoration.files, &replaced_files).await?;
-        let key_type = table
-            .schema
-            .find_by_id(key_field_id)
-            .and_then(|field| field.key_type());
+        let key_type = self.find_key_type();
         let mut texts: Vec<_> = keys
             .iter()
             .filter_map(|key| key_type?.format_key(key))

@@ -57,7 +57,7 @@ pub(super) struct FileCheck<'a> {
 }
 
 impl<'a> FileCheck<'a> {
-    /// After a loss or restore of the index store, `record` is newer than `served`.
+    /// After a loss or restore of the index store, and in a new index, `record` is newer than `served`.
     pub async fn open(
         check: &'a RollbackCheck,
         table: &'a TableState,
@@ -66,8 +66,8 @@ impl<'a> FileCheck<'a> {
         next: &'a NextFiles<'a>,
     ) -> Result<Self> {
         let (manifest, tracker) = served.map(|files| (files.manifest, files.tracker)).unzip();
-        let served_version = manifest.as_ref().map_or(0, |manifest| manifest.version);
-        let newer_record = record.filter(|record| record.version > served_version);
+        let served_version = manifest.as_ref().map(|manifest| manifest.version);
+        let newer_record = record.filter(|record| Some(record.version) > served_version);
         let manifest = manifest.filter(|manifest| manifest.table_uuid == table.table_uuid);
         let snapshot = manifest.as_ref().and_then(|manifest| manifest.snapshot);
         let mut files = Self {

@@ -11,7 +11,6 @@ use lakeseek_metadata::{
     Approval, IndexPaths, ServedRecord, ServedRecords, SnapshotRef, TableRef, VersionManifest,
     load_local_records, load_peer_records,
 };
-use lakeseek_storage::Storage;
 use lakeseek_table::{Descent, PathHash, TableState};
 use lakeseek_types::Version;
 use tokio::time::{Instant, sleep_until};
@@ -19,11 +18,12 @@ use tokio::time::{Instant, sleep_until};
 use super::check::{RollbackCheck, ServedFiles, find_logged_rollback};
 use super::file_check::{FileCheck, NextFiles};
 use super::hold::{Cause, Hold};
+use super::other_indexes::{OtherIndex, inherit_record, load_other_indexes};
 use super::removed_paths::RemovedPaths;
 use super::run_directories::RunDirectories;
 use crate::error::{IndexingError, Result};
 use crate::tracker_store::TrackerCopies;
-use crate::{IndexConfig, RollbackPolicy};
+use crate::{IndexHandle, IndexerContext, RollbackPolicy};
 
 /// Running nodes notice a lost index store and merge their records into it within this time.
 const RECORD_REPAIR_TIMEOUT: Duration = Duration::from_secs(3);
@@ -38,6 +38,8 @@ pub(crate) struct RollbackGuard {
     head: HeadWatcher,
     policy: RollbackPolicy,
     records: ServedRecords,
+    /// Empty unless this index is new, and has not been checked yet.
+    other_indexes: Vec<OtherIndex>,
     /// A version that some record must reach; see [`RollbackCheck::load_records`].
     served_version: Option<Version>,
     /// The table of the last check, and its [`ServedRecords::list_checked_versions`].
@@ -72,21 +74,27 @@ pub(crate) struct RollbackGuard {
 
 impl RollbackGuard {
     pub async fn open(
-        storage: &Storage,
+        context: &IndexerContext,
+        index: &IndexHandle,
         paths: &IndexPaths,
-        config: &IndexConfig,
-        head: HeadWatcher,
         head_version: Option<Version>,
         temporary_directory: &Path,
-        run_directories: RunDirectories,
     ) -> Result<Self> {
+        let (config, storage) = (&index.config, &context.storage.with_verified_reads());
+        let head = context.cluster.open_head(&config.name);
         let directory = temporary_directory.into();
         let check = RollbackCheck::new(config, storage, paths.clone(), directory);
         let local_records = load_local_records(&head).await;
         let now = Instant::now();
         let (records, served_version) = check.load_records(local_records, head_version).await?;
+        let is_new = served_version.is_none() && records.get_newest_version().is_none();
+        let other_indexes = match is_new && config.rollback_policy == RollbackPolicy::Hold {
+            true => load_other_indexes(context, index).await?,
+            false => Vec::new(),
+        };
         Ok(Self {
             records,
+            other_indexes,
             served_version,
             check,
             head,
@@ -98,7 +106,7 @@ impl RollbackGuard {
             removes_rows: true,
             untracked_paths: BTreeSet::new(),
             is_observed: false,
-            run_directories,
+            run_directories: context.build_run_directories(&config.name),
             removed_paths: None,
             polled_table: None,
             approval: None,
@@ -130,7 +138,10 @@ impl RollbackGuard {
         self.polled_table = Some(table.clone());
         let table_ref = self.check.build_table_ref(table);
         let is_held = self.records.get_hold_message().is_some();
-        let lacks_record = self.records.find(&table_ref).is_none()
+        let lacks_record = self
+            .records
+            .find(&table_ref)
+            .is_none_or(|record| record.version == 0)
             || self.records.get_newest_version() < self.served_version;
         if lacks_record && !table.has_every_commit_after(0) {
             sleep_until(self.opened_at + RECORD_REPAIR_TIMEOUT).await;
@@ -145,8 +156,21 @@ impl RollbackGuard {
         }
         if is_held || is_other_table || is_announced || lacks_record {
             let served_version = self.served_version;
-            self.update_records(|records| records.record_lost_version(&table_ref, served_version))
-                .await?;
+            let inherited = inherit_record(
+                &self.other_indexes,
+                table,
+                &table_ref,
+                &self.run_directories,
+            )
+            .await?;
+            self.update_records(|records| {
+                records.record_lost_version(&table_ref, served_version);
+                if let (Some(inherited), None) = (&inherited, records.find(&table_ref)) {
+                    records.insert(inherited.clone());
+                }
+            })
+            .await?;
+            self.other_indexes.clear();
         }
         let checked = Some((
             table_ref.clone(),

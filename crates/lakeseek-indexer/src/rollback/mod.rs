@@ -12,6 +12,7 @@ mod held_repair;
 mod hold;
 #[cfg(test)]
 mod model;
+mod other_indexes;
 mod removed_paths;
 mod restored_keys;
 mod run_directories;

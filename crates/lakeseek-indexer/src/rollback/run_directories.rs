@@ -7,7 +7,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use lakeseek_cluster::{Cluster, HeadWatcher};
-use lakeseek_metadata::{IndexPaths, read_intact_object, write_object};
+use lakeseek_metadata::{IndexPaths, VersionError, read_intact_object, read_object, write_object};
 use lakeseek_storage::{Storage, StorageError, join_url};
 use tokio::time::sleep;
 
@@ -107,6 +107,18 @@ impl RunDirectories {
                 log_disk_error(self.storage.delete(&join_url(local_path, name)).await);
             } else {
                 write_object(&self.storage, &self.build_stored_url(name), &run).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Copies the runs of another index. Fails if one has been merged since it was listed.
+    pub(super) async fn import_runs(&self, urls: &[String]) -> Result<()> {
+        for url in urls {
+            let name = url.rsplit('/').next().unwrap_or(url);
+            match read_object::<Run>(&self.storage, url).await {
+                Err(VersionError::Corrupt { .. }) => {}
+                run => write_object(&self.storage, &self.build_stored_url(name), &run?).await?,
             }
         }
         Ok(())

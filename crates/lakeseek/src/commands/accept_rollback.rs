@@ -6,8 +6,10 @@ use anyhow::Context;
 use lakeseek_indexer::PendingRollback;
 use lakeseek_server::Config;
 use lakeseek_storage::Storage;
+use lakeseek_types::KeyType;
 
 use super::config_file::ConfigFile;
+use super::verify::keys_file::encode_line;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -63,7 +65,10 @@ async fn print_restored_keys(
         keys.len()
     );
     let mut output = io::BufWriter::new(io::stdout().lock());
-    keys.iter().try_for_each(|key| writeln!(output, "{key}"))?;
+    let key_type = rollback.find_key_type().unwrap_or(KeyType::String);
+    for key in keys {
+        writeln!(output, "{}", encode_line(&key, key_type))?;
+    }
     Ok(output.flush()?)
 }
 

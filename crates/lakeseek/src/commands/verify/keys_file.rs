@@ -1,4 +1,4 @@
-//! Reads the file of `--keys-file`.
+//! Reads the file of `--keys-file`, and encodes its lines.
 //!
 //! A misread key has no copies, and would be reported as erased. So a line that may have been
 //! meant differently is an error. Errors name the line but not the key, which is personal data.
@@ -46,6 +46,22 @@ pub(super) fn read_keys_file(path: &Path) -> anyhow::Result<Vec<RequestedKey>> {
         path.display()
     );
     Ok(keys)
+}
+
+/// Returns `key` itself if a keys file reads it so, and otherwise a JSON string in ASCII.
+pub(crate) fn encode_line(key: &str, key_type: KeyType) -> String {
+    if !key.is_empty() && decode_line(key, key_type).is_ok_and(|decoded| decoded == key) {
+        return key.into();
+    }
+    let escape_unit = |unit: u16| match u8::try_from(unit) {
+        Ok(byte @ (b'"' | b'\\')) => format!("\\{}", char::from(byte)),
+        Ok(byte @ b' '..=b'~') => char::from(byte).into(),
+        _ => format!("\\u{unit:04x}"),
+    };
+    format!(
+        "\"{}\"",
+        String::from_iter(key.encode_utf16().map(escape_unit))
+    )
 }
 
 /// Returns the key of one line, as `--key` would spell it.

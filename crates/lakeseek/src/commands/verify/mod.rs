@@ -2,7 +2,7 @@
 
 mod comparison;
 mod erasure;
-mod keys_file;
+pub(super) mod keys_file;
 mod lookups;
 
 use std::path::PathBuf;
