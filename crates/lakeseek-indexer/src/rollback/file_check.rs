@@ -31,10 +31,8 @@ pub(crate) struct NextFiles<'a> {
 pub(super) struct FileChanges {
     /// The added data files and the dropped delete files that restore rows.
     pub restoring_paths: BTreeSet<PathHash>,
-    /// The served files that are removed, and the markers of new aliases.
+    /// The files that were removed between the two snapshots, and the markers of new aliases.
     pub removed_paths: BTreeSet<PathHash>,
-    /// The files that were added and removed between the two snapshots.
-    pub untracked_paths: BTreeSet<PathHash>,
     pub removes_rows: bool,
 }
 
@@ -43,7 +41,7 @@ pub(super) struct FileCheck<'a> {
     table: &'a TableState,
     next: &'a NextFiles<'a>,
     /// The files that were served last, as far as they are known.
-    tracker: FileTracker,
+    pub tracker: FileTracker,
     /// If false, `tracker` is empty, and every file of `table` looks new.
     has_served_files: bool,
     /// Whether `tracker` is one of `table`.
@@ -86,7 +84,11 @@ impl<'a> FileCheck<'a> {
         };
         let recorded =
             newer_record.filter(|record| !record.is_incomplete && record.snapshot != snapshot);
-        if let Some(recorded) = recorded.and_then(|record| record.snapshot) {
+        let reconstructed = snapshot.filter(|_| files.tracker.is_reconstructed());
+        if let Some(recorded) = recorded
+            .and_then(|record| record.snapshot)
+            .or(reconstructed)
+        {
             let simulate = (next.tracker).simulate_snapshot(
                 &check.reader,
                 table,
@@ -112,7 +114,7 @@ impl<'a> FileCheck<'a> {
     pub async fn list_earlier_removals(&self) -> Result<BTreeSet<PathHash>> {
         let (reader, empty) = (&self.check.reader, FileTracker::default());
         let mut hashes = self.earlier_removals.clone();
-        if !self.is_same_table {
+        if !self.is_same_table || self.tracker.is_reconstructed() {
             return Ok(hashes);
         }
         let table = reader.restore_expired_ancestors(self.table).await?;
@@ -143,7 +145,7 @@ impl<'a> FileCheck<'a> {
         };
         let mut changes = FileChanges {
             removes_rows: tracked.adds_deletes || !tracked.removed.is_empty(),
-            removed_paths: tracked.removed,
+            removed_paths: &tracked.removed - &next.select_tracked_paths(&tracked.removed),
             ..FileChanges::default()
         };
         // A rewrite may have copied the rows of an untracked file. Without descent, those files
@@ -175,10 +177,30 @@ impl<'a> FileCheck<'a> {
                 .filter(|hash| removed.contains(hash)),
         );
 
-        let mut batches = (base.stream_untracked_removals(reader, table, next)).await?;
+        // `removed` can be newer than the served files, if the record of a version was lost. It then
+        // has the untracked files because of their only removal, in a commit that has been checked.
+        let mut unchecked_table = None;
+        let checked_index = (table.iter_history()).position(|commit| {
+            let position = commit.to_position();
+            Some(position) == base.get_snapshot() || removed.is_checked(&position)
+        });
+        let checked = checked_index.and_then(|index| table.iter_history().nth(index));
+        if let Some((index, checked)) = checked_index.zip(checked)
+            && Some(checked.to_position()) != base.get_snapshot()
+        {
+            let mut batches = (base.stream_untracked_removals(reader, table, next)).await?;
+            while let Some(paths) = batches.try_next().await? {
+                self.record_untracked(&mut changes, &paths);
+            }
+            unchecked_table
+                .insert(table.clone())
+                .ancestors
+                .truncate(index);
+        }
+        let unchecked_table = unchecked_table.as_ref().unwrap_or(table);
+        let mut batches = (base.stream_untracked_removals(reader, unchecked_table, next)).await?;
         while let Some(paths) = batches.try_next().await? {
-            changes.removes_rows |= !paths.is_empty();
-            changes.untracked_paths.extend(self.hash_removals(&paths));
+            self.record_untracked(&mut changes, &paths);
             if counts_untracked {
                 let paths = self.tracker.omit_tracked_paths(paths);
                 changes
@@ -191,6 +213,12 @@ impl<'a> FileCheck<'a> {
             base.find_dropped_deletes(reader, table, next, self.is_same_generation, requires_proof);
         changes.restoring_paths.extend(dropped.await?);
         Ok(changes)
+    }
+
+    /// Adds files that were added and removed between the two snapshots.
+    fn record_untracked(&self, changes: &mut FileChanges, paths: &BTreeMap<PathHash, Arc<str>>) {
+        changes.removes_rows |= !paths.is_empty();
+        changes.removed_paths.extend(self.hash_removals(paths));
     }
 
     /// Selects the files that were removed, or that are served with deletes, under any spelling.

@@ -51,9 +51,6 @@ pub(crate) struct RollbackGuard {
     is_repairing: bool,
     /// Whether the version of the last `check_files` removes a file or adds a delete.
     removes_rows: bool,
-    /// Its files that were added and removed between two polls. They are stored after its record,
-    /// or a repeated check would take them for earlier removals.
-    untracked_paths: BTreeSet<PathHash>,
     /// Whether the table's snapshot log has passed a check. Later rollbacks undo only commits that
     /// this leader has recorded, or that nobody has served.
     is_observed: bool,
@@ -104,7 +101,6 @@ impl RollbackGuard {
             has_published: false,
             is_repairing: false,
             removes_rows: true,
-            untracked_paths: BTreeSet::new(),
             is_observed: false,
             run_directories: context.build_run_directories(&config.name),
             removed_paths: None,
@@ -355,10 +351,10 @@ impl RollbackGuard {
             };
         let record = self.records.find(&self.check.build_table_ref(&table));
         let files = FileCheck::open(&self.check, &table, record, served, next).await?;
-        let file_count = next.tracker.get_totals().data_file_count as usize;
+        let mut has_new_runs = true;
         let removed = match &mut self.removed_paths {
             Some(removed) => {
-                removed.load_new_runs().await?;
+                has_new_runs = removed.load_new_runs().await?;
                 removed
             }
             unloaded => {
@@ -366,7 +362,9 @@ impl RollbackGuard {
                 if removed.has_damage() || record.is_none_or(|record| !record.has_stored_removals) {
                     let mut paths = files.list_earlier_removals().await?;
                     paths.retain(|path| !removed.contains(path));
-                    removed.add_paths(paths, last_version, file_count).await?;
+                    removed
+                        .add_paths(paths, last_version, &files.tracker)
+                        .await?;
                 }
                 unloaded.insert(removed)
             }
@@ -375,19 +373,18 @@ impl RollbackGuard {
         let mut paths = changes.restoring_paths;
         paths.retain(|path| record.is_none_or(|record| !record.accepted_paths.contains(path)));
         if self.policy == RollbackPolicy::Hold && !paths.is_empty() {
-            // A replaced leader may have stored a record, and then removals that are not earlier ones.
-            let table_ref = self.check.build_table_ref(&table);
-            let checked_versions = self.records.list_checked_versions(&table_ref);
-            let reload = self.update_records(|records| records.list_checked_versions(&table_ref));
-            if reload.await? != checked_versions {
+            // A replaced leader may have stored the removals of a later snapshot than this step's.
+            // The next poll then outdates all earlier steps.
+            if has_new_runs || self.checked.is_none() {
+                self.checked = None;
                 return Err(IndexingError::ServedRecordChanged);
             }
             let hold = Hold::without_snapshot(Cause::ReaddedFiles);
             return self.start_hold(&table, hold, paths, last_version).await;
         }
-        (self.removes_rows, self.untracked_paths) = (changes.removes_rows, changes.untracked_paths);
+        self.removes_rows = changes.removes_rows;
         removed
-            .add_paths(changes.removed_paths, last_version, file_count)
+            .add_paths(changes.removed_paths, last_version, next.tracker)
             .await
     }
 
@@ -468,15 +465,6 @@ impl RollbackGuard {
         ));
         (self.has_published, self.is_check_published) = (true, true);
         (self.approval, self.saved_at) = (record.approval, Instant::now());
-        if let Some(removed) = &mut self.removed_paths {
-            let (paths, file_count) = (
-                std::mem::take(&mut self.untracked_paths),
-                manifest.totals.file_count as usize,
-            );
-            removed
-                .add_paths(paths, manifest.version, file_count)
-                .await?;
-        }
         Ok(())
     }
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use lakeseek_metadata::{StoredFormat, read_intact_object, write_object};
 use lakeseek_replica::delete_objects;
-use lakeseek_table::PathHash;
+use lakeseek_table::{FileTracker, PathHash, SnapshotPosition};
 use lakeseek_types::Version;
 use serde::{Deserialize, Serialize};
 
@@ -22,10 +22,14 @@ const MIN_KEPT_PATH_COUNT: usize = 1_000_000;
 const KEPT_PATHS_PER_FILE: usize = 3;
 /// A new file that is older than an evicted run causes a hold, so recent runs stay.
 const MIN_RETENTION_MS: u64 = 7 * 24 * 60 * 60 * 1000;
+const MAX_CHECKED_SNAPSHOT_COUNT: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Run {
     pub paths: Vec<PathHash>,
+    /// The snapshots up to which this run and those that it absorbed were listed. The commits up to
+    /// each have passed a check.
+    pub checked_snapshots: Vec<SnapshotPosition>,
     pub stored_at_unix_ms: u64,
     /// Runs that were stored until then may have been evicted. Zero if none was.
     pub evicted_until_unix_ms: u64,
@@ -68,8 +72,8 @@ impl RemovedPaths {
         Ok(removed)
     }
 
-    /// A node that returns with its disk can restore runs at any time.
-    pub async fn load_new_runs(&mut self) -> Result<()> {
+    /// A node that returns with its disk can restore runs at any time. Returns whether there was one.
+    pub async fn load_new_runs(&mut self) -> Result<bool> {
         let directories = &self.directories;
         let names = directories.list_stored_names().await?;
         for name in names.difference(&self.known_names) {
@@ -86,8 +90,9 @@ impl RemovedPaths {
             }
             self.runs.extend(run.map(|run| (name.clone(), run)));
         }
+        let has_new_runs = !names.is_subset(&self.known_names);
         self.known_names = names;
-        Ok(())
+        Ok(has_new_runs)
     }
 
     pub fn has_damage(&self) -> bool {
@@ -98,36 +103,46 @@ impl RemovedPaths {
         self.runs.values().any(|run| run.contains(path))
     }
 
+    pub fn is_checked(&self, snapshot: &SnapshotPosition) -> bool {
+        (self.runs.values()).any(|run| run.checked_snapshots.contains(snapshot))
+    }
+
     /// Returns the time until which removals have been evicted, or zero.
     pub fn get_evicted_until_unix_ms(&self) -> u64 {
         let times = self.runs.values().map(|run| run.evicted_until_unix_ms);
         times.max().unwrap_or(0)
     }
 
-    /// Stores `paths`, which `version` with its `file_count` files lacks.
+    /// Stores `paths`, which were removed up to the snapshot of `tracker`.
     pub async fn add_paths(
         &mut self,
         mut paths: BTreeSet<PathHash>,
         version: Version,
-        file_count: usize,
+        tracker: &FileTracker,
     ) -> Result<()> {
         if paths.is_empty() {
             return Ok(());
         }
         let mut kept_runs = Vec::from_iter(&self.runs);
         let mut outdated_names = Vec::new();
+        let mut checked_snapshots = Vec::from_iter(tracker.get_snapshot());
         while let Some((name, run)) = kept_runs.pop_if(|(_, run)| {
             run.paths.len() <= 2 * paths.len()
                 && run.paths.len() + paths.len() <= MAX_MERGED_PATH_COUNT
         }) {
             paths.extend(&run.paths);
+            checked_snapshots.extend(&run.checked_snapshots);
             outdated_names.push(name.clone());
         }
+        checked_snapshots.dedup();
+        checked_snapshots.truncate(MAX_CHECKED_SNAPSHOT_COUNT);
         let mut new_run = Run {
+            checked_snapshots,
             paths: Vec::from_iter(paths),
             stored_at_unix_ms: get_unix_time_ms(),
             evicted_until_unix_ms: self.get_evicted_until_unix_ms(),
         };
+        let file_count = tracker.get_totals().data_file_count as usize;
         let min_count = MIN_KEPT_PATH_COUNT.max(KEPT_PATHS_PER_FILE * file_count);
         let mut path_count = new_run.paths.len()
             + kept_runs

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use lakeseek_table::PathHash;
+use lakeseek_table::{FileTracker, PathHash};
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -25,11 +25,14 @@ async fn a_file_whose_removal_was_evicted_is_held_when_it_is_added_again() {
     let file = table.write_data_file(vec![(3, -1)]).await;
     let mut removed = load_removed_paths(&table, 1).await;
     let hash = xxh3_128(file.path.as_bytes()) as PathHash;
-    removed.add_paths([hash].into(), 1, 1).await.unwrap();
+    removed
+        .add_paths([hash].into(), 1, &FileTracker::default())
+        .await
+        .unwrap();
     let rows = std::mem::take(&mut table.model.rows);
     sleep(RETENTION_TIMEOUT).await;
     removed
-        .add_paths((0..1_000_000).collect(), 2, 1)
+        .add_paths((0..1_000_000).collect(), 2, &FileTracker::default())
         .await
         .unwrap();
     assert!(!removed.contains(&hash));
@@ -53,7 +56,10 @@ async fn a_disk_restores_lost_and_damaged_runs_but_no_merged_one() {
     let table = TestTable::create().await;
     let mut removed = load_removed_paths(&table, 1).await;
     for hash in 1..=2 {
-        removed.add_paths([hash].into(), hash, 1).await.unwrap();
+        removed
+            .add_paths([hash].into(), hash, &FileTracker::default())
+            .await
+            .unwrap();
         load_removed_paths(&table, 2).await;
     }
     let [url] = &table.list_index_objects("/removed/").await[..] else {
@@ -68,4 +74,45 @@ async fn a_disk_restores_lost_and_damaged_runs_but_no_merged_one() {
         let removed = load_removed_paths(&table, 3 + usize::from(is_lost)).await;
         assert!(removed.contains(&1) && removed.contains(&2));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn removals_that_outlive_their_served_record_cause_no_hold() {
+    let mut table = TestTable::create().await;
+    table.append_files(1, 0..3).await;
+    let node = TestNode::start(&table, 1, "serve,index").await;
+    node.check_snapshot(&table.model).await;
+    drop(node);
+    let backup = table.world.objects.lock().clone();
+    let paths = table.append_files(1, 0..3).await;
+    table.compact_files(&paths).await;
+    let node = TestNode::start(&table, 2, "serve,index").await;
+    node.check_snapshot(&table.model).await;
+    drop(node);
+
+    table.world.restore_store(&backup).await;
+    load_removed_paths(&table, 2).await;
+    let node = TestNode::start(&table, 3, "serve,index").await;
+    node.check_snapshot(&table.model).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_live_file_that_a_reconstructed_tracker_lacks_is_not_taken_for_a_removed_one() {
+    let mut table = TestTable::create().await;
+    let paths = table.append_files(2, 0..3).await;
+    table.compact_files(&paths[..1]).await;
+    let node = TestNode::start(&table, 1, "serve,index").await;
+    node.check_snapshot(&table.model).await;
+    drop(node);
+    for pattern in ["/deltas/", "/shards/", "/checkpoints/", "/served"] {
+        for url in table.list_index_objects(pattern).await {
+            table.storage.delete(&url).await.unwrap();
+        }
+    }
+    table.append_files(1, 0..3).await;
+    let node = TestNode::start(&table, 2, "serve,index").await;
+    node.wait_for_state("the append is indexed", |state| {
+        state.manifest.snapshot.map(|snapshot| snapshot.id) == table.model.snapshot_id
+    })
+    .await;
 }

@@ -6,7 +6,7 @@ use futures::TryStreamExt;
 
 use super::delete_index::DeleteIndex;
 use super::state::{DataManifest, FileIdentity, TrackedFile, TrackedManifest};
-use super::{DiffOptions, FileTracker};
+use super::{DiffOptions, FileTracker, SnapshotPosition};
 use crate::manifest::{load_manifest_list, stream_manifests};
 use crate::{Snapshot, TableError, TableReader, TableState};
 
@@ -51,6 +51,16 @@ impl FileTracker {
                 manifest.as_deletes().is_some() && !self.manifests.contains_key(id)
             }),
         }
+    }
+
+    /// Returns the snapshot of the last complete change.
+    pub fn get_snapshot(&self) -> Option<SnapshotPosition> {
+        self.header.snapshot
+    }
+
+    /// Returns whether `reconstruct` made this tracker, which can then lack live files.
+    pub fn is_reconstructed(&self) -> bool {
+        self.manifests.contains_key(&0)
     }
 
     pub fn select_tracked_paths(&self, paths: &BTreeSet<PathHash>) -> BTreeSet<PathHash> {
