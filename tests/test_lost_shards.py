@@ -3,12 +3,14 @@
 import random
 
 import pyarrow as pa
+from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import generate_history
 from harness.processes import wait_until
 from lakeseek._keys import hash_key
 
 
-def test_a_lost_shard_refuses_only_its_own_keys(local_lake, start_cluster, tmp_path):
+def lose_shards(local_lake, start_cluster, tmp_path, shard_pattern):
+    """Return the key of each row, and a function that looks one up on a node without copies."""
     table = local_lake.create_table()
     table.update_schema().union_by_name(pa.schema({"payload": pa.binary()})).commit()
     for seed in range(12):
@@ -26,19 +28,32 @@ def test_a_lost_shard_refuses_only_its_own_keys(local_lake, start_cluster, tmp_p
     )
     wait_until(lambda: not list(store.rglob("deltas/*.seg")), "the collection of the deltas")
     cluster.nodes[0].stop()
-    # The copies of a page directory are in an even and an odd shard.
-    for path in store.rglob("shards/[13]-of-4/*.seg"):
+    for path in store.rglob(f"shards/{shard_pattern}-of-4/*.seg"):
         path.unlink()
     cluster.expect_error("shard|segment")
     node = cluster.add_node("--roles", "serve")
     keys = table.scan(selected_fields=("listener_id",)).to_arrow()["listener_id"].to_pylist()
 
-    def send_lookup(key):
-        return node.send_get("/v1/indexes/history/rows", key=key)
+    def send_lookup(key, **parameters):
+        return node.send_get("/v1/indexes/history/rows", key=key, **parameters)
 
+    return keys, send_lookup
+
+
+def test_a_lost_shard_refuses_only_its_own_keys(local_lake, start_cluster, tmp_path):
+    keys, send_lookup = lose_shards(local_lake, start_cluster, tmp_path, "[13]")
     for key in sorted(set(keys))[:12]:
         if hash_key({"type": "long"}, str(key)) % 2 == 0:
             response = wait_until(lambda key=key: send_lookup(key), "an answer of an intact shard")
             assert len(response.json()["rows"]) == keys.count(key)
         else:
             assert send_lookup(key).status_code == 503
+
+
+@mark_known_issue("a page directory is stored only in one even and one odd shard")
+def test_three_lost_shards_refuse_only_their_own_keys(local_lake, start_cluster, tmp_path):
+    keys, send_lookup = lose_shards(local_lake, start_cluster, tmp_path, "[123]")
+    keys = [key for key in sorted(set(keys)) if hash_key({"type": "long"}, str(key)) % 4 == 0]
+    wait_until(lambda: send_lookup(keys[0], columns="ms_played").ok, "the intact shard")
+    with expect_known_issue():
+        assert all(send_lookup(key).ok for key in keys)
