@@ -11,3 +11,7 @@
 **Tests.** `tests/test_erasure_evidence.py`.
 
 **Cost.** `s3:GetBucketVersioning` is needed. The footer of each position delete file is read, and one in Avro gives `unknown`, as does a running build.
+
+**Later finds.** An independent check of the operator's tools got `erased` while a removed index by another key stored the key column. Every index in the store is now classified, and any other generation gives `unknown`, because it may have had another key. A node drops the cached rows of the table's indexes by another key when it counts copies.
+
+**Open.** An index that stores the key column under another key never lets the result become `erased`. Deciding that needs a decoder for every block, covering row, bound and sum, in the store and on each node. `test_an_index_by_another_key_is_searched` is expected to fail.

@@ -10,6 +10,7 @@ import pyarrow.parquet as pq
 import pytest
 import requests
 from harness.erasure import list_holders, read_files, verify_key
+from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.mock_server import MockServer
 from harness.processes import run_command, wait_until
 from harness.table_files import (
@@ -28,6 +29,7 @@ from pyiceberg.manifest import DataFileContent
 KEY = "erased key"
 RETAINED_ROWS = pa.table({"name": ["retained"], "note": ["text"], "number": [1]})
 ERASED_ROWS = pa.table({"name": [KEY], "note": ["text"], "number": [2]})
+INCLUDED_KEY = {"included_columns": ["name"], "max_included_percent": 1000}
 
 
 def build_config(lake, **index_settings):
@@ -222,15 +224,55 @@ def test_other_indexes_of_the_table_are_searched_or_named(
     )
 
 
-@pytest.mark.parametrize("generation", ["0", str(2**60), "../0123456789abcdef/1"])
+def start_with_index_by_note(lake, table, start_cluster, **settings):
+    table.append(ERASED_ROWS)
+    config = build_config(lake)
+    config["indexes"] += build_config(lake, name="other", key_column="note", **settings)["indexes"]
+    return start_cluster(config)
+
+
+def test_a_removed_index_by_another_key_is_named(local_lake, table, start_cluster):
+    cluster = start_with_index_by_note(local_lake, table, start_cluster, **INCLUDED_KEY)
+    cluster.write_config(build_config(local_lake))
+    assert "index other: it was removed" in str(verify_key(cluster, KEY)["errors"])
+    assert verify_key(cluster, "absent")["result"] == "unknown"
+
+
+@mark_known_issue("the included columns of an index by another key are not decoded")
+def test_an_index_by_another_key_is_searched(local_lake, table, start_cluster):
+    cluster = start_with_index_by_note(local_lake, table, start_cluster, **INCLUDED_KEY)
+    result = verify_key(cluster, "absent", "history")["result"]
+    with expect_known_issue():
+        assert result == "erased"
+
+
+def test_cached_rows_of_an_index_by_another_key_are_removed(local_lake, table, start_cluster):
+    cluster = start_with_index_by_note(local_lake, table, start_cluster)
+
+    def count_cached_results():
+        nodes = verify_key(cluster, "text", "other", "--skip-scan")["nodes"]
+        return sum(node["copies"]["cached_result_count"] for node in nodes)
+
+    for columns in 2 * ["name", "name,number", "name,note"]:
+        cluster.nodes[0].get_json("/v1/indexes/other/rows", key="text", columns=columns)
+    wait_until(lambda: count_cached_results() >= 3, "the cached results")
+    verify_key(cluster, KEY, "history", "--skip-scan")
+    # The lookup of `verify` itself can be cached.
+    assert count_cached_results() <= 1
+
+
+@pytest.mark.parametrize(
+    ("name", "generation"),
+    [("other", "0"), ("other", str(2**60)), ("other", "../0123456789abcdef/1"), ("history", "0")],
+)
 def test_other_generations_of_an_index_by_another_key_are_named(
-    local_lake, table, start_cluster, tmp_path, generation
+    local_lake, table, start_cluster, tmp_path, name, generation
 ):
     config = build_config(local_lake)
     config["indexes"] += build_config(local_lake, name="other", key_column="note")["indexes"]
     cluster = start_cluster(config)
     wait_for_result(cluster, "erased", "history")
-    directory = next((tmp_path / "index").rglob("other/*/versions")).parent
+    directory = next((tmp_path / "index").rglob(f"{name}/*/versions")).parent
     path = (directory / generation / f"deltas/{2**60}-0.seg").resolve()
 
     def verify_before_collection():
@@ -241,7 +283,7 @@ def test_other_generations_of_an_index_by_another_key_are_named(
         return path.exists() and report
 
     report = wait_until(verify_before_collection, "a report while the segment exists")
-    assert report["result"] == "unknown" and "index other" in str(report["errors"])
+    assert report["result"] == "unknown" and f"index {name}" in str(report["errors"])
     path.unlink(missing_ok=True)
     wait_for_result(cluster, "erased", "history")
 

@@ -9,18 +9,21 @@ from typing import Any
 from unittest import mock
 
 import pyarrow as pa
+import pyarrow.compute as pc
 import pytest
 import requests
 from harness.answers import assert_rows_are_served
 from harness.cluster import Cluster, Node, StartCluster
 from harness.emulator import Emulator
-from harness.erasure import backdate_files, find_copies, list_holders
+from harness.erasure import backdate_files, find_copies, list_holders, verify_key
 from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import Lake
 from harness.processes import wait_until
 from harness.table_files import (
+    add_field_ids,
     commit_files,
     write_equality_deletes,
+    write_file,
     write_object,
     write_position_deletes,
 )
@@ -135,6 +138,33 @@ def test_the_values_of_a_dropped_column_leave_without_another_commit(
     rows = table.scan().to_arrow().to_pylist()
     assert_rows_are_served(node, "history", "key", rows, range(KEY_COUNT))
     assert node.read_log().count("building the index") == 1
+
+
+@pytest.mark.parametrize(
+    "commit",
+    [
+        "compaction",
+        "delete",
+        pytest.param("many_deletes", marks=mark_known_issue("64 earlier deletes are compared")),
+    ],
+)
+def test_a_later_commit_does_not_store_an_erased_key(local_lake, start_cluster, commit):
+    table = create_table(local_lake)
+    [task] = table.scan("key = 7").plan_files()
+    keys = 64 * [8] if commit == "many_deletes" else []
+    deletes = [[{"key": key}] for key in keys] + [[{"number": 7}]]
+    commit_files(table, [write_equality_deletes(table, rows) for rows in deletes])
+    cluster = start_cluster(build_config(local_lake) | {"purge_deadline": "1h"})
+    rows = build_rows(range(KEY_COUNT), "first").filter(~pc.field("key").isin([6, 7, *keys]))
+    if commit == "compaction":
+        commit_files(table, [write_file(table, add_field_ids(table, rows))], [task.file.file_path])
+    else:
+        commit_files(table, [write_equality_deletes(table, [{"other": 6}, {"other": 7}])])
+    cluster.wait_for_snapshot(table)
+    assert_rows_are_served(cluster.nodes[0], "history", "key", rows.to_pylist(), range(KEY_COUNT))
+    objects = verify_key(cluster, "7", "--skip-scan")["objects"]
+    with expect_known_issue():
+        assert not objects
 
 
 def encode_integer(value: int) -> bytes:

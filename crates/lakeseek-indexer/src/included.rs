@@ -204,6 +204,8 @@ pub(crate) async fn plan_removal_scans(
     let sizes = files.iter().map(|(_, file)| file.size_bytes);
     if sizes.fold(0, u64::saturating_add)
         <= tracker.get_totals().size_bytes / MAX_REMOVED_SHARE_DIVISOR
+        // A scan would store the keys of deleted rows, which may have been purged.
+        && !tracker.has_deletes_of(files.iter().map(|(_, file)| file))
     {
         let to_task = |(file_id, file)| FileTask::ScanRemovedFile { file_id, file };
         change.tasks.extend(files.into_iter().map(to_task));

@@ -61,6 +61,20 @@ async fn maintain_record(context: Arc<NodeContext>, replaced_node_ids: Vec<NodeI
     }
 }
 
+/// The cached rows of an index by another key of the same table can hold any key of `index_name`.
+fn remove_unsearchable_results(api: &Api, index_name: &str) {
+    let own = api.indexes[index_name].service.versions.get_last_active();
+    for (name, index) in api.indexes.iter() {
+        let other = index.service.versions.get_last_active();
+        if own.as_ref().zip(other).is_none_or(|(own, other)| {
+            own.table_uuid == other.table_uuid
+                && own.definition.key_field_id != other.definition.key_field_id
+        }) {
+            api.results.remove_results(name);
+        }
+    }
+}
+
 /// A segment cannot be searched while a merge or download is writing it.
 async fn count_with_retries(
     api: Arc<Api>,
@@ -77,6 +91,7 @@ async fn count_with_retries(
         let (shared_api, request) = (api.clone(), request.clone());
         let task = api.context.background.spawn_blocking(move || {
             let (name, key) = (&request.index_name, &request.key);
+            remove_unsearchable_results(&shared_api, name);
             anyhow::Ok(NodeCopies {
                 record_count: shared_api.indexes[name]
                     .service

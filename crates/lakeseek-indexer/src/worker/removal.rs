@@ -17,7 +17,6 @@ use crate::batch::{IncludedOutput, TaskContext};
 use crate::error::TaskError;
 use crate::included::estimate_value_bytes;
 
-/// Rows behind deletes count too, because the deletes of a removed file are dropped.
 pub(super) async fn write_removed_rows(
     file: &DataFile,
     storage: &Storage,

@@ -24,6 +24,7 @@ struct CachedResult {
     output: Output,
     /// Hashes of the lookup's keys, by which an erasure report finds the result.
     key_tags: Arc<[u64]>,
+    index_tag: u64,
 }
 
 #[derive(Clone)]
@@ -69,9 +70,18 @@ impl ResultCache {
             .count()
     }
 
+    pub fn remove_results(&self, index_name: &str) {
+        let index_tag = self.hash_index_name(index_name);
+        self.results
+            .retain(|_, result| result.index_tag != index_tag);
+    }
+
+    fn hash_index_name(&self, index_name: &str) -> u64 {
+        xxh3_64_with_seed(index_name.as_bytes(), self.tag_seed)
+    }
+
     fn hash_key(&self, index_name: &str, key: &Key) -> u64 {
-        let seed = xxh3_64_with_seed(index_name.as_bytes(), self.tag_seed);
-        xxh3_64_with_seed(key.as_bytes(), seed)
+        xxh3_64_with_seed(key.as_bytes(), self.hash_index_name(index_name))
     }
 
     pub fn record_miss<'a>(
@@ -96,8 +106,14 @@ impl ResultCache {
                 .into_iter()
                 .map(|key| self.hash_key(index_name, key))
                 .collect();
-            self.results
-                .insert(fingerprint, CachedResult { output, key_tags });
+            self.results.insert(
+                fingerprint,
+                CachedResult {
+                    output,
+                    key_tags,
+                    index_tag: self.hash_index_name(index_name),
+                },
+            );
         }
     }
 

@@ -4,11 +4,22 @@ use futures::TryStreamExt;
 use lakeseek_types::FileId;
 
 use super::FileTracker;
-use super::state::FileIdentity;
+use super::delete_index::DeleteIndex;
+use super::state::{FileIdentity, TrackedManifest};
 use crate::manifest::{load_manifest_list, stream_manifests};
 use crate::{DataFile, TableError, TableReader, TableState};
 
 impl FileTracker {
+    /// Returns whether a tracked delete file may apply to one of `files`.
+    pub fn has_deletes_of<'a>(&self, mut files: impl Iterator<Item = &'a DataFile>) -> bool {
+        let manifests = self
+            .manifests
+            .values()
+            .filter_map(TrackedManifest::as_deletes);
+        let index = DeleteIndex::new(manifests.flat_map(|manifest| &manifest.deletes));
+        files.any(|file| !index.find_deletes(file).is_empty())
+    }
+
     /// Returns the files with the ascending `file_ids`, from the manifests of the tracked snapshot.
     /// Returns `None` if `state` no longer has that snapshot, or if the snapshot lacks one of them.
     pub async fn find_files(

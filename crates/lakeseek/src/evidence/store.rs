@@ -74,6 +74,25 @@ impl StoredIndex {
         self.manifests.get_or_insert_async(&version, read).await
     }
 
+    /// Returns the names of all indexes that have records in the store, configured or not.
+    pub async fn list_index_names(&self) -> anyhow::Result<BTreeSet<String>> {
+        let objects = self.storage.list(&self.indexes_url).await?;
+        let urls = objects
+            .iter()
+            .map(|object| &object.url)
+            .filter(|url| has_records(url));
+        Ok(urls
+            .filter_map(|url| {
+                Some(
+                    url.strip_prefix(&self.indexes_url)?
+                        .split('/')
+                        .nth(1)?
+                        .into(),
+                )
+            })
+            .collect())
+    }
+
     /// `version` must exist.
     pub async fn find_retention(&self, version: Version) -> Option<Retention> {
         find_retention(&self.storage, &self.paths.manifest_url(version)).await
@@ -274,8 +293,7 @@ pub async fn list_generations(
     }
     let active_generation = generations.active.as_ref().map(|active| active.generation);
     let mut objects = storage.list(paths.index_url()).await?;
-    objects
-        .retain(|ObjectInfo { url, .. }| url.ends_with(".seg") || get_segment_name(url).is_some());
+    objects.retain(|object| has_records(&object.url));
     for object in objects {
         match paths.classify_url(&object.url) {
             Some(ObjectKind::OtherIncarnation) => generations.has_replaced = true,
@@ -291,6 +309,10 @@ pub async fn list_generations(
         }
     }
     Ok(generations)
+}
+
+fn has_records(url: &str) -> bool {
+    url.ends_with(".seg") || get_segment_name(url).is_some()
 }
 
 /// Only the objects below an incarnation can.

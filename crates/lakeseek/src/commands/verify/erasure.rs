@@ -185,7 +185,7 @@ impl Verifier<'_> {
             let state = self.open_source().await?.load().await?;
             table = Some(KeySearch::run(self.storage, &self.reader, state, &version, keys).await?);
         }
-        let scope = self.classify_indexes().await;
+        let scope = self.classify_indexes().await?;
         // Copies move only from the index store to nodes, so the store is searched first.
         let mut store = self.stored.find_copies(keys, &scope.excluded_names).await?;
         store.errors.extend(scope.errors);
@@ -201,56 +201,56 @@ impl Verifier<'_> {
         })
     }
 
-    async fn classify_indexes(&self) -> IndexScope<'_> {
+    async fn classify_indexes(&self) -> anyhow::Result<IndexScope<'_>> {
         let (mut scope, own) = (IndexScope::default(), &self.first_version);
         let key_field_id = own.definition.key_field_id;
-        for index in &self.config.indexes {
-            let name = index.name.as_str();
-            if name == self.index.name {
-                scope.searched_names.push(name);
-                continue;
-            }
-            let stored = match list_generations(self.storage, &self.config.index_store, name).await
-            {
-                Ok(stored) => stored,
-                Err(error) => {
-                    scope.excluded_names.push(name);
-                    scope.errors.push(format!("index {name}: {error:#}"));
-                    continue;
-                }
-            };
-            let has_same_source = (&index.table, &index.metadata_location)
-                == (&self.index.table, &self.index.metadata_location);
-            let version = stored
-                .active
-                .filter(|version| version.table_uuid == own.table_uuid);
+        let mut names = self.stored.list_index_names().await?;
+        names.extend(self.config.indexes.iter().map(|index| index.name.clone()));
+        for name in names {
+            // `None` for a removed index.
+            let index = self.config.indexes.iter().find(|index| index.name == name);
+            let listing = list_generations(self.storage, &self.config.index_store, &name).await;
+            let stored = listing.unwrap_or_else(|error| {
+                scope.errors.push(format!("index {name}: {error:#}"));
+                Default::default()
+            });
+            let has_same_source = index.is_some_and(|index| {
+                (&index.table, &index.metadata_location)
+                    == (&self.index.table, &self.index.metadata_location)
+            });
+            let is_unidentified = index.is_none() && stored.active.is_none();
+            let version = (stored.active).filter(|version| version.table_uuid == own.table_uuid);
+            let has_same_key = name == self.index.name
+                || (version.as_ref())
+                    .is_some_and(|version| version.definition.key_field_id == key_field_id);
             let stores_column = |version: &VersionManifest| {
                 let definition = &version.definition;
-                (index.covering_rows_percent > 0.0 || version.covering.sum_bytes() > 0)
+                (index.is_none_or(|index| index.covering_rows_percent > 0.0)
+                    || version.covering.sum_bytes() > 0)
                     && definition.included_columns.is_none()
                     || definition.list_field_ids().contains(&key_field_id)
                     || definition.iter_included_ids().any(|id| id == key_field_id)
             };
+            // Another generation may have another key column.
             let reason = match version {
-                Some(version) if version.definition.key_field_id == key_field_id => {
-                    scope.searched_names.push(name);
-                    continue;
-                }
-                Some(version) if stores_column(&version) => {
-                    Some("it stores the key column under another key")
-                }
+                Some(version) if !has_same_key && stores_column(&version) => Some(match index {
+                    Some(_) => "it stores the key column under another key",
+                    None => "it was removed, and may store the key column until it is deleted",
+                }),
                 _ if stored.has_replaced => {
                     Some("objects of its earlier build are not deleted yet")
                 }
                 Some(_) => stored.has_unpublished.then_some("it is being rebuilt"),
-                None => has_same_source.then_some("it is being built"),
+                None => (has_same_source || is_unidentified).then_some("its build is unfinished"),
             };
-            scope.excluded_names.push(name);
-            scope
-                .errors
-                .extend(reason.map(|reason| format!("index {name}: {reason}")));
+            (scope.errors).extend(reason.map(|reason| format!("index {name}: {reason}")));
+            let names = match has_same_key {
+                true => &mut scope.searched_names,
+                false => &mut scope.excluded_names,
+            };
+            names.extend(index.map(|index| index.name.as_str()));
         }
-        scope
+        Ok(scope)
     }
 
     fn build_erasure_report<'a>(
