@@ -1,11 +1,15 @@
-# The values of an unreadable delete file stay (open)
+# The values of an unreadable delete file stayed
 
 **Found by** an independent check of the documented exceptions.
 
-**Symptom.** Answers show the deleting snapshot, and lookups that the delete may affect are refused. But the deleted values stay in the index store beyond `purge_deadline`.
+**Symptom.** Answers showed the deleting snapshot, and lookups that the delete may affect were refused. But the deleted values stayed in the index store beyond `purge_deadline`. So did those of a readable position delete whose data file was unreadable.
 
-**Cause.** The index cannot know which rows the file removes.
+**Cause.** The index cannot know which rows such a delete removes, and kept them all.
 
-**Why it is open.** The only way to purge them is to drop every data file to which the delete may apply. For an equality delete on an unsorted table that is the whole index: all keys would be refused, where now only those within the delete's bounds are, and the whole table would have to be read again. That was not implemented. The critical alert `LakeseekUnreadableFiles` fires after 2 minutes, and the values are purged once the file is readable or has left the table together with its rows.
+**Fix.** After a quarter of `purge_deadline`, the affected files are indexed again without every row that the delete may remove: the keys within its bounds for a delete on the key column, and otherwise all rows. A record with the bounds of those rows refuses their lookups. The failed tasks are still retried, which reads no values; once none is left, the files are indexed in full. An unreadable data file loses its entries.
 
-**Test.** `test_the_values_of_an_unreadable_delete_file_are_purged`, which is expected to fail.
+Failing each affected file as a whole was rejected: one key's delete would refuse all keys of an unsorted table, and could exceed the limit of 10,000 unreadable files. A data file that was overwritten with other valid bytes keeps its entries, because indexing it again would serve those bytes.
+
+**Tests.** `test_the_values_of_an_unreadable_delete_are_purged`.
+
+**Cost.** From then on, a delete that is not on the key column refuses every key within the bounds of its data files, where it had refused only their keys; the purged index no longer knows those. The files are read twice more. The record needs format level 4.

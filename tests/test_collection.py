@@ -1,10 +1,15 @@
 """Whatever no version or running build needs leaves the index store, across restarts."""
 
 import signal
+import threading
 import time
+from pathlib import Path
 
+import requests
 from harness.erasure import backdate_files, read_files
+from harness.gateways import forward_request
 from harness.lake import HISTORY_INDEX, assert_table_is_served
+from harness.mock_server import MockServer
 from harness.processes import wait_until
 
 
@@ -86,6 +91,40 @@ def test_the_time_without_a_readable_index_counts_across_restarts(
     wait_until(has_segments, "a segment on the disk")
     emulator.add_fault({"type": "error", "status": 400}, prefix="index/store/indexes/history/")
     restart_until(lambda: not has_segments(), node, uptime_seconds=7)
+
+
+def test_a_node_whose_store_is_silent_delays_no_purge(
+    tmp_path, emulator, lake, history_table, start_cluster
+):
+    """With this many shards, that node is the first replica of some."""
+    config = lake.build_config(min_shard_count=32) | {"purge_deadline": "8s"}
+    is_connected = threading.Event()
+    is_connected.set()
+
+    def forward_if_connected(request):
+        is_connected.wait()
+        return forward_request(request, emulator.url)
+
+    def has_segments():
+        return any(path.suffix == ".seg" for path in read_files(cluster.directory / "node-1"))
+
+    cluster = start_cluster(config)
+    with MockServer(forward_if_connected) as proxy:
+        cluster.write_config(config | {"storage": {"endpoint": proxy.url}})
+        server = cluster.add_node("--roles", "serve")
+        wait_until(lambda: server.is_ready() and has_segments(), "the second node")
+        is_connected.clear()
+        try:
+            [shards] = (tmp_path / "s3/index/store/indexes/history").glob("*/*/shards")
+            paths = [shards / f"{index}-of-16/1-0.seg" for index in range(16)]
+            for path in paths:
+                url = f"{emulator.url}/{path.relative_to(tmp_path / 's3')}"
+                requests.put(url, b"an erased key", timeout=30).raise_for_status()
+            wait_until(lambda: not has_segments(), "the deletion of the node's segments", 60)
+            wait_until(lambda: not any(map(Path.exists, paths)), "the collection of split shards")
+        finally:
+            server.stop()
+            is_connected.set()
 
 
 def test_a_denied_deletion_is_counted(emulator, lake, history_table, start_cluster):

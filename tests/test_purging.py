@@ -22,6 +22,7 @@ from harness.processes import wait_until
 from harness.table_files import (
     add_field_ids,
     commit_files,
+    read_object,
     write_equality_deletes,
     write_file,
     write_object,
@@ -354,17 +355,50 @@ def test_a_resumed_build_ends_although_commits_arrive_faster_than_its_batches(
     wait_until(is_ready_after_commit, "the end of the build")
 
 
-@mark_known_issue("the rows of an unreadable delete file are unknown, so their values stay")
-def test_the_values_of_an_unreadable_delete_file_are_purged(tmp_path, lake, start_cluster):
+@pytest.mark.parametrize("kind", ["key", "other_column", "position", "data_file"])
+def test_the_values_of_an_unreadable_delete_are_purged(tmp_path, lake, start_cluster, kind):
     table, store = create_table(lake), tmp_path / "s3/index"
     cluster = start_cluster(build_config(lake))
-    delete_file = write_equality_deletes(table, [{"key": 7}])
-    write_object(table, delete_file.file_path, bytes(delete_file.file_size_in_bytes))
+    [node], [task] = cluster.nodes, table.scan("key = 7").plan_files()
+    if kind in ("position", "data_file"):
+        delete_file = write_position_deletes(table, [(task.file.file_path, 7)])
+    else:
+        keys = [{"key": 7}, {"key": -1}] if kind == "key" else [{"other": 7}]
+        delete_file = write_equality_deletes(table, keys)
+    path = (task.file if kind == "data_file" else delete_file).file_path
+    content = read_object(table, path)
+    write_object(table, path, bytes(len(content)))
     commit_files(table, [delete_file])
     cluster.wait_for_snapshot(table)
-    [node] = cluster.nodes
-    assert node.send_get("/v1/indexes/history/rows", key=7).status_code == 422
+    wait_for_purge(lambda: find_copies(b"first-of-7.", cluster, store))
+
+    def get_status(key):
+        return node.send_get("/v1/indexes/history/rows", key=key).status_code
+
+    node.stop()
+    node.start()
+    cluster.wait_until_ready()
+    expected = {6: 422, 7: 422, 8: 200 if kind == "key" else 422, 3_000: 200}
+    assert {key: get_status(key) for key in expected} == expected
     assert 'lakeseek_unreadable_files{index="history"} 1' in node.send_get("/metrics").text
+    rows = [row for row in build_rows(range(KEY_COUNT), "first").to_pylist() if row["key"] != 7]
+    if kind == "key":
+        assert_rows_are_served(node, "history", "key", rows[7:], range(8, KEY_COUNT))
+    write_object(table, path, content)
+    wait_until(lambda: get_status(6) == 200, "the file to be indexed again")
+    assert_rows_are_served(node, "history", "key", rows, range(KEY_COUNT))
+
+
+@mark_known_issue("a delete cannot be resolved in a data file that was overwritten")
+def test_the_deleted_values_of_an_overwritten_file_are_purged(tmp_path, lake, start_cluster):
+    table, store = create_table(lake), tmp_path / "s3/index"
+    cluster = start_cluster(build_config(lake))
+    [path] = [task.file.file_path for task in table.scan("key = 7").plan_files()]
+    other_file = write_file(table, add_field_ids(table, build_rows(range(1, KEY_COUNT), "other")))
+    write_object(table, path, read_object(table, other_file.file_path))
+    commit_files(table, [write_position_deletes(table, [(path, 7)])])
+    cluster.wait_for_snapshot(table)
+    assert cluster.nodes[0].send_get("/v1/indexes/history/rows", key=7).status_code == 422
     with expect_known_issue():
         wait_until(lambda: not list_holders(b"first-of-7.", store), "the purge", 12)
 

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::covering::CoveringPlan;
 use crate::dispatch::WorkerRequest;
 use crate::failures::TaskFailure;
+use crate::withholding::WithheldKeys;
 
 /// The key of the node status that holds how many batches a worker runs at once, and its
 /// `WORKER_REVISION`, as one byte each.
@@ -60,6 +61,7 @@ pub(crate) struct BatchRequest {
     pub fingerprints: Fingerprints,
     /// The files whose task has failed before. `None` if the leader knows no `unverified_files`.
     pub retried_file_ids: Option<FileIdSet>,
+    pub withheld_keys: WithheldKeys,
 }
 
 /// From a leader of release 0.2.0 or earlier.

@@ -28,6 +28,7 @@ use crate::reindexing::{ReindexingPlanner, ReindexingProgress};
 use crate::rollback::NextFiles;
 use crate::session::TablePoll;
 use crate::step::{StepCounters, StepOutput, StepPlan, has_all_deltas, run_step};
+use crate::withholding::{WithholdingPlan, WithholdingPlanner};
 
 const MAX_OUTDATED_STEP_FAILURES: u32 = 16;
 /// How often the leader polls the table and reports progress during a long step.
@@ -233,8 +234,10 @@ impl Build {
     }
 
     /// Returns whether the next step would try the unreadable files again.
-    pub fn is_retry_due(&self) -> bool {
-        self.retry_schedule.is_due(&self.state.unreadable_files)
+    pub fn is_retry_due(&self, writer: &IndexWriter) -> bool {
+        let files = &self.state.unreadable_files;
+        self.retry_schedule.is_due(files)
+            || WithholdingPlanner::new(&writer.context, files).has_work()
     }
 
     /// Returns how long the current step has been running.
@@ -337,6 +340,8 @@ impl Build {
             .retry_schedule
             .select_retries(&self.state.unreadable_files)?;
         (retries.unindexed_files).extend(pending_files | &self.state.unverified_files.0);
+        let withholding = WithholdingPlanner::new(&writer.context, &self.state.unreadable_files);
+        withholding.select_files(&mut retries);
         let planner = ReindexingPlanner {
             writer,
             tracker: &self.tracker,
@@ -373,6 +378,7 @@ impl Build {
             }
             _ => {}
         }
+        let withholding = withholding.plan_change(&change);
         let file_count = change.added_file_ids.end - change.added_file_ids.start;
         let (version, file_ids) = writer.allocate_version(file_count).await?;
         if file_ids.start != options.next_file_id {
@@ -383,8 +389,15 @@ impl Build {
             true => self.sample_remaining_values(writer, poll).await,
             false => None,
         };
-        self.adopt_plan(writer, StepPlan { reindexing, ..plan })
-            .await
+        self.adopt_plan(
+            writer,
+            StepPlan {
+                reindexing,
+                withholding,
+                ..plan
+            },
+        )
+        .await
     }
 
     async fn plan_purge(&mut self, writer: &mut IndexWriter, poll: &TablePoll) -> Result<()> {
@@ -467,6 +480,7 @@ impl Build {
             polled_at_unix_ms: poll.started_at_unix_ms,
             checked_version: writer.get_active_version(),
             reindexing: ReindexingProgress::None,
+            withholding: WithholdingPlan::default(),
             removes_values,
             purge: None,
         })

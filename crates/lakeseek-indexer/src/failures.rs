@@ -19,6 +19,7 @@ use tokio::time::Instant;
 use crate::build_state::BuildState;
 use crate::error::TaskError;
 use crate::step::StepPlan;
+use crate::withholding::remove_finished_records;
 
 const CONFIRMATION_DELAY_MS: u64 = 30_000;
 /// Lets versions be published even if every commit adds another unreadable file.
@@ -112,6 +113,7 @@ impl BuildState {
             .map(|failure| failure.task.get_id())
             .collect();
         let previous = self.unreadable_files.clone();
+        plan.withholding.apply_to(&mut self.unreadable_files);
         let is_missing =
             |task_id| !plan.retried_tasks.contains(&task_id) || failed_ids.contains(&task_id);
         let is_in_table = |file_id| !plan.removed_file_ids.0.contains(file_id);
@@ -132,8 +134,13 @@ impl BuildState {
                     tracker.has_delete_file(file) && is_missing(TaskId::KeyDeletes(file.clone()))
                 }
                 MissingWork::LostRecords { file_id, .. } => is_in_table(*file_id),
+                MissingWork::WithheldRows { file_ids, .. } => {
+                    file_ids.0 -= &plan.removed_file_ids.0;
+                    true
+                }
             });
         self.add_failures(failures, &plan.extents, &previous, plan.polled_at_unix_ms);
+        remove_finished_records(&mut self.unreadable_files);
     }
 
     /// `previous` holds the unreadable files before the step that had `failures`.
@@ -219,7 +226,9 @@ fn get_task_id(work: &MissingWork) -> Option<TaskId> {
             Some(TaskId::DataFile(*file_id))
         }
         MissingWork::KeyDeletes { file, .. } => Some(TaskId::KeyDeletes(file.clone())),
-        MissingWork::SharedRowDeletes { .. } | MissingWork::LostRecords { .. } => None,
+        MissingWork::SharedRowDeletes { .. }
+        | MissingWork::LostRecords { .. }
+        | MissingWork::WithheldRows { .. } => None,
     }
 }
 
@@ -283,6 +292,7 @@ impl RetrySchedule {
                     retries.unresolved_files.extend(&file_ids.0);
                     continue;
                 }
+                MissingWork::WithheldRows { .. } => continue,
             };
         }
         Ok(retries)
@@ -306,11 +316,11 @@ impl RetrySchedule {
 }
 
 fn check_file_count(files: &[UnreadableFile]) -> Result<(), TaskError> {
+    let count = files.iter().filter(|file| !file.is_withholding()).count();
     match files.first() {
-        Some(file) if files.len() > MAX_UNREADABLE_FILE_COUNT => Err(TaskError {
+        Some(file) if count > MAX_UNREADABLE_FILE_COUNT => Err(TaskError {
             message: format!(
-                "{} files are unreadable, above the limit of {MAX_UNREADABLE_FILE_COUNT}; the first: {}",
-                files.len(),
+                "{count} files are unreadable, above the limit of {MAX_UNREADABLE_FILE_COUNT}; the first: {}",
                 file.message
             ),
             blocking_file: Some(file.path.to_string()),

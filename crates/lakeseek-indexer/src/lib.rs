@@ -40,6 +40,7 @@ mod task_encoding;
 mod tests;
 mod tracker_store;
 mod verification;
+mod withholding;
 mod worker;
 
 use std::sync::Arc;

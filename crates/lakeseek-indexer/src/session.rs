@@ -563,7 +563,7 @@ impl Session {
             || build.state.definition.included_columns.is_some()
                 && served.covering.included.max_inline_bytes != covering_budget_bytes
             || build.state.has_steps()
-            || build.is_retry_due()
+            || build.is_retry_due(&self.writer)
             || build.state.reindexing.has_work()
             || served.definition != build.state.definition
             || served.shard_bits < self.writer.choose_shard_bits(&build.state);

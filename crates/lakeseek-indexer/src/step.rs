@@ -37,6 +37,7 @@ use crate::failures::TaskFailure;
 use crate::partitioning::{MergeGroup, MergeRequest, plan_merge_round};
 use crate::purging::PurgePlan;
 use crate::reindexing::ReindexingProgress;
+use crate::withholding::WithholdingPlan;
 use crate::worker::store_delta;
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
@@ -60,6 +61,8 @@ pub(crate) struct StepPlan {
     /// Of the indexed files that `tasks` read again.
     #[serde(default)]
     pub fingerprints: Fingerprints,
+    #[serde(default)]
+    pub withholding: WithholdingPlan,
     pub added_file_ids: Range<FileId>,
     pub removed_file_ids: FileIdSet,
     /// An encoded `TrackerChange`.
@@ -241,6 +244,9 @@ impl StepPlan {
             retried_file_ids: Some(FileIdSet(file_ids.clone().filter(is_retried).collect())),
             context: self.context.clone(),
             tasks: tasks.to_vec(),
+            withheld_keys: (file_ids.clone())
+                .filter_map(|id| Some((id, self.withholding.keys.get(&id)?.clone())))
+                .collect(),
             fingerprints: file_ids
                 .filter_map(|id| Some((id, *self.fingerprints.get(&id)?)))
                 .collect(),

@@ -53,6 +53,13 @@ pub enum MissingWork {
         extent: FileExtent,
         ranges: Vec<PositionRange>,
     },
+    /// The rows of live files that a delete file may remove, and that were left out to purge them.
+    /// Needs format level 4.
+    WithheldRows {
+        file_ids: FileIdSet,
+        /// Encloses those rows. `None` before the first file.
+        extent: Option<FileExtent>,
+    },
 }
 
 impl UnreadableFile {
@@ -60,14 +67,23 @@ impl UnreadableFile {
     pub fn depends_on_hits(&self) -> bool {
         !matches!(
             self.missing_work,
-            MissingWork::Rows { .. } | MissingWork::LostRecords { .. }
+            MissingWork::Rows { .. }
+                | MissingWork::LostRecords { .. }
+                | MissingWork::WithheldRows { .. }
         )
+    }
+
+    pub fn is_withholding(&self) -> bool {
+        matches!(self.missing_work, MissingWork::WithheldRows { .. })
     }
 
     /// Returns whether `hits`, the entries of `key` in `range`, may lack rows or hold deleted ones.
     pub fn affects_lookup(&self, key: &Key, range: OrderRange, hits: &[ProbeHit]) -> bool {
         match &self.missing_work {
             MissingWork::Rows { extent, .. } => extent.may_contain(key, range),
+            MissingWork::WithheldRows { extent, .. } => {
+                (extent.as_ref()).is_some_and(|extent| extent.may_contain(key, range))
+            }
             MissingWork::RowDeletes { file_id } => {
                 hits.iter().any(|hit| hit.entry.file_id == *file_id)
             }

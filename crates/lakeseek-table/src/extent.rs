@@ -62,6 +62,26 @@ impl FileExtent {
         extent
     }
 
+    /// Widens the bounds, so that they also allow every row that `other` does.
+    pub fn add_extent(&mut self, other: &Self) {
+        let key_bounds = self.key_bounds.take().zip(other.key_bounds.clone());
+        self.key_bounds = key_bounds.map(|(left, right)| {
+            let mut upper_bounds = [left.1, right.1];
+            upper_bounds.sort();
+            let upper = match upper_bounds {
+                // An upper bound allows the values that start with it.
+                [Scalar::Bytes(prefix), Scalar::Bytes(value)] if value.starts_with(&prefix) => {
+                    Scalar::Bytes(prefix)
+                }
+                [_, larger] => larger,
+            };
+            (left.0.min(right.0), upper)
+        });
+        self.order_bounds = (self.order_bounds.zip(other.order_bounds))
+            .map(|(left, right)| (left.0.min(right.0), left.1.max(right.1)));
+        self.key_bucket = None;
+    }
+
     pub fn has_key_bounds(&self) -> bool {
         self.key_bounds.is_some()
     }
@@ -86,7 +106,7 @@ impl FileExtent {
         self.order_bounds.is_none_or(overlaps_range) && self.may_contain_key(key)
     }
 
-    fn may_contain_key(&self, key: &Key) -> bool {
+    pub fn may_contain_key(&self, key: &Key) -> bool {
         const REPLACEMENT_CHARACTER: &[u8] = "\u{fffd}".as_bytes();
         let bytes = key.as_bytes();
         let is_in_bounds = match &self.key_bounds {
@@ -185,6 +205,11 @@ mod tests {
         ] {
             assert_eq!(may_contain(&extent, text), expected, "{text}");
         }
+        extent.add_extent(&FileExtent {
+            key_bounds: Some((Scalar::Bytes("a".into()), Scalar::Bytes("icea".into()))),
+            ..FileExtent::default()
+        });
+        assert!(may_contain(&extent, "a") && !may_contain(&extent, "j"));
         // The specification gives 1210000089 as the hash of "iceberg".
         extent.key_bucket = Some((100, 88));
         assert!(may_contain(&extent, "iceberg"));

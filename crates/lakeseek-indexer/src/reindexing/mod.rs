@@ -28,6 +28,7 @@ use crate::build_state::BuildState;
 use crate::error::Result;
 use crate::publication::IndexWriter;
 use crate::status::get_unix_time_ms;
+use crate::withholding::collect_unresolved_ids;
 
 const MAX_FOOTER_COUNT: usize = 4096;
 
@@ -89,6 +90,14 @@ impl ReindexingPlanner<'_> {
         }
         let lost_ids = retries.lost_files.drain().collect();
         self.select_readable_files(lost_ids, retries).await?;
+        // A delete cannot be resolved in an unreadable data file. Indexing that again drops its rows.
+        let files = self.state.unreadable_files.iter();
+        let ids =
+            collect_unresolved_ids(files.filter(|file| retries.overdue_paths.contains(&file.path)));
+        let unreadable = self
+            .select_readable_files(Vec::from_iter(ids), &mut Retries::default())
+            .await?;
+        (retries.unindexed_files).extend(unreadable.iter().map(|file| file.file_id));
         // More work would keep the version from being published.
         if !self.state.pending_files.0.is_empty() {
             return Ok(ReindexingProgress::None);

@@ -15,6 +15,7 @@ mod run_buffer;
 mod run_sorter;
 mod sink;
 mod stored_entries;
+mod withheld_rows;
 
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
@@ -44,6 +45,7 @@ use self::fingerprint::{check_fingerprint, read_etag_checksum};
 use self::sink::RecordSink;
 pub(crate) use self::sink::store_delta;
 use self::stored_entries::{OpenIndexes, StoredEntries};
+use self::withheld_rows::find_withheld_rows;
 use crate::batch::{
     BatchOutput, BatchRequest, Fingerprints, LegacyBatchRequest, SLOT_COUNT_STATUS, TaskContext,
     WORKER_REVISION, estimate_cost_bytes,
@@ -146,6 +148,7 @@ impl Worker {
                     context,
                     tasks,
                     fingerprints: Default::default(),
+                    withheld_keys: Default::default(),
                     retried_file_ids: None,
                 },
                 0,
@@ -236,6 +239,7 @@ impl Worker {
         let thresholds = self.thresholds.fit_budget(&self.memory);
         let _priority = self.priority.pause_merges();
         let mut sink = RecordSink::new(&self.storage, &request.context, thresholds);
+        sink.withheld_keys = request.withheld_keys;
         let has_included_columns = request.context.definition.included_columns.is_some();
         sink.shares_directories = format_level >= FormatLevel::V0_2 && has_included_columns;
         // Blocks of included values repeat a row group's location for each row.
@@ -428,7 +432,16 @@ impl Worker {
             )
         );
         let scanner = scanner?.with_raw_values();
-        let (deleted, failures) = deleted?;
+        let (mut deleted, failures) = deleted?;
+        if let Some(extents) = sink.withheld_keys.get(&file_id) {
+            deleted |= Box::pin(find_withheld_rows(
+                &self.table_reader,
+                sink.context,
+                &scan.file,
+                extents,
+            ))
+            .await?;
+        }
         let content_checksum =
             file::write_entries(&scanner, file_id, &scan.file, &deleted, sink).await?;
         let fingerprint = FileFingerprint {

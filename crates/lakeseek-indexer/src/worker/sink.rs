@@ -21,6 +21,7 @@ use super::run_buffer::RunBuffer;
 use crate::Thresholds;
 use crate::batch::{BatchOutput, Fingerprints, IncludedOutput, TaskContext};
 use crate::error::TaskError;
+use crate::withholding::WithheldKeys;
 
 const MAX_INLINE_SEGMENT_BYTES: usize = 1 << 20;
 /// A merge holds all inline rows of a key, so those of a larger key go to value objects at once.
@@ -67,6 +68,7 @@ pub(super) struct RecordSink<'a> {
     pub shares_directories: bool,
     /// Whether small row groups get column boundaries.
     pub finds_boundaries: bool,
+    pub withheld_keys: WithheldKeys,
     /// Locked while a row group that is large or has included values is decoded and written, so that
     /// a batch holds one at a time.
     pub run_buffer: tokio::sync::Mutex<RunBuffer>,
@@ -90,6 +92,7 @@ impl<'a> RecordSink<'a> {
             thresholds,
             shares_directories: false,
             finds_boundaries: false,
+            withheld_keys: WithheldKeys::new(),
             storage,
             run_buffer: Default::default(),
             scan_plan: Mutex::default(),

@@ -73,6 +73,25 @@ pub(crate) struct Merger<'a> {
     purge_interval: Duration,
 }
 
+/// Returns once a read of the manifest has hung for `abandonment_delay`. Dropped packets delay the
+/// failure of other work for minutes.
+async fn wait_for_silent_store(shard: &LocalShard) {
+    let timings = shard.resources.timings;
+    loop {
+        sleep(timings.collection_interval).await;
+        let store = shard.store();
+        if timeout(
+            timings.abandonment_delay,
+            Box::pin(store.resolve_manifest()),
+        )
+        .await
+        .is_err()
+        {
+            return;
+        }
+    }
+}
+
 impl<'a> Merger<'a> {
     pub fn new(shard: &'a LocalShard) -> Self {
         let timings = shard.resources.timings;
@@ -100,7 +119,13 @@ impl<'a> Merger<'a> {
     pub async fn run(mut self) {
         let mut failures = Failures::default();
         loop {
-            if let Err(error) = self.run_due_work().await {
+            let outage = wait_for_silent_store(self.shard);
+            let result = tokio::select! {
+                biased;
+                result = self.run_due_work() => result,
+                () = outage => return,
+            };
+            if let Err(error) = result {
                 self.shard
                     .handle_failure(error, self.attempted.as_ref(), &mut failures)
                     .await;
@@ -138,10 +163,15 @@ impl<'a> Merger<'a> {
 
     async fn run_due_work(&mut self) -> Result<()> {
         self.run_requested_repair().await?;
+        // The other replicas collect less often, in case the first one lacks the store.
+        let interval = self.shard.resources.timings.collection_interval;
+        let is_collection_due = (self.get_merger_rank())
+            .is_some_and(|rank| self.next_collection + interval * rank as u32 <= Instant::now());
         // A merge or a collection fails on an outdated base, so the manifest is read first.
         if self.next_poll <= Instant::now()
             || self.plan_merge().is_some()
             || self.collector.is_due()
+            || is_collection_due && self.confirmed_at.is_some()
         {
             self.attempted = None;
             self.unconfirmed_since.get_or_insert_with(Instant::now);
@@ -161,8 +191,6 @@ impl<'a> Merger<'a> {
             self.merge_and_commit(state, kind, previous).await?;
         }
         self.run_due_verification().await?;
-        let is_collection_due =
-            self.next_collection <= Instant::now() && self.get_merger_rank() == Some(0);
         if (is_collection_due || self.collector.is_due())
             && self
                 .attempted

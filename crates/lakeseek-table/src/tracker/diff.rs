@@ -48,6 +48,8 @@ pub struct Retries {
     pub lost_files: HashSet<FileId>,
     /// Each is treated as if the table had rewritten it, so its unchanged files keep their ids.
     pub outdated_manifest_ids: HashSet<u128>,
+    /// Each file to which a delete file with one of these paths applies counts as unindexed.
+    pub overdue_paths: HashSet<Arc<str>>,
 }
 
 impl Retries {
@@ -221,12 +223,18 @@ impl DiffContext<'_> {
                 .iter()
                 .flat_map(|manifest| &manifest.equality_samples),
         );
+        let overdue_paths = &self.retries.overdue_paths;
+        let overdue_deletes = (deletes.live_manifests.iter())
+            .filter(|_| !overdue_paths.is_empty())
+            .flat_map(|manifest| &manifest.deletes)
+            .filter(|delete| overdue_paths.contains(&delete.file.path));
         let changed_deletes = ChangedDeletes {
             added: DeleteIndex::new(
                 deletes
                     .added
                     .iter()
-                    .filter(|delete| !delete.is_key_delete(self.options.key_field_id)),
+                    .filter(|delete| !delete.is_key_delete(self.options.key_field_id))
+                    .chain(overdue_deletes),
             ),
             removed: DeleteIndex::new(&deletes.removed),
             columns: &columns,
@@ -391,8 +399,17 @@ impl DiffContext<'_> {
         data: &mut DataDiff,
         plan: &mut TaskPlan,
     ) -> Result<(), TableError> {
-        let (unindexed, affected): (Vec<_>, Vec<_>) = (data.affected.drain(..))
-            .partition(|file| self.retries.unindexed_files.contains(&file.tracked.id));
+        let overdue_paths = &self.retries.overdue_paths;
+        let is_overdue = |delete: &Arc<DeleteFile>| overdue_paths.contains(&delete.path);
+        let (unindexed, affected): (Vec<_>, Vec<_>) = (data.affected.drain(..)).partition(|file| {
+            self.retries.unindexed_files.contains(&file.tracked.id)
+                || !overdue_paths.is_empty()
+                    && planner
+                        .build_scan(&file.entry)
+                        .deletes
+                        .iter()
+                        .any(is_overdue)
+        });
         for file in unindexed {
             data.reindex_file(self, file);
         }

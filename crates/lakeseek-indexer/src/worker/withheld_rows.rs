@@ -1,0 +1,38 @@
+//! Finds the rows of a new file that its step withholds.
+
+use futures::TryStreamExt;
+use lakeseek_table::{DataFile, FieldIds, FileExtent, FileScan, TableReader};
+use lakeseek_types::KeyColumn;
+use roaring::RoaringTreemap;
+
+use crate::batch::TaskContext;
+use crate::error::TaskError;
+
+/// Returns the positions of the keys that one of `extents` may contain.
+pub(super) async fn find_withheld_rows(
+    reader: &TableReader,
+    context: &TaskContext,
+    file: &DataFile,
+    extents: &[FileExtent],
+) -> Result<RoaringTreemap, TaskError> {
+    let scan = FileScan {
+        file: file.clone(),
+        deletes: Vec::new(),
+    };
+    let field_ids = [context.definition.key_field_id];
+    let mut batches = reader
+        .scan_file(&context.schema, &scan, &field_ids, FieldIds::Omit)
+        .await?;
+    let (mut positions, mut first_position) = (RoaringTreemap::new(), 0);
+    while let Some(batch) = batches.try_next().await? {
+        let keys = KeyColumn::new(batch.column(0))
+            .map_err(|error| TaskError::in_file(&file.path, anyhow::Error::from(error)))?;
+        let rows = (0..batch.num_rows()).filter(|row| {
+            (keys.get(*row))
+                .is_some_and(|key| extents.iter().any(|extent| extent.may_contain_key(&key)))
+        });
+        positions.extend(rows.map(|row| first_position + row as u64));
+        first_position += batch.num_rows() as u64;
+    }
+    Ok(positions)
+}
