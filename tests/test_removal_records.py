@@ -19,7 +19,14 @@ from harness.rollbacks import (
     wait_for_recorded_snapshot,
     write_input,
 )
-from harness.table_files import expire_old_snapshots, read_object, write_object
+from harness.table_files import (
+    add_field_ids,
+    commit_files,
+    expire_old_snapshots,
+    read_object,
+    write_file,
+    write_object,
+)
 from history.previous_release import RELEASE_BINARIES
 
 PREVIOUS_BINARY = RELEASE_BINARIES["0.2.0"]
@@ -60,6 +67,55 @@ def test_a_file_with_deletes_is_held_under_another_spelling(tmp_path, local_lake
     [node] = start_cluster(local_lake.build_config()).nodes
     table.add_files([url.removeprefix("file://")], check_duplicate_files=False)
     assert wait_for_decision(node, table)
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        "still_live",
+        "recreated",
+        pytest.param("expired", marks=mark_known_issue("an expired commit leaves no trace")),
+    ],
+)
+def test_a_rewrite_does_not_hide_an_added_file(case, tmp_path, local_lake, start_cluster):
+    table, url = local_lake.create_table(), write_input(tmp_path, 1)
+    table.add_files([url])
+    erase_key(table)
+    cluster = start_cluster(local_lake.build_config())
+    [node] = cluster.nodes
+    node.stop(signal.SIGTERM)
+    if case == "recreated":
+        local_lake.catalog.drop_table("ravel.history")
+        table = local_lake.create_table()
+    table.add_files([url], check_duplicate_files=False)
+    commit_files(table, [write_file(table, add_field_ids(table, generate_history(1)))], [url])
+    if case == "expired":
+        expire_old_snapshots(table)
+    node.start()
+    is_held = wait_for_decision(node, table)
+    with expect_known_issue():
+        assert is_held
+    assert_acceptance_is_required(cluster, node, table)
+
+
+@mark_known_issue("an accepted file stays in the record of removed files")
+def test_an_acceptance_outlasts_an_expiry_and_a_lost_store(tmp_path, local_lake, start_cluster):
+    table, url = local_lake.create_table(), write_input(tmp_path, 1)
+    table.add_files([url])
+    cluster = start_cluster(local_lake.build_config())
+    [node] = cluster.nodes
+    serve_erasure(cluster, table)
+    table.add_files([url])
+    assert_acceptance_is_required(cluster, node, table)
+    wait_for_recorded_snapshot(cluster, table)
+    node.stop(signal.SIGTERM)
+    table.append(generate_history(2))
+    expire_old_snapshots(table)
+    lose_index_store(cluster, tmp_path)
+    node.start()
+    is_held = wait_for_decision(node, table)
+    with expect_known_issue():
+        assert not is_held
 
 
 def test_a_commit_that_only_changes_the_spelling_is_followed(tmp_path, local_lake, start_cluster):

@@ -48,6 +48,8 @@ pub(super) struct FileCheck<'a> {
     is_same_table: bool,
     /// Whether it has the last served snapshot, and `table` descends from that.
     is_ancestor: bool,
+    /// Whether no snapshot of `table` is known to have been served.
+    is_new_table: bool,
     /// Whether diffs led from it to `next`.
     is_same_generation: bool,
     /// The files that it lacks, although an older version in a restored index store has them.
@@ -75,6 +77,8 @@ impl<'a> FileCheck<'a> {
             has_served_files: tracker.is_some(),
             tracker: tracker.unwrap_or_default(),
             is_same_table: manifest.is_some(),
+            is_new_table: snapshot.is_none()
+                && record.is_none_or(|record| record.snapshot.is_none() && !record.is_incomplete),
             is_ancestor: newer_record
                 .is_none_or(|record| !record.is_incomplete && record.snapshot == snapshot)
                 && snapshot.is_some_and(|snapshot| table.has_ancestor(snapshot.id)),
@@ -150,7 +154,7 @@ impl<'a> FileCheck<'a> {
         };
         // A rewrite may have copied the rows of an untracked file. Without descent, those files
         // include the ones that were removed before the served snapshot.
-        let counts_untracked = self.is_ancestor && !added.is_empty();
+        let counts_untracked = (self.is_ancestor || self.is_new_table) && !added.is_empty();
         let known_paths = &self.next.known_paths;
         let mut batches =
             (base.stream_added_paths(reader, table, next, added.clone(), known_paths)).await?;
@@ -202,7 +206,6 @@ impl<'a> FileCheck<'a> {
         while let Some(paths) = batches.try_next().await? {
             self.record_untracked(&mut changes, &paths);
             if counts_untracked {
-                let paths = self.tracker.omit_tracked_paths(paths);
                 changes
                     .restoring_paths
                     .extend(self.select_readded(&paths, removed).await?);

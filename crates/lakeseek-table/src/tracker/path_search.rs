@@ -7,6 +7,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::paths::ignore_unreadable;
+use super::state::FileIdentity;
 use super::{FileTracker, PathHash};
 use crate::files::hash_path;
 use crate::manifest::{ManifestFile, load_manifest_list, stream_manifests};
@@ -32,7 +33,7 @@ impl FileTracker {
         next: &Self,
         mut hashes: BTreeSet<PathHash>,
         known_paths: &[Arc<str>],
-    ) -> Result<PathStream<'static>, TableError> {
+    ) -> Result<PathStream<'_>, TableError> {
         let known = known_paths.iter().cloned().map(pair_with_hash);
         let known = BTreeMap::from_iter(known.filter(|(hash, _)| hashes.remove(hash)));
         let mut manifests = Vec::new();
@@ -43,17 +44,19 @@ impl FileTracker {
             manifests = ignore_unreadable(list.await)?;
             manifests.retain(|manifest| !self.manifests.contains_key(&manifest.id));
         }
-        let others = stream_paths(reader, table, manifests).map_ok(move |mut paths| {
-            paths.retain(|hash, _| hashes.contains(hash));
-            paths
-        });
+        let others = self
+            .stream_paths(reader, table, manifests)
+            .map_ok(move |mut paths| {
+                paths.retain(|hash, _| hashes.contains(hash));
+                paths
+            });
         Ok(stream::iter([Ok(known)]).chain(others).boxed())
     }
 
     /// Streams the files that the commits between the snapshots of this tracker and of `next` added
     /// and removed, as far as their manifests still exist.
     pub async fn stream_untracked_removals<'a>(
-        &self,
+        &'a self,
         reader: &TableReader,
         table: &TableState,
         next: &'a Self,
@@ -87,7 +90,7 @@ impl FileTracker {
             size_bytes = size_bytes.saturating_add(manifest.size_bytes);
             size_bytes <= MAX_SEARCHED_MANIFEST_BYTES
         });
-        let batches = stream_paths(reader, table, replaced);
+        let batches = self.stream_paths(reader, table, replaced);
         Ok(batches
             .map_ok(|paths| next.omit_tracked_paths(paths))
             .boxed())
@@ -116,7 +119,7 @@ impl FileTracker {
         Ok(batches.map(ignore_unreadable).boxed())
     }
 
-    pub fn omit_tracked_paths(
+    fn omit_tracked_paths(
         &self,
         mut paths: BTreeMap<PathHash, Arc<str>>,
     ) -> BTreeMap<PathHash, Arc<str>> {
@@ -124,30 +127,41 @@ impl FileTracker {
         paths.retain(|hash, _| !tracked.contains(hash));
         paths
     }
-}
 
-fn stream_paths(
-    reader: &TableReader,
-    table: &TableState,
-    mut manifests: Vec<ManifestFile>,
-) -> PathStream<'static> {
-    manifests.retain(|manifest| !manifest.holds_deletes);
-    let loads = stream_manifests(&reader.storage, table, manifests, Vec::new()).fuse();
-    let batches = stream::try_unfold(loads, |mut loads| async move {
-        let mut paths = BTreeMap::new();
-        while paths.len() < BATCH_PATH_COUNT
-            && let Some(result) = loads.next().await
-        {
-            let (_, entries) = ignore_unreadable(result)?;
-            paths.extend(
-                entries
-                    .into_iter()
-                    .map(|entry| pair_with_hash(entry.file.path)),
-            );
-        }
-        Ok((!paths.is_empty()).then_some((paths, loads)))
-    });
-    batches.boxed()
+    /// Omits the tracked files, but not a second addition of their paths.
+    fn stream_paths(
+        &self,
+        reader: &TableReader,
+        table: &TableState,
+        mut manifests: Vec<ManifestFile>,
+    ) -> PathStream<'_> {
+        manifests.retain(|manifest| !manifest.holds_deletes);
+        let loads = stream_manifests(&reader.storage, table, manifests, Vec::new()).fuse();
+        let batches = stream::try_unfold(loads, |mut loads| async move {
+            let mut paths = BTreeMap::new();
+            while paths.len() < BATCH_PATH_COUNT
+                && let Some(result) = loads.next().await
+            {
+                let (_, entries) = ignore_unreadable(result)?;
+                paths.extend(
+                    entries
+                        .into_iter()
+                        .map(|entry| (FileIdentity::from_entry(&entry), entry.file.path)),
+                );
+            }
+            Ok((!paths.is_empty()).then_some((paths, loads)))
+        });
+        let omit_tracked = |mut paths: BTreeMap<FileIdentity, Arc<str>>| {
+            for (_, file) in self.find_paths(&paths.keys().map(|file| file.path_hash).collect()) {
+                paths.remove(&file.identity);
+            }
+            paths
+                .into_iter()
+                .map(|(file, path)| (file.path_hash, path))
+                .collect()
+        };
+        batches.map_ok(omit_tracked).boxed()
+    }
 }
 
 fn pair_with_hash(path: Arc<str>) -> (PathHash, Arc<str>) {

@@ -90,19 +90,21 @@ impl FileTracker {
             .collect()
     }
 
-    fn find_paths(&self, paths: &BTreeSet<PathHash>) -> Vec<(&DataManifest, TrackedFile)> {
+    pub(super) fn find_paths(
+        &self,
+        paths: &BTreeSet<PathHash>,
+    ) -> Vec<(&DataManifest, TrackedFile)> {
         let mut found = Vec::new();
         for manifest in self.manifests.values().filter_map(TrackedManifest::as_data) {
             let files = &manifest.files;
             let add_file = |file: &TrackedFile| found.push((&**manifest, *file));
             if paths.len() < files.len() {
-                let find_index =
-                    |path| files.binary_search_by_key(path, |file| file.identity.path_hash);
-                paths
-                    .iter()
-                    .flat_map(find_index)
-                    .map(|index| &files[index])
-                    .for_each(add_file);
+                let find_files = |path: &PathHash| {
+                    let files =
+                        &files[files.partition_point(|file| file.identity.path_hash < *path)..];
+                    &files[..files.partition_point(|file| file.identity.path_hash == *path)]
+                };
+                paths.iter().flat_map(find_files).for_each(add_file);
             } else {
                 files
                     .iter()
