@@ -492,11 +492,11 @@ def test_a_summary_reads_only_the_blocks_of_rows_without_sums(local_lake, start_
 @pytest.mark.parametrize("columns", ["ms_played", "track_id"])
 def test_a_change_after_the_cursor_of_a_long_history_ends_it(local_lake, start_cluster, columns):
     table = local_lake.create_table()
-    table.append(generate_history(1, 6_000, listener_count=1).sort_by("played_at"))
+    rows = add_field_ids(table, generate_history(1, 6_000, listener_count=1).sort_by("played_at"))
+    # Such row groups keep no entries, so a cursor of other columns records positions.
+    file = write_file(table, rows, writer_options={"row_group_size": 7})
+    commit_files(table, [file])
     settings = {"included_columns": ["ms_played"], "max_included_percent": 1_000}
-    [task] = table.scan().plan_files()
-    # Its row has no entry, so a cursor of other columns records positions.
-    table.append(generate_history(2, 1, listener_count=1))
     cluster = start_cluster(local_lake.build_config(**settings))
     [node] = cluster.nodes
     # The next merge, which retires a cursor's version, is over a minute away.
@@ -509,6 +509,6 @@ def test_a_change_after_the_cursor_of_a_long_history_ends_it(local_lake, start_c
         cluster.wait_for_snapshot(table)
         return node.send_get(ROWS_PATH, cursor=cursor, **parameters).status_code
 
-    deletes = write_position_deletes(table, [(task.file.file_path, 5_999)])
+    deletes = write_position_deletes(table, [(file.file_path, 5_999)])
     assert get_status_after(lambda: commit_files(table, [deletes])) == 409
     assert get_status_after(lambda: compact_table(table)) == 200

@@ -7,6 +7,7 @@ from pathlib import Path
 import numpy as np
 import pyarrow as pa
 import pytest
+from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.processes import get_startup_error, wait_until
 from harness.table_files import add_field_ids, commit_files, write_equality_deletes, write_file
 
@@ -127,6 +128,21 @@ def test_statistics_of_many_row_groups_are_read_in_sections(local_lake, start_cl
     )
     cluster.wait_for_snapshot(table)
     assert {cluster.nodes[0].get_rows(key)["row_count"] for key in deleted // 10} == {9}
+
+
+@mark_known_issue("indexing decompresses a page of a scanned column whole, and does not count it")
+def test_a_huge_page_stays_within_max_memory(local_lake, start_cluster):
+    numbers = np.arange(3_000)
+    text = pa.repeat("x" * 100_000, len(numbers))
+    rows = pa.table({"listener_id": numbers // 10, "played_at": numbers, "text": text})
+    table = local_lake.create_table(schema=rows.schema)
+    options = {"use_dictionary": False, "data_page_size": 1 << 30, "compression": "zstd"}
+    options["write_batch_size"] = len(numbers)
+    commit_files(table, [write_file(table, add_field_ids(table, rows), writer_options=options)])
+    config = local_lake.build_config(included_columns=["text"], max_included_percent=1_000)
+    [node] = start_cluster(config | LIMITS).nodes
+    with expect_known_issue():
+        assert node.read_peak_memory_mib() < MAX_MEMORY_MIB
 
 
 def test_shards_that_exceed_max_memory_are_refused(local_lake, start_cluster, tmp_path):
