@@ -10,7 +10,7 @@
 
 **Rejected.** A session id in manifests would have to be compared at every use of a number, and 0.2.0 drops it. Dropping caches after a gap misses a merge in flight, and shard manifests that outlive a restore. A larger random part puts versions far ahead of the clock, so that they would decrease after a restore with correct clocks.
 
-**Existing damage.** Release 0.2.0 repeated numbers only while they were ahead of its leader's clock. The head shows that, in `version_clock_offset` and in the active version's time. Upgraded nodes then refuse all lookups, and the audit indexes every file again. The leader's first allocation changes the head, so it first stores the finding in `suspect`. The head does not show whether there was a restore, so a slow clock alone causes this too.
+**Existing damage.** Release 0.2.0 repeated numbers only while they were ahead of its leader's clock. The head shows that, in `version_clock_offset` and in the active version's time. Upgraded nodes then refuse all lookups, and the audit indexes every file again. The first upgraded node that sees the sign stores it in `suspect`. At first only an upgraded leader did, and a split by the earlier leader could remove the sign before then. The head does not show whether there was a restore, so a slow clock alone causes this too.
 
 **Limits.** With a slow clock, a given lost number still returns with a probability of about 1 in 100,000 (computed). No choice of numbers avoids that: after a restore, the leader's only inputs are the backup, its clock and its random numbers, and the lost leader may have had the same ones. Wrong rows also need a node or a shard manifest that has kept that very version through the restore.
 

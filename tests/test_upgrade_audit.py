@@ -174,7 +174,8 @@ def test_index_whose_versions_may_have_repeated_is_refused_and_then_corrected(
     record_slow_clock(tmp_path / "index/store/indexes/history/head", 300_000)
     leader.start()
     cluster.wait_until_ready()
-    node, path = cluster.add_node(), "/v1/indexes/history/rows"
+    # A serving node would cause a split, and so a publication.
+    node, path = cluster.add_node("--roles", "index"), "/v1/indexes/history/rows"
 
     def is_refused():
         response = node.send_get(path, key=1)
@@ -182,6 +183,8 @@ def test_index_whose_versions_may_have_repeated_is_refused_and_then_corrected(
         return "an earlier release may have" in response.text
 
     wait_until(is_refused, "the findings")
+    table.append(TAGGED_ROWS[:1])
+    wait_for_table(leader, table)
     leader.stop(signal.SIGTERM)
     assert wait_until(lambda: node.send_get(path, key=1), "the audit").json()["row_count"] == 0
     assert node.get_rows(2)["row_count"] == 1

@@ -17,7 +17,7 @@ use super::MAX_FOOTER_COUNT;
 use super::inspection::{
     FileInspector, MAX_INSPECTED_FILE_COUNT, build_inspection, is_skipped_without_proof,
 };
-use super::repeated_versions::{find_suspect_id_limit, read_suspect_id_limit};
+use super::repeated_versions::{read_suspect_id_limit, record_suspect_files};
 use crate::tracker_store::TrackerStore;
 use crate::{IndexHandle, IndexerContext};
 
@@ -117,8 +117,7 @@ impl LocalAudit<'_> {
             paths: state.paths.clone(),
             temporary_directory: &self.context.data_directory.join("merges"),
         };
-        // The leader stores the limit before it changes the head, so the head is checked first.
-        let is_head_suspect = find_suspect_id_limit(self.context, self.index, manifest).is_some();
+        record_suspect_files(self.context, self.index, manifest.version).await?;
         let (table, tracker, suspect_id_limit) = tokio::join!(
             self.index.source.table_source.load(),
             store.load_tracker(&manifest.tracker_log),
@@ -134,8 +133,7 @@ impl LocalAudit<'_> {
             Some(baseline) => tracker.select_new_manifests(&baseline.tracker),
             None => tracker.clone(),
         };
-        if is_head_suspect
-            || !tracker.list_file_ids(&(0..suspect_id_limit?), 1).is_empty()
+        if !tracker.list_file_ids(&(0..suspect_id_limit?), 1).is_empty()
             || !(additions.find_outdated_manifests(&reader, &table).await?).is_empty()
         {
             findings.send_modify(|findings| findings.affects_all_keys = true);

@@ -1,12 +1,10 @@
 //! Finds a generation whose shards release 0.2.0 may have merged from two histories.
 //!
 //! That release issued version numbers again after a restore of the index store, if they were ahead
-//! of its leader's clock. The segments do not show it. The head shows the condition until the next
-//! allocation, so the leader first stores which files the audit must index again.
+//! of its leader's clock. The segments do not show it. The head shows the condition until a correct
+//! clock publishes, so the first node that sees it stores which files the audit must index again.
 
-use lakeseek_metadata::{
-    GenerationPaths, StoredFormat, VersionError, VersionManifest, read_object, write_object,
-};
+use lakeseek_metadata::{GenerationPaths, StoredFormat, VersionError, read_object, write_object};
 use lakeseek_storage::Storage;
 use lakeseek_types::{FileId, Version};
 use serde::{Deserialize, Serialize};
@@ -25,32 +23,33 @@ impl StoredFormat for SuspectFiles {
     const FORMAT_VERSION: u8 = 1;
 }
 
-/// Returns the id below which the head makes the files of `manifest` suspect.
-pub(super) fn find_suspect_id_limit(
-    context: &IndexerContext,
-    index: &IndexHandle,
-    manifest: &VersionManifest,
-) -> Option<FileId> {
-    let limit = (context.cluster.open_head(&index.config.name)).get_suspect_id_limit();
-    limit.filter(|_| manifest.reindexing.audit.get_remaining_ids().is_none())
-}
-
-/// Call it before a new leader allocates a version.
+/// Call it before [`read_suspect_id_limit`], and before a new leader allocates a version.
 pub(crate) async fn record_suspect_files(
     context: &IndexerContext,
     index: &IndexHandle,
-    active_version: Version,
+    version: Version,
 ) -> Result<()> {
-    let state = match index.versions.load(active_version).await {
+    let state = match index.versions.load(version).await {
         Err(error) if error.get_damaged_url().is_some() => return Ok(()),
         result => result?,
     };
-    if let Some(file_id_limit) = find_suspect_id_limit(context, index, &state.manifest) {
+    if state
+        .manifest
+        .reindexing
+        .audit
+        .get_remaining_ids()
+        .is_none()
+        && let Some(file_id_limit) = context
+            .cluster
+            .open_head(&index.config.name)
+            .get_suspect_id_limit()
+        && read_suspect_id_limit(&context.storage, &state.paths).await? < file_id_limit
+    {
         let url = state.paths.suspect_files_url();
         write_object(&context.storage, &url, &SuspectFiles { file_id_limit }).await?;
         tracing::warn!(
             index = index.config.name,
-            "a leader of an earlier release had a slow clock, and may have repeated version numbers; indexing all files again"
+            "a leader of an earlier release had a slow clock, and may have repeated version numbers; an upgraded leader indexes all files again"
         );
     }
     Ok(())
