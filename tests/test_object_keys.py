@@ -60,8 +60,11 @@ def test_a_foreign_key_in_the_index_store_stops_neither_collection_nor_verify(
     start_cluster: StartCluster,
 ) -> None:
     put_object(emulator, "index/store/indexes/history//foreign", b"1")
+    emulator.send_control("PUT", "requests")
     cluster = start_cluster(lake.build_config() | {"purge_deadline": "16s"})
-    [delta_path] = (tmp_path / "s3/index").rglob("deltas/*")
+    # The delta may already be collected.
+    [delta_url] = (url for url in emulator.list_requested_urls(".seg") if "/deltas/" in url)
+    delta_path = tmp_path / "s3" / delta_url.removeprefix("s3://")
     history_table.delete("listener_id = 3")
     wait_until(lambda: not delta_path.exists(), "garbage collection")
     run_command("verify", "--config", cluster.config_path)

@@ -124,7 +124,7 @@ def test_drain_finishes_the_lookups_in_progress(start_cluster, emulator, lake):
     emulator.add_fault({"type": "hold_reply"}, suffix=".parquet")
     with ThreadPoolExecutor() as executor, socket.create_connection(address):
         lookup = executor.submit(node.get_rows, 7)
-        wait_until(lambda: emulator.send_control("GET", "held"), "a read in progress")
+        wait_until(lambda: emulator.send_control("GET", "held")["count"], "a read in progress")
         node.process.send_signal(signal.SIGTERM)
         wait_until(lambda: not is_listening(), "the listener to close")
         assert node.process.poll() is None

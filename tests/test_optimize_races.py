@@ -239,8 +239,7 @@ def test_kills_lose_nothing_and_leave_no_orphans(optimized_lake: OptimizedLake) 
     lake.emulator.send_control("PUT", "profile", {"latency": latency})
     rng, leases = random.Random(1), set()
 
-    # Each run is killed a few requests later than the last, until one is complete.
-    for request_count in itertools.accumulate(iter(partial(rng.randint, 1, 12), 0)):
+    def run_until_killed(request_count: int, arguments: list[str]) -> int:
         lake.emulator.send_control("PUT", "requests")
         with lake.start_optimizer(*arguments) as optimizer:
             while optimizer.poll() is None:
@@ -248,11 +247,18 @@ def test_kills_lose_nothing_and_leave_no_orphans(optimized_lake: OptimizedLake) 
                     optimizer.kill()
                 time.sleep(0.002)
         assert count_rows(lake.read_with_duckdb()) == expected
-        leases |= set((lake.directory / "s3").rglob("_lakeseek-jobs/*/lease"))
-        if optimizer.returncode != -signal.SIGKILL:
+        assert optimizer.returncode in (0, -signal.SIGKILL)
+        return optimizer.returncode
+
+    # Each run is killed a few requests later than the last, until one is complete.
+    for request_count in itertools.accumulate(iter(partial(rng.randint, 1, 12), 0)):
+        if run_until_killed(request_count, arguments) == 0:
             break
-    assert optimizer.returncode == 0
+        leases |= set((lake.directory / "s3").rglob("_lakeseek-jobs/*/lease"))
     assert leases, "no kill interrupted a job"
+    for request_count in (15, 25, 40, 60, 90):  # These interrupt the recovery.
+        lake.expire_leases()
+        run_until_killed(request_count, [])
     lake.emulator.send_control("PUT", "profile", {})
     lake.wait_for_cleanup()
     assert count_rows(lake.load_table().scan().to_arrow()) == expected

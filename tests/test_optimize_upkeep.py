@@ -142,6 +142,7 @@ def test_killed_shards_lose_no_row_beside_appends_and_deletes(
                 stack.enter_context(lake.start_optimizer(*arguments, f"{index}/3"))
             request_count = rng.randrange(100, 1_500)
             wait_until(lambda count=request_count: count_requests() > count, "the kill")
+        lake.expire_leases()  # The next shards recover these jobs concurrently.
         assert count_rows(lake.read_with_duckdb()) == count_rows(expected)
         lake.append_rows(generate_day(day))
         lake.delete_with_duckdb(f"ms_played % 100 = {day}")

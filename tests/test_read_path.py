@@ -1,6 +1,7 @@
 """A lookup is one round of range reads on data files, verified or refused."""
 
 import re
+import signal
 import struct
 from concurrent.futures import ThreadPoolExecutor
 
@@ -54,7 +55,10 @@ def test_lookup_is_one_round_of_data_reads(write_file, tmp_path, emulator, start
         write_file(table, generate_history(seed, 130_000, 2_000), tmp_path / f"{seed}.parquet")
     expected = group_json_rows(table.scan(f"listener_id = {LISTENER_ID}").to_arrow())
     cluster = start_cluster(lake.build_config())
-    [node] = cluster.nodes
+    node = cluster.add_node("--roles", "serve")
+    cluster.wait_until_ready()
+    # A leader reads the source record and the table's metadata file every 5 s.
+    cluster.nodes[0].stop(signal.SIGTERM)
 
     # No data reply is sent until all reads have arrived, so none of them can depend on another.
     reads = node.get_rows(LISTENER_ID, explain="true")["explain"]["reads"]

@@ -100,6 +100,7 @@ def test_stored_index_is_served_and_extended(name, tmp_path, request, start_clus
         indexer = cluster.add_node("--roles", "index")
         wait_until(node.is_ready, "the check")
         assert "lakeseek_indexed_files_total" not in indexer.send_get("/metrics").text
+        indexer.stop(signal.SIGTERM)  # With one indexer, no batch runs on two nodes.
     wait_until(node.is_ready, "readiness")
     assert_table_is_served([node], table)
     expected_sum = sum(table.scan("listener_id = 1").to_arrow()["ms_played"].to_pylist())
@@ -111,13 +112,12 @@ def test_stored_index_is_served_and_extended(name, tmp_path, request, start_clus
     assert answer["row_count"] == table.scan("listener_id = 1").to_arrow().num_rows
 
     table.append(generate_history(9))
-    cluster.add_node()
+    indexer = cluster.add_node()
     cluster.wait_for_snapshot(table)
-    metrics = "".join(member.send_get("/metrics").text for member in cluster.nodes)
-    # A stalled batch can run on two nodes.
-    assert set(re.findall(r"\nlakeseek_indexed_files_total (\d+)", metrics)) == {"1"}
+    metrics = indexer.send_get("/metrics").text
+    assert re.findall(r"\nlakeseek_indexed_files_total (\d+)", metrics) == ["1"]
     assert len(list(tmp_path.glob("s3/index/**/deltas"))) == 1, "a new generation was built"
-    assert_table_is_served(cluster.nodes, table)
+    assert_table_is_served([node, indexer], table)
 
 
 @pytest.mark.parametrize("survivor", ["index_store", "disk"])
