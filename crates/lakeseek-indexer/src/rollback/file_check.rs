@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use lakeseek_metadata::ServedRecord;
+use lakeseek_metadata::{ServedRecord, SnapshotRef};
 use lakeseek_storage::StorageError;
-use lakeseek_table::{FileTracker, PathHash, TableState};
+use lakeseek_table::{FileTracker, PathHash, Snapshot, TableState};
 use lakeseek_types::Version;
 
 use super::check::{RollbackCheck, ServedFiles};
@@ -67,9 +67,19 @@ impl<'a> FileCheck<'a> {
     ) -> Result<Self> {
         let (manifest, tracker) = served.map(|files| (files.manifest, files.tracker)).unzip();
         let served_version = manifest.as_ref().map(|manifest| manifest.version);
-        let newer_record = record.filter(|record| Some(record.version) > served_version);
         let manifest = manifest.filter(|manifest| manifest.table_uuid == table.table_uuid);
         let snapshot = manifest.as_ref().and_then(|manifest| manifest.snapshot);
+        // After a restore, a leader with a slow clock gives lower versions to later snapshots.
+        let precedes_served = |recorded: SnapshotRef| {
+            let is_served =
+                |commit: &Snapshot| snapshot.is_some_and(|served| served.id == commit.snapshot_id);
+            let mut commits = table.iter_history().skip_while(|commit| !is_served(commit));
+            commits.any(|commit| commit.parent_snapshot_id == Some(recorded.id))
+        };
+        let newer_record = record.filter(|record| {
+            Some(record.version) > served_version
+                && (record.is_incomplete || !record.snapshot.is_some_and(precedes_served))
+        });
         let mut files = Self {
             check,
             table,

@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use lakeseek_cluster::HeadWatcher;
 use lakeseek_metadata::{
-    Approval, IndexPaths, ServedRecord, ServedRecords, SnapshotRef, TableRef, VersionManifest,
-    load_local_records, load_peer_records,
+    Approval, IndexPaths, ServedRecord, ServedRecords, SnapshotRef, TableRef, VersionError,
+    VersionManifest, load_local_records, load_peer_records,
 };
+use lakeseek_storage::StorageError;
 use lakeseek_table::{Descent, PathHash, TableState};
 use lakeseek_types::Version;
 use tokio::time::{Instant, sleep_until};
@@ -354,7 +355,13 @@ impl RollbackGuard {
         let mut has_new_runs = true;
         let removed = match &mut self.removed_paths {
             Some(removed) => {
-                has_new_runs = removed.load_new_runs().await?;
+                has_new_runs = match removed.load_new_runs().await {
+                    // A store that starts to deny listings must not stop deletes.
+                    Err(IndexingError::Version(VersionError::Storage(
+                        StorageError::Rejected { .. },
+                    ))) => false,
+                    result => result?,
+                };
                 removed
             }
             unloaded => {

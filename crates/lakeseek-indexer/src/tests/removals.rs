@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use lakeseek_metadata::{IndexPaths, ServedRecord, ServedRecords};
 use lakeseek_table::{FileTracker, PathHash};
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_128;
@@ -115,4 +116,23 @@ async fn a_live_file_that_a_reconstructed_tracker_lacks_is_not_taken_for_a_remov
         state.manifest.snapshot.map(|snapshot| snapshot.id) == table.model.snapshot_id
     })
     .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_record_with_a_higher_version_but_an_older_snapshot_causes_no_hold() {
+    let mut table = TestTable::create().await;
+    table.append_files(1, 0..3).await;
+    let node = TestNode::start(&table, 1, "serve,index").await;
+    let mut record = ServedRecord::from(&*node.check_snapshot(&table.model).await.manifest);
+    table.append_files(1, 0..3).await;
+    record.version = node.check_snapshot(&table.model).await.manifest.version + 1;
+    drop(node);
+    let url = IndexPaths::new(&table.config.index_store, INDEX_NAME, 0).served_records_url();
+    let insert_record = |records: &mut ServedRecords| records.insert(record.clone());
+    ServedRecords::update_stored(&table.storage, &url, insert_record)
+        .await
+        .unwrap();
+    table.append_files(1, 0..3).await;
+    let node = TestNode::start(&table, 2, "serve,index").await;
+    node.check_snapshot(&table.model).await;
 }
