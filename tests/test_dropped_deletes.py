@@ -113,3 +113,23 @@ def test_maintenance_of_delete_files_is_followed(local_lake, local_table, start_
     assert not wait_for_decision(node, table)
     cluster.wait_for_snapshot(table)
     assert_table_is_served([node], table)
+
+
+@pytest.mark.parametrize(
+    "requires_proof",
+    [False, pytest.param(True, marks=mark_known_issue("an expired delete file is not comparable"))],
+)
+def test_merged_position_deletes_are_followed_after_an_expiry(
+    requires_proof, local_lake, local_table, start_cluster
+):
+    table, positions = local_table, list_positions(local_table, ERASED_KEY)
+    replaced = write_position_deletes(table, positions[:1])
+    commit_files(table, [replaced])
+    [node] = start_cluster(local_lake.build_config(require_proof_of_descent=requires_proof)).nodes
+    node.stop(signal.SIGTERM)
+    commit_files(table, [write_position_deletes(table, positions)], [replaced.file_path])
+    expire_old_snapshots(table)
+    node.start()
+    is_held = wait_for_decision(node, table)
+    with expect_known_issue():
+        assert not is_held
