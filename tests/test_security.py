@@ -574,3 +574,31 @@ def test_key_claim_keeps_its_column(local_lake, start_cluster, issuer, tmp_path,
     assert_refused(refusal, 403, "forbidden")
     assert "key_columns" in refusal.text
     assert start_with("ms_played", key_columns=["ms_played"]).ok
+
+
+def test_key_claim_outlasts_a_rename_and_a_recreation(local_lake, start_cluster, issuer):
+    table, auth = local_lake.create_table(), {"auth": {"jwt": [issuer.build_config()]}}
+    table.append(generate_history(1))
+    cluster = start_cluster(local_lake.build_config() | auth)
+    [node] = cluster.nodes
+    node.stop(signal.SIGTERM)
+    table.update_schema().rename_column("listener_id", "user_id").commit()
+    rows = generate_history(2).rename_columns({"listener_id": "user_id"})
+    cluster.write_config(local_lake.build_config(key_column="user_id") | auth)
+
+    def append_and_wait():
+        table.append(rows)
+        expected = str(table.current_snapshot().snapshot_id)
+        wait_until(
+            lambda: (
+                node.send_get(ROWS, token=issuer.create_token(), key=7).json().get("snapshot_id")
+                == expected
+            ),
+            "an answer of the new snapshot",
+        )
+
+    node.start()
+    append_and_wait()
+    local_lake.catalog.drop_table("ravel.history")
+    table = local_lake.create_table(schema=table.schema())
+    append_and_wait()

@@ -3,6 +3,7 @@
 //! A copy of a table keeps its UUID and history, so nothing in the table tells it from the original.
 //! Only this record does. It is stored in `indexes/NAME/source`, which release 0.1.0 ignores.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
@@ -75,6 +76,9 @@ impl SourceAddress {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct KeyColumn {
     version: Version,
+    /// The version that gave `name`. Of two copies, the one with the later name sorts first.
+    #[serde(default)]
+    name_version: Reverse<Version>,
     /// As configured.
     pub name: String,
     table_uuid: String,
@@ -85,6 +89,7 @@ impl From<&VersionManifest> for KeyColumn {
     fn from(manifest: &VersionManifest) -> Self {
         Self {
             version: manifest.version,
+            name_version: Reverse(manifest.version),
             name: manifest.definition.configured.key_column.clone(),
             table_uuid: manifest.table_uuid.clone(),
             field_id: manifest.definition.key_field_id,
@@ -93,6 +98,16 @@ impl From<&VersionManifest> for KeyColumn {
 }
 
 impl KeyColumn {
+    /// Takes the name of `later` if that is the same column after a rename.
+    pub fn follow_rename(&mut self, later: Self) {
+        if (&self.table_uuid, self.field_id) == (&later.table_uuid, later.field_id)
+            && self.name != later.name
+            && self.name_version.0 < later.version
+        {
+            (self.name_version, self.name) = (later.name_version, later.name);
+        }
+    }
+
     /// Compares field ids while the table of `manifest` has this column, and otherwise names.
     pub fn is_key_of(&self, manifest: &VersionManifest) -> bool {
         let definition = &manifest.definition;

@@ -370,6 +370,9 @@ impl SourceWatcher {
             }
             if let Some(record) = record {
                 record.first_key_column = first_key_column;
+                if let Some((first, served)) = record.first_key_column.as_mut().zip(served) {
+                    first.follow_rename(served.into());
+                }
             }
             let previous = record.clone();
             let result = change(record);
