@@ -13,7 +13,13 @@ from harness.gateways import forward_request
 from harness.lake import assert_table_is_served, generate_history
 from harness.mock_server import MockServer
 from harness.processes import BINARY, list_unexpected_errors, run_command, wait_until
-from harness.table_files import add_field_ids, commit_files, write_equality_deletes, write_file
+from harness.table_files import (
+    add_field_ids,
+    commit_files,
+    compact_table,
+    write_equality_deletes,
+    write_file,
+)
 
 INCLUDED_COLUMNS = {"included_columns": ["track_id", "ms_played"], "max_included_percent": 1_000}
 
@@ -297,3 +303,25 @@ def test_manifest_that_the_leader_receives_corrupted_causes_no_rebuild(
         history_table.append(generate_history(2))
         cluster.wait_for_snapshot(history_table)
         assert node.read_log().count("building the index") == 1
+
+
+def test_history_in_a_deleted_bucket_does_not_block_indexing(emulator, lake, start_cluster):
+    requests.put(f"{emulator.url}/old", timeout=120).raise_for_status()
+    properties = {"write.data.path": "s3://old/data", "write.metadata.path": "s3://old/metadata"}
+    table = lake.create_table(properties=properties)
+    table.append(generate_history(1))
+    table.delete("listener_id = 3")
+    table.append(generate_history(2))
+    table.transaction().remove_properties(*properties).commit_transaction()
+    compact_table(table)
+
+    def hide_bucket(request):
+        if request.path.startswith("/old/"):
+            return 404, b"<Error><Code>NoSuchBucket</Code></Error>", {"connection": "close"}
+        return forward_request(request, emulator.url)
+
+    with MockServer(hide_bucket) as store:
+        cluster = start_cluster(build_proxied_config(lake, store))
+        table.delete("listener_id = 7")
+        cluster.wait_for_snapshot(table)
+        assert cluster.nodes[0].get_rows(7)["rows"] == []

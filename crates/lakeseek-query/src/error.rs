@@ -80,7 +80,7 @@ impl From<StorageError> for LookupError {
             return ErrorCode::UnreadableFile.with_message(error);
         }
         Self {
-            is_object_missing: error.is_not_found(),
+            is_object_missing: error.is_missing(),
             ..ErrorCode::StorageUnavailable.with_message(error)
         }
     }

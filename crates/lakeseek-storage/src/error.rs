@@ -75,6 +75,11 @@ impl StorageError {
         matches!(self, Self::NotFound { .. })
     }
 
+    /// Returns whether the object or its whole bucket is absent at this endpoint.
+    pub fn is_missing(&self) -> bool {
+        self.is_not_found() || self.get_rejection() == Some(RejectionKind::MissingBucket)
+    }
+
     /// Returns whether the object is in an archive storage class, and must be restored to be read.
     pub fn is_archived(&self) -> bool {
         self.get_rejection() == Some(RejectionKind::Archived)

@@ -38,7 +38,7 @@ impl TableError {
     /// Returns the file that is missing, archived, corrupt or unsupported, or `None` if the failure
     /// may not be caused by a file of the table (an unreachable catalog or store, for example).
     pub fn blocking_file(&self) -> Option<&str> {
-        let is_defect = |error: &StorageError| error.is_not_found() || error.is_archived();
+        let is_defect = |error: &StorageError| error.is_missing() || error.is_archived();
         match self {
             Self::Storage { path, source } if is_defect(source) => Some(path),
             Self::Parquet(error) if error.get_storage_error().is_some_and(is_defect) => {
@@ -72,8 +72,14 @@ impl TableError {
         }
     }
 
-    /// Returns whether a file is missing, which snapshot expiry can cause.
+    /// Returns whether a file or its bucket is missing, as after an expiry or a move of the table.
     pub fn is_not_found(&self) -> bool {
+        self.get_storage_error()
+            .is_some_and(|(_, error)| error.is_missing())
+    }
+
+    /// Returns whether the file's bucket exists and lacks it. A missing bucket may be in another store.
+    pub fn is_deleted(&self) -> bool {
         self.get_storage_error()
             .is_some_and(|(_, error)| error.is_not_found())
     }

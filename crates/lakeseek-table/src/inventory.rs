@@ -83,7 +83,7 @@ impl TableReader {
         while let Some(result) = loads.try_next().await.transpose() {
             let (manifest, entries) = match result {
                 // The files of a deleted manifest are found as orphans.
-                Err(error) if error.is_not_found() => continue,
+                Err(error) if error.is_deleted() => continue,
                 result => result?,
             };
             for entry in entries {
@@ -131,7 +131,7 @@ impl TableReader {
         let snapshots: Vec<_> = state.iter_history().chain(&state.other_snapshots).collect();
         let mut lists = run_concurrently(snapshots.into_iter().map(|snapshot| async move {
             match load_manifest_list(&self.storage, Some(snapshot)).await {
-                Err(error) if error.is_not_found() => Ok((snapshot.snapshot_id, Vec::new())),
+                Err(error) if error.is_deleted() => Ok((snapshot.snapshot_id, Vec::new())),
                 result => result.map(|list| (snapshot.snapshot_id, list)),
             }
         }));
@@ -274,7 +274,7 @@ impl Inventory {
                 let content = result.unwrap_or_else(|error| {
                     listing
                         .errors
-                        .extend((!error.is_not_found()).then_some(error));
+                        .extend((!error.is_deleted()).then_some(error));
                     MetadataContent::default()
                 });
                 let keys = content.keys.into_iter();

@@ -159,7 +159,7 @@ impl KeySearch {
             AbortOnDropHandle::new(tokio::spawn(async move {
                 let result = match count_rows(&reader, &schema, keys, &item, &scans).await {
                     // Expiry deletes the files of other snapshots.
-                    Err(error) if error.is_not_found() && scans.is_empty() => Ok(Vec::new()),
+                    Err(error) if error.is_deleted() && scans.is_empty() => Ok(Vec::new()),
                     result => result,
                 };
                 (Arc::new(item), result)
