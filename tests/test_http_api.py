@@ -1,5 +1,8 @@
 """Parameters, formats and refusals of the lookup endpoints."""
 
+import http.client
+import socket
+
 import pyarrow as pa
 import pytest
 import requests
@@ -160,6 +163,15 @@ def test_an_oversized_head_gets_a_refusal(node, filter_bytes, header_bytes):
     assert error["request_id"] == response.headers["lakeseek-request-id"]
     assert "POST" in error["message"]
     assert node.send_get(ROWS_PATH, key=5).ok
+
+
+def test_a_long_url_gets_a_refusal_on_a_reused_http_1_0_connection(node):
+    with socket.create_connection(node.get_address(), timeout=60) as connection:
+        for path, expected_status in [("/health", 200), ("/" + "x" * 66_000, 422)]:
+            connection.sendall(f"GET {path} HTTP/1.0\r\nConnection: keep-alive\r\n\r\n".encode())
+            with http.client.HTTPResponse(connection) as response:
+                response.begin()
+                assert response.status == expected_status and response.read()
 
 
 def test_summary_reads_only_the_entries_that_the_range_cuts(node, expected):

@@ -15,7 +15,12 @@ use super::connection::MAX_HEAD_BYTES;
 use super::response::HttpResponse;
 
 /// The API uses neither status, and none of its bodies starts like this.
-const STATUS_LINE_PREFIXES: [&[u8]; 2] = [b"HTTP/1.1 414 ", b"HTTP/1.1 431 "];
+const STATUS_LINE_PREFIXES: [&[u8]; 4] = [
+    b"HTTP/1.1 414 ",
+    b"HTTP/1.1 431 ",
+    b"HTTP/1.0 414 ",
+    b"HTTP/1.0 431 ",
+];
 /// How long the rest of the request is discarded. Closing with unread bytes resets the connection.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
 
