@@ -1,6 +1,7 @@
 """Authentication, authorization, TLS, rate limits and redaction, through real nodes."""
 
 import hashlib
+import http.client
 import json
 import shutil
 import signal
@@ -416,6 +417,28 @@ def test_data_directory_and_local_index_store_are_private(start_cluster, config,
         path.chmod(0o755 if path.is_dir() else 0o644)
     node.start()
     assert_private()
+
+
+def test_a_large_body_keeps_a_tls_connection_open(start_cluster, config, tmp_path):
+    authority, node_file = trustme.CA(), str(tmp_path / "node.pem")
+    authority.cert_pem.write_to_path(tmp_path / "ca.pem")
+    authority.issue_cert("127.0.0.1").private_key_and_cert_chain_pem.write_to_path(node_file)
+    tls = {"certificate_file": node_file, "private_key_file": node_file}
+    cluster = start_cluster(config | {"tls": tls}, wait=False)
+    [node] = cluster.nodes
+    node.ca_file = str(tmp_path / "ca.pem")
+    cluster.wait_until_ready()
+    context = ssl.create_default_context(cafile=node.ca_file)
+    head = (
+        f"POST {ROWS} HTTP/1.1\r\nContent-Type: application/json\r\nContent-Length: 40000\r\n\r\n"
+    )
+    stream = socket.create_connection(node.get_address(), timeout=60)
+    with context.wrap_socket(stream, server_hostname="127.0.0.1") as connection:
+        for _ in range(10):
+            connection.sendall(head.encode() + b'{"key": 7}'.ljust(40_000))
+            with http.client.HTTPResponse(connection) as response:
+                response.begin()
+                assert response.status == 200 and response.read() and not response.will_close
 
 
 def test_tls_certificate_is_reloaded(start_cluster, config, tmp_path):

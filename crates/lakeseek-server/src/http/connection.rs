@@ -92,13 +92,18 @@ pub struct ConnectionSlot {
     pub activity: Arc<Activity>,
 }
 
-/// Fails when its client is too slow to read, or sends a head for which there is no memory.
+/// Fails the read of a request head for which there is no memory.
+pub struct HeadCounter {
+    activity: Arc<Activity>,
+    head_bytes: usize,
+    head_memory: Reservation,
+}
+
+/// Fails when its client is too slow to read.
 pub struct GuardedStream<S> {
     stream: S,
     activity: Arc<Activity>,
     budget: MemoryBudget,
-    head_bytes: usize,
-    head_memory: Reservation,
     allowed_wait: Duration,
     blocked_write: Option<BlockedWrite>,
 }
@@ -229,8 +234,6 @@ impl<S> GuardedStream<S> {
             stream,
             activity,
             budget: budget.clone(),
-            head_bytes: 0,
-            head_memory: budget.create_empty_reservation(),
             allowed_wait: MAX_WRITE_WAIT,
             blocked_write: None,
         }
@@ -282,6 +285,26 @@ impl<S: AsyncRead + Unpin> AsyncRead for GuardedStream<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_read(context, buffer)
+    }
+}
+
+impl HeadCounter {
+    pub fn new(activity: Arc<Activity>, budget: &MemoryBudget) -> Self {
+        Self {
+            activity,
+            head_bytes: 0,
+            head_memory: budget.create_empty_reservation(),
+        }
+    }
+
+    /// `stream` must yield plaintext, because TLS reads ahead.
+    pub fn poll_read(
+        &mut self,
+        stream: &mut (impl AsyncRead + Unpin),
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
         if self.activity.has_new_request.swap(false, Relaxed) {
             self.head_bytes = 0;
         }
@@ -293,7 +316,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for GuardedStream<S> {
             }
         }
         let filled_bytes = buffer.filled().len();
-        ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
+        ready!(Pin::new(stream).poll_read(context, buffer))?;
         if self.activity.is_idle() {
             self.head_bytes += buffer.filled().len() - filled_bytes;
         }

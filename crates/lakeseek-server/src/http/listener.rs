@@ -20,7 +20,7 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
 use super::SharedApi;
-use super::connection::{Activity, ConnectionSet, GuardedStream, MAX_HEAD_BYTES};
+use super::connection::{Activity, ConnectionSet, GuardedStream, HeadCounter, MAX_HEAD_BYTES};
 use super::oversized_head::{RefusalFilter, build_oversized_head_error};
 use super::request_id::RequestId;
 
@@ -142,7 +142,8 @@ where
         activity,
         round_trip,
     } = client;
-    let (api, activity, mut stream) = (&api, &*activity, RefusalFilter::new(stream));
+    let head_counter = HeadCounter::new(activity.clone(), &api.load().context.memory);
+    let (api, activity, mut stream) = (&api, &*activity, RefusalFilter::new(stream, head_counter));
     let service = service_fn(move |request| {
         let api = api.load_full();
         activity.start_request();

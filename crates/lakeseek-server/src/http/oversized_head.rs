@@ -11,7 +11,7 @@ use lakeseek_query::{ErrorCode, LookupError};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf, copy, sink};
 use tokio::time::timeout;
 
-use super::connection::MAX_HEAD_BYTES;
+use super::connection::{HeadCounter, MAX_HEAD_BYTES};
 use super::response::HttpResponse;
 
 /// The API uses neither status, and none of its bodies starts like this.
@@ -27,6 +27,7 @@ const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
 /// Fails hyper's write of such a response, so that the caller can send its own.
 pub struct RefusalFilter<S> {
     stream: S,
+    head_counter: HeadCounter,
     /// Hyper flushes only an empty buffer, so the next write then starts a head or a body.
     is_flushed: bool,
     pub has_oversized_head: bool,
@@ -41,9 +42,10 @@ pub fn build_oversized_head_error() -> LookupError {
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> RefusalFilter<S> {
-    pub fn new(stream: S) -> Self {
+    pub fn new(stream: S, head_counter: HeadCounter) -> Self {
         Self {
             stream,
+            head_counter,
             is_flushed: true,
             has_oversized_head: false,
         }
@@ -74,7 +76,12 @@ impl<S: AsyncRead + Unpin> AsyncRead for RefusalFilter<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_read(context, buffer)
+        let Self {
+            stream,
+            head_counter,
+            ..
+        } = &mut *self;
+        head_counter.poll_read(stream, context, buffer)
     }
 }
 
