@@ -8,8 +8,10 @@
 
 **Fix.** The summary has `lakeseek.idempotency-key`, a hash of the input paths and the rows. Every commit attempt looks for it among its ancestors, so a first commit that arrives late is noticed too. The command refuses instead of reporting success, because a user who means to append the rows again would otherwise lose them silently. A record of confirmed runs cannot tell the two apart: a process can die between that record and its exit.
 
+Independent checks broke the first attempt, which hashed the converted rows and the URLs' text, stopped at an expired ancestor, and recorded no key with `--allow-duplicates`.
+
 **Open.** The key expires with its snapshot. Table properties would last, but ignore branches and rollbacks, and grow with every append.
 
-**Tests.** `test_repeating_a_write_of_unknown_outcome_appends_its_rows_once` and the two tests after it.
+**Tests.** `test_repeating_a_write_of_unknown_outcome_appends_its_rows_once` and the three tests after it.
 
-**Cost.** A deliberate repetition needs `--allow-duplicates`. The refusal comes only after the rows are sorted and uploaded.
+**Cost.** A deliberate repetition needs `--allow-duplicates`. Each input row is hashed twice. The refusal comes only after the rows are sorted and uploaded.

@@ -239,6 +239,25 @@ def test_a_write_that_is_repeated_during_its_commit_appends_its_rows_once(optimi
     assert results[0].returncode == 0 and "has already appended" in stderr
 
 
+@pytest.mark.parametrize("change", ["column_order", "expiry", "spelling"])
+def test_a_repeated_write_is_recognized_after_a_change(optimized_lake, change):
+    lake, table = optimized_lake, optimized_lake.create_table()
+    path = lake.write_input(ROWS)
+    lake.run_json("write", "history", path, "--allow-duplicates")
+    for _ in range(2):
+        table.refresh().append(ROWS[:1])
+    if change == "column_order":
+        table.update_schema().move_first("played_at").commit()
+    elif change == "expiry":
+        parent_id = table.current_snapshot().parent_snapshot_id
+        table.maintenance.expire_snapshots().by_id(parent_id).commit()
+    else:
+        path = f"file://{path}"
+    result = run_command("write", "history", path, "--config", lake.config_path, check=False)
+    assert "has already appended" in result.stderr
+    assert len(table.refresh().scan().to_arrow()) == len(ROWS) + 2
+
+
 @mark_known_issue("only its snapshot records the inputs of a `write`")
 def test_a_write_is_not_repeated_after_its_snapshot_has_expired(optimized_lake):
     lake, table = optimized_lake, optimized_lake.create_table()

@@ -58,12 +58,9 @@ fn combine_hashes(first: u64, second: u64) -> u64 {
 
 fn hash_rows(columns: &[ArrayRef], row_count: usize) -> Result<Vec<u64>> {
     let mut hashes = vec![1; row_count];
-    for (column, index) in columns.iter().zip(0..) {
+    for column in columns {
         for (hash, value_hash) in hashes.iter_mut().zip(hash_values(column)?) {
-            // Omits nulls, so that a column that the table gains changes no idempotency key.
-            if value_hash != 0 {
-                *hash = combine_hashes(*hash ^ index, value_hash);
-            }
+            *hash = combine_hashes(*hash, value_hash);
         }
     }
     Ok(hashes)

@@ -101,6 +101,9 @@ pub struct ClusteredAppend<'a> {
     sources: Vec<SortInput>,
     progress: Arc<Progress>,
     input_name: Option<String>,
+    /// As `input_digest`, before conversion, so that it does not depend on the table's schema.
+    source_digest: Arc<Mutex<RowDigest>>,
+    allows_repetition: bool,
 }
 
 impl<'a> ClusteredAppend<'a> {
@@ -138,6 +141,8 @@ impl<'a> ClusteredAppend<'a> {
             input_digest: Arc::default(),
             sources: Vec::new(),
             input_name: None,
+            source_digest: Arc::default(),
+            allows_repetition: false,
             progress,
         })
     }
@@ -146,8 +151,10 @@ impl<'a> ClusteredAppend<'a> {
         self.progress.clone()
     }
 
-    /// Makes the commit fail if the branch has a snapshot with the same rows and `input_name`.
-    pub fn refuse_repetition(&mut self, input_name: String) {
+    /// Records a hash of `input_name` and the rows. Unless `allows_repetition`, the commit fails if
+    /// the branch has a snapshot with the same one.
+    pub fn set_input_name(&mut self, input_name: String, allows_repetition: bool) {
+        self.allows_repetition = allows_repetition;
         self.input_name = Some(input_name);
     }
 
@@ -165,9 +172,12 @@ impl<'a> ClusteredAppend<'a> {
         read_bytes: u64,
     ) {
         let (clusterer, converter) = (self.clusterer.clone(), self.converter.clone());
-        let digest = self.input_digest.clone();
+        let (digest, source_digest) = (self.input_digest.clone(), self.source_digest.clone());
         let batches = batches.map(move |batch| {
-            let columns = converter.convert_batch(&batch?)?;
+            let batch = batch?;
+            let columns = converter.convert_batch(&batch)?;
+            let batch_digest = RowDigest::from_columns(batch.columns())?;
+            *source_digest.lock() += batch_digest;
             let batch_digest = RowDigest::from_columns(&columns)?;
             *digest.lock() += batch_digest;
             clusterer.attach_origins(columns, 0)
@@ -249,8 +259,9 @@ impl<'a> ClusteredAppend<'a> {
         if files.is_empty() {
             return Ok(AppendReport::default());
         }
-        let digest = *self.input_digest.lock();
+        let digest = *self.source_digest.lock();
         let change = SnapshotChange {
+            allows_repetition: self.allows_repetition,
             idempotency_key: (self.input_name.as_ref())
                 .map(|name| format!("{:016x}", digest.hash_with(name))),
             summary_properties: build_summary_properties(),

@@ -172,8 +172,15 @@ fn check_no_rollback(
         metadata.snapshot_by_id(snapshot.parent_snapshot_id()?)
     })
     .take(metadata.snapshots().len());
+    // An expiry can separate an earlier ancestor from the others.
+    let get_position =
+        |snapshot: &SnapshotRef| (snapshot.sequence_number(), snapshot.timestamp_ms());
+    let oldest_position = ancestors.clone().last().map(get_position);
+    let earlier =
+        (metadata.snapshots()).filter(|snapshot| Some(get_position(snapshot)) < oldest_position);
     if let Some(key) = &change.idempotency_key
-        && let Some(snapshot) = ancestors.clone().find(|snapshot| {
+        && !change.allows_repetition
+        && let Some(snapshot) = ancestors.clone().chain(earlier).find(|snapshot| {
             (snapshot.summary().additional_properties).get(IDEMPOTENCY_KEY_PROPERTY) == Some(key)
         })
     {

@@ -51,6 +51,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         urls.extend(list_input_files(storage, input).await?);
     }
     check_distinct_files(storage, &urls)?;
+    let input_name = build_input_name(storage, &urls)?;
     let mut table = match (target.open().await, &arguments.create) {
         (Err(CommitError::Catalog(CatalogError::TableNotFound { .. })), Some(location)) => {
             ensure!(
@@ -96,10 +97,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         progress.add_count(1);
     }
     drop(progress);
-    if !arguments.allow_duplicates {
-        urls.sort_unstable();
-        append.refuse_repetition(urls.join("\n"));
-    }
+    append.set_input_name(input_name, arguments.allow_duplicates);
     let report = match show_progress(append.progress(), append.commit(&cancel_on_signal()?)).await {
         Err(LayoutError::Commit(error @ CommitError::Repeated { .. })) => {
             bail!("{error}; to append them again, add --allow-duplicates")
@@ -193,6 +191,19 @@ fn check_links(storage: &Storage, directory_url: &str) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Is equal for every order and spelling of `urls`. Inodes differ between the machines of a retry.
+fn build_input_name(storage: &Storage, urls: &[String]) -> io::Result<String> {
+    let mut names = Vec::new();
+    for url in urls {
+        names.push(match Location::from_url(storage.config(), url) {
+            Location::Remote { scheme, path } => format!("{scheme}:{}", path.display()),
+            Location::Local(path) => path.canonicalize()?.display().to_string(),
+        });
+    }
+    names.sort_unstable();
+    Ok(names.join("\n"))
 }
 
 /// Is equal for all names of a file.

@@ -267,8 +267,9 @@ pub struct SnapshotChange {
     /// Defaults to a random id.
     pub snapshot_id: Option<i64>,
     /// Identifies the change in the snapshot summary. The commit fails if an unexpired snapshot of
-    /// the branch has the same one.
+    /// the branch has the same one, unless `allows_repetition`.
     pub idempotency_key: Option<String>,
+    pub allows_repetition: bool,
     /// Extra entries of the snapshot summary.
     pub summary_properties: HashMap<String, String>,
 }
