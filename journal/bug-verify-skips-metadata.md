@@ -8,6 +8,8 @@
 
 **Fix.** Every manifest, manifest list, metadata file, Puffin file and listed path is searched, and another file in a metadata directory gives `unknown`. The search follows the locations in old metadata files, and lists the directory of each file that a manifest records elsewhere. A bound does not count if its file exists and lacks the key, because a truncated bound can equal another key. `optimize` omits the bounds from the entries of the files that it removes; otherwise its own snapshot would keep the key. A directory that nothing names cannot be found.
 
-**Tests.** `test_metadata_that_holds_the_key_is_listed` and the three tests after it, in `tests/test_erasure_evidence.py`.
+An independent check broke the first attempt with an earlier metadata directory, Hive's file names, and partition statistics. The search now follows `metadata-log`, and recognizes Parquet by its bytes. Partition statistics give `unknown`.
+
+**Tests.** `test_metadata_that_holds_the_key_is_listed` and the four tests after it, in `tests/test_erasure_evidence.py`.
 
 **Cost.** `verify --key` reads every file of the metadata directory, and needs permission to list the directories of imported files.

@@ -142,16 +142,21 @@ def test_a_rewrite_leaves_no_bound_of_an_erased_key(local_lake, table, start_clu
     assert verify_key(cluster, KEY)["table_result"] == "erased"
 
 
-@pytest.mark.parametrize("origin", ["earlier_data_path", "import"])
+@pytest.mark.parametrize(
+    "origin", ["earlier_data_path", "earlier_metadata_path", "import", "import_from_hive"]
+)
 def test_orphans_in_other_directories_are_found(local_lake, table, start_cluster, tmp_path, origin):
     directory = tmp_path / "other"
-    if origin == "import":
+    if origin.startswith("import"):
         directory.mkdir()
+        suffix = ".parquet" if origin == "import" else "_0"
         for index, rows in enumerate([ERASED_ROWS, RETAINED_ROWS]):
-            pq.write_table(rows, directory / f"{index}.parquet")
-            table.add_files([f"file://{directory}/{index}.parquet"])
+            pq.write_table(rows, directory / f"{index}{suffix}")
+            table.add_files([f"file://{directory}/{index}{suffix}"])
     else:
         properties = {"write.data.path": f"file://{directory}"}
+        if origin == "earlier_metadata_path":
+            properties["write.metadata.path"] = f"file://{tmp_path}/manifests"
         table.transaction().set_properties(properties).commit_transaction()
         table.append(ERASED_ROWS)
         table.transaction().remove_properties(*properties).commit_transaction()
@@ -166,6 +171,20 @@ def test_orphans_in_other_directories_are_found(local_lake, table, start_cluster
     assert [(file["path"], file["kind"]) for file in files] == [(path, "orphan")]
     table.io.delete(path)
     assert verify_key(cluster, KEY)["table_result"] == "erased"
+
+
+def test_partition_statistics_are_named(local_lake, table, start_cluster, tmp_path):
+    """Their third field has the id and the type of the key column."""
+    rows = pa.table({"partition": [{"number": 2}], "spec_id": [0], "data_record_count": [1]})
+    fields = [
+        field.with_metadata({"PARQUET:field_id": str(field_id)})
+        for field_id, field in enumerate(rows.schema, 1)
+    ]
+    path = tmp_path / "lake/history/metadata/partition-stats-1.parquet"
+    pq.write_table(rows.cast(pa.schema(fields)), path)
+    cluster = start_cluster(build_config(local_lake, key_column="number"))
+    report = verify_key(cluster, "2")
+    assert report["table_result"] == "unknown" and "partition statistics" in str(report)
 
 
 def test_position_deletes_with_rows_are_named(local_lake, table, start_cluster):

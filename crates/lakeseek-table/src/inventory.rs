@@ -192,14 +192,19 @@ impl Listing {
     /// Adds the files of `recorded` that exist, and the Parquet files beside them.
     async fn add_siblings(&mut self, storage: &Storage, recorded: &BTreeSet<String>) {
         let directory_urls: BTreeSet<_> = (recorded.iter().filter(|url| !self.covers_url(url)))
-            .filter_map(|url| Some(url.rsplit_once('/')?.0.to_owned()))
+            .filter_map(|url| get_parent_url(url))
             .collect();
         let list_directory = |url: String| async move { (storage.list_children(&url).await, url) };
         let mut listings = run_concurrently(directory_urls.into_iter().map(list_directory));
         while let Some((result, url)) = listings.next().await {
             let result = result.map_err(|error| self.errors.push(TableError::storage(&url, error)));
             for object in result.unwrap_or_default() {
-                if object.url.ends_with(".parquet") || recorded.contains(&object.url) {
+                if object.url.ends_with(".parquet")
+                    || recorded.contains(&object.url)
+                    || object.size >= 4
+                        && (storage.get_range(&object.url, 0..4).await)
+                            .map_or(true, |magic| magic == "PAR1")
+                {
                     self.add_object(object.url, object.size);
                 }
             }
@@ -227,18 +232,18 @@ impl Inventory {
                 "it has no location",
             ));
         }
-        let metadata_prefixes: BTreeSet<_> = (metadata_urls.iter())
-            .filter_map(|url| Some(url.rsplit_once('/')?.0))
-            .chain(
-                state
-                    .layout_properties
-                    .get("write.metadata.path")
-                    .map(String::as_str),
-            )
-            .map(build_prefix)
-            .collect();
+        let urls = metadata_urls
+            .iter()
+            .chain(&state.previous_metadata_locations);
+        let mut metadata_directories: BTreeSet<_> =
+            urls.filter_map(|url| get_parent_url(url)).collect();
+        let configured_url = state.layout_properties.get("write.metadata.path");
+        metadata_directories.extend(configured_url.filter(|url| !url.is_empty()).cloned());
         let mut copies = Vec::new();
         while !(locations.is_empty() && metadata_urls.is_empty() && listing.pending.is_empty()) {
+            let metadata_prefixes =
+                Vec::from_iter(metadata_directories.iter().map(|url| build_prefix(url)));
+            locations.extend(metadata_directories.iter().cloned());
             for url in std::mem::take(&mut locations) {
                 listing.add_directory(storage, &url).await;
             }
@@ -282,6 +287,8 @@ impl Inventory {
                 let paths = content.file_paths.into_iter();
                 external_urls.extend(paths.filter(|path| !listing.covers_url(path)));
                 locations.extend(content.locations);
+                let urls = content.previous_metadata_urls.iter();
+                metadata_directories.extend(urls.filter_map(|url| get_parent_url(url)));
             }
             listing.add_siblings(storage, &external_urls).await;
         }
@@ -320,6 +327,10 @@ fn holds_no_values(url: &str) -> bool {
     let suffixes = [".crc", ".stats", "/_SUCCESS", "/version-hint.text"];
     url.contains("/_lakeseek-jobs/") && !url.ends_with(".parquet")
         || suffixes.iter().any(|suffix| url.ends_with(suffix))
+}
+
+fn get_parent_url(url: &str) -> Option<String> {
+    Some(url.rsplit_once('/')?.0.to_owned())
 }
 
 fn build_prefix(directory_url: &str) -> String {

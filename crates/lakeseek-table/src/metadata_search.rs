@@ -20,6 +20,7 @@ pub(crate) struct MetadataContent {
     pub file_paths: Vec<String>,
     /// The directories that the table had when the file was current.
     pub locations: Vec<String>,
+    pub previous_metadata_urls: Vec<String>,
 }
 
 pub(crate) struct MetadataSearcher {
@@ -71,6 +72,7 @@ impl MetadataSearcher {
             && state.table_uuid == self.table_uuid
         {
             content.locations = state.locations;
+            content.previous_metadata_urls = state.previous_metadata_locations;
         }
         // The footer of a deletion vector's file has the path of its data file.
         if is_json || url.ends_with(".puffin") {

@@ -73,6 +73,9 @@ impl TableReader {
                 (FileRole::PositionDeletes | FileRole::Orphan, ["file_path", "pos"]) => {
                     return Ok(());
                 }
+                (FileRole::Orphan, ["partition", "spec_id", ..]) => {
+                    return build_error("it holds partition statistics, which are not searched");
+                }
                 (FileRole::PositionDeletes, _) => {
                     return build_error("it may hold the rows that it deletes");
                 }
