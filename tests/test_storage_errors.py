@@ -10,6 +10,7 @@ import tomli_w
 from harness.cluster import Node
 from harness.erasure import verify_key
 from harness.gateways import forward_request
+from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import assert_table_is_served, generate_history
 from harness.mock_server import MockServer
 from harness.processes import BINARY, list_unexpected_errors, run_command, wait_until
@@ -305,7 +306,8 @@ def test_manifest_that_the_leader_receives_corrupted_causes_no_rebuild(
         assert node.read_log().count("building the index") == 1
 
 
-def test_history_in_a_deleted_bucket_does_not_block_indexing(emulator, lake, start_cluster):
+def create_moved_table(emulator, lake):
+    """Only its earlier snapshots have files in the bucket `old`."""
     requests.put(f"{emulator.url}/old", timeout=120).raise_for_status()
     properties = {"write.data.path": "s3://old/data", "write.metadata.path": "s3://old/metadata"}
     table = lake.create_table(properties=properties)
@@ -314,6 +316,11 @@ def test_history_in_a_deleted_bucket_does_not_block_indexing(emulator, lake, sta
     table.append(generate_history(2))
     table.transaction().remove_properties(*properties).commit_transaction()
     compact_table(table)
+    return table
+
+
+def test_history_in_a_deleted_bucket_does_not_block_indexing(emulator, lake, start_cluster):
+    table = create_moved_table(emulator, lake)
 
     def hide_bucket(request):
         if request.path.startswith("/old/"):
@@ -325,3 +332,13 @@ def test_history_in_a_deleted_bucket_does_not_block_indexing(emulator, lake, sta
         table.delete("listener_id = 7")
         cluster.wait_for_snapshot(table)
         assert cluster.nodes[0].get_rows(7)["rows"] == []
+
+
+@mark_known_issue("the search for removed files does not skip a denied snapshot")
+def test_denied_history_does_not_block_indexing(emulator, lake, start_cluster):
+    create_moved_table(emulator, lake)
+    emulator.add_fault({"type": "error", "status": 403}, prefix="old/")
+    node = start_cluster(lake.build_config(), node_count=0).add_node()
+    wait_until(lambda: node.is_ready() or "indexing is blocked" in node.read_log(), "an outcome")
+    with expect_known_issue():
+        assert node.is_ready()
