@@ -1,5 +1,6 @@
 """`lakeseek optimize` and `write` copy other writers' manifest entries, and keep row lineage."""
 
+import json
 import threading
 from datetime import date, datetime
 
@@ -9,7 +10,14 @@ import pytest
 from harness.lake import generate_history
 from harness.optimizer import count_rows, read_report
 from harness.processes import run_command, wait_until
-from harness.table_files import add_field_ids, commit_files, write_file, write_position_deletes
+from harness.table_files import (
+    add_field_ids,
+    commit_files,
+    read_object,
+    write_file,
+    write_object,
+    write_position_deletes,
+)
 
 UPGRADE = {"action": "upgrade-format-version", "format-version": 3}
 
@@ -154,3 +162,16 @@ def test_an_unknown_record_count_allows_commits(local_lake, start_cluster, tmp_p
     assert count_rows(table.scan().to_arrow()) == count_rows(expected)
     cluster.wait_for_snapshot(table)
     run_command("verify", "--config", cluster.config_path)
+
+
+def test_a_version_3_table_with_a_snapshot_of_version_1_is_rewritten(local_lake, start_cluster):
+    table, rows = local_lake.create_table(properties={"format-version": "1"}), generate_history(1)
+    table.append(rows)
+    metadata = json.loads(read_object(table, table.metadata_location))
+    metadata["snapshots"][0].pop("sequence-number", None)
+    metadata |= {"format-version": 3, "last-sequence-number": 0, "next-row-id": 0}
+    write_object(table, table.metadata_location, json.dumps(metadata).encode())
+    cluster = start_cluster(local_lake.build_config(), node_count=0)
+    run_command("optimize", "--rewrite-all", "--config", cluster.config_path)
+    assert table.refresh().current_snapshot().summary["engine-name"] == "lakeseek"
+    assert count_rows(table.scan().to_arrow()) == count_rows(rows)

@@ -82,6 +82,20 @@ pub(crate) fn decode_metadata(bytes: &[u8]) -> serde_json::Result<TableMetadata>
             *member = to_raw_value(&pack_fields(member.get().parse()?))?;
         }
     }
+    // Snapshots from version 1 have no sequence number, which the crate allows only in version 2.
+    if members
+        .get("format-version")
+        .is_some_and(|version| version.get() == "3")
+        && let Some(member) = members.get_mut("snapshots")
+    {
+        let default = to_raw_value(&0)?;
+        let mut snapshots: Option<Vec<BTreeMap<String, &RawValue>>> =
+            serde_json::from_str(member.get())?;
+        for snapshot in snapshots.iter_mut().flatten() {
+            snapshot.entry("sequence-number".into()).or_insert(&default);
+        }
+        *member = to_raw_value(&snapshots)?;
+    }
     serde_json::from_slice(&serde_json::to_vec(&members)?)
 }
 
