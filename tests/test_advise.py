@@ -388,3 +388,12 @@ def test_buckets_of_a_uuid_key_cause_a_warning(
     config_path = write_config(lake, tmp_path, **lake.build_config(key_column="id"))
     result = run_command(*command, "--config", config_path)
     assert "wrong buckets" in result.stdout + result.stderr
+
+
+def test_the_merge_script_follows_the_advised_months(lake, tmp_path):
+    create_monthly_table(lake, listener_count=300, transform="day", day_count=5)
+    config_path = tmp_path / "lakeseek.toml"
+    config_path.write_text(tomli_w.dumps(lake.build_config()))
+    recipes = get_advice(config_path)["recipes"]
+    assert "WITH months(" in recipes["spark_monthly_sql"]
+    assert "date_trunc('month', newest)" in recipes["pyspark_merge"]

@@ -195,8 +195,11 @@ impl SparkScript {
             .filter(|field| field.source_id == field_id);
         let period = fields
             .find(|field| ["year", "month", "day", "hour"].contains(&field.transform.as_str()))
-            .map_or("0".to_owned(), |field| {
-                format!("date_trunc('{}', newest)", field.transform)
+            .map(|field| field.transform.as_str());
+        // The script runs after `spark_monthly_sql`.
+        let period = (ShortPartitions::find(state).map(|_| "month").or(period))
+            .map_or("0".to_owned(), |unit| {
+                format!("date_trunc('{unit}', newest)")
             });
         let (catalog, table) = (&self.catalog, &self.table);
         let column = quote_identifier(time_column);
