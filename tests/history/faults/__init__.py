@@ -7,6 +7,7 @@ from contextlib import nullcontext
 from history.availability import NO_FAULT
 from history.deployment import Deployment
 from history.faults import clocks, disks, index_store, network, processes, storage
+from history.faults.holds import accept_hold_after_long_outage
 from history.faults.overlap import add_overlapping_faults
 from history.records import FaultPeriod
 
@@ -62,6 +63,8 @@ def run_fault(deployment: Deployment, inject_fault: Fault, overlap: bool = False
     deployment.is_index_damaged |= damages_index
     with add_overlapping_faults(deployment) if overlap else nullcontext():
         inject_fault(deployment)
+        if overlap:
+            accept_hold_after_long_outage(deployment, start_time)
         end_time = time.monotonic()
         deployment.wait_for_new_commit()
     if overlap:

@@ -1,11 +1,17 @@
 """The hold of an index whose last served snapshot is older than the table's history."""
 
+import re
 import time
+from datetime import datetime
 
 from harness.processes import run_command, wait_until
 
 from history.deployment import RECOVERY_TIMEOUT_SECONDS, Deployment
 from history.iceberg import RETENTION_SECONDS
+
+# A leader stores the snapshot that it has checked this often.
+APPROVAL_SAVE_SECONDS = 5
+TERM_START_PATTERN = re.compile(r"^(\S+) .* term as coordinator started .*is_indexer=true", re.M)
 
 
 def accept_expected_hold(deployment: Deployment) -> None:
@@ -34,3 +40,23 @@ def accept_hold_of_expired_backup(deployment: Deployment, backup_time: float) ->
         # The backup's snapshot had been replaced some seconds before `backup_time`.
         assert time.monotonic() - backup_time > RETENTION_SECONDS / 2
         accept_expected_hold(deployment)
+
+
+def accept_hold_after_long_outage(deployment: Deployment, start_time: float) -> None:
+    """Delayed writes can prolong the election after a restart of all indexers until the checked
+    snapshot has expired. Only then is a hold correct."""
+    stop_times = [node.stop_time for node in deployment.indexers]
+    if min(stop_times) < start_time:
+        return
+
+    def find_term_start() -> float | None:
+        log = "".join(node.read_log() for node in deployment.indexers)
+        offset = time.monotonic() - time.time()
+        texts = TERM_START_PATTERN.findall(log)
+        times = (datetime.fromisoformat(text).timestamp() + offset for text in texts)
+        return min((value for value in times if value > max(stop_times)), default=None)
+
+    deployment.find_leader()
+    term_start = find_term_start() or time.monotonic()
+    if term_start - max(stop_times) > RETENTION_SECONDS - APPROVAL_SAVE_SECONDS:
+        accept_hold_of_expired_backup(deployment, max(stop_times))
