@@ -22,6 +22,7 @@ from harness.table_files import (
     compact_table,
     expire_old_snapshots,
     write_equality_deletes,
+    write_object,
     write_position_deletes,
 )
 
@@ -130,6 +131,19 @@ def test_merged_position_deletes_are_followed_after_an_expiry(
     commit_files(table, [write_position_deletes(table, positions)], [replaced.file_path])
     expire_old_snapshots(table)
     node.start()
+    is_held = wait_for_decision(node, table)
+    with expect_known_issue():
+        assert not is_held
+
+
+@mark_known_issue("an unreadable delete file does not show that it replaces another")
+def test_an_unreadable_replacement_causes_no_hold(local_lake, local_table, start_cluster):
+    table, positions = local_table, list_positions(local_table, ERASED_KEY)
+    replaced, merged = (write_position_deletes(table, part) for part in (positions[:1], positions))
+    commit_files(table, [replaced])
+    [node] = start_cluster(local_lake.build_config()).nodes
+    write_object(table, merged.file_path, bytes(merged.file_size_in_bytes))
+    commit_files(table, [merged], [replaced.file_path])
     is_held = wait_for_decision(node, table)
     with expect_known_issue():
         assert not is_held

@@ -143,7 +143,6 @@ def test_a_glue_table_needs_a_confirmation_that_no_writer_has_a_lock_table(
     assert len(table.refresh().snapshots()) == 1
     run_command(*arguments, "--force")
     table.refresh().transaction().set_properties(NO_LOCK_MANAGER).commit_transaction()
-    pq.write_table(generate_history(3, 10), input_path)
     run_command(*arguments)
     assert len(table.refresh().snapshots()) == 3
 

@@ -2,6 +2,7 @@
 
 import json
 import signal
+import subprocess
 import threading
 import time
 from subprocess import PIPE, Popen
@@ -127,7 +128,7 @@ def test_commits_to_a_copy_keep_the_metadata_file_of_the_original(lake, tmp_path
     copy.transaction().set_properties(properties).commit_transaction()
     config_path.write_text(tomli_w.dumps(lake.build_config(table="ravel.copy")))
     for _ in range(3):
-        run_command(*arguments, "--allow-duplicates")
+        run_command(*arguments)
     assert len(lake.catalog.load_table("ravel.history").scan().to_arrow()) == len(ROWS)
 
 
@@ -239,11 +240,31 @@ def test_a_write_that_is_repeated_during_its_commit_appends_its_rows_once(optimi
     assert results[0].returncode == 0 and "has already appended" in stderr
 
 
+def test_a_successful_write_can_be_repeated(optimized_lake):
+    lake, table = optimized_lake, optimized_lake.create_table()
+    for _ in range(3):
+        lake.run_json("write", "history", lake.write_input(ROWS))
+    assert len(table.refresh().scan().to_arrow()) == 3 * len(ROWS)
+
+
+def kill_write_after_commit(lake, *arguments):
+    def kill_before_reply(request):
+        if is_commit(request):
+            forward_request(request, lake.emulator.url)
+            process.kill()
+            return DENIAL
+
+    with lake.intercept_requests(kill_before_reply):
+        command = [BINARY, "write", "history", *arguments, "--config", lake.config_path]
+        with subprocess.Popen(command) as process:
+            assert process.wait(timeout=600) == -signal.SIGKILL
+
+
 @pytest.mark.parametrize("change", ["column_order", "expiry", "spelling"])
 def test_a_repeated_write_is_recognized_after_a_change(optimized_lake, change):
     lake, table = optimized_lake, optimized_lake.create_table()
     path = lake.write_input(ROWS)
-    lake.run_json("write", "history", path, "--allow-duplicates")
+    kill_write_after_commit(lake, path, "--allow-duplicates")
     for _ in range(2):
         table.refresh().append(ROWS[:1])
     if change == "column_order":
@@ -262,7 +283,7 @@ def test_a_repeated_write_is_recognized_after_a_change(optimized_lake, change):
 def test_a_write_is_not_repeated_after_its_snapshot_has_expired(optimized_lake):
     lake, table = optimized_lake, optimized_lake.create_table()
     arguments = ["write", "history", lake.write_input(ROWS), "--config", lake.config_path]
-    run_command(*arguments)
+    kill_write_after_commit(lake, arguments[2])
     table.refresh().append(ROWS[:1])
     expire_old_snapshots(table)
     run_command(*arguments, check=False)

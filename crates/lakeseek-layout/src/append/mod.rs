@@ -37,7 +37,9 @@ use crate::clustering::{
     Clusterer, ClusteringOptions, Partitioner, Progress, SortInput, estimate_read_bytes,
     select_stored_fields,
 };
-use crate::commit::{NewFile, SnapshotChange, TableDefinition, TableWriter, Transform};
+use crate::commit::{
+    IDEMPOTENCY_KEY_PROPERTY, NewFile, SnapshotChange, TableDefinition, TableWriter, Transform,
+};
 use crate::error::{LayoutError, Result};
 use crate::job::{Job, RunningJob, build_summary_properties, recover_expired_jobs};
 use crate::verification::{RowDigest, Verifier};
@@ -45,6 +47,9 @@ use calendar::check_calendar;
 use conversion::{InputConverter, check_int96_precision};
 use partition_directories::check_directory_columns;
 pub use partition_directories::check_new_table_columns;
+
+/// The URL of the job's lease, in a snapshot summary.
+const LEASE_PROPERTY: &str = "lakeseek.lease";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct AppendReport {
@@ -235,8 +240,14 @@ impl<'a> ClusteredAppend<'a> {
                 .await
         };
         let result = result.await;
+        // The deletion of the lease confirms a commit, so it is the last step.
+        if result.is_ok() {
+            recover_expired_jobs(self.table).await;
+        }
         running.finish(self.table).await;
-        recover_expired_jobs(self.table).await;
+        if result.is_err() {
+            recover_expired_jobs(self.table).await;
+        }
         result
     }
 
@@ -255,16 +266,35 @@ impl<'a> ClusteredAppend<'a> {
         Ok(files)
     }
 
+    /// Lists the snapshots with the idempotency `key` whose jobs have deleted their lease.
+    async fn list_confirmed_snapshots(&mut self, key: Option<&String>) -> Result<Vec<i64>> {
+        let mut snapshot_ids = Vec::new();
+        for snapshot in self.table.metadata().snapshots() {
+            let properties = &snapshot.summary().additional_properties;
+            if key.is_some()
+                && properties.get(IDEMPOTENCY_KEY_PROPERTY) == key
+                && let Some(url) = properties.get(LEASE_PROPERTY)
+                && self.table.storage().get_tagged(url).await?.is_none()
+            {
+                snapshot_ids.push(snapshot.snapshot_id());
+            }
+        }
+        Ok(snapshot_ids)
+    }
+
     async fn commit_files(&mut self, job: &Job, files: Vec<NewFile>) -> Result<AppendReport> {
         if files.is_empty() {
             return Ok(AppendReport::default());
         }
         let digest = *self.source_digest.lock();
+        let key = (self.input_name.as_ref()).map(|name| format!("{:016x}", digest.hash_with(name)));
+        let mut summary_properties = build_summary_properties();
+        summary_properties.extend(job.find_lease_url().map(|url| (LEASE_PROPERTY.into(), url)));
         let change = SnapshotChange {
             allows_repetition: self.allows_repetition,
-            idempotency_key: (self.input_name.as_ref())
-                .map(|name| format!("{:016x}", digest.hash_with(name))),
-            summary_properties: build_summary_properties(),
+            confirmed_snapshot_ids: self.list_confirmed_snapshots(key.as_ref()).await?,
+            idempotency_key: key,
+            summary_properties,
             ..SnapshotChange::from_added_files(files)
         };
         let files = &change.added_files;

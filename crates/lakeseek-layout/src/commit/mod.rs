@@ -49,6 +49,7 @@ use manifest_store::{DEFAULT_CACHE_BYTES, ManifestStore};
 pub(crate) use metadata::decode_metadata;
 use metadata::{parse_metadata, parse_references};
 use snapshot::PendingCommit;
+pub(crate) use summary::IDEMPOTENCY_KEY_PROPERTY;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CommittedSnapshot {

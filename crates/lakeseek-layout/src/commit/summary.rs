@@ -13,7 +13,7 @@ use super::SnapshotChange;
 use super::row_counts::UNKNOWN_COUNT;
 use super::row_lineage::copy_to_builder;
 
-pub(super) const IDEMPOTENCY_KEY_PROPERTY: &str = "lakeseek.idempotency-key";
+pub(crate) const IDEMPOTENCY_KEY_PROPERTY: &str = "lakeseek.idempotency-key";
 /// The keys of each running total in a snapshot summary, of its increase and of its decrease.
 const SUMMARY_TOTALS: [[&str; 3]; 6] = [
     ["total-data-files", "added-data-files", "deleted-data-files"],

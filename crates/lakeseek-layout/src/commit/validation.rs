@@ -182,6 +182,9 @@ fn check_no_rollback(
         && !change.allows_repetition
         && let Some(snapshot) = ancestors.clone().chain(earlier).find(|snapshot| {
             (snapshot.summary().additional_properties).get(IDEMPOTENCY_KEY_PROPERTY) == Some(key)
+                && !change
+                    .confirmed_snapshot_ids
+                    .contains(&snapshot.snapshot_id())
         })
     {
         let snapshot_id = snapshot.snapshot_id();

@@ -34,7 +34,8 @@ use lakeseek_types::StoredFormat;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::commit::{
-    CommitGuard, CommittedSnapshot, EncodedFile, GuardError, NewFile, SnapshotChange, TableWriter,
+    CommitError, CommitGuard, CommittedSnapshot, EncodedFile, GuardError, NewFile, SnapshotChange,
+    TableWriter,
 };
 use crate::error::{LayoutError, Result};
 use lease::{check_conditional_writes, is_unsupported, update_lease};
@@ -60,6 +61,8 @@ pub(crate) struct Job {
     /// Also kept here, because recovery may delete an intent before its upload arrives. Committed
     /// paths are removed, so an intent without paths only awaits its deletion.
     intents: parking_lot::Mutex<Intents>,
+    /// The lease then stays, so that a repeated `write` is recognized.
+    has_unknown_outcome: AtomicBool,
 }
 
 /// A job, and the task that renews its lease.
@@ -82,6 +85,7 @@ impl RunningJob {
             lease: lease.map(tokio::sync::Mutex::new),
             expires_at: expires_at.into(),
             intents: Default::default(),
+            has_unknown_outcome: false.into(),
         });
         let renewal = AbortOnDropHandle::new(tokio::spawn(job.clone().renew_periodically()));
         Ok(Self { job, renewal })
@@ -171,6 +175,11 @@ impl Job {
                     .any(|url| attempt.intent_url.as_ref() == Some(url))
             });
         }
+        if change.idempotency_key.is_some()
+            && matches!(result, Err(CommitError::OutcomeUnknown { .. }))
+        {
+            self.has_unknown_outcome.store(true, Ordering::Relaxed);
+        }
         let snapshot = result?;
         if let Err(error) = self.delete_committed_intents(guard).await {
             tracing::warn!(%error, "cannot delete the intents of committed files");
@@ -205,10 +214,17 @@ impl Job {
     async fn close(&self, table: &mut TableWriter, lease: &JobLease) -> Result<()> {
         let (url, intents) = (self.get_lease_url(), self.intents.lock().clone());
         match delete_orphans(table, lease, intents, JobOwner::ThisProcess).await? {
-            AttemptState::Settled => self.storage.delete(&url).await?,
+            AttemptState::Settled if !self.has_unknown_outcome.load(Ordering::Relaxed) => {
+                self.storage.delete(&url).await?
+            }
             _ => _ = update_lease(&self.storage, &url, |lease| lease.is_revoked = true).await?,
         }
         Ok(())
+    }
+
+    /// Returns `None` if the job has no records.
+    pub fn find_lease_url(&self) -> Option<String> {
+        self.lease.is_some().then(|| self.get_lease_url())
     }
 
     fn get_lease_url(&self) -> String {

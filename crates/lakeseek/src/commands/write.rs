@@ -36,7 +36,7 @@ pub struct Arguments {
     /// Confirm that no writer of a Glue table uses a lock manager, and that every reader finds the files that storage.path_mappings redirects.
     #[arg(long)]
     force: bool,
-    /// Append the rows even if a snapshot has already appended the same rows from the same files.
+    /// Append the rows even if an interrupted run has already appended the same rows from the same files.
     #[arg(long)]
     allow_duplicates: bool,
     #[command(flatten)]

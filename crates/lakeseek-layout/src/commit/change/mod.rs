@@ -270,6 +270,8 @@ pub struct SnapshotChange {
     /// the branch has the same one, unless `allows_repetition`.
     pub idempotency_key: Option<String>,
     pub allows_repetition: bool,
+    /// Snapshots with that key whose writers have reported success, so that a repetition is deliberate.
+    pub confirmed_snapshot_ids: Vec<i64>,
     /// Extra entries of the snapshot summary.
     pub summary_properties: HashMap<String, String>,
 }
