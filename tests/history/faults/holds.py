@@ -7,6 +7,7 @@ from datetime import datetime
 from harness.processes import run_command, wait_until
 
 from history.deployment import RECOVERY_TIMEOUT_SECONDS, Deployment
+from history.faults.storage import suspend_faults
 from history.iceberg import RETENTION_SECONDS
 
 # A leader stores the snapshot that it has checked this often.
@@ -23,7 +24,8 @@ def accept_expected_hold(deployment: Deployment) -> None:
 
     wait_until(is_held, "the hold", RECOVERY_TIMEOUT_SECONDS)
     config_path = deployment.find_leader().data_directory.with_suffix(".toml")
-    assert "accepted" in run_command("accept-rollback", "--config", config_path).stderr
+    with suspend_faults(deployment):
+        assert "accepted" in run_command("accept-rollback", "--config", config_path).stderr
 
 
 def accept_hold_of_expired_backup(deployment: Deployment, backup_time: float) -> None:

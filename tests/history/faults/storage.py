@@ -29,7 +29,7 @@ def inject_faults(
 
 @contextmanager
 def suspend_faults(deployment: Deployment) -> Iterator[None]:
-    """Exempt the test's own writes from the faults. Use it only while no node runs."""
+    """Exempt the test's own requests from the faults. Use it only while no node indexes."""
     rules = deployment.emulator.send_control("GET", "faults")
     deployment.emulator.clear_faults()
     yield
