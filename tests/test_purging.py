@@ -389,7 +389,6 @@ def test_the_values_of_an_unreadable_delete_are_purged(tmp_path, lake, start_clu
     assert_rows_are_served(node, "history", "key", rows, range(KEY_COUNT))
 
 
-@mark_known_issue("a delete cannot be resolved in a data file that was overwritten")
 def test_the_deleted_values_of_an_overwritten_file_are_purged(tmp_path, lake, start_cluster):
     table, store = create_table(lake), tmp_path / "s3/index"
     cluster = start_cluster(build_config(lake))
@@ -399,8 +398,58 @@ def test_the_deleted_values_of_an_overwritten_file_are_purged(tmp_path, lake, st
     commit_files(table, [write_position_deletes(table, [(path, 7)])])
     cluster.wait_for_snapshot(table)
     assert cluster.nodes[0].send_get("/v1/indexes/history/rows", key=7).status_code == 422
+    wait_for_purge(lambda: list_holders(b"first-of-7.", store))
+    assert get_lookup_status(cluster, 8) == 422
+
+
+def get_lookup_status(cluster, key):
+    return cluster.nodes[0].send_get("/v1/indexes/history/rows", key=key).status_code
+
+
+def commit_unreadable_deletes(table, cluster, *row_lists):
+    files = [write_equality_deletes(table, rows) for rows in row_lists]
+    for file in files:
+        write_object(table, file.file_path, bytes(file.file_size_in_bytes))
+    commit_files(table, files)
+    cluster.wait_for_snapshot(table)
+
+
+def test_a_purge_does_not_index_the_changed_bytes_of_a_file(tmp_path, lake, start_cluster):
+    table = create_table(lake)
+    cluster = start_cluster(build_config(lake))
+    [path] = [task.file.file_path for task in table.scan("key = 7").plan_files()]
+    paths = [task.file.file_path for task in table.scan().plan_files()]
+    content = read_object(table, path)
+    other_file = write_file(table, add_field_ids(table, build_rows(range(KEY_COUNT), "other")))
+    write_object(table, path, read_object(table, other_file.file_path))
+    commit_unreadable_deletes(table, cluster, [{"key": 7}])
+    wait_for_purge(lambda: list_holders(b"first-of-7.", tmp_path / "s3/index"))
+    assert get_lookup_status(cluster, 20) == 422
+    write_object(table, path, content)
+    wait_until(lambda: get_lookup_status(cluster, 20) == 200, "the restored file")
+    commit_files(table, [other_file], paths)
+    wait_until(lambda: get_lookup_status(cluster, 7) == 200, "the file that replaces both")
+
+
+def test_further_unreadable_deletes_do_not_postpone_a_purge(tmp_path, lake, start_cluster):
+    table = create_table(lake)
+    cluster = start_cluster(build_config(lake) | {"purge_deadline": "32s"})
+
+    def is_purged_after_commit():
+        commit_unreadable_deletes(table, cluster, [{"other": 7}])
+        return not list_holders(b"first-of-7.", tmp_path / "s3/index")
+
+    wait_until(is_purged_after_commit, "the purge")
+
+
+@mark_known_issue("a data file with over 16 unreadable deletes fails as a whole")
+def test_many_unreadable_deletes_refuse_no_other_key(tmp_path, lake, start_cluster):
+    table = create_table(lake)
+    cluster = start_cluster(build_config(lake))
+    commit_unreadable_deletes(table, cluster, *17 * [[{"key": 7}]])
+    wait_for_purge(lambda: list_holders(b"first-of-7.", tmp_path / "s3/index"))
     with expect_known_issue():
-        wait_until(lambda: not list_holders(b"first-of-7.", store), "the purge", 12)
+        assert get_lookup_status(cluster, 20) == 200
 
 
 def test_a_lost_value_object_stops_neither_purges_nor_other_keys(

@@ -456,8 +456,13 @@ impl Build {
             .collect();
         let later_reads = tasks.iter().filter(|task| !task.is_new_file());
         let file_ids = later_reads.filter_map(FileTask::get_file_id).collect();
+        let mut fingerprints = self.tracker.find_fingerprints(&file_ids);
+        if !removed_file_ids.0.is_empty() {
+            fingerprints
+                .extend(tracker.find_fingerprints(&change.added_file_ids.clone().collect()));
+        }
         Ok(StepPlan {
-            fingerprints: self.tracker.find_fingerprints(&file_ids),
+            fingerprints,
             context: TaskContext {
                 covering,
                 paths: writer.paths.generation(self.state.generation),

@@ -19,7 +19,7 @@ use tokio::time::Instant;
 use crate::build_state::BuildState;
 use crate::error::TaskError;
 use crate::step::StepPlan;
-use crate::withholding::remove_finished_records;
+use crate::withholding::{collect_unresolved_ids, remove_finished_records};
 
 const CONFIRMATION_DELAY_MS: u64 = 30_000;
 /// Lets versions be published even if every commit adds another unreadable file.
@@ -151,6 +151,16 @@ impl BuildState {
         previous: &[UnreadableFile],
         step_unix_ms: u64,
     ) {
+        // A task reports only one of its unreadable delete files, which must not restart its time.
+        let mut unresolved_since = HashMap::<_, u64>::new();
+        for file in previous {
+            for file_id in collect_unresolved_ids([file]) {
+                let time = unresolved_since
+                    .entry(TaskId::DataFile(file_id))
+                    .or_insert(u64::MAX);
+                *time = file.first_failure_unix_ms.min(*time);
+            }
+        }
         let previous: HashMap<_, _> = previous.iter().map(|file| (&file.path, file)).collect();
         let files = &mut self.unreadable_files;
         let mut indexes: HashMap<_, _> = (files.iter().zip(0..))
@@ -163,7 +173,8 @@ impl BuildState {
             let file = UnreadableFile {
                 missing_work: failure.describe_missing_work(extent),
                 first_failure_unix_ms: earlier
-                    .map_or(step_unix_ms, |file| file.first_failure_unix_ms),
+                    .map_or(step_unix_ms, |file| file.first_failure_unix_ms)
+                    .min(*unresolved_since.get(&task_id).unwrap_or(&u64::MAX)),
                 is_confirmed: earlier.is_some_and(|file| {
                     file.is_confirmed
                         || !failure.may_be_transient
@@ -205,6 +216,8 @@ impl BuildState {
             let entry = shared.entry(file.path.clone());
             let (record, all_ids) = entry.or_insert_with(|| (file.clone(), FileIdSet::default()));
             record.is_confirmed |= file.is_confirmed;
+            record.first_failure_unix_ms =
+                file.first_failure_unix_ms.min(record.first_failure_unix_ms);
             all_ids.0 |= file_ids;
             false
         });
@@ -284,7 +297,10 @@ impl RetrySchedule {
         let mut retries = Retries::default();
         for file in files.iter().filter(|file| is_due || !file.is_confirmed) {
             match &file.missing_work {
-                MissingWork::Rows { file_id, .. } => retries.unindexed_files.insert(*file_id),
+                MissingWork::Rows { file_id, .. } => {
+                    retries.pinned_files.insert(*file_id);
+                    retries.unindexed_files.insert(*file_id)
+                }
                 MissingWork::RowDeletes { file_id } => retries.unresolved_files.insert(*file_id),
                 MissingWork::KeyDeletes { file, .. } => retries.key_deletes.insert(file.clone()),
                 MissingWork::LostRecords { file_id, .. } => retries.lost_files.insert(*file_id),

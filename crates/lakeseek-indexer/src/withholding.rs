@@ -85,6 +85,7 @@ impl<'a> WithholdingPlanner<'a> {
 
     pub fn select_files(&self, retries: &mut Retries) {
         retries.unindexed_files.extend(&self.released_ids);
+        retries.pinned_files.extend(&self.released_ids);
         retries.overdue_paths = self.iter_new_paths().cloned().collect();
     }
 

@@ -81,8 +81,9 @@ impl UnreadableFile {
     pub fn affects_lookup(&self, key: &Key, range: OrderRange, hits: &[ProbeHit]) -> bool {
         match &self.missing_work {
             MissingWork::Rows { extent, .. } => extent.may_contain(key, range),
-            MissingWork::WithheldRows { extent, .. } => {
-                (extent.as_ref()).is_some_and(|extent| extent.may_contain(key, range))
+            MissingWork::WithheldRows { file_ids, extent } => {
+                !file_ids.0.is_empty()
+                    && (extent.as_ref()).is_some_and(|extent| extent.may_contain(key, range))
             }
             MissingWork::RowDeletes { file_id } => {
                 hits.iter().any(|hit| hit.entry.file_id == *file_id)

@@ -94,8 +94,15 @@ impl ReindexingPlanner<'_> {
         let files = self.state.unreadable_files.iter();
         let ids =
             collect_unresolved_ids(files.filter(|file| retries.overdue_paths.contains(&file.path)));
+        let pinned_ids = self.tracker.find_fingerprints(&ids);
+        retries.unindexed_files.extend(pinned_ids.keys());
+        retries.pinned_files.extend(pinned_ids.keys());
+        let ids = ids
+            .iter()
+            .filter(|id| !pinned_ids.contains_key(id))
+            .collect();
         let unreadable = self
-            .select_readable_files(Vec::from_iter(ids), &mut Retries::default())
+            .select_readable_files(ids, &mut Retries::default())
             .await?;
         (retries.unindexed_files).extend(unreadable.iter().map(|file| file.file_id));
         // More work would keep the version from being published.

@@ -307,6 +307,7 @@ impl Worker {
             |file_id, file| check_fingerprint(storage, file, fingerprints.get(file_id).copied());
         let result = match task {
             FileTask::IndexFile { file_id, scan } => {
+                check_file(file_id, &scan.file).await?;
                 return self
                     .index_file(*file_id, scan, storage, sink, delete_failures)
                     .await;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use lakeseek_types::FileId;
 
+use super::FileFingerprint;
 use super::delete_index::{DeleteIndex, EqualityColumns};
 use super::diff::{DiffContext, Retries};
 use super::state::{DataManifest, FileIdentity, TrackedFile, TrackedManifest};
@@ -217,8 +218,13 @@ impl DataDiff {
         Ok(())
     }
 
-    /// Removes `file` from the index and adds it under a new id.
-    pub fn reindex_file(&mut self, context: &DiffContext<'_>, file: AffectedFile) {
+    /// Removes `file` from the index and adds it under a new id, which must have `fingerprint`.
+    pub fn reindex_file(
+        &mut self,
+        context: &DiffContext<'_>,
+        file: AffectedFile,
+        fingerprint: FileFingerprint,
+    ) {
         let new_id = self.allocate_file_id();
         let manifest = self
             .new_manifests
@@ -235,8 +241,11 @@ impl DataDiff {
         *files[start..]
             .iter_mut()
             .find(|other| **other == file.tracked)
-            .expect("the file is in its manifest") =
-            TrackedFile::new(file.tracked.identity, new_id);
+            .expect("the file is in its manifest") = TrackedFile {
+            id: new_id,
+            fingerprint,
+            ..file.tracked
+        };
         self.removed_file_ids.push(file.tracked.id);
         self.added.push(file.entry);
     }

@@ -14,7 +14,7 @@ use super::delete_index::{DeleteIndex, EqualityColumns};
 use super::retained::{FileAction, RetainedFilePlanner};
 use super::rollback::Divergence;
 use super::state::{DataManifest, TrackedDelete, TrackedManifest};
-use super::{FileTracker, RestoredFile, TrackerChange};
+use super::{FileFingerprint, FileTracker, RestoredFile, TrackerChange};
 use crate::manifest::{FileBounds, ManifestFile, load_manifest_list};
 use crate::reader::run_concurrently;
 use crate::{
@@ -48,8 +48,11 @@ pub struct Retries {
     pub lost_files: HashSet<FileId>,
     /// Each is treated as if the table had rewritten it, so its unchanged files keep their ids.
     pub outdated_manifest_ids: HashSet<u128>,
-    /// Each file to which a delete file with one of these paths applies counts as unindexed.
+    /// Each file to which a delete file with one of these paths applies counts as unindexed and
+    /// pinned, if it has a fingerprint.
     pub overdue_paths: HashSet<Arc<str>>,
+    /// Those of `unindexed_files` that keep their fingerprints under their new ids.
+    pub pinned_files: HashSet<FileId>,
 }
 
 impl Retries {
@@ -404,6 +407,7 @@ impl DiffContext<'_> {
         let (unindexed, affected): (Vec<_>, Vec<_>) = (data.affected.drain(..)).partition(|file| {
             self.retries.unindexed_files.contains(&file.tracked.id)
                 || !overdue_paths.is_empty()
+                    && file.tracked.fingerprint != FileFingerprint::default()
                     && planner
                         .build_scan(&file.entry)
                         .deletes
@@ -411,7 +415,18 @@ impl DiffContext<'_> {
                         .any(is_overdue)
         });
         for file in unindexed {
-            data.reindex_file(self, file);
+            let (id, fingerprint) = (file.tracked.id, file.tracked.fingerprint);
+            let is_pinned = self.retries.pinned_files.contains(&id)
+                || !self.retries.unindexed_files.contains(&id);
+            data.reindex_file(
+                self,
+                file,
+                if is_pinned {
+                    fingerprint
+                } else {
+                    FileFingerprint::default()
+                },
+            );
         }
         let actions =
             run_concurrently(affected.iter().map(|file| planner.plan_action(&file.entry)));
@@ -446,7 +461,7 @@ impl DiffContext<'_> {
                             dropped_deletes,
                         });
                     }
-                    data.reindex_file(self, file);
+                    data.reindex_file(self, file, FileFingerprint::default());
                 }
             }
         }
