@@ -6,10 +6,10 @@
 
 **Cause.** With included columns, the scan of a removed file recorded the key of every row, also behind deletes. A new delete was recorded for every row that it matches, also for deleted ones.
 
-**Fix.** Removed files with deletes are not scanned. Skipping only their deleted rows would lose the sign that unpurged values need a rewrite. A new delete omits the rows of the earlier ones.
+**Fix.** Removed files with deletes are not scanned. Skipping only their deleted rows would lose the sign that unpurged values need a rewrite.
 
-**Open.** Only 64 earlier equality delete files are compared for each data file, since all of an upsert table's would take quadratic time. None are if one has become unreadable, or if the task is repeated after a failure or a change of leader. Asking the index instead needs a probe from the workers.
+**Open.** Another delete still stores the key. Omitting the rows of the earlier delete files was tried and undone: an independent check overwrote one of them, which cancelled a new delete, so a deleted row was served (`test_an_overwritten_delete_file_does_not_cancel_a_later_delete`). A safe fix must probe the index for each key.
 
 **Tests.** `test_a_later_commit_does_not_store_an_erased_key`; its last case is expected to fail.
 
-**Cost.** After the removal of a file with deletes, the next purge rewrites every value object. A delete that matches rows reads the earlier delete files again.
+**Cost.** After the removal of a file with deletes, the next purge rewrites every value object.

@@ -13,7 +13,7 @@ import pyarrow.compute as pc
 import pytest
 import requests
 from harness.answers import assert_rows_are_served
-from harness.cluster import Cluster, Node, StartCluster
+from harness.cluster import Cluster, Node, StartCluster, wait_until_blocked
 from harness.emulator import Emulator
 from harness.erasure import backdate_files, find_copies, list_holders, verify_key
 from harness.known_issues import expect_known_issue, mark_known_issue
@@ -145,18 +145,15 @@ def test_the_values_of_a_dropped_column_leave_without_another_commit(
     "commit",
     [
         "compaction",
-        "delete",
-        pytest.param("many_deletes", marks=mark_known_issue("64 earlier deletes are compared")),
+        pytest.param("delete", marks=mark_known_issue("a delete is recorded for deleted rows too")),
     ],
 )
 def test_a_later_commit_does_not_store_an_erased_key(local_lake, start_cluster, commit):
     table = create_table(local_lake)
     [task] = table.scan("key = 7").plan_files()
-    keys = 64 * [8] if commit == "many_deletes" else []
-    deletes = [[{"key": key}] for key in keys] + [[{"number": 7}]]
-    commit_files(table, [write_equality_deletes(table, rows) for rows in deletes])
+    commit_files(table, [write_equality_deletes(table, [{"number": 7}])])
     cluster = start_cluster(build_config(local_lake) | {"purge_deadline": "1h"})
-    rows = build_rows(range(KEY_COUNT), "first").filter(~pc.field("key").isin([6, 7, *keys]))
+    rows = build_rows(range(KEY_COUNT), "first").filter(~pc.field("key").isin([6, 7]))
     if commit == "compaction":
         commit_files(table, [write_file(table, add_field_ids(table, rows))], [task.file.file_path])
     else:
@@ -450,6 +447,78 @@ def test_many_unreadable_deletes_refuse_no_other_key(tmp_path, lake, start_clust
     wait_for_purge(lambda: list_holders(b"first-of-7.", tmp_path / "s3/index"))
     with expect_known_issue():
         assert get_lookup_status(cluster, 20) == 200
+
+
+def test_an_overwritten_delete_file_does_not_cancel_a_later_delete(local_lake, start_cluster):
+    table = create_table(local_lake)
+    earlier, later = (write_equality_deletes(table, [{"other": value}]) for value in (7, 6))
+    commit_files(table, [earlier])
+    cluster = start_cluster(build_config(local_lake))
+    [node] = cluster.nodes
+    node.stop(signal.SIGTERM)
+    write_object(table, earlier.file_path, read_object(table, later.file_path))
+    commit_files(table, [later])
+    node.start()
+    cluster.wait_until_ready()
+    cluster.wait_for_snapshot(table)
+    assert node.get_rows(6)["rows"] == []
+
+
+@mark_known_issue("without a fingerprint, withheld rows make a data file look changed")
+def test_withheld_rows_return_after_a_loss_of_the_tracker(tmp_path, lake, emulator, start_cluster):
+    table, store = create_table(lake), tmp_path / "s3/index"
+    [path] = [task.file.file_path for task in table.scan("key = 7").plan_files()]
+    cluster = start_cluster(build_config(lake))
+    cluster.expect_error("tracker")
+    delete_file = write_equality_deletes(table, [{"key": 0}, {"key": 35}])
+    content = read_object(table, delete_file.file_path)
+    write_object(table, delete_file.file_path, bytes(len(content)))
+    commit_files(table, [delete_file])
+    cluster.wait_for_snapshot(table)
+    wait_for_purge(lambda: list_holders(b"first-of-7.", store))
+    cluster.nodes[0].stop()
+    for change_path in list(store.rglob("*.change")):
+        delete_object(emulator, store, change_path)
+    commit_files(table, [write_position_deletes(table, [(path, 20)])])
+    write_object(table, delete_file.file_path, content)
+    cluster.nodes[0].start()
+    cluster.wait_for_snapshot(table)
+    with expect_known_issue():
+        wait_until(lambda: get_lookup_status(cluster, 7) == 200, "the withheld rows", 10)
+
+
+@mark_known_issue("the unpublished step of a held index keeps the restored values")
+def test_a_held_index_does_not_keep_erased_values(tmp_path, lake, start_cluster):
+    table, store = create_table(lake), tmp_path / "s3/index"
+    delete_file = write_equality_deletes(table, [{"key": 7}])
+    commit_files(table, [delete_file])
+    cluster = start_cluster(build_config(lake))
+    commit_files(table, [], [delete_file.file_path])
+    wait_until_blocked(cluster.nodes[0], "rollback")
+    with expect_known_issue():
+        wait_until(lambda: not list_holders(b"first-of-7.", store), "the purge", 12)
+
+
+@mark_known_issue("another unreadable delete makes merged position deletes look dropped")
+def test_a_merge_of_readable_position_deletes_causes_no_hold(local_lake, start_cluster):
+    table = create_table(local_lake)
+    [path] = [task.file.file_path for task in table.scan("key = 7").plan_files()]
+    earlier, other = (write_position_deletes(table, [(path, row)]) for row in (7, 20))
+    write_object(table, other.file_path, bytes(other.file_size_in_bytes))
+    cluster = start_cluster(build_config(local_lake) | {"purge_deadline": "1h"})
+    commit_files(table, [earlier, other])
+    cluster.wait_for_snapshot(table)
+    merged = write_position_deletes(table, [(path, 7), (path, 8)])
+    commit_files(table, [merged], [earlier.file_path])
+
+    def get_final_status():
+        status = cluster.nodes[0].get_index_status()
+        is_current = status["snapshot_id"] == str(table.current_snapshot().snapshot_id)
+        return (is_current or status["stale_reason"] == "rollback") and status
+
+    status = wait_until(get_final_status, "the new snapshot or a hold")
+    with expect_known_issue():
+        assert status["stale_reason"] != "rollback"
 
 
 def test_a_lost_value_object_stops_neither_purges_nor_other_keys(

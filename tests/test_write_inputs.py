@@ -8,6 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import tomli_w
+from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import Lake, generate_history
 from harness.optimizer import count_rows
 from harness.processes import BINARY, run_command
@@ -225,3 +226,14 @@ def test_an_early_date_in_the_legacy_calendar_is_refused(optimized_lake, marker,
     lake.run_json("write", "history", write_input(refused, "version", "3.5.1"))
     assert "legacy calendar" in lake.run_failing("write", "history", write_input(refused, *marker))
     assert lake.catalog.load_table("ravel.history").scan().count() == 2 * len(ROWS)
+
+
+@mark_known_issue("INT96 is decoded without a time zone")
+def test_int96_is_appended_to_a_column_with_a_time_zone(optimized_lake):
+    lake, path = optimized_lake, optimized_lake.directory / "int96.parquet"
+    rows = pa.table({"listener_id": [1], "played_at": pa.array([1], pa.timestamp("us", "UTC"))})
+    lake.create_table(schema=rows.schema)
+    pq.write_table(rows, path, use_deprecated_int96_timestamps=True, store_schema=False)
+    result = run_command("write", "history", path, "--config", lake.config_path, check=False)
+    with expect_known_issue():
+        assert result.returncode == 0, result.stderr

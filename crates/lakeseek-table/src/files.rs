@@ -125,10 +125,10 @@ pub enum TaskId {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NewDeletes {
     pub scan: FileScan,
-    /// The deletes of the previous snapshot. Without them,
+    /// The deletes by position that these replace, and that the index has applied. Without them,
     /// it only records those positions again.
     #[serde(skip)]
-    pub(crate) earlier_deletes: Vec<Arc<DeleteFile>>,
+    pub(crate) replaced_deletes: Vec<Arc<DeleteFile>>,
     /// Their positions, which a leader of release 0.2.0 sends instead.
     pub(crate) known_positions: RowSet,
 }
@@ -137,7 +137,7 @@ impl From<FileScan> for NewDeletes {
     fn from(scan: FileScan) -> Self {
         Self {
             scan,
-            earlier_deletes: Vec::new(),
+            replaced_deletes: Vec::new(),
             known_positions: RowSet::default(),
         }
     }
@@ -174,12 +174,12 @@ impl FileTask {
         }
     }
 
-    /// Returns those, and the earlier deletes.
+    /// Returns those, and the deletes that they replace.
     pub fn get_delete_lists_mut(&mut self) -> Vec<&mut Vec<Arc<DeleteFile>>> {
         match self {
             Self::IndexFile { scan, .. } => vec![&mut scan.deletes],
             Self::ResolveDeletes { deletes, .. } => {
-                vec![&mut deletes.scan.deletes, &mut deletes.earlier_deletes]
+                vec![&mut deletes.scan.deletes, &mut deletes.replaced_deletes]
             }
             _ => Vec::new(),
         }

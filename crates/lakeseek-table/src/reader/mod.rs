@@ -118,14 +118,7 @@ impl TableReader {
         deletes: &NewDeletes,
     ) -> Result<RoaringTreemap, TableError> {
         let mut positions = self.load_deleted_positions(schema, &deletes.scan).await?;
-        if positions.is_empty() {
-            return Ok(positions);
-        }
-        let earlier = FileScan {
-            file: deletes.scan.file.clone(),
-            deletes: deletes.earlier_deletes.clone(),
-        };
-        match Box::pin(self.load_deleted_positions(schema, &earlier)).await {
+        match (self.load_positions(&deletes.scan.file, &deletes.replaced_deletes)).await {
             // They may have expired since the diff.
             Err(error) if error.get_unreadable_file().is_some() => {}
             known_positions => positions -= known_positions?,

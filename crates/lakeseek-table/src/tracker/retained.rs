@@ -12,9 +12,6 @@ use super::state::TrackedDelete;
 use crate::manifest::ManifestEntry;
 use crate::{DeleteFile, FileScan, NewDeletes, TableError, TableReader};
 
-/// Matching all of an upsert table's delete files again at each commit would take quadratic time.
-const MAX_EARLIER_EQUALITY_COUNT: usize = 64;
-
 pub(super) enum FileAction {
     Keep,
     ResolveDeletes(NewDeletes),
@@ -46,6 +43,7 @@ impl RetainedFilePlanner<'_> {
         // Not pruned: a checkpoint has no bounds, and file ids must not depend on whether one was loaded.
         let dropped_deletes = list_files(&subtract_deletes(&previous, &current));
 
+        let mut replaced_deletes = Vec::new();
         if !dropped_deletes.is_empty() {
             let is_equality = |delete: &Arc<DeleteFile>| delete.equality_field_ids().is_some();
             if dropped_deletes.iter().any(is_equality) {
@@ -76,26 +74,16 @@ impl RetainedFilePlanner<'_> {
             }
             if dropped_positions.len() == current_positions.len() {
                 deletes.retain(is_equality);
+            } else {
+                replaced_deletes = dropped_deletes;
             }
         }
         if deletes.is_empty() {
             return Ok(FileAction::Keep);
         }
-        // A record for a row that was deleted before would store its key again.
-        let mut equality_count = 0;
-        let mut earlier_deletes = self.columns.prune_deletes(&previous, &entry.bounds);
-        // Deletes of whole keys are the likeliest erasures.
-        earlier_deletes
-            .sort_by_key(|delete| delete.equality_field_ids() != Some(&[self.key_field_id]));
-        earlier_deletes.retain(|delete| {
-            let is_equality = delete.equality_field_ids().is_some();
-            equality_count += usize::from(is_equality);
-            !is_equality || equality_count <= MAX_EARLIER_EQUALITY_COUNT
-        });
-        earlier_deletes.shrink_to_fit();
         let file = file.clone();
         Ok(FileAction::ResolveDeletes(NewDeletes {
-            earlier_deletes,
+            replaced_deletes,
             ..FileScan { file, deletes }.into()
         }))
     }
