@@ -6,7 +6,7 @@
 
 **Cause.** The test restarts all nodes while some writes are delayed by 7 s. No indexer led for 15 s, which is the retention of the test's table. A deleted history looks the same with and without a rollback, so the hold was correct.
 
-**Fix.** The test measures the time from the stop of the last indexer to the next term. If that exceeds the retention less the 5 s between stored checks, it accepts this one kind of hold. After a shorter outage, or without delayed writes, a hold still fails the test.
+**Fix.** The test measures the time from the stop of the last indexer to the next term. If that exceeds the retention less the 5 s between stored checks, it accepts this one kind of hold. After a shorter outage, or without an overlapping fault, a hold still fails the test.
 
 **Tests.** The same test.
 

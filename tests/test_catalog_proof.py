@@ -29,19 +29,20 @@ def test_a_node_starts_while_the_leader_skips_most_snapshots(tmp_path, emulator,
     lake = Lake(tmp_path, emulator.url, {"type": "rest", "uri": f"{emulator.url}/_catalog"})
     table, lock = lake.create_table(), threading.Lock()
 
-    reply, expiry_time = None, 0
+    reply, reply_count, expiry_time = None, 2, 0
 
     def commit_around_read(request):
         """The leader sees no snapshot that the other node reads. A load needs two equal replies."""
-        nonlocal reply, expiry_time
+        nonlocal reply, reply_count, expiry_time
         with lock:
             if not request.headers["x-starting-node"] or "/tables/" not in request.path:
                 return forward_request(request, emulator.url)
-            if time.monotonic() > expiry_time:
+            if reply_count >= 2 and time.monotonic() > expiry_time:
                 table.append(generate_history(1, row_count=1))
                 reply = forward_request(request, emulator.url, ["if-none-match"])
                 table.append(generate_history(2, row_count=1))
-                expiry_time = time.monotonic() + 1
+                reply_count, expiry_time = 0, time.monotonic() + 1
+            reply_count += 1
             return reply
 
     with MockServer(commit_around_read) as proxy:

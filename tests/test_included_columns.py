@@ -437,9 +437,20 @@ def test_a_drop_and_a_rewrite_in_one_poll_leave_the_remaining_bytes(local_lake, 
     cluster.wait_for_snapshot(table)
     estimated_bytes = node.get_index_status()["included_bytes"]
     commit_files(table, new_files[4:])
+    cluster.wait_for_snapshot(table)
     wait_until(lambda: node.get_index_status()["included_bytes"] != estimated_bytes, "the append")
     file_bytes = node.get_index_status()["included_bytes"] - estimated_bytes
     assert estimated_bytes == pytest.approx(10 * file_bytes, rel=0.01)
+
+
+def test_an_unbounded_summary_takes_no_read(local_lake, start_cluster):
+    local_lake.create_table().append(generate_history(1, 6_000, listener_count=1))
+    settings = {"included_columns": ["track_id", "ms_played"], "max_included_percent": 1_000}
+    config = local_lake.build_config(sum_columns=["ms_played"], **settings)
+    [node] = start_cluster(config | {"purge_deadline": "16s"}).nodes
+    wait_for_value_objects(node, 0)
+    summary = node.get_json("/v1/indexes/history/summary", key=0, explain="true")
+    assert summary["explain"]["reads"] == []
 
 
 def test_a_summary_reads_only_the_blocks_of_rows_without_sums(local_lake, start_cluster):

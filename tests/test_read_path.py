@@ -10,7 +10,7 @@ import pyarrow.compute as pc
 import pyarrow.parquet as pq
 import pytest
 import requests
-from harness.lake import Lake, assert_same_rows, generate_history, group_json_rows
+from harness.lake import assert_same_rows, generate_history, group_json_rows
 from harness.processes import wait_until
 
 FILE_COUNT = 3
@@ -41,15 +41,13 @@ def find_footer_offset(emulator, path):
 
 
 def is_periodic_poll(path):
-    return "/cluster/" in path or "_catalog/" in path or path.endswith(("/head", "/manifest"))
+    return "/cluster/" in path or path.endswith(("/head", "/manifest"))
 
 
 @pytest.mark.parametrize(
     "write_file", [write_small_row_groups, write_pyiceberg_defaults, write_duckdb_defaults]
 )
-def test_lookup_is_one_round_of_data_reads(write_file, tmp_path, emulator, start_cluster):
-    # The leader's polls of another catalog read the metadata file.
-    lake = Lake(tmp_path, emulator.url, {"type": "rest", "uri": f"{emulator.url}/_catalog"})
+def test_lookup_is_one_round_of_data_reads(write_file, tmp_path, lake, emulator, start_cluster):
     table = lake.create_table()
     for seed in range(FILE_COUNT):
         write_file(table, generate_history(seed, 130_000, 2_000), tmp_path / f"{seed}.parquet")

@@ -58,7 +58,6 @@ def accept_hold_after_long_outage(deployment: Deployment, start_time: float) -> 
         times = (datetime.fromisoformat(text).timestamp() + offset for text in texts)
         return min((value for value in times if value > max(stop_times)), default=None)
 
-    deployment.find_leader()
-    term_start = find_term_start() or time.monotonic()
-    if term_start - max(stop_times) > RETENTION_SECONDS - APPROVAL_SAVE_SECONDS:
+    outage_seconds = wait_until(find_term_start, "a new term", 60) - max(stop_times)
+    if outage_seconds > RETENTION_SECONDS - APPROVAL_SAVE_SECONDS:
         accept_hold_of_expired_backup(deployment, max(stop_times))
