@@ -37,11 +37,12 @@ def test_rolling_upgrade_refuses_no_lookup(index_settings: dict[str, Any], tmp_p
 
 
 @pytest.mark.long
-def test_upgrade_from_0_2_0_survives_faults_and_a_downgrade(tmp_path):
-    with Deployment(tmp_path, 1, OPERATIONS_PER_SECOND, [RELEASE_BINARIES["0.2.0"]]) as deployment:
+@pytest.mark.parametrize(("release", "earlier_level"), [("0.2.0", 3), ("0.3.0", 4)])
+def test_upgrade_survives_faults_and_a_downgrade(release, earlier_level, tmp_path):
+    with Deployment(tmp_path, 1, OPERATIONS_PER_SECOND, [RELEASE_BINARIES[release]]) as deployment:
         deployment.index_settings = INCLUDED_COLUMNS
         deployment.start_processes()
-        upgrade_cluster(deployment, earlier_level=3, has_downgrade=True)
+        upgrade_cluster(deployment, earlier_level, has_downgrade=True)
     report = check_history(tmp_path)
     assert not report["first_violations"], report
 

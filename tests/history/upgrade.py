@@ -108,7 +108,7 @@ def upgrade_cluster(
 
     def have_all_levels_risen() -> bool:
         levels = set(map(get_format_level, deployment.nodes))
-        assert FORMAT_LEVEL not in levels or time.monotonic() > last_time + DOWNGRADE_SECONDS - 5
+        assert max(levels) <= earlier_level or time.monotonic() > last_time + DOWNGRADE_SECONDS - 5
         return levels == {FORMAT_LEVEL}
 
     wait_until(have_all_levels_risen, "the format level", 4 * DOWNGRADE_SECONDS)
