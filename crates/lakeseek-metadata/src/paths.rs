@@ -4,6 +4,7 @@
 //! indexes/NAME/head
 //! indexes/NAME/served                                       the last served snapshots
 //! indexes/NAME/removed/VERSION-*                            hashes of removed data files' paths
+//! indexes/NAME/served-files/...                             an inherited or restored file tracker
 //! indexes/NAME/source                                       the accepted addresses of the table
 //! indexes/NAME/unconfigured                                 written when no node had the index
 //! indexes/NAME/INCARNATION/build                            an unpublished generation
@@ -37,6 +38,7 @@ pub fn is_index_object(path: &str) -> bool {
             _,
             "head" | "served" | "source" | "unconfigured" | "watermark",
         ] => true,
+        [_, "served-files", _] => true,
         [_, "removed", name] => name
             .split_once('-')
             .is_some_and(|(_, suffix)| is_incarnation(suffix)),
@@ -172,6 +174,13 @@ pub struct GenerationPaths {
 }
 
 impl GenerationPaths {
+    /// Returns the paths of a copy of `generation` below `directory_url`.
+    pub fn from_directory(directory_url: &str, generation: Version) -> Self {
+        Self {
+            url: format!("{directory_url}/{generation}"),
+        }
+    }
+
     /// Differs between any two generations, also of different indexes or incarnations.
     pub fn url(&self) -> &str {
         &self.url

@@ -471,6 +471,15 @@ impl Storage {
         self.list_objects(directory_url, None, false).await
     }
 
+    /// Lists the names of the immediate subdirectories. A local one may be empty.
+    pub async fn list_subdirectories(&self, directory_url: &str) -> Result<Vec<String>> {
+        let (store, directory_path) = self.resolve_store(directory_url, Retries::Enabled)?;
+        let listing = store.list_with_delimiter(Some(&directory_path)).await;
+        let prefixes = listing.with_url(directory_url)?.common_prefixes;
+        let names = prefixes.iter().filter_map(|prefix| prefix.filename());
+        Ok(names.map(String::from).collect())
+    }
+
     async fn list_objects(
         &self,
         directory_url: &str,

@@ -176,8 +176,14 @@ impl ObjectStore for SimulatedStore {
         reject_operation()
     }
 
-    async fn list_with_delimiter(&self, _: Option<&Path>) -> Result<ListResult> {
-        reject_operation()
+    /// The result has the objects' names, but not their sizes and times.
+    async fn list_with_delimiter(&self, directory: Option<&Path>) -> Result<ListResult> {
+        let names = memory::InMemory::new();
+        let mut objects = self.list(directory);
+        while let Some(object) = objects.try_next().await? {
+            names.put(&object.location, PutPayload::new()).await?;
+        }
+        names.list_with_delimiter(directory).await
     }
 
     async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {

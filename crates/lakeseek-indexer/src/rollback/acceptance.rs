@@ -177,7 +177,7 @@ impl PendingRollback {
         };
         let base = served
             .clone()
-            .filter(|served| served.manifest.table_uuid == table.table_uuid);
+            .filter(|served| served.record.table.table_uuid == table.table_uuid);
         let base = base.map(|served| served.tracker).unwrap_or_default();
         let next = base
             .simulate_snapshot(&check.reader, table, snapshot_id, key_field_id)
@@ -186,7 +186,8 @@ impl PendingRollback {
             tracker: &next.unwrap_or_default(),
             generation: served
                 .as_ref()
-                .map_or(0, |served| served.manifest.generation),
+                .and_then(|served| served.generation)
+                .unwrap_or(0),
             key_field_id,
             known_paths: Vec::new(),
         };

@@ -1,7 +1,6 @@
 //! Decides whether an index may follow one state of its table.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 
 use lakeseek_metadata::{
     Approval, IndexPaths, ServedRecord, ServedRecords, TableRef, VersionError, VersionManifest,
@@ -40,8 +39,22 @@ pub(super) fn decide_action(descent: Descent) -> Decision {
 /// The files of one version.
 #[derive(Clone)]
 pub(super) struct ServedFiles {
-    pub manifest: Arc<VersionManifest>,
+    pub record: ServedRecord,
+    /// `None` if the file ids of `tracker` are not known to be those of a generation.
+    pub generation: Option<Version>,
+    pub key_field_id: i32,
     pub tracker: FileTracker,
+}
+
+impl ServedFiles {
+    pub fn new(manifest: &VersionManifest, tracker: FileTracker) -> Self {
+        Self {
+            record: manifest.into(),
+            generation: Some(manifest.generation),
+            key_field_id: manifest.definition.key_field_id,
+            tracker,
+        }
+    }
 }
 
 pub(super) struct RollbackCheck {
@@ -233,7 +246,7 @@ impl RollbackCheck {
     }
 
     async fn cache_served_files(&mut self, version: Version) -> Result<Option<ServedFiles>> {
-        if (self.served_files.as_ref()).is_none_or(|served| served.manifest.version != version) {
+        if (self.served_files.as_ref()).is_none_or(|served| served.record.version != version) {
             self.served_files = self.load_served_files(version).await?;
         }
         Ok(self.served_files.clone())
@@ -277,7 +290,7 @@ impl RollbackCheck {
             });
         };
         let options = RestorationOptions {
-            key_field_id: served.manifest.definition.key_field_id,
+            key_field_id: served.key_field_id,
             assumes_rollback,
             lists_every_file: false,
             readded_paths: &record.readded_paths,
@@ -302,10 +315,7 @@ impl RollbackCheck {
         };
         match store.load_tracker(&manifest.tracker_log).await {
             Err(error) if error.is_index_damage() => Ok(None),
-            tracker => Ok(Some(ServedFiles {
-                manifest: manifest.into(),
-                tracker: tracker?,
-            })),
+            tracker => Ok(Some(ServedFiles::new(&manifest, tracker?))),
         }
     }
 }

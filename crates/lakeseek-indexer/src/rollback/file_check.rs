@@ -65,10 +65,11 @@ impl<'a> FileCheck<'a> {
         served: Option<ServedFiles>,
         next: &'a NextFiles<'a>,
     ) -> Result<Self> {
-        let (manifest, tracker) = served.map(|files| (files.manifest, files.tracker)).unzip();
-        let served_version = manifest.as_ref().map(|manifest| manifest.version);
-        let manifest = manifest.filter(|manifest| manifest.table_uuid == table.table_uuid);
-        let snapshot = manifest.as_ref().and_then(|manifest| manifest.snapshot);
+        let generation = served.as_ref().and_then(|files| files.generation);
+        let (served, tracker) = served.map(|files| (files.record, files.tracker)).unzip();
+        let served_version = served.as_ref().map(|served| served.version);
+        let served = served.filter(|served| served.table.table_uuid == table.table_uuid);
+        let snapshot = served.as_ref().and_then(|served| served.snapshot);
         // After a restore, a leader with a slow clock gives lower versions to later snapshots.
         let precedes_served = |recorded: SnapshotRef| {
             let is_served =
@@ -86,14 +87,13 @@ impl<'a> FileCheck<'a> {
             next,
             has_served_files: tracker.is_some(),
             tracker: tracker.unwrap_or_default(),
-            is_same_table: manifest.is_some(),
+            is_same_table: served.is_some(),
             is_new_table: snapshot.is_none()
                 && record.is_none_or(|record| record.snapshot.is_none() && !record.is_incomplete),
             is_ancestor: newer_record
                 .is_none_or(|record| !record.is_incomplete && record.snapshot == snapshot)
                 && snapshot.is_some_and(|snapshot| table.has_ancestor(snapshot.id)),
-            is_same_generation: manifest
-                .is_some_and(|manifest| manifest.generation == next.generation),
+            is_same_generation: served.is_some() && generation == Some(next.generation),
             earlier_removals: BTreeSet::new(),
         };
         let recorded =

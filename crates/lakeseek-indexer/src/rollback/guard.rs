@@ -346,7 +346,7 @@ impl RollbackGuard {
             .ok_or(IndexingError::ServedRecordChanged)?;
         let served =
             match served.map(|manifest| (manifest.clone(), trackers.get(&manifest.tracker_log))) {
-                Some((manifest, Some(tracker))) => Some(ServedFiles { manifest, tracker }),
+                Some((manifest, Some(tracker))) => Some(ServedFiles::new(&manifest, tracker)),
                 Some((manifest, None)) => self.check.load_served_files(manifest.version).await?,
                 None => None,
             };

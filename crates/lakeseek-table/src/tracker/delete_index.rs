@@ -34,7 +34,7 @@ impl<'a> DeleteIndex<'a> {
     pub fn new(deletes: impl IntoIterator<Item = &'a Arc<TrackedDelete>>) -> Self {
         let mut index = Self::default();
         for delete in deletes {
-            let partition_hash = hash_partition(&delete.file.partition_values);
+            let partition_hash = delete.file.hash_partition();
             if delete.file.equality_field_ids().is_some() {
                 index
                     .equality
@@ -63,7 +63,7 @@ impl<'a> DeleteIndex<'a> {
     pub fn find_deletes(&self, file: &DataFile) -> Vec<&'a TrackedDelete> {
         let path_hash = hash_path(&file.path);
         let is_in_scope = |delete: &&TrackedDelete| {
-            delete.file.is_global || delete.file.partition_values == file.partition_values
+            delete.file.is_global || delete.file.is_in_partition(&file.partition_values)
         };
         let candidates = self
             .positional

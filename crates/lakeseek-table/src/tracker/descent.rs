@@ -12,8 +12,8 @@ pub struct SnapshotPosition {
 }
 
 /// Covers a set of commits. It has both orders, because a restored catalog issues sequence numbers
-/// again, and writers' clocks differ.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+/// again, and writers' clocks differ. Bounds sort by the sequence number first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CommitBound {
     pub(super) sequence_number: i64,
     timestamp_ms: i64,

@@ -171,11 +171,15 @@ fn is_vector(file: &DeleteFile) -> bool {
 
 /// Distinguishes the deletion vectors of one file.
 pub(super) fn hash_delete(file: &DeleteFile) -> PathHash {
-    let seed = match file.kind {
+    (file.parse_redacted_hash()).unwrap_or_else(|| hash_delete_path(&file.path, &file.kind))
+}
+
+pub(super) fn hash_delete_path(path: &str, kind: &DeleteKind) -> PathHash {
+    let seed = match *kind {
         DeleteKind::Vector { offset, .. } => offset,
         _ => 0,
     };
-    xxh3_64_with_seed(file.path.as_bytes(), seed)
+    xxh3_64_with_seed(path.as_bytes(), seed)
 }
 
 struct DroppedDeleteSearch<'a> {

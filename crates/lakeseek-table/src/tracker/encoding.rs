@@ -12,11 +12,14 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::state::TrackedManifest;
-use super::{FileTracker, TrackerChange};
-use crate::TableError;
+use super::{FileTracker, TrackerChange, TrackerHeader};
+use crate::{DeleteFile, TableError};
 
 const MAGIC: [u8; 4] = *b"LSFT";
 const FORMAT_VERSION: u8 = 1;
+
+/// The base digest, the new header, the removed manifests, and the number of inserted ones.
+type ChangeHeader = (u64, TrackerHeader, Vec<u128>, usize);
 
 impl FileTracker {
     /// Streams about 28 bytes per data file.
@@ -49,10 +52,21 @@ impl TrackerChange {
         Self::read_from(bytes).map_err(convert_error)
     }
 
+    /// Copies a change or a checkpoint, one manifest at a time, with redacted delete files and no
+    /// fingerprints. See [`FileTracker::restore_redacted_files`].
+    pub fn copy_redacted(mut reader: impl Read, mut writer: impl Write) -> io::Result<()> {
+        let (header @ (.., manifest_count), _) = &read_header(&mut reader)?;
+        write_header(&mut writer, header)?;
+        for _ in 0..*manifest_count {
+            let (id, mut manifest): (u128, TrackedManifest) = read_frame(&mut reader)?;
+            manifest.replace_delete_files(DeleteFile::to_redacted);
+            write_frame(&mut writer, &(id, manifest))?;
+        }
+        writer.flush()
+    }
+
     fn write_to(&self, mut writer: impl Write) -> io::Result<()> {
-        writer.write_all(&MAGIC)?;
-        writer.write_all(&[FORMAT_VERSION])?;
-        write_frame(
+        write_header(
             &mut writer,
             &(
                 self.base_digest,
@@ -79,19 +93,12 @@ impl TrackerChange {
     }
 
     fn read_from(mut reader: impl Read) -> io::Result<Self> {
-        let [magic @ .., version] = read_array::<5>(&mut reader)?;
-        if magic != MAGIC || version != FORMAT_VERSION {
-            return Err(io::Error::other(format!(
-                "expected format version {FORMAT_VERSION}, found magic {magic:?} and version {version}"
-            )));
-        }
-        let payload = read_payload(&mut reader)?;
-        let ((base_digest, header, removed_manifest_ids, manifest_count), flags) =
-            postcard::take_from_bytes(&payload).map_err(io::Error::other)?;
+        let ((base_digest, header, removed_manifest_ids, manifest_count), has_fingerprints) =
+            read_header(&mut reader)?;
         let inserted_manifests: io::Result<BTreeMap<_, _>> = (0_usize..manifest_count)
             .map(|_| read_frame(&mut reader))
             .collect();
-        let (mut inserted_manifests, has_fingerprints) = (inserted_manifests?, !flags.is_empty());
+        let mut inserted_manifests = inserted_manifests?;
         for manifest in inserted_manifests.values_mut().filter(|_| has_fingerprints) {
             if let TrackedManifest::Data(manifest) = manifest {
                 let fingerprints: Vec<_> = read_frame(&mut reader)?;
@@ -114,6 +121,25 @@ fn convert_error(error: io::Error) -> TableError {
     TableError::InvalidTrackerState {
         reason: error.to_string(),
     }
+}
+
+fn write_header(writer: &mut impl Write, header: &impl Serialize) -> io::Result<()> {
+    writer.write_all(&MAGIC)?;
+    writer.write_all(&[FORMAT_VERSION])?;
+    write_frame(writer, header)
+}
+
+/// Also returns whether the change has fingerprints.
+fn read_header(reader: &mut impl Read) -> io::Result<(ChangeHeader, bool)> {
+    let [magic @ .., version] = read_array::<5>(reader)?;
+    if magic != MAGIC || version != FORMAT_VERSION {
+        return Err(io::Error::other(format!(
+            "expected format version {FORMAT_VERSION}, found magic {magic:?} and version {version}"
+        )));
+    }
+    let payload = read_payload(reader)?;
+    let (header, flags) = postcard::take_from_bytes(&payload).map_err(io::Error::other)?;
+    Ok((header, !flags.is_empty()))
 }
 
 fn write_frame(writer: &mut impl Write, value: &impl Serialize) -> io::Result<()> {

@@ -23,6 +23,7 @@ mod listing;
 mod path_search;
 mod paths;
 mod reconstruction;
+mod redaction;
 mod reindexing;
 mod removed;
 mod retained;
