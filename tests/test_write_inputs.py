@@ -1,5 +1,6 @@
 """`lakeseek write` appends each input's values once, to the place that readers use, or refuses."""
 
+import json
 import subprocess
 from datetime import date, datetime
 
@@ -237,3 +238,53 @@ def test_int96_is_appended_to_a_column_with_a_time_zone(optimized_lake):
     result = run_command("write", "history", path, "--config", lake.config_path, check=False)
     with expect_known_issue():
         assert result.returncode == 0, result.stderr
+
+
+def write_pandas_input(lake, index_name):
+    """As `DataFrame.to_parquet` saves an index of evenly spaced integers."""
+    index = {"kind": "range", "name": index_name, "start": 5, "stop": 5 + len(ROWS), "step": 1}
+    metadata = {"index_columns": [index], "attributes": {"mean": float("nan")}}
+    rows = ROWS.drop_columns("listener_id").replace_schema_metadata(
+        {"pandas": json.dumps(metadata)}
+    )
+    return lake.write_input(rows)
+
+
+def test_a_column_that_is_only_a_pandas_index_is_refused(optimized_lake):
+    lake = optimized_lake
+    path = write_pandas_input(lake, "listener_id")
+    arguments = ["write", "history", path, *CREATION, "--config", lake.config_path]
+    assert "RangeIndex" in run_command(*arguments, check=False).stderr
+    table = lake.create_table()
+    assert '"listener_id" is only a RangeIndex' in lake.run_failing("write", "history", path)
+    for index_name in (None, "row_number"):
+        lake.run_json("write", "history", write_pandas_input(lake, index_name))
+    assert table.refresh().scan().count() == 2 * len(ROWS)
+
+
+@pytest.mark.parametrize(
+    "field",
+    [
+        pa.field("played", pa.duration("ns")),
+        pa.field("played", pa.list_(pa.struct({"length": pa.duration("us")}))),
+        pa.field("played", pa.int64(), metadata={"ARROW:extension:name": "pandas.period"}),
+    ],
+    ids=["duration", "nested", "period"],
+)
+def test_a_column_whose_unit_would_be_lost_is_refused(optimized_lake, field):
+    lake = optimized_lake
+    path = lake.write_input(ROWS.append_column(field, pa.nulls(len(ROWS), field.type)))
+    arguments = ["write", "history", path, *CREATION, "--config", lake.config_path]
+    assert '"played" holds durations' in run_command(*arguments, check=False).stderr
+    lake.create_table(schema=ROWS.schema.append(pa.field("played", pa.int64())))
+    assert '"played" holds durations' in lake.run_failing("write", "history", path)
+
+
+def test_the_files_of_the_table_are_no_inputs(optimized_lake):
+    lake = optimized_lake
+    lake.run_json("write", "history", lake.write_input(ROWS), *CREATION)
+    [task, *_] = lake.load_table().scan().plan_files()
+    for source in ("s3a://lake/", task.file.file_path):
+        assert "table's data directory" in lake.run_failing("write", "history", source)
+    lake.run_json("write", "history", "s3://lake/history/", "--allow-duplicates")
+    lake.assert_rows(pa.concat_tables([ROWS, ROWS]))

@@ -3,13 +3,10 @@
 //! That calendar is Julian before 1582-10-15, and has other time zone offsets before 1900. Only the
 //! input's footer says so. In a new file, the same numbers would mean other dates.
 
-use std::sync::LazyLock;
-
 use arrow::array::{ArrayData, AsArray, make_array};
 use arrow::compute::{cast, min};
 use arrow::datatypes::{DataType, Date32Type, TimeUnit, TimestampSecondType};
 use lakeseek_parquet::FileScanner;
-use regex::bytes::Regex;
 
 use crate::error::{LayoutError, Result};
 
@@ -17,31 +14,20 @@ use crate::error::{LayoutError, Result};
 const MIN_DATE: i32 = -141_427;
 /// 1900-01-01T00:00:00Z, in seconds since 1970.
 const MIN_TIMESTAMP: i64 = -2_208_988_800;
-const MAX_MARKER_BYTES: usize = 32;
-
-/// Matches the footer's key-value pairs. In Thrift, `\x18` and a length precede the value.
-static LEGACY_MARKER: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(concat!(
-        r"(?s-u)org\.apache\.spark\.(?:(?<all>legacyDateTime|version\x18.[12]\.)",
-        r"|legacyINT96|version\x18.3\.0\.)"
-    ))
-    .expect("the pattern is valid")
-});
+const SPARK_KEYS: [&str; 3] = [
+    "org.apache.spark.version",
+    "org.apache.spark.legacyDateTime",
+    "org.apache.spark.legacyINT96",
+];
 
 /// Fails if the file has a value that differs between its calendar and Iceberg's.
 pub(super) async fn check_calendar(scanner: &FileScanner) -> Result<()> {
-    let (mut window, mut includes_dates) = (Vec::new(), None);
-    let visit = scanner.visit_footer_bytes(|part| {
-        window.drain(..window.len().saturating_sub(MAX_MARKER_BYTES));
-        window.extend_from_slice(part);
-        for marker in LEGACY_MARKER.captures_iter(&window) {
-            includes_dates = includes_dates.max(Some(marker.name("all").is_some()));
-        }
-    });
-    visit.await?;
-    let Some(includes_dates) = includes_dates else {
+    let [version, legacy_dates, legacy_int96] = scanner.read_properties(SPARK_KEYS).await?;
+    let has_version = |prefix| version.as_ref().is_some_and(|it| it.starts_with(prefix));
+    let includes_dates = legacy_dates.is_some() || has_version("1.") || has_version("2.");
+    if !includes_dates && legacy_int96.is_none() && !has_version("3.0.") {
         return Ok(());
-    };
+    }
     for (index, field) in scanner.arrow_schema().fields().iter().enumerate() {
         if !field.data_type().is_temporal() && !field.data_type().is_nested() {
             continue;

@@ -16,6 +16,7 @@
 
 mod calendar;
 mod conversion;
+mod footer_columns;
 mod partition_directories;
 
 use std::collections::HashSet;
@@ -45,6 +46,7 @@ use crate::job::{Job, RunningJob, build_summary_properties, recover_expired_jobs
 use crate::verification::{RowDigest, Verifier};
 use calendar::check_calendar;
 use conversion::{InputConverter, check_int96_precision};
+use footer_columns::check_footer_columns;
 use partition_directories::check_directory_columns;
 pub use partition_directories::check_new_table_columns;
 
@@ -68,9 +70,9 @@ pub async fn define_table(
     options: &ClusteringOptions,
     bucket_count: u32,
 ) -> Result<TableDefinition> {
-    let schema = FileScanner::open(StorageSource::new(storage, sample_url), None)
-        .await?
-        .arrow_schema();
+    let scanner = FileScanner::open(StorageSource::new(storage, sample_url), None).await?;
+    check_footer_columns(&scanner, None).await?;
+    let schema = scanner.arrow_schema();
     let sort_indexes = options.find_sort_indexes(&schema)?;
     Ok(TableDefinition {
         // Other engines' compaction selects the files that are much smaller than this. Earlier
@@ -204,6 +206,7 @@ impl<'a> ClusteredAppend<'a> {
             &scanner.arrow_schema(),
             &self.converter.file_schema,
         )?;
+        check_footer_columns(&scanner, Some(&self.converter.file_schema)).await?;
         self.converter
             .convert_batch(&RecordBatch::new_empty(scanner.arrow_schema()))?;
         check_int96_precision(&scanner).await?;

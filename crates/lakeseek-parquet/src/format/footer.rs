@@ -37,6 +37,8 @@ pub struct Footer {
     pub schema: Vec<u8>,
     pub codec_spans: Vec<CodecSpan>,
     pub row_groups: Vec<RowGroupInfo>,
+    /// The keys of [`FooterParser::with_properties`], with their values if the footer has them.
+    pub properties: Vec<(&'static str, Option<String>)>,
 }
 
 fn make_encryption_error() -> DecodeError {
@@ -68,6 +70,9 @@ pub struct FooterParser {
     field_id: i16,
     pending_group_count: usize,
     pending_pair_count: usize,
+    /// The last field of the current key-value pair, and the index of its key in `properties`.
+    pair_field_id: i16,
+    property_index: Option<usize>,
     /// The start of an element that the next part continues.
     unparsed_bytes: Vec<u8>,
     /// Where the next element starts in `unparsed_bytes`. A skipped value puts it past their end.
@@ -92,6 +97,12 @@ impl FooterParser {
             section: Some(Default::default()),
             ..self
         }
+    }
+
+    /// Keeps the values of the key-value pairs with `keys`.
+    pub fn with_properties(mut self, keys: &[&'static str]) -> Self {
+        self.footer.properties = keys.iter().map(|key| (*key, None)).collect();
+        self
     }
 
     /// Returns a Thrift `FileMetaData` with the row groups that were parsed since the last call.
@@ -141,15 +152,37 @@ impl FooterParser {
             }
             self.pending_group_count -= 1;
         } else if self.pending_pair_count > 0 {
-            match reader.read_field_header(&mut 0)? {
-                Some(BINARY) => return reader.read_count(),
-                Some(field_type) => reader.skip_field(field_type)?,
-                None => self.pending_pair_count -= 1,
-            }
+            return self.parse_pair_field(reader);
         } else {
             self.parse_field(reader)?;
         }
         Ok(0)
+    }
+
+    fn parse_pair_field(&mut self, reader: &mut ByteReader) -> Result<usize> {
+        let (mut field_id, mut skipped_bytes) = (self.pair_field_id, 0);
+        let field_type = reader.read_field_header(&mut field_id)?;
+        let properties = &mut self.footer.properties;
+        match (field_id, field_type, self.property_index) {
+            (1, Some(BINARY), _) if !properties.is_empty() => {
+                let key = reader.read_binary()?;
+                self.property_index = properties.iter().position(|it| it.0.as_bytes() == key);
+                if let Some(index) = self.property_index {
+                    properties[index].1 = Some(String::new());
+                }
+            }
+            (2, Some(BINARY), Some(index)) => {
+                properties[index].1 = Some(String::from_utf8_lossy(reader.read_binary()?).into());
+            }
+            (_, Some(BINARY), _) => skipped_bytes = reader.read_count()?,
+            (_, Some(field_type), _) => reader.skip_field(field_type)?,
+            (_, None, _) => {
+                (field_id, self.property_index) = (0, None);
+                self.pending_pair_count -= 1;
+            }
+        }
+        self.pair_field_id = field_id;
+        Ok(skipped_bytes)
     }
 
     fn parse_field(&mut self, reader: &mut ByteReader) -> Result<()> {

@@ -167,15 +167,17 @@ impl FileScanner {
         .await
     }
 
-    /// Reads the footer again, and passes `visit` consecutive parts of its bytes.
-    pub async fn visit_footer_bytes(&self, mut visit: impl FnMut(&[u8])) -> Result<(), ScanError> {
+    /// Reads the footer again, and returns the value of each key-value pair with one of `keys`.
+    pub async fn read_properties<const N: usize>(
+        &self,
+        keys: [&'static str; N],
+    ) -> Result<[Option<String>; N], ScanError> {
         let OpenFile { source, tail, .. } = &*self.0;
         let offset = find_footer_offset(&tail.bytes, self.size_bytes()).with_path(self.path())?;
-        read_footer_parts(source.as_ref(), tail, offset, |part| {
-            visit(part);
-            Ok(())
-        })
-        .await
+        let mut parser = FooterParser::new(offset).with_properties(&keys);
+        read_footer_parts(source.as_ref(), tail, offset, |part| parser.add_part(part)).await?;
+        let mut properties = parser.finish().with_path(self.path())?.properties;
+        Ok(std::array::from_fn(|index| properties[index].1.take()))
     }
 
     /// The sum of the row groups' row counts.

@@ -36,7 +36,7 @@ pub struct Arguments {
     /// Confirm that no writer of a Glue table uses a lock manager, and that every reader finds the files that storage.path_mappings redirects.
     #[arg(long)]
     force: bool,
-    /// Append the rows even if an interrupted run has already appended the same rows from the same files.
+    /// Append the rows even if an interrupted run has already appended the same rows from the same files, or an input is in the table's data directory.
     #[arg(long)]
     allow_duplicates: bool,
     #[command(flatten)]
@@ -52,6 +52,17 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     check_distinct_files(storage, &urls)?;
     let input_name = build_input_name(storage, &urls)?;
+    let check_inputs = |data_directory: &str| {
+        let directory = Location::from_url(storage.config(), data_directory);
+        let is_inside =
+            |url: &&String| directory.contains(&Location::from_url(storage.config(), url));
+        match urls.iter().find(is_inside) {
+            Some(url) if !arguments.allow_duplicates => bail!(
+                "{url} is in the table's data directory {data_directory}, so its rows may be those of the table or of an interrupted run; name only inputs outside that directory, or add --allow-duplicates"
+            ),
+            _ => Ok(()),
+        }
+    };
     let mut table = match (target.open().await, &arguments.create) {
         (Err(CommitError::Catalog(CatalogError::TableNotFound { .. })), Some(location)) => {
             ensure!(
@@ -63,6 +74,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             );
             let location = &resolve_location(location)?;
             let directories = ["data", "metadata"].map(|name| join_url(location, name));
+            check_inputs(&directories[0])?;
             review_path_mappings(storage.config(), &directories).check_risks(arguments.force)?;
             let definition = define_table(
                 storage,
@@ -80,6 +92,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         (result, _) => {
             let table = result?;
+            check_inputs(&table.get_data_directory())?;
             if let Some(review) = review_commits(&target.catalog_config, &table)? {
                 review.check_risks(arguments.force)?;
             }
