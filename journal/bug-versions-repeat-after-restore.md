@@ -8,14 +8,18 @@
 
 **Fix.** Every version is a random one of 131,072 numbers just below a clock. That clock is the wall time in microseconds, or advances at an eighth of that rate while versions are ahead of it. The two histories then share no numbers, and the existing checks of ancestry see the fork.
 
-**Rejected.** A session id in manifests would have to be compared at every use of a number, and 0.2.0 drops it. Dropping caches after a gap misses a merge in flight, and shard manifests that outlive a restore. A larger random part puts versions far ahead of the clock, so that they would decrease after a restore with correct clocks.
+A given lost number still returns with a probability of about 1 in 100,000 (computed). No choice of numbers avoids that: after a restore, the leader's only inputs are the backup, its clock and its random numbers, and the lost leader may have had the same ones. So since 0.3.1, each version also has a random nonce of 64 bits. Its children, shard floors, stored builds and remote probes name it. A node accepts only the first nonce of a number, and treats a second as a restore, which rebuilds the index. The head has no room for a nonce, so a node reads its manifests again after a gap in which the publisher has changed. A leader checks its lease before it writes an object that only a number names.
+
+The same search found a stored build that outlives a restore of the head. It was resumed with correct clocks too, and its file ids were then issued again. Now a build with numbers above the head's is discarded.
+
+**Rejected.** A nonce in the key of every cache is one comparison for each use of a number. Only dropping caches after a gap misses a merge in flight, and shard manifests that outlive a restore. A larger random part puts versions far ahead of the clock, so that they would decrease after a restore with correct clocks.
 
 **Existing damage.** Release 0.2.0 repeated numbers only while they were ahead of its leader's clock. The head shows that, in `version_clock_offset` and in the active version's time. Upgraded nodes then refuse all lookups, and the audit indexes every file again. The first upgraded node that sees the sign stores it in `suspect`. At first only an upgraded leader did, and a split by the earlier leader could remove the sign before then. The head does not show whether there was a restore, so a slow clock alone causes this too.
 
-**Limits.** With a slow clock, a given lost number still returns with a probability of about 1 in 100,000 (computed). No choice of numbers avoids that: after a restore, the leader's only inputs are the backup, its clock and its random numbers, and the lost leader may have had the same ones. Wrong rows also need a node or a shard manifest that has kept that very version through the restore.
+**Limits.** Versions of earlier releases have no nonce. If the manifest of the repeated number is lost as well, a node uses its own copy.
 
 A publication by a 0.2.0 leader with a correct clock removes the sign from the head. The segments and manifests are consistent, so only a comparison of every key with the table finds the damage then, as `verify` does. Doing that in every upgrade would cost as much as a rebuild, and all lookups would have to be refused until it ends.
 
-**Tests.** `clocks.rs` in the cluster simulation, and `test_index_whose_versions_may_have_repeated_is_refused_and_then_corrected`. Both files have an expected failure for their limit.
+**Tests.** `clocks.rs` in the cluster simulation, `tests/test_repeated_versions.py`, `a_build_that_is_newer_than_a_restored_head_is_not_resumed`, and `test_index_whose_versions_may_have_repeated_is_refused_and_then_corrected`. An expected failure beside the last shows the limit of the upgrade.
 
-**Cost.** Versions are no longer consecutive. If a head is lost within a poll of an allocation, and a node whose clock is over 1 s slow replaces it, the index is rebuilt.
+**Cost.** Versions are no longer consecutive. If a head is lost within a poll of an allocation, and a node whose clock is over 1 s slow replaces it, the index is rebuilt. A version manifest grows by 330 bytes.

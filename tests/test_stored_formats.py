@@ -16,7 +16,6 @@ import signal
 import sys
 import tarfile
 import tempfile
-import zlib
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -29,6 +28,7 @@ from harness.duckdb_client import connect_duckdb
 from harness.emulator import Emulator
 from harness.lake import Lake, assert_table_is_served, generate_history
 from harness.processes import run_command, wait_until
+from harness.stored_objects import edit_object
 from harness.table_files import (
     add_field_ids,
     commit_files,
@@ -158,13 +158,8 @@ def test_newer_format_is_named_and_left_alone(pattern, tmp_path, local_lake, sta
     cluster = start_cluster(local_lake.build_config())
     cluster.nodes[0].stop()
     [path] = (tmp_path / "index/store/indexes/history").glob(pattern)
-    # A coordination object ends with a line of 10 bytes that holds its checksum.
-    content = bytearray(path.read_bytes()[: -14 if pattern == "head" else -4])
-    content[4] = 99
-    content += zlib.crc32(content).to_bytes(4, "little")
-    if pattern == "head":
-        content += f"\n{zlib.crc32(content):08x}\n".encode()
-    path.write_bytes(content)
+    with edit_object(path) as content:
+        content[4] = 99
 
     node = cluster.add_node()
 

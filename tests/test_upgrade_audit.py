@@ -3,8 +3,6 @@
 import random
 import re
 import signal
-import struct
-import zlib
 
 import pyarrow as pa
 import pytest
@@ -25,6 +23,7 @@ from harness.misleading_tables import (
     wait_for_table,
 )
 from harness.processes import wait_until
+from harness.stored_objects import update_integer_field
 from harness.table_files import (
     add_field_ids,
     commit_files,
@@ -155,14 +154,8 @@ def build_index_with_lost_delete(cluster, table):
 
 def record_slow_clock(head_path, delay_ms):
     """Changes the head as the publication of a leader does whose clock is `delay_ms` behind."""
-    content = bytearray(head_path.read_bytes()[:-14])
-    for field, change in [(b"version_clock_offset", delay_ms), (b"synced_at_unix_ms", -delay_ms)]:
-        # In MessagePack, 0xCF starts an integer of 8 bytes.
-        offset = content.index(field + b"\xcf") + len(field) + 1
-        [value] = struct.unpack_from(">Q", content, offset)
-        struct.pack_into(">Q", content, offset, value + change)
-    content += zlib.crc32(content).to_bytes(4, "little")
-    head_path.write_bytes(content + f"\n{zlib.crc32(content):08x}\n".encode())
+    update_integer_field(head_path, "version_clock_offset", lambda value: value + delay_ms)
+    update_integer_field(head_path, "synced_at_unix_ms", lambda value: value - delay_ms)
 
 
 def test_index_whose_versions_may_have_repeated_is_refused_and_then_corrected(

@@ -116,6 +116,10 @@ impl Build {
         else {
             return Ok(None);
         };
+        if state.is_from_lost_history(writer) {
+            writer.delete_build(url).await;
+            return Ok(None);
+        }
         let paths = writer.paths.generation(state.generation);
         // The index store may have been moved or copied since the plan was stored.
         if let Some(plan) = state.plan.as_mut().and_then(Arc::get_mut) {
@@ -488,6 +492,7 @@ impl Build {
             withholding: WithholdingPlan::default(),
             removes_values,
             purge: None,
+            nonce: lakeseek_runtime::random(),
         })
     }
 
@@ -533,6 +538,7 @@ impl Build {
         let log_holds_keys = self
             .tracker
             .loses_deletes_partitioned_by(&tracker, key_field_id);
+        writer.check_publisher().await?;
         self.state.tracker_log = store
             .append_change(
                 &self.state.tracker_log,

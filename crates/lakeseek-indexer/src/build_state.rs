@@ -7,7 +7,7 @@ use lakeseek_index::SegmentRef;
 use lakeseek_metadata::{
     Audit, ConfiguredDefinition, CoveringUsage, FileIdSet, IndexDefinition, IndexTotals,
     MissingWork, Reindexing, StoredFormat, TrackerLog, UnclusteredFiles, UnreadableFile,
-    VersionManifest, v1, write_object,
+    VersionManifest, VersionNonce, v1, write_object,
 };
 use lakeseek_table::{FileTask, FileTracker, TableSchema, TableState};
 use lakeseek_types::{BodyError, Version};
@@ -29,6 +29,8 @@ pub(crate) struct BuildState {
     pub generation: Version,
     /// `None` while the generation has no published version.
     pub parent: Option<Version>,
+    #[serde(default)]
+    pub parent_nonce: VersionNonce,
     pub table_uuid: String,
     /// That of the last completed step.
     pub schema: Arc<TableSchema>,
@@ -90,6 +92,7 @@ impl BuildState {
             reindexing,
             generation,
             parent: None,
+            parent_nonce: None,
             table_uuid: table_uuid.into(),
             schema: schema.clone(),
             definition: definition.clone(),
@@ -112,6 +115,7 @@ impl BuildState {
     pub fn from_parent(parent: &VersionManifest) -> Self {
         Self {
             parent: Some(parent.version),
+            parent_nonce: parent.nonce,
             tracker_log: parent.tracker_log.clone(),
             totals: parent.totals,
             covering: parent.covering.clone(),
@@ -163,6 +167,18 @@ impl BuildState {
     /// Returns false if an object at `get_url` is that of an earlier build.
     pub fn may_be_stored(&self) -> bool {
         !self.step_versions.is_empty() || self.plan.as_ref().is_some_and(|plan| plan.is_durable)
+    }
+
+    /// Returns whether the build has outlived a restore of the head. Its file ids and versions would
+    /// then be issued again.
+    pub fn is_from_lost_history(&self, writer: &IndexWriter) -> bool {
+        let planned_ids = self.plan.iter().map(|plan| plan.added_file_ids.clone());
+        let last_ids = [&self.added_files, &self.removed_files].map(|ids| ids.0.max());
+        let served_nonce = writer.served.as_ref().and_then(|served| served.nonce);
+        (planned_ids.map(Iterator::max).chain(last_ids))
+            .any(|file_id| file_id >= Some(writer.get_next_file_id()))
+            || (self.iter_step_versions()).any(|version| version >= writer.get_last_version())
+            || (self.parent_nonce.zip(served_nonce)).is_some_and(|(own, served)| own != served)
     }
 
     pub fn iter_step_versions(&self) -> impl Iterator<Item = Version> {

@@ -179,6 +179,12 @@ impl IndexWriter {
         Ok(self.publisher.check_fence().await?)
     }
 
+    /// Call it before writing an object that only a version number names. If this leader was paused
+    /// through a restore of the index store, its successor may have issued that number again.
+    pub async fn check_publisher(&self) -> Result<()> {
+        Ok(self.publisher.check_ownership().await?)
+    }
+
     pub fn open_tracker_store(&self, generation: Version) -> TrackerStore<'_> {
         TrackerStore {
             storage: &self.storage,
@@ -211,6 +217,7 @@ impl IndexWriter {
             // The leader that planned the step may have written a manifest with its number.
             (version, _) = self.allocate_version(0).await?;
         }
+        self.check_publisher().await?;
         let manifest = self.build_manifest(build, plan, version).await?;
         write_object(&self.storage, &self.paths.manifest_url(version), &manifest).await?;
         let name = &self.index.config.name;
@@ -338,6 +345,12 @@ impl IndexWriter {
                 .into_iter()
                 .flat_map(VersionManifest::iter_ancestors)
                 .take(MAX_LISTED_ANCESTORS)
+                .collect(),
+            nonce: Some(lakeseek_runtime::random()),
+            ancestor_nonces: parent
+                .into_iter()
+                .flat_map(|parent| parent.iter_nonces().map(|(_, nonce)| nonce))
+                .take(1 + MAX_LISTED_ANCESTORS)
                 .collect(),
             generation: build.generation,
             table_uuid: build.table_uuid.clone(),

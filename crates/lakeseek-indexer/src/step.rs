@@ -86,11 +86,16 @@ pub(crate) struct StepPlan {
     /// Takes the place of `tasks`.
     #[serde(default)]
     pub purge: Option<PurgePlan>,
+    /// Random. After a restore of the index store, two plans can have the same version.
+    #[serde(default)]
+    pub nonce: u64,
 }
 
 /// The stored results of some batches.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct StepOutput {
+    #[serde(default)]
+    plan_nonce: u64,
     completed_batches: BTreeSet<usize>,
     pub deltas: Vec<SegmentRef>,
     #[serde(default)]
@@ -154,9 +159,13 @@ pub(crate) async fn run_step(
     counters: Arc<StepCounters>,
     thresholds: Thresholds,
 ) -> Result<StepOutput> {
-    let mut output = StepOutput::default();
+    let mut output = StepOutput {
+        plan_nonce: plan.nonce,
+        ..StepOutput::default()
+    };
     if plan.is_durable
         && let Some(stored) = read_intact_object::<StepOutput>(&storage, &plan.output_url()).await?
+        && stored.plan_nonce == plan.nonce
         && has_all_deltas(&storage, &plan.context.paths, &stored.deltas).await?
     {
         output = stored;

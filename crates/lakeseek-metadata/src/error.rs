@@ -15,6 +15,8 @@ pub enum VersionError {
     WriteConflict { url: String },
     #[error("version {ancestor} is not an ancestor of version {version}")]
     NotAncestor { ancestor: Version, version: Version },
+    #[error("two versions have the number {version}, so the index store was restored")]
+    RepeatedVersion { version: Version },
     #[error("the node is shutting down")]
     ShuttingDown,
 }

@@ -16,6 +16,7 @@ mod live_files;
 mod log;
 mod manifest;
 mod node_records;
+mod nonces;
 mod paths;
 pub mod permissions;
 mod reindexing;
@@ -41,6 +42,7 @@ pub use manifest::{IndexTotals, MAX_SHARD_COUNT, SnapshotRef, TrackerLog, Versio
 pub use node_records::{
     CountRequest, NodeCopies, NodeRecord, forget_node, list_forgotten_nodes, list_nodes,
 };
+pub use nonces::VersionNonce;
 pub use paths::{
     GenerationPaths, IndexPaths, ObjectKind, build_indexes_url, find_read_usage, is_index_object,
 };

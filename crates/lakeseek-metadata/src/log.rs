@@ -4,7 +4,8 @@
 //! for a low-priority thread. Concurrent loads of one object share a request.
 
 use std::cmp::Reverse;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
@@ -21,11 +22,12 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::nonces::KnownNonces;
 use crate::reindexing::AuditFindings;
 use crate::served_copy::RecordGate;
 use crate::{
-    DamageReport, FileIdSet, GenerationPaths, IndexPaths, LiveFiles, StoredFormat, VersionError,
-    VersionManifest, read_intact_object, read_object, write_object,
+    DamageReport, FileIdSet, GenerationPaths, IndexPaths, LiveFiles, ShardManifest, StoredFormat,
+    VersionError, VersionManifest, VersionNonce, read_intact_object, read_object, write_object,
 };
 
 const CACHED_STATE_COUNT: usize = 8;
@@ -45,6 +47,8 @@ pub struct VersionState {
     pub schema_fingerprint: u64,
     pub lineage: Arc<Lineage>,
     pub(crate) audit_findings: watch::Receiver<AuditFindings>,
+    /// The [`HeadWatcher::get_discontinuity_count`] at which the manifest was last read.
+    discontinuity_count: AtomicU64,
 }
 
 /// What a version shares with the ancestors that this node has loaded.
@@ -82,8 +86,10 @@ pub struct VersionLog {
     file_cache: FileCache,
     /// Newest first.
     states: ArcSwap<Vec<Arc<VersionState>>>,
-    manifests: Cache<String, Arc<VersionManifest>>,
-    checkpoints: Cache<String, Arc<FileIdSet>>,
+    /// This cache and the next are keyed by [`HeadWatcher::get_discontinuity_count`] and URL.
+    manifests: Cache<(u64, String), Arc<VersionManifest>>,
+    checkpoints: Cache<(u64, String), Arc<FileIdSet>>,
+    nonces: Mutex<KnownNonces>,
     listed: watch::Sender<ListedVersions>,
     last_active: ArcSwapOption<VersionManifest>,
     format_error: ArcSwapOption<VersionError>,
@@ -113,6 +119,7 @@ impl VersionLog {
             states: ArcSwap::default(),
             manifests: Cache::new(CACHED_MANIFEST_COUNT),
             checkpoints: Cache::new(CACHED_CHECKPOINT_COUNT),
+            nonces: Mutex::default(),
             listed: watch::Sender::default(),
             last_active: ArcSwapOption::empty(),
             format_error: ArcSwapOption::empty(),
@@ -166,14 +173,20 @@ impl VersionLog {
         // This node may have seen more of the lost head than the one that replaced it.
         let last_active = self
             .get_last_active()
-            .and_then(|last| self.get_cached(last.version));
+            .and_then(|last| self.find_state(last.version));
         let own = last_active.filter(|state| state.incarnation == head.incarnation);
         let own_version = own.map_or(0, |state| state.manifest.version);
         head.inherited.map(|version| version.max(own_version))
     }
 
-    /// Returns `version` if it is loaded. Lock-free.
+    /// Returns `version` if it is loaded, and no restore can have replaced it since. Lock-free.
     pub fn get_cached(&self, version: Version) -> Option<Arc<VersionState>> {
+        let count = self.head.get_discontinuity_count();
+        self.find_state(version)
+            .filter(|state| state.discontinuity_count.load(Ordering::Relaxed) >= count)
+    }
+
+    fn find_state(&self, version: Version) -> Option<Arc<VersionState>> {
         self.states
             .load()
             .iter()
@@ -241,10 +254,38 @@ impl VersionLog {
             .collect())
     }
 
+    /// Returns the deltas that `state` adds to the segments of `manifest`.
+    pub async fn list_tail_deltas(
+        self: &Arc<Self>,
+        state: &VersionState,
+        manifest: &ShardManifest,
+        shard: Shard,
+    ) -> Result<Vec<SegmentRef>, VersionError> {
+        let deltas = self.list_deltas(state, manifest.floor, shard).await?;
+        self.check_nonce(state.incarnation, manifest.floor, manifest.floor_nonce)?;
+        Ok(deltas)
+    }
+
+    /// Fails if this node knows `version` with another nonce. The index is then rebuilt, as after
+    /// any restore that a node notices.
+    fn check_nonce(
+        &self,
+        incarnation: u64,
+        version: Version,
+        nonce: VersionNonce,
+    ) -> Result<(), VersionError> {
+        let mut nonces = self.nonces.lock().expect("no holder of the lock panics");
+        if nonce.is_none_or(|nonce| nonces.record_nonce(incarnation, version, nonce)) {
+            return Ok(());
+        }
+        self.head.reject_incarnation(incarnation);
+        Err(VersionError::RepeatedVersion { version })
+    }
+
     /// Writes the manifest and the live set of `version` again if they are lost or corrupt. Returns
     /// false if this node has not loaded it.
     pub async fn restore_version(&self, version: Version) -> Result<bool, VersionError> {
-        let Some(state) = self.get_cached(version) else {
+        let Some(state) = self.find_state(version) else {
             return Ok(false);
         };
         if let Some(checkpoint) = state.manifest.live_file_changes.checkpoint {
@@ -299,7 +340,13 @@ impl VersionLog {
     ) -> Result<Arc<VersionManifest>, VersionError> {
         let url = self.build_paths(incarnation).manifest_url(version);
         let read = async {
-            let manifest: VersionManifest = read_object(&self.storage, &url).await?;
+            let manifest: VersionManifest = match read_object(&self.storage, &url).await {
+                Err(error) if error.get_damaged_url().is_some() => {
+                    let copy = self.find_state(version).map(|state| state.manifest.clone());
+                    return copy.ok_or(error);
+                }
+                result => result?,
+            };
             if manifest.version != version {
                 let (url, reason) = (
                     url.clone(),
@@ -307,9 +354,13 @@ impl VersionLog {
                 );
                 return Err(VersionError::Corrupt { url, reason });
             }
+            for (version, nonce) in manifest.iter_nonces() {
+                self.check_nonce(incarnation, version, nonce)?;
+            }
             Ok(Arc::new(manifest))
         };
-        self.manifests.get_or_insert_async(&url, read).await
+        let key = (self.head.get_discontinuity_count(), url.clone());
+        self.manifests.get_or_insert_async(&key, read).await
     }
 
     async fn fetch_state(
@@ -324,7 +375,12 @@ impl VersionLog {
             .ok()
             .and_then(|head| *head);
         let incarnation = head.ok_or(VersionError::ShuttingDown)?.incarnation;
+        let discontinuity_count = self.head.get_discontinuity_count();
         let manifest = self.fetch_manifest(incarnation, version).await?;
+        if let Some(state) = self.find_state(version) {
+            (state.discontinuity_count).fetch_max(discontinuity_count, Ordering::Relaxed);
+            return Ok(state);
+        }
         let paths = self
             .build_paths(incarnation)
             .generation(manifest.generation);
@@ -332,7 +388,8 @@ impl VersionLog {
             Some(checkpoint_version) => {
                 let url = paths.live_files_url(checkpoint_version);
                 let read = async { read_object(&self.storage, &url).await.map(Arc::new) };
-                self.checkpoints.get_or_insert_async(&url, read).await?
+                let key = (discontinuity_count, url.clone());
+                self.checkpoints.get_or_insert_async(&key, read).await?
             }
             None => Arc::default(),
         };
@@ -348,6 +405,7 @@ impl VersionLog {
             paths,
             schema_fingerprint: xxh3_64(&schema_bytes),
             audit_findings: self.audit_findings.subscribe(),
+            discontinuity_count: discontinuity_count.into(),
             manifest,
         });
         self.cache_state(&state);

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Audit, CoveringUsage, IndexDefinition, LiveFileChanges, Reindexing, StoredFormat,
-    UnclusteredFiles, UnreadableFile, v1,
+    UnclusteredFiles, UnreadableFile, VersionNonce, v1,
 };
 
 pub const MAX_SHARD_COUNT: u32 = 1 << 16;
@@ -47,6 +47,11 @@ pub struct VersionManifest {
     /// Identifies the directories for which the catalog had vended credentials to the leader.
     #[serde(default)]
     pub vended_hash: Option<u64>,
+    #[serde(default)]
+    pub nonce: VersionNonce,
+    /// In the order of [`Self::iter_ancestors`]. The oldest can be absent.
+    #[serde(default)]
+    pub ancestor_nonces: Vec<VersionNonce>,
 }
 
 impl StoredFormat for VersionManifest {
@@ -101,6 +106,12 @@ impl VersionManifest {
     /// Returns whether `version` is this one, or one of [`Self::iter_ancestors`].
     pub fn is_or_names_ancestor(&self, version: Version) -> bool {
         self.version == version || self.iter_ancestors().any(|ancestor| ancestor == version)
+    }
+
+    /// Iterates over this version and its ancestors, newest first.
+    pub fn iter_nonces(&self) -> impl Iterator<Item = (Version, VersionNonce)> {
+        let ancestors = (self.iter_ancestors()).zip(self.ancestor_nonces.iter().copied());
+        std::iter::once((self.version, self.nonce)).chain(ancestors)
     }
 
     /// Iterates over the ancestors that this manifest names, newest first.

@@ -5,7 +5,7 @@ use lakeseek_types::{BodyError, Version, decode_named_fields};
 use serde::{Deserialize, Serialize};
 
 use crate::manifest::find_segment_violation;
-use crate::{Gap, StoredFormat, VersionManifest, v1};
+use crate::{Gap, StoredFormat, VersionManifest, VersionNonce, v1};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ShardManifest {
@@ -14,6 +14,8 @@ pub struct ShardManifest {
     /// The segments hold every delta up to this version, and answer for no earlier one. It has been
     /// active. 0 before the first commit.
     pub floor: Version,
+    #[serde(default)]
+    pub floor_nonce: VersionNonce,
     /// Oldest first.
     pub segments: Vec<SegmentRef>,
     pub committed_at_unix_ms: i64,

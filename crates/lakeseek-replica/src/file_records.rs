@@ -31,8 +31,7 @@ pub async fn visit_file_records(
         let Some(resolved) = skip_damage(store.resolve_manifest().await, &mut has_damage)? else {
             continue;
         };
-        let floor = resolved.manifest.floor;
-        let deltas = match log.list_deltas(state, floor, shard).await {
+        let deltas = match log.list_tail_deltas(state, &resolved.manifest, shard).await {
             // The shard has merged another version, whose file ids may name other files.
             Err(VersionError::NotAncestor { .. }) => continue,
             deltas => skip_damage(deltas.map_err(Into::into), &mut has_damage)?,

@@ -2,6 +2,7 @@
 //!
 //! The request and the response each end with a memory size. Release 0.1.0 neither sends nor reads
 //! it. A probe that only one side supports is declined, and the caller then probes the index store.
+//! Since release 0.3.1, the nonce of the version follows the size in the request.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -13,6 +14,7 @@ use futures::FutureExt;
 use lakeseek_cluster::rpc::methods::PROBE_METHOD;
 use lakeseek_index::included::FoundRow;
 use lakeseek_index::{ProbeOutput, ProbeQuery, ProbeTarget};
+use lakeseek_metadata::VersionNonce;
 use lakeseek_storage::{HedgeCause, run_hedged};
 use lakeseek_types::{Entry, FileRecord, Key, OrderRange, ProbeHit, Shard, Version};
 use serde::{Deserialize, Serialize};
@@ -171,7 +173,8 @@ pub(crate) async fn probe_replicas(
             ProbeTarget::Directory => RequestTarget::Directory,
         },
     };
-    let request = Bytes::from(postcard::to_stdvec(&(request, attempt.memory.max_bytes)).ok()?);
+    let request = (request, attempt.memory.max_bytes, state.manifest.nonce);
+    let request = Bytes::from(postcard::to_stdvec(&request).ok()?);
     let mut replicas = replicas.into_iter();
     let delay = attempt.choose_hedge_delay(prober.round_trip.get_hedge_delay());
     let mut call_next = |cause| {
@@ -282,6 +285,7 @@ pub(crate) async fn handle_probe(
         RequestTarget::Directory => ProbeTarget::Directory,
     };
     let caller_bytes = postcard::from_bytes::<u64>(trailer).ok();
+    let (_, nonce) = postcard::from_bytes::<(u64, VersionNonce)>(trailer).unwrap_or_default();
     let prober = service.get_prober(request.index_name)?;
     let context = &prober.resources.context;
     let describe_error = || format!("the shard is not loaded at version {}", request.version);
@@ -289,6 +293,7 @@ pub(crate) async fn handle_probe(
         .log
         .get_cached(request.version)
         .filter(|state| GenerationId::from(&**state) == request.generation)
+        .filter(|state| (state.manifest.nonce.zip(nonce)).is_none_or(|(own, other)| own == other))
         .with_context(describe_error)?;
     let memory = match caller_bytes.unwrap_or(MAX_INLINE_PROBE_BYTES) {
         max_bytes @ ..=MAX_INLINE_PROBE_BYTES => ProbeMemory::from_inline_bytes(max_bytes),

@@ -146,7 +146,7 @@ impl StoreProber {
     ) -> Result<ShardView> {
         let mut segments = [
             manifest.segments.clone(),
-            log.list_deltas(state, manifest.floor, store.shard).await?,
+            log.list_tail_deltas(state, &manifest, store.shard).await?,
         ]
         .concat();
         segments.retain(|segment| segment.info.overlaps(store.shard));

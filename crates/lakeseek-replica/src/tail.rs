@@ -58,9 +58,9 @@ async fn load_version(
     base: &Arc<Base>,
     target: Arc<VersionState>,
 ) -> Result<()> {
-    let floor = base.resolved.manifest.floor;
-    if target.manifest.version < floor {
-        return check_floor_is_published(shard, floor).await;
+    let manifest = &base.resolved.manifest;
+    if target.manifest.version < manifest.floor {
+        return check_floor_is_published(shard, manifest.floor).await;
     }
     let mut extension = None;
     if let Some(state) = shard
@@ -82,7 +82,11 @@ async fn load_version(
     }
     let (tail, deltas) = match extension {
         Some(extension) => extension,
-        None => match shard.log.list_deltas(&target, floor, shard.shard).await {
+        None => match shard
+            .log
+            .list_tail_deltas(&target, manifest, shard.shard)
+            .await
+        {
             // A merge that began before a restore of the index store can commit after it.
             Err(error @ VersionError::NotAncestor { .. }) => {
                 let (url, reason) = (shard.store().manifest_url(), error.to_string());

@@ -53,7 +53,7 @@ impl HeadTracker {
         }
     }
 
-    fn get_covering_observation(&self, arrival: BootTime) -> Option<Observation> {
+    pub fn get_covering_observation(&self, arrival: BootTime) -> Option<Observation> {
         Some(self.get_view()?.observation).filter(|observation| observation.covers(arrival))
     }
 

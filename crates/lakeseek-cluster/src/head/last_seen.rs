@@ -112,6 +112,16 @@ impl HeadWatcher {
         }
     }
 
+    /// Makes the head count as restored if it still has `incarnation`, so that it is replaced.
+    pub fn reject_incarnation(&self, incarnation: u64) {
+        if let Some(mut head) = (self.0.get_head()).filter(|head| head.incarnation == incarnation) {
+            // Only a replacement descends from both of two heads that have different tokens.
+            head.fencing_token = !head.fencing_token;
+            self.0.record_last_seen(head.into());
+            self.0.repair_requested.notify_one();
+        }
+    }
+
     /// Keeps `record` on this node's disk and for its peers, unless a higher version has one.
     pub fn record_served(&self, version: Version, record: Bytes) {
         self.0.last_seen.send_modify(|last_seen| {

@@ -154,6 +154,19 @@ impl Publisher {
             .await
     }
 
+    /// Like [`Self::check_fence`], without a write. Its result can be one lease period old.
+    pub async fn check_ownership(&self) -> Result<(), ClusterError> {
+        let now = self.tracker.context.now();
+        let head = match self.tracker.get_covering_observation(now) {
+            Some(observation) => observation.head,
+            None => self.tracker.load_for_write().await?.0,
+        };
+        match head.publisher_id == self.id {
+            true => Ok(()),
+            false => Err(self.build_fenced_error()),
+        }
+    }
+
     async fn activate_pending(&mut self, activator: Activator) -> Result<(), ClusterError> {
         while self.head.pending.is_some() {
             let awaited = self.head;

@@ -1,6 +1,6 @@
 //! One node's view of one head, and the questions that lookups ask of it.
 
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::time::{Duration, SystemTime};
 
@@ -95,6 +95,7 @@ pub(super) struct HeadTracker {
     pub started_at: BootTime,
     /// The highest version that this process has tried to write as pending, or 0.
     pub newest_proposal: AtomicU64,
+    discontinuity_count: AtomicU64,
     pub pauses: Mutex<PauseDetector>,
     /// The last valid head that this node read, and the start of that read.
     pub last_read: Mutex<Option<(Head, BootTime)>>,
@@ -133,6 +134,7 @@ impl HeadWatcher {
             disk_loaded: CancellationToken::new(),
             local_proofs: Mutex::default(),
             newest_proposal: AtomicU64::default(),
+            discontinuity_count: AtomicU64::default(),
             pauses: Mutex::default(),
             last_read: Mutex::default(),
             leased_read: Mutex::default(),
@@ -283,6 +285,12 @@ impl HeadWatcher {
         self.0.get_head().map(HeadState::from)
     }
 
+    /// Increases whenever this node may have missed a restore and its successor's publications. A
+    /// version number can then name another version than before. Lock-free.
+    pub fn get_discontinuity_count(&self) -> u64 {
+        self.0.discontinuity_count.load(Ordering::SeqCst)
+    }
+
     /// Returns the next file id, if [`Head::has_versions_ahead_of_clock`].
     pub fn get_suspect_id_limit(&self) -> Option<FileId> {
         let head = self.0.get_head().filter(Head::has_versions_ahead_of_clock);
@@ -393,7 +401,17 @@ impl HeadTracker {
             }
         }
         self.pauses.lock().record_activity(now);
-        let is_accepted = self.update_view(|known| CheckedView::merge(known, observation, now));
+        let is_accepted = self.update_view(|known| {
+            let merged = CheckedView::merge(known, observation, now)?;
+            // One publisher issues no number twice.
+            let publisher_id = known.map(|known| known.view.observation.head.publisher_id);
+            if merged.held_since.is_some()
+                && publisher_id.is_some_and(|id| id != observation.head.publisher_id)
+            {
+                self.discontinuity_count.fetch_add(1, Ordering::SeqCst);
+            }
+            Some(merged)
+        });
         self.observations.send_replace(());
         is_accepted
     }

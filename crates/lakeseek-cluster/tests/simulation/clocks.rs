@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use lakeseek_cluster::UNKNOWN_LAG_MS;
-use lakeseek_cluster::protocol::Head;
 use lakeseek_types::Roles;
 use tokio::time::sleep;
 
@@ -44,20 +43,6 @@ fn leader_with_a_slow_clock_repeats_no_version_after_a_restore() {
                 simulation.restart_node(0);
             }
         });
-    }
-}
-
-/// A known issue: a backup does not tell a leader which numbers were issued after it.
-#[test]
-#[should_panic(expected = "repeated version")]
-fn no_random_number_repeats_a_lost_version() {
-    let unix_time = Duration::from_secs(1_800_000_000);
-    let backup = Head::create(0, unix_time, None).raise_version_clock_offset(unix_time);
-    let lost_version = backup.choose_next_version(unix_time, 0);
-    let slow_time = unix_time - Duration::from_secs(300);
-    for random in 1..1 << 20 {
-        let version = backup.choose_next_version(slow_time, random);
-        assert_ne!(version, lost_version, "repeated version");
     }
 }
 

@@ -76,6 +76,31 @@ async fn new_leader_keeps_the_completed_batches_of_a_step_whose_snapshot_expired
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_build_that_is_newer_than_a_restored_head_is_not_resumed() {
+    let mut table = TestTable::create().await;
+    table.append_files(2, 0..40).await;
+    let node = TestNode::start(&table, 1, "serve,index").await;
+    node.check_snapshot(&table.model).await;
+    let head = table.world.objects.lock()[HEAD_PATH].clone();
+    drop(node);
+    let paths = table.append_files(70, 0..40).await;
+    table.world.conditions.lock().failing_prefixes = vec![paths[69].clone()];
+    let node = TestNode::start(&table, 1, "serve,index").await;
+    node.wait_until_blocked("indexing_failed").await;
+    assert!(!table.list_index_objects("/build").await.is_empty());
+
+    drop(node);
+    table.world.conditions.lock().failing_prefixes.clear();
+    let mut backup = table.world.objects.lock().clone();
+    backup.insert(HEAD_PATH.into(), head);
+    table.world.restore_store(&backup).await;
+    let node = TestNode::start(&table, 2, "serve,index").await;
+    node.check_snapshot(&table.model).await;
+    table.append_files(3, 0..40).await;
+    node.check_snapshot(&table.model).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn batches_of_an_unresponsive_worker_run_elsewhere() {
     let mut table = TestTable::create().await;
     let node = TestNode::start(&table, 1, "serve,index").await;

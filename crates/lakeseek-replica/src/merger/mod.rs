@@ -405,6 +405,7 @@ impl<'a> Merger<'a> {
         }
         let mut manifest = previous.manifest.clone();
         manifest.floor = state.version.manifest.version;
+        manifest.floor_nonce = state.version.manifest.nonce;
         // Following the version keeps sequence numbers increasing even if the manifest was lost.
         manifest.sequence = manifest.floor.max(manifest.sequence + 1);
         manifest.committed_at_unix_ms = lakeseek_runtime::get_wall_time().timestamp_millis();

@@ -116,6 +116,7 @@ impl Merger<'_> {
         let manifest = ShardManifest {
             sequence: floor.max(previous.manifest.sequence + 1),
             floor,
+            floor_nonce: active.manifest.nonce,
             segments: Vec::new(),
             committed_at_unix_ms: now_unix_ms,
             purged_version: floor,

@@ -255,6 +255,8 @@ impl TestLeader {
         live_file_changes.record_change(&self.model.live_files, &RoaringTreemap::new());
         let manifest = VersionManifest {
             vended_hash: None,
+            nonce: None,
+            ancestor_nonces: Vec::new(),
             covering: Default::default(),
             unclustered_files: Default::default(),
             unreadable_files: Default::default(),
