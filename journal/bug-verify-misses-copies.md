@@ -6,12 +6,10 @@
 
 **Cause.** The search looked at known kinds of objects, and ignored all others.
 
-**Fix.** Every listed object is searched, known to hold no key, or named in `errors`, which gives `unknown`. S3's versioning comes from `GetBucketVersioning`; a store that answers 501 cannot have had it. Each node keeps the members that it has seen in `known-nodes`, and `verify` adds those without a record or a marker in `cluster/forgotten-nodes`. Indexes with the same key are searched too. An index that stores the column under another key is not decoded, so it always gives `unknown`; the reproduction of that case waits for `erased`, and was adapted to accept this. The first attempt looked only at that index's active version, and an independent check of the fix found the key in its replaced generation; records of any other generation now give `unknown` too.
+**Fix.** Every listed object is searched, known to hold no key, or named in `errors`, which gives `unknown`. S3's versioning comes from `GetBucketVersioning`; a store that answers 501 cannot have had it. Each node keeps the members that it has seen in `known-nodes`, and `verify` adds those without a record or a marker in `cluster/forgotten-nodes`. Indexes with the same key are searched too. An index that stores the column under another key is [decoded](bug-verify-stays-unknown.md). The first attempt looked only at that index's active version, and an independent check of the fix found the key in its replaced generation; records of any other generation now give `unknown` too.
 
 **Tests.** `tests/test_erasure_evidence.py`.
 
 **Cost.** `s3:GetBucketVersioning` is needed. The footer of each position delete file is read, and one in Avro gives `unknown`, as does a running build.
 
 **Later finds.** An independent check of the operator's tools got `erased` while a removed index by another key stored the key column. Every index in the store is now classified, and any other generation gives `unknown`, because it may have had another key. A node drops the cached rows of the table's indexes by another key when it counts copies.
-
-**Open.** An index that stores the key column under another key never lets the result become `erased`. Deciding that needs a decoder for every block, covering row, bound and sum, in the store and on each node. `test_an_index_by_another_key_is_searched` is expected to fail.

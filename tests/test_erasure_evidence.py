@@ -4,13 +4,14 @@ import contextlib
 import json
 import re
 import shutil
+from datetime import date
+from decimal import Decimal
 
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import requests
 from harness.erasure import list_holders, read_files, verify_key
-from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.mock_server import MockServer
 from harness.processes import run_command, wait_until
 from harness.table_files import (
@@ -219,15 +220,13 @@ def test_unsearchable_index_objects_are_named(local_lake, table, start_cluster, 
     ("settings", "expected"),
     [
         ({"ref": "archive"}, "purge_pending"),
-        (
-            {"key_column": "note", "included_columns": ["name"], "max_included_percent": 1000},
-            "unknown",
-        ),
-        ({"key_column": "note", "covering_rows_percent": 100}, "unknown"),
+        ({"key_column": "note", "ref": "archive"} | INCLUDED_KEY, "purge_pending"),
+        ({"key_column": "note"} | INCLUDED_KEY, "purged"),
+        ({"key_column": "note", "covering_rows_percent": 100}, "purged"),
         ({"key_column": "note"}, "purged"),
     ],
 )
-def test_other_indexes_of_the_table_are_searched_or_named(
+def test_other_indexes_of_the_table_are_searched(
     local_lake, table, start_cluster, settings, expected
 ):
     table.append(ERASED_ROWS)
@@ -238,9 +237,7 @@ def test_other_indexes_of_the_table_are_searched_or_named(
     cluster = start_cluster(config)
     wait_until(lambda: verify_key(cluster, KEY, "history")["nodes"], "the node record")
     wait_for_result(cluster, expected, "history", "--skip-scan")
-    assert ("index other" in str(verify_key(cluster, KEY, "history")["errors"])) == (
-        expected == "unknown"
-    )
+    assert "index other" not in str(verify_key(cluster, KEY, "history")["errors"])
 
 
 def start_with_index_by_note(lake, table, start_cluster, **settings):
@@ -257,12 +254,68 @@ def test_a_removed_index_by_another_key_is_named(local_lake, table, start_cluste
     assert verify_key(cluster, "absent")["result"] == "unknown"
 
 
-@mark_known_issue("the included columns of an index by another key are not decoded")
-def test_an_index_by_another_key_is_searched(local_lake, table, start_cluster):
-    cluster = start_with_index_by_note(local_lake, table, start_cluster, **INCLUDED_KEY)
-    result = verify_key(cluster, "absent", "history")["result"]
-    with expect_known_issue():
-        assert result == "erased"
+@pytest.mark.parametrize(
+    "keys",
+    [
+        ["erased", "kept", "absent"],
+        [-7, 8, 9],
+        [Decimal("-1.50"), Decimal("2.25"), Decimal("3.00")],
+        [date(2020, 1, day) for day in (1, 2, 3)],
+    ],
+    ids=lambda keys: type(keys[0]).__name__,
+)
+def test_an_index_by_another_key_is_searched(local_lake, start_cluster, keys):
+    """The column `copy` has the absent key, which is no copy of the key column."""
+    erased_key, retained_key, absent_key = keys
+    columns = {"name": [erased_key, retained_key], "note": ["a", "b"], "number": [1, 2]}
+    rows = pa.table(columns | {"copy": 2 * [absent_key]})
+    table = local_lake.create_table(schema=rows.schema)
+    # The budget of covering rows is a share of the table.
+    table.append(rows.take(5_000 * [1]).set_column(2, "number", pa.array(range(5_000))))
+    table.append(rows)
+    settings = {
+        "included": INCLUDED_KEY | {"included_columns": ["copy", "name"]},
+        "covering": {"covering_rows_percent": 100},
+    }
+    if isinstance(erased_key, int | date):
+        settings["ordered"] = {"order_column": "name"}
+    if isinstance(erased_key, int | Decimal):
+        settings["summed"] = {"sum_columns": ["copy", "name"]}
+    config = build_config(local_lake) | {"purge_deadline": "8s"}
+    for name, items in settings.items():
+        config["indexes"] += build_config(local_lake, name=name, key_column="note", **items)[
+            "indexes"
+        ]
+    cluster = start_cluster(config)
+
+    def build_report(key):
+        return verify_key(cluster, str(key), "history", "--skip-scan")
+
+    def lists_all_copies():
+        urls = [item["url"] for item in build_report(erased_key)["objects"]]
+        names = {url.split("/indexes/")[1].split("/")[0] for url in urls}
+        return names == {"history", *settings} and any(url.endswith(".values") for url in urls)
+
+    wait_until(lists_all_copies, "the copies of every index")
+    wait_until(lambda: build_report(absent_key)["result"] == "purged", "the absent key's result")
+    commit_files(table, [write_equality_deletes(table, [{"note": "a"}])])
+    wait_until(lambda: build_report(erased_key)["result"] == "purged", "the purge")
+
+
+def test_a_node_searches_its_segments_of_an_index_by_another_key(local_lake, table, start_cluster):
+    table.append(ERASED_ROWS)
+    table.manage_snapshots().create_tag(table.current_snapshot().snapshot_id, "archive").commit()
+    table.delete(f"name = '{KEY}'")
+    settings = {"name": "other", "key_column": "note", "ref": "archive"} | INCLUDED_KEY
+    config = build_config(local_lake)
+    config["indexes"] += build_config(local_lake, **settings)["indexes"]
+    cluster = start_cluster(config)
+
+    def count_node_records():
+        nodes = verify_key(cluster, KEY, "history", "--skip-scan")["nodes"]
+        return sum(node["copies"]["record_count"] for node in nodes)
+
+    wait_until(count_node_records, "the node's copy")
 
 
 def test_cached_rows_of_an_index_by_another_key_are_removed(local_lake, table, start_cluster):

@@ -53,12 +53,13 @@ pub struct NodeCopies {
     pub cached_result_count: usize,
 }
 
+/// Asks a node for its copies of a key, or for those of the keys of a `ColumnSearch`.
 #[derive(Serialize, Deserialize)]
-pub struct CountRequest {
+pub struct CountRequest<Target = Key> {
     /// Another node may have taken over the address.
     pub node_id: NodeId,
     pub index_name: String,
-    pub key: Key,
+    pub target: Target,
 }
 
 fn build_directory_url(index_store: &str) -> String {

@@ -243,25 +243,41 @@ fn remove_path(path: &Path) {
     }
 }
 
-/// Returns the number of records of `key` in all segment files below `path`, in use or not.
-pub(crate) fn count_cached_records(path: &Path, key: &Key) -> lakeseek_index::Result<usize> {
-    if path.is_dir() {
-        return fs::read_dir(path)?
-            .map(|entry| count_cached_records(&entry?.path(), key))
-            .sum();
+/// Passes the path of every file below `path` to `visit`, whether its segment is in use or not.
+pub(crate) fn visit_cached_files(
+    path: &Path,
+    visit: &mut impl FnMut(&Path) -> lakeseek_index::Result<()>,
+) -> lakeseek_index::Result<()> {
+    match path.is_dir() {
+        true => fs::read_dir(path)?.try_for_each(|entry| visit_cached_files(&entry?.path(), visit)),
+        false => visit(path),
     }
+}
+
+/// Returns `None` if the file has been deleted. Fails while a merge or download is writing it.
+pub(crate) fn open_cached_segment(path: &Path) -> lakeseek_index::Result<Option<Segment>> {
     let file = match File::open(path) {
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(0),
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(None),
         file => file?,
     };
     let size_bytes = file.metadata()?.len();
-    let is_in_key_shard = || {
-        let directory = path.parent().unwrap_or(path);
-        (0..32).any(|bits| directory.ends_with(Shard::from_key(key, bits).to_string()))
-    };
-    match Segment::from_source(Arc::new(file), size_bytes) {
-        // Some merge or download is nearly always writing a file for another shard.
-        Err(_) if !is_in_key_shard() => Ok(0),
-        segment => segment?.count_records(key),
-    }
+    Segment::from_source(Arc::new(file), size_bytes).map(Some)
+}
+
+/// Returns the number of records of `key` in all segment files below `directory`.
+pub(crate) fn count_cached_records(directory: &Path, key: &Key) -> lakeseek_index::Result<usize> {
+    let mut record_count = 0;
+    visit_cached_files(directory, &mut |path| {
+        let is_in_key_shard = || {
+            let directory = path.parent().unwrap_or(path);
+            (0..32).any(|bits| directory.ends_with(Shard::from_key(key, bits).to_string()))
+        };
+        record_count += match open_cached_segment(path) {
+            // Some merge or download is nearly always writing a file for another shard.
+            Err(_) if !is_in_key_shard() => 0,
+            segment => segment?.map_or(Ok(0), |segment| segment.count_records(key))?,
+        };
+        Ok(())
+    })?;
+    Ok(record_count)
 }

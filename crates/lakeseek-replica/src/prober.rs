@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use futures::future::Either;
-use lakeseek_index::included::ValueBlock;
+use lakeseek_index::included::{ColumnSearch, KeyCounts, ValueBlock};
 use lakeseek_index::{IndexError, ProbeLimits, ProbeOutput, ProbeQuery, ProbeTarget};
 use lakeseek_metadata::{VersionError, VersionLog, VersionState};
 use lakeseek_runtime::RetryPolicy;
@@ -18,7 +18,7 @@ use lakeseek_types::{
 use rand::seq::IndexedRandom;
 use tokio::time::{Instant, sleep};
 
-use crate::disk::count_cached_records;
+use crate::disk::{count_cached_records, open_cached_segment, visit_cached_files};
 use crate::error::{ProbeError, ReplicaError};
 use crate::hedge_budget::HedgeBudget;
 use crate::local_shard::{LocalShard, ShardState, list_sizes};
@@ -302,6 +302,36 @@ impl Prober {
             Ok(tail_count + base_count.max(count_cached_records(&directory, key)?))
         };
         count_records().map_err(|cause: IndexError| ReplicaError::from_cache(&directory, cause))
+    }
+
+    /// Like [`Self::count_local_copies`], for values of another column than the key. It reads every
+    /// segment in full.
+    pub fn count_column_copies(&self, search: &ColumnSearch) -> Result<KeyCounts, ReplicaError> {
+        let directory = self.resources.cache_directory.join(&self.index_name);
+        let count_copies = || {
+            let (mut counts, mut file_counts) = (KeyCounts::new(), KeyCounts::new());
+            for state in self.list_shard_states() {
+                for segment in &state.segments {
+                    search.search_segment(segment, &mut counts)?;
+                }
+            }
+            visit_cached_files(&directory, &mut |path| {
+                let mut delays = RetryPolicy::CONFLICT.list_delays();
+                loop {
+                    match open_cached_segment(path) {
+                        Ok(Some(segment)) => {
+                            return search.search_segment(&segment, &mut file_counts);
+                        }
+                        Ok(None) => return Ok(()),
+                        Err(error) => std::thread::sleep(delays.next().ok_or(error)?),
+                    }
+                }
+            })?;
+            // Most segments are both open and in the directory.
+            file_counts.append(&mut counts);
+            Ok(file_counts)
+        };
+        count_copies().map_err(|cause: IndexError| ReplicaError::from_cache(&directory, cause))
     }
 }
 

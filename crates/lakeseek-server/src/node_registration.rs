@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lakeseek_cluster::rpc::methods::COUNT_COPIES_METHOD;
+use lakeseek_cluster::rpc::methods::{COUNT_COLUMN_COPIES_METHOD, COUNT_COPIES_METHOD};
+use lakeseek_index::included::{ColumnSearch, KeyCounts};
 use lakeseek_metadata::{CountRequest, NodeCopies, NodeRecord, forget_node};
 use lakeseek_runtime::{RetryPolicy, exit_on_panic};
 use lakeseek_types::NodeId;
@@ -25,12 +26,13 @@ pub(crate) fn register_node(api: &SharedApi, replaced_node_ids: Vec<NodeId>) {
         context.clone(),
         replaced_node_ids,
     )));
-    let api = api.clone();
-    let handler = move |request| count_with_retries(api.load_full(), Arc::new(request));
-    context
-        .cluster
-        .rpc()
-        .register_typed(COUNT_COPIES_METHOD, handler);
+    let (rpc, key_api, column_api) = (context.cluster.rpc(), api.clone(), api.clone());
+    rpc.register_typed(COUNT_COPIES_METHOD, move |request| {
+        count_with_retries(key_api.load_full(), Arc::new(request))
+    });
+    rpc.register_typed(COUNT_COLUMN_COPIES_METHOD, move |request| {
+        count_column_copies(column_api.load_full(), request)
+    });
 }
 
 async fn maintain_record(context: Arc<NodeContext>, replaced_node_ids: Vec<NodeId>) {
@@ -75,22 +77,40 @@ fn remove_unsearchable_results(api: &Api, index_name: &str) {
     }
 }
 
+fn may_hold_copies<Target>(api: &Api, request: &CountRequest<Target>) -> Result<bool, String> {
+    if request.node_id != api.context.cluster.node().id {
+        return Err("another node has this address now".into());
+    }
+    // A node deletes the segments of unconfigured indexes when it starts or reloads.
+    Ok(api.indexes.contains_key(&request.index_name))
+}
+
+async fn count_column_copies(
+    api: Arc<Api>,
+    request: CountRequest<ColumnSearch>,
+) -> Result<KeyCounts, String> {
+    if !may_hold_copies(&api, &request)? {
+        return Ok(KeyCounts::new());
+    }
+    let prober = api.indexes[&request.index_name].service.prober.clone();
+    let count_copies = move || prober.count_column_copies(&request.target);
+    let joined = api.context.background.spawn_blocking(count_copies).await;
+    let result = joined.map_err(|error| error.to_string())?;
+    result.map_err(|error| error.to_string())
+}
+
 /// A segment cannot be searched while a merge or download is writing it.
 async fn count_with_retries(
     api: Arc<Api>,
     request: Arc<CountRequest>,
 ) -> Result<NodeCopies, String> {
-    if request.node_id != api.context.cluster.node().id {
-        return Err("another node has this address now".into());
-    }
-    // A node deletes the segments of unconfigured indexes when it starts or reloads.
-    if !api.indexes.contains_key(&request.index_name) {
+    if !may_hold_copies(&api, &request)? {
         return Ok(NodeCopies::default());
     }
     let count_copies = || async {
         let (shared_api, request) = (api.clone(), request.clone());
         let task = api.context.background.spawn_blocking(move || {
-            let (name, key) = (&request.index_name, &request.key);
+            let (name, key) = (&request.index_name, &request.target);
             remove_unsearchable_results(&shared_api, name);
             anyhow::Ok(NodeCopies {
                 record_count: shared_api.indexes[name]

@@ -14,7 +14,7 @@ use lakeseek_types::{Entry, RowSet};
 
 use super::arrays::{EncodedRows, build_array};
 use super::block::{BlockEncoder, MAX_BLOCK_ROW_COUNT, read_column};
-use super::rows::{InlineRows, RowBuffer};
+use super::rows::{Cell, InlineRows, RowBuffer};
 use crate::LiveLayout;
 use crate::codec::{Decoder, Encoder};
 use crate::error::{IndexError, Result, ensure_valid};
@@ -53,18 +53,39 @@ impl CoveringHeader {
 
 /// Returns `covering_rows`, which have `layout`, without the values of its lost columns.
 pub(crate) fn clear_covering_columns(covering_rows: &[u8], layout: &LiveLayout) -> Result<Bytes> {
-    let (header, columns) = covering_rows.split_at(HEADER_BYTES);
-    let (mut input, mut output) = (Decoder(columns), vec![FORMAT]);
+    let mut output = vec![FORMAT];
     output.extend(layout.cleared_id.to_le_bytes());
-    output.push(header[HEADER_BYTES - 1]);
-    let mut column_index = 0;
-    while !input.is_empty() {
-        let column = input.read_bytes()?;
+    output.push(covering_rows[HEADER_BYTES - 1]);
+    for (column_index, column) in split_covering_columns(covering_rows).enumerate() {
+        let column = column?;
         let is_lost = layout.lost_columns.contains(&column_index);
         output.write_bytes(if is_lost { &[] } else { column });
-        column_index += 1;
     }
     Ok(output.into())
+}
+
+/// `covering_rows` must have a [`CoveringHeader`].
+pub(super) fn split_covering_columns(covering_rows: &[u8]) -> impl Iterator<Item = Result<&[u8]>> {
+    let mut input = Decoder(&covering_rows[HEADER_BYTES..]);
+    std::iter::from_fn(move || (!input.is_empty()).then(|| input.read_bytes()))
+}
+
+/// Decodes `column` of `entry` into the arena of `buffer`.
+pub(super) fn read_covering_column(
+    entry: &Entry,
+    column: &[u8],
+    buffer: &mut RowBuffer,
+) -> Result<Vec<Cell>> {
+    let (row_count, mut cells) = (entry.rows.row_count() as usize, Vec::new());
+    ensure_valid(row_count <= MAX_BLOCK_ROW_COUNT, "too many covering rows")?;
+    read_column(
+        column,
+        row_count,
+        &mut cells,
+        &mut buffer.arena,
+        &mut Vec::new(),
+    )?;
+    Ok(cells)
 }
 
 /// Encodes the entries of one file.

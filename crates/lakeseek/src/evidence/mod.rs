@@ -1,12 +1,14 @@
 //! The evidence that `lakeseek verify` collects: what a scan of the table finds, what the index
 //! store holds, and what each node holds.
 
+mod column_search;
 mod nodes;
 mod retention;
 mod store;
 mod table_copies;
 mod table_scan;
 
+pub use column_search::plan_column_search;
 pub use nodes::{NodeCounts, count_node_copies};
 pub use retention::Retention;
 pub use store::{StoreSearch, StoredCopies, StoredIndex, list_generations};

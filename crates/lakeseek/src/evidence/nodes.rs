@@ -1,11 +1,15 @@
 //! Counts the copies of keys on every node that has ever joined the cluster.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lakeseek_cluster::rpc::Rpc;
-use lakeseek_cluster::rpc::methods::{COUNT_COPIES_METHOD, LIST_KNOWN_NODES_METHOD};
+use lakeseek_cluster::rpc::methods::{
+    COUNT_COLUMN_COPIES_METHOD, COUNT_COPIES_METHOD, LIST_KNOWN_NODES_METHOD,
+};
+use lakeseek_index::included::{ColumnSearch, KeyCounts};
 use lakeseek_metadata::{CountRequest, NodeCopies, NodeRecord, list_forgotten_nodes, list_nodes};
 use lakeseek_storage::Storage;
 use lakeseek_types::{Key, NodeId, NodeInfo};
@@ -14,15 +18,19 @@ use crate::progress::Progress;
 
 const CALLS_PER_NODE: usize = 2;
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// The node reads all of its segments of one index.
+const COLUMN_SEARCH_TIMEOUT: Duration = Duration::from_mins(60);
 const CONCURRENCY: usize = 64;
 
 /// A node with its copies of each key, or the reason that they are unknown.
 pub type NodeCounts = (NodeRecord, Result<Vec<NodeCopies>, String>);
 
+/// `index_names` have `keys` in their key column. Each of `column_searches` names an index by another key.
 pub async fn count_node_copies(
     storage: &Storage,
     index_store: &str,
     index_names: &[&str],
+    column_searches: &[(&str, Arc<ColumnSearch>)],
     keys: &[Key],
 ) -> anyhow::Result<Vec<NodeCounts>> {
     let rpc = &Rpc::connect(storage.clone(), index_store).await?;
@@ -37,7 +45,7 @@ pub async fn count_node_copies(
                 let request = CountRequest {
                     node_id: node.id,
                     index_name: index_name.into(),
-                    key: key.clone(),
+                    target: key,
                 };
                 let call = rpc.call_typed(
                     &node.rpc_address,
@@ -52,11 +60,29 @@ pub async fn count_node_copies(
             progress.add_count(1);
             anyhow::Ok(total)
         };
-        let counts = stream::iter(keys)
-            .map(count_copies)
-            .buffered(CALLS_PER_NODE)
-            .try_collect()
-            .await;
+        let count_all_copies = async {
+            let calls = stream::iter(keys).map(count_copies);
+            let mut totals: Vec<_> = calls.buffered(CALLS_PER_NODE).try_collect().await?;
+            for (index_name, search) in column_searches {
+                let request = CountRequest {
+                    node_id: node.id,
+                    index_name: index_name.to_string(),
+                    target: &**search,
+                };
+                let call = rpc.call_typed(
+                    &node.rpc_address,
+                    COUNT_COLUMN_COPIES_METHOD,
+                    &request,
+                    COLUMN_SEARCH_TIMEOUT,
+                );
+                let counts: KeyCounts = call.await?;
+                for (key, total) in keys.iter().zip(&mut totals) {
+                    total.record_count += counts.get(key).unwrap_or(&0);
+                }
+            }
+            anyhow::Ok(totals)
+        };
+        let counts = count_all_copies.await;
         (node, counts.map_err(|error| error.to_string()))
     };
     Ok(stream::iter(nodes)

@@ -8,7 +8,9 @@ use anyhow::{Context, bail};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use lakeseek_cluster::read_head;
-use lakeseek_index::included::{ValueObject, contains_block, get_segment_name};
+use lakeseek_index::included::{
+    ColumnSearch, KeyCounts, ValueObject, contains_block, get_segment_name,
+};
 use lakeseek_index::{IndexError, Segment, SegmentSource};
 use lakeseek_storage::{ObjectInfo, Storage};
 use lakeseek_types::{Key, Shard, Version};
@@ -28,9 +30,6 @@ const READ_CONCURRENCY: usize = 32;
 const VALUE_READ_CONCURRENCY: usize = 4;
 const MAX_LISTINGS: usize = 20;
 
-/// The keys that have records in one object, each with their number.
-type KeyCounts = Vec<(Key, usize)>;
-
 /// The objects of one index in the index store.
 pub struct StoredIndex {
     storage: Storage,
@@ -47,10 +46,22 @@ pub struct StoredCopies {
 }
 
 /// The result of [`StoredIndex::find_copies`].
+#[derive(Default)]
 pub struct StoreSearch {
     pub copies: HashMap<Key, Vec<StoredCopies>>,
     /// What can hold keys, and was not searched.
     pub errors: Vec<String>,
+}
+
+impl StoreSearch {
+    fn add_copies(&mut self, url: &str, counts: KeyCounts) {
+        for (key, record_count) in counts {
+            self.copies.entry(key).or_default().push(StoredCopies {
+                url: url.into(),
+                record_count,
+            });
+        }
+    }
 }
 
 impl StoredIndex {
@@ -127,15 +138,7 @@ impl StoredIndex {
                 .list_staged_files(&self.indexes_url, may_hold_keys)
         };
         let earlier_staged_paths = list_staged_paths().await?;
-        let (mut copies, mut listed_urls) = (HashMap::<_, Vec<_>>::new(), HashSet::new());
-        let mut add_copies = |url: &str, counts: KeyCounts| {
-            for (key, record_count) in counts {
-                copies.entry(key).or_default().push(StoredCopies {
-                    url: url.into(),
-                    record_count,
-                });
-            }
-        };
+        let (mut found, mut listed_urls) = (StoreSearch::default(), HashSet::new());
         let keys = Arc::new(BTreeSet::from_iter(keys.iter().cloned()));
         let searched_keys = keys.clone();
         let read = move |segment: Segment| {
@@ -149,7 +152,7 @@ impl StoredIndex {
                 let (_, file_name) = object.name.rsplit_once('/').unwrap_or_default();
                 listed_urls.insert(format!("{directory_url}/{file_name}"));
             }
-            add_copies(&url, counts);
+            found.add_copies(&url, counts);
         };
         let names = other_index_names.iter();
         let excluded: Vec<_> = names
@@ -174,55 +177,105 @@ impl StoredIndex {
         let unreferenced_urls = urls
             .into_iter()
             .filter(|url| get_segment_name(url).is_some() && !listed_urls.contains(url));
+        let search =
+            |bytes: &[u8]| count_keys(&keys, |key| contains_block(bytes, key).map(usize::from));
         let mut results = stream::iter(unreferenced_urls)
-            .map(|url| self.search_value_object(url, &keys))
+            .map(|url| self.search_value_object(url, search))
             .buffer_unordered(VALUE_READ_CONCURRENCY);
-        while let Some((url, counts)) = results.try_next().await? {
-            add_copies(&url, counts);
+        while let Some(result) = results.try_next().await? {
+            if let Some((url, counts)) = result {
+                found.add_copies(&url, counts);
+            }
         }
-        Ok(StoreSearch { copies, errors })
+        Ok(StoreSearch { errors, ..found })
     }
 
+    /// Adds the copies below `generation_url`, of an index by another key, to `found`.
+    pub async fn find_column_copies(
+        &self,
+        generation_url: &str,
+        search: &Arc<ColumnSearch>,
+        found: &mut StoreSearch,
+    ) -> anyhow::Result<()> {
+        let mut collect = |url: String, counts| found.add_copies(&url, counts);
+        let segment_search = search.clone();
+        let read = move |segment: Segment| {
+            let mut counts = KeyCounts::new();
+            segment_search.search_segment(&segment, &mut counts)?;
+            Ok(counts)
+        };
+        // Rows move only from segments to value objects, so segments are searched first.
+        let visits = self.visit_segments(generation_url, &[], read, &mut collect);
+        let mut errors = visits.await?;
+        let search_bytes = |bytes: &[u8]| {
+            let mut counts = KeyCounts::new();
+            search.search_value_object(bytes, &mut counts)?;
+            Ok(counts)
+        };
+        let visits = self.visit_objects(
+            generation_url,
+            |url| get_segment_name(url).is_some(),
+            VALUE_READ_CONCURRENCY,
+            |object| self.search_value_object(object.url, search_bytes),
+            collect,
+        );
+        errors.extend(visits.await?);
+        found.errors.extend(errors);
+        Ok(())
+    }
+
+    /// Returns `None` if the object no longer exists.
     async fn search_value_object(
         &self,
         url: String,
-        keys: &BTreeSet<Key>,
-    ) -> anyhow::Result<(String, KeyCounts)> {
+        search: impl Fn(&[u8]) -> lakeseek_index::Result<KeyCounts>,
+    ) -> anyhow::Result<Option<(String, KeyCounts)>> {
         let bytes = match self.storage.get(&url).await {
-            Err(error) if error.is_not_found() => Bytes::new(),
+            Err(error) if error.is_not_found() => return Ok(None),
             result => result?,
         };
-        let counts = count_keys(keys, |key| contains_block(&bytes, key).map(usize::from));
-        let counts = counts.with_context(|| format!("cannot read {url}"))?;
-        Ok((url, counts))
+        let counts = search(&bytes).with_context(|| format!("cannot read {url}"))?;
+        Ok(Some((url, counts)))
     }
 
-    /// Applies `read` to each segment below `directory_url`. A merge can move records into an object
-    /// that a listing misses, so there are at least two listings, and another after any object
-    /// disappears unread. Returns the errors of corrupt segments.
+    /// Applies `read` to each segment below `directory_url`. Returns the errors of corrupt ones.
     async fn visit_segments<T: Send + 'static>(
         &self,
         directory_url: &str,
         excluded_prefixes: &[String],
         read: impl FnOnce(Segment) -> lakeseek_index::Result<T> + Clone + Send + 'static,
+        collect: impl FnMut(String, T),
+    ) -> anyhow::Result<Vec<String>> {
+        let is_selected = |url: &str| {
+            url.ends_with(".seg")
+                && !(excluded_prefixes.iter()).any(|prefix| url.starts_with(prefix))
+        };
+        let read = |object| self.read_segment(object, read.clone());
+        self.visit_objects(directory_url, is_selected, READ_CONCURRENCY, read, collect)
+            .await
+    }
+
+    /// Applies `read` to the selected objects below `directory_url`. A merge can move records into an
+    /// object that a listing misses, so there are at least two listings, and another after any object
+    /// disappears unread. Returns the errors of corrupt objects.
+    async fn visit_objects<T, F: Future<Output = anyhow::Result<Option<(String, T)>>>>(
+        &self,
+        directory_url: &str,
+        is_selected: impl Fn(&str) -> bool,
+        concurrency: usize,
+        read: impl Fn(ObjectInfo) -> F,
         mut collect: impl FnMut(String, T),
     ) -> anyhow::Result<Vec<String>> {
         let (mut visited, mut errors) = (HashSet::new(), Vec::new());
         for listing_index in 0..MAX_LISTINGS {
             let mut objects = self.storage.list(directory_url).await?;
-            objects.retain(|object| {
-                object.url.ends_with(".seg")
-                    && !excluded_prefixes
-                        .iter()
-                        .any(|prefix| object.url.starts_with(prefix))
-                    && visited.insert(object.url.clone())
-            });
-            let progress = Progress::start(objects.len(), "index segments read");
+            objects.retain(|object| is_selected(&object.url) && visited.insert(object.url.clone()));
+            let progress = Progress::start(objects.len(), "index objects read");
             let failure = tokio_util::sync::CancellationToken::new();
             let objects = objects.into_iter().take_while(|_| !failure.is_cancelled());
             let mut results = stream::iter(objects)
-                .map(|object| self.read_segment(object, read.clone()))
-                .buffer_unordered(READ_CONCURRENCY);
+                .map(&read)
+                .buffer_unordered(concurrency);
             let mut is_complete = listing_index > 0;
             while let Some(result) = results.next().await {
                 progress.add_count(1);
@@ -244,7 +297,7 @@ impl StoredIndex {
                 return Ok(errors);
             }
         }
-        bail!("segments under {directory_url} were replaced during each of {MAX_LISTINGS} listings")
+        bail!("objects under {directory_url} were replaced during each of {MAX_LISTINGS} listings")
     }
 
     /// Returns `None` if the object no longer exists.
@@ -273,6 +326,8 @@ impl StoredIndex {
 #[derive(Default)]
 pub struct StoredGenerations {
     pub active: Option<Arc<VersionManifest>>,
+    /// The directory of the generation of `active`.
+    pub active_url: String,
     /// Whether a replaced generation or incarnation has records.
     pub has_replaced: bool,
     pub has_unpublished: bool,
@@ -288,7 +343,8 @@ pub async fn list_generations(
     let paths = IndexPaths::new(index_store, name, incarnation);
     let mut generations = StoredGenerations::default();
     if let Some(version) = version {
-        let manifest = read_object(storage, &paths.manifest_url(version)).await?;
+        let manifest: VersionManifest = read_object(storage, &paths.manifest_url(version)).await?;
+        generations.active_url = paths.generation(manifest.generation).url().into();
         generations.active = Some(Arc::new(manifest));
     }
     let active_generation = generations.active.as_ref().map(|active| active.generation);

@@ -8,6 +8,7 @@ use anyhow::Context;
 use aws_lc_rs::digest::{SHA256, digest};
 use futures::{StreamExt, TryStreamExt, stream};
 use lakeseek_client::{Columns, LookupRequest};
+use lakeseek_index::included::ColumnSearch;
 use lakeseek_metadata::{NodeCopies, NodeRecord, VersionManifest};
 use lakeseek_types::Key;
 use serde::Serialize;
@@ -16,7 +17,7 @@ use super::keys_file::decode_line;
 use super::{Verifier, format_snapshot_id};
 use crate::evidence::{
     KeySearch, NodeCounts, Retention, StoreSearch, StoredCopies, TableCopies, count_node_copies,
-    list_generations,
+    list_generations, plan_column_search,
 };
 use crate::progress::Progress;
 use crate::text_table::write_table;
@@ -55,7 +56,9 @@ struct IndexScope<'a> {
     /// They have that column as their key.
     searched_names: Vec<&'a str>,
     excluded_names: Vec<&'a str>,
-    /// One for each excluded index that may store that column.
+    /// The excluded indexes that store that column, each with the URL of its active generation.
+    column_searches: Vec<(&'a str, String, Arc<ColumnSearch>)>,
+    /// One for each index with objects that cannot be searched.
     errors: Vec<String>,
 }
 
@@ -185,14 +188,19 @@ impl Verifier<'_> {
             let state = self.open_source().await?.load().await?;
             table = Some(KeySearch::run(self.storage, &self.reader, state, &version, keys).await?);
         }
-        let scope = self.classify_indexes().await?;
+        let scope = self.classify_indexes(keys).await?;
         // Copies move only from the index store to nodes, so the store is searched first.
         let mut store = self.stored.find_copies(keys, &scope.excluded_names).await?;
         store.errors.extend(scope.errors);
+        let mut searches = Vec::new();
+        for (name, url, search) in scope.column_searches {
+            (self.stored.find_column_copies(&url, &search, &mut store)).await?;
+            searches.push((name, search));
+        }
         let (index_store, names) = (&self.config.index_store, &scope.searched_names);
         Ok(Evidence {
             store,
-            nodes: count_node_copies(self.storage, index_store, names, keys).await?,
+            nodes: count_node_copies(self.storage, index_store, names, &searches, keys).await?,
             checked_at: SystemTime::now(),
             version,
             served_row_counts,
@@ -201,7 +209,7 @@ impl Verifier<'_> {
         })
     }
 
-    async fn classify_indexes(&self) -> anyhow::Result<IndexScope<'_>> {
+    async fn classify_indexes(&self, keys: &[Key]) -> anyhow::Result<IndexScope<'_>> {
         let (mut scope, own) = (IndexScope::default(), &self.first_version);
         let key_field_id = own.definition.key_field_id;
         let mut names = self.stored.list_index_names().await?;
@@ -231,12 +239,17 @@ impl Verifier<'_> {
                     || definition.list_field_ids().contains(&key_field_id)
                     || definition.iter_included_ids().any(|id| id == key_field_id)
             };
+            let storing_version =
+                (version.as_ref()).filter(|it| !has_same_key && stores_column(it));
+            if let Some((index, version)) = index.zip(storing_version) {
+                let search = plan_column_search(version, key_field_id, self.key_type, keys);
+                (scope.column_searches).push((&index.name, stored.active_url, search.into()));
+            }
             // Another generation may have another key column.
             let reason = match version {
-                Some(version) if !has_same_key && stores_column(&version) => Some(match index {
-                    Some(_) => "it stores the key column under another key",
-                    None => "it was removed, and may store the key column until it is deleted",
-                }),
+                _ if index.is_none() && storing_version.is_some() => {
+                    Some("it was removed, and may store the key column until it is deleted")
+                }
                 _ if stored.has_replaced => {
                     Some("objects of its earlier build are not deleted yet")
                 }
