@@ -7,7 +7,6 @@ from collections import Counter
 import mcp
 import pyarrow as pa
 import pytest
-from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import HISTORY_INDEX, Lake, generate_history
 from harness.processes import BINARY, run_command
 
@@ -147,17 +146,39 @@ async def test_a_map_may_have_the_key_that_the_json_library_reserves(local_lake,
             assert [row["tags"] for row in answer["rows"]] == maps
 
 
-@mark_known_issue("the MCP library ignores a line that its JSON parser refuses")
-def test_a_request_with_a_lone_surrogate_gets_a_reply(node):
+def test_every_malformed_request_gets_an_error():
+    def encode_request(request_id, parameters=b"{}", method=b'"ping"'):
+        members = method, parameters, json.dumps(request_id).encode()
+        return b'{"jsonrpc":"2.0","method":%b,"params":%b,"id":%b}' % members
+
     client = {"name": "test", "version": "1"}
     parameters = {"protocolVersion": "2025-06-18", "capabilities": {}, "clientInfo": client}
-    messages = [
-        {"id": 1, "method": "initialize", "params": parameters},
-        {"method": "notifications/initialized"},
-        {"id": 2, "method": "tools/call", "params": {"name": "\ud800"}},
+    parse_error, invalid_request = -32700, -32600
+    # Each line has the id and the error code of its reply, or None for no reply.
+    cases = [
+        (encode_request(0, b'{"a":"\\ud800"}', b'"initialize"'), (0, parse_error)),
+        (encode_request(1, json.dumps(parameters).encode(), b'"initialize"'), (1, None)),
+        (b'{"jsonrpc":"2.0","method":"notifications/initialized"}', None),
+        (encode_request("a", b'{"name":"\\ud800"}', b'"tools/call"'), ("a", parse_error)),
+        (encode_request(3, b'{"a":"\xff"}'), (3, parse_error)),
+        (encode_request(4, b'{"a":1e999}'), (4, parse_error)),
+        (encode_request(5, b'{"a":' + b"[" * 200 + b"]" * 200 + b"}"), (5, parse_error)),
+        (encode_request(6, method=b"7"), (6, invalid_request)),
+        (b'{"id":7,"method":"ping"}', (7, invalid_request)),
+        (b'{"jsonrpc":"2.0","id":8}', (8, invalid_request)),
+        (encode_request(9, b'{"a":"%b"}' % (b"x" * 2**24)), (9, invalid_request)),
+        (encode_request(1.5), (None, invalid_request)),
+        (b"[]", (None, invalid_request)),
+        (b'{"jsonrpc":', (None, parse_error)),
+        (b" \r", None),
+        (b'{"jsonrpc":"2.0","method":"notifications/cancelled","params":"\\ud800"}', None),
+        (b'{"jsonrpc":"2.0","error":{"code":-32700,"message":"an echo"}}', None),
+        (b"\xef\xbb\xbf" + encode_request(10) + b"\r", (10, None)),
+        (encode_request(11), (11, None)),
     ]
-    lines = "".join(json.dumps({"jsonrpc": "2.0"} | message) + "\n" for message in messages)
-    command = [BINARY, "mcp", "--url", node.url]
-    replies = subprocess.check_output(command, input=lines, text=True, timeout=120).splitlines()
-    with expect_known_issue():
-        assert len(replies) == 2
+    command = [BINARY, "mcp", "--url", "http://127.0.0.1:1"]
+    lines = b"\n".join(line for line, _ in cases)
+    replies = subprocess.check_output(command, input=lines, timeout=120).splitlines()
+    assert Counter(
+        (reply.get("id"), reply.get("error", {}).get("code")) for reply in map(json.loads, replies)
+    ) == Counter(expected for _, expected in cases if expected)

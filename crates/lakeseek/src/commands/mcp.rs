@@ -16,6 +16,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::connection::ConnectionArguments;
+use super::mcp_transport::StdioTransport;
 
 const DEFAULT_GROUP_COUNT: u64 = 20;
 
@@ -120,7 +121,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         fixed_key: arguments.key,
         max_rows: arguments.max_rows,
     };
-    let session = tools.serve(rmcp::transport::stdio()).await;
+    let session = tools.serve(StdioTransport::new()).await;
     session
         .context("no MCP client on standard input")?
         .waiting()

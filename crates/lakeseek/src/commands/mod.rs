@@ -15,6 +15,7 @@ mod init;
 #[cfg(feature = "development-tools")]
 mod local_cluster;
 mod mcp;
+mod mcp_transport;
 mod optimize;
 mod serve;
 mod status;
