@@ -5,7 +5,6 @@ import json
 import duckdb
 import pyarrow as pa
 import pytest
-from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import generate_history
 from harness.table_files import add_field_ids, commit_files, read_object, write_file, write_object
 
@@ -58,15 +57,30 @@ def test_the_unit_of_an_unannotated_timestamp_is_not_guessed(local_lake, start_c
     assert node.get_rows(7, columns="listener_id")["rows"] == [{"listener_id": "7"}]
 
 
-@mark_known_issue("the variant library cannot decode a date beyond the year 262,142")
-def test_a_variant_with_an_infinite_date_is_served(local_lake, start_cluster, tmp_path):
+@pytest.mark.parametrize("container", ["scalar", "object", "list"])
+def test_a_variant_with_an_infinite_date_is_served(local_lake, start_cluster, tmp_path, container):
+    """DuckDB shreds the members of an object, and encodes those of a list of several types."""
+    values = {
+        "'infinity'::DATE": "+5881580-07-11",
+        "'-infinity'::DATE": "-5877641-06-24",
+        "'infinity'::TIMESTAMP": "+294247-01-10T04:00:54.775807",
+        "'-infinity'::TIMESTAMPTZ": "-290308-12-21T19:59:05.224193+00:00",
+        "'infinity'::TIMESTAMP_NS": "2262-04-11T23:47:16.854775807",
+        "'24:00:00'::TIME": "24:00:00.0",
+        "'10000-02-29'::DATE": "+10000-02-29",
+        "{'b': ['infinity'::DATE], 'a': range(300)}": {"a": [*range(300)], "b": ["+5881580-07-11"]},
+    }
+    members = ", ".join(f"'m{index}': {value}" for index, value in enumerate(values))
+    items = ", ".join(f"{value}::VARIANT" for value in values)
+    expression, expected = {
+        "scalar": next(iter(values.items())),
+        "object": (f"{{{members}}}", {f"m{i}": text for i, text in enumerate(values.values())}),
+        "list": (f"[{items}]", list(values.values())),
+    }[container]
     fields = [{"name": "value", "type": "variant"}]
-    content = encode_file(tmp_path, "'infinity'::DATE::VARIANT")
-    response = serve_with_fields(local_lake, start_cluster, fields, content).send_get(
-        ROWS_PATH, key=7
-    )
-    with expect_known_issue():
-        assert response.ok, response.text
+    content = encode_file(tmp_path, f"{expression}::VARIANT")
+    [row] = serve_with_fields(local_lake, start_cluster, fields, content).get_rows(7)["rows"]
+    assert json.loads(row["value"]) == expected
 
 
 @pytest.mark.parametrize("value_type", [pa.float32(), pa.float64()], ids=str)

@@ -12,6 +12,7 @@ mod stored_ids;
 mod stored_path;
 mod types;
 mod variant;
+mod variant_encoding;
 
 use std::sync::Arc;
 

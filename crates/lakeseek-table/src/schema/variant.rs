@@ -10,12 +10,17 @@ use arrow::datatypes::{
     DataType, Date32Type, Decimal128Type, Float32Type, Float64Type, Int8Type, Int16Type, Int32Type,
     Int64Type, Time64MicrosecondType, TimeUnit, TimestampMicrosecondType, TimestampNanosecondType,
 };
-use chrono::{NaiveDateTime, Timelike};
-use parquet_variant::{Variant, VariantDecimal16};
+use chrono::{DateTime, NaiveDate};
+use parquet_variant::{Variant, VariantDecimal16, VariantMetadata};
 use parquet_variant_json::VariantToJson;
+
+use super::variant_encoding::{EncodedValue, Temporal, parse_value};
 
 /// Bounds recursion.
 const MAX_DEPTH: usize = 128;
+/// The Gregorian calendar repeats after this many days.
+const DAYS_PER_400_YEARS: i32 = 146_097;
+const MICROSECONDS_PER_DAY: i64 = 86_400_000_000;
 
 /// Returns `None` if `array` or one of its values is not a valid variant.
 pub(super) fn convert_variants(array: &dyn Array) -> Option<ArrayRef> {
@@ -41,22 +46,22 @@ fn get_present_child<'a>(group: &'a StructArray, name: &str, row: usize) -> Opti
 /// Formats a group that has a `value`, a `typed_value`, or both for a partly shredded object.
 fn format_group(group: &StructArray, row: usize, metadata: &[u8]) -> Option<String> {
     let value = match get_present_child(group, "value", row) {
-        Some(values) => Some(Variant::new(
-            metadata,
-            values.as_binary_opt::<i32>()?.value(row),
-        )),
+        Some(values) => Some(values.as_binary_opt::<i32>()?.value(row)),
         None => None,
     };
     let Some(typed) = get_present_child(group, "typed_value", row) else {
-        return format_variant(&value.unwrap_or(Variant::Null), 0);
+        return value.map_or(Some("null".into()), |value| {
+            format_encoded(value, metadata, 0)
+        });
     };
     match (typed.data_type(), value) {
         (DataType::Struct(fields), value) => {
             let mut members = BTreeMap::new();
-            if let Some(value) = &value {
-                for (name, member) in value.as_object()?.iter() {
-                    members.insert(name, format_variant(&member, 0)?);
-                }
+            if let Some(value) = value {
+                let EncodedValue::Object(encoded) = parse_value(value)? else {
+                    return None;
+                };
+                members = format_members(encoded, metadata, 0)?;
             }
             for (field, member) in fields.iter().zip(typed.as_struct().columns()) {
                 let member = member.as_struct_opt()?;
@@ -72,33 +77,112 @@ fn format_group(group: &StructArray, row: usize, metadata: &[u8]) -> Option<Stri
             let items = items.as_struct_opt()?;
             format_list((0..items.len()).map(|item| format_group(items, item, metadata)))
         }
-        (_, None) => format_variant(&read_primitive(typed, row)?, 0),
+        (_, None) => match read_temporal(typed, row) {
+            Some(value) => format_temporal(value),
+            None => format_scalar(&read_primitive(typed, row)?),
+        },
         (_, Some(_)) => None,
     }
 }
 
-/// Formats times and floating-point numbers itself, because the library's conversion changes them.
-fn format_variant(value: &Variant, depth: usize) -> Option<String> {
+fn format_encoded(value: &[u8], metadata: &[u8], depth: usize) -> Option<String> {
+    match parse_value(value).filter(|_| depth <= MAX_DEPTH)? {
+        EncodedValue::Object(members) => {
+            format_members(members, metadata, depth + 1).map(format_object)
+        }
+        EncodedValue::List(items) => {
+            format_list((items.iter()).map(|item| format_encoded(item, metadata, depth + 1)))
+        }
+        EncodedValue::Temporal(value) => format_temporal(value),
+        EncodedValue::OtherScalar => format_scalar(&Variant::new(metadata, value)),
+    }
+}
+
+fn format_members<'a>(
+    members: Vec<(usize, &[u8])>,
+    metadata: &'a [u8],
+    depth: usize,
+) -> Option<BTreeMap<&'a str, String>> {
+    let names = VariantMetadata::new(metadata);
+    let format_member = |(index, value)| {
+        Some((
+            names.get(index).ok()?,
+            format_encoded(value, metadata, depth)?,
+        ))
+    };
+    members.into_iter().map(format_member).collect()
+}
+
+/// Formats floating-point numbers itself, because the library's conversion changes them.
+fn format_scalar(value: &Variant) -> Option<String> {
     match value {
-        _ if depth > MAX_DEPTH => None,
-        Variant::Object(object) => {
-            let members = object
-                .iter()
-                .map(|(name, member)| Some((name, format_variant(&member, depth + 1)?)));
-            members.collect::<Option<_>>().map(format_object)
-        }
-        Variant::List(list) => {
-            format_list(list.iter().map(|item| format_variant(&item, depth + 1)))
-        }
         Variant::Float(number) => Some(format_float(*number)),
         Variant::Double(number) => Some(format_float(*number)),
-        Variant::Time(time) => {
-            let fraction = format!("{:06}", time.nanosecond() / 1_000);
-            let fraction = fraction.trim_end_matches('0');
-            Some(format!("\"{}.{fraction:0<1}\"", time.format("%H:%M:%S")))
-        }
         _ => value.to_json_string().ok(),
     }
+}
+
+/// The library gets the same day within 400 years of 1970, and the year is then corrected. It would
+/// change a time of day.
+fn format_temporal(value: Temporal) -> Option<String> {
+    let (cycle_count, variant) = match value {
+        Temporal::Time { microseconds } => return format_time(microseconds),
+        Temporal::Date { days } => (
+            days.div_euclid(DAYS_PER_400_YEARS).into(),
+            NaiveDate::from_epoch_days(days.rem_euclid(DAYS_PER_400_YEARS))?.into(),
+        ),
+        Temporal::Timestamp {
+            value,
+            unit: unit @ TimeUnit::Microsecond,
+            has_zone,
+        } => {
+            let period = i64::from(DAYS_PER_400_YEARS) * MICROSECONDS_PER_DAY;
+            (
+                value.div_euclid(period),
+                build_timestamp(value.rem_euclid(period), unit, has_zone)?,
+            )
+        }
+        Temporal::Timestamp {
+            value,
+            unit,
+            has_zone,
+        } => (0, build_timestamp(value, unit, has_zone)?),
+    };
+    let text = variant.to_json_string().ok()?;
+    let (year, suffix) = text.strip_prefix('"')?.split_once('-')?;
+    Some(match year.parse::<i64>().ok()? + 400 * cycle_count {
+        year @ 0..10_000 => format!("\"{year:04}-{suffix}"),
+        year => format!("\"{year:+05}-{suffix}"),
+    })
+}
+
+/// Accepts 24:00:00, which DuckDB writes.
+fn format_time(microseconds: i64) -> Option<String> {
+    let (seconds, fraction) = (
+        microseconds / 1_000_000,
+        format!("{:06}", microseconds % 1_000_000),
+    );
+    let (hour, minute, second) = (seconds / 3_600, seconds / 60 % 60, seconds % 60);
+    let fraction = fraction.trim_end_matches('0');
+    (0..=MICROSECONDS_PER_DAY)
+        .contains(&microseconds)
+        .then(|| format!("\"{hour:02}:{minute:02}:{second:02}.{fraction:0<1}\""))
+}
+
+fn build_timestamp(
+    value: i64,
+    unit: TimeUnit,
+    has_zone: bool,
+) -> Option<Variant<'static, 'static>> {
+    let time = match unit {
+        TimeUnit::Nanosecond => DateTime::from_timestamp_nanos(value),
+        _ => DateTime::from_timestamp_micros(value)?,
+    };
+    Some(match (unit, has_zone) {
+        (_, true) => time.into(),
+        (TimeUnit::Nanosecond, false) => Variant::TimestampNtzNanos(time.naive_utc()),
+        (_, false) => Variant::TimestampNtzMicros(time.naive_utc()),
+    })
 }
 
 /// Always writes a point or an exponent, since a parser would read `-0`, or the shortest digits of
@@ -142,22 +226,6 @@ fn read_primitive(array: &dyn Array, row: usize) -> Option<Variant<'static, '_>>
                 .ok()?
                 .into()
         }
-        DataType::Date32 => array
-            .as_primitive::<Date32Type>()
-            .value_as_date(row)?
-            .into(),
-        DataType::Time64(TimeUnit::Microsecond) => array
-            .as_primitive::<Time64MicrosecondType>()
-            .value_as_time(row)?
-            .into(),
-        DataType::Timestamp(unit, zone) => {
-            let time = read_timestamp(array, row)?;
-            match (unit, zone) {
-                (_, Some(_)) => time.and_utc().into(),
-                (TimeUnit::Nanosecond, None) => Variant::TimestampNtzNanos(time),
-                (_, None) => Variant::TimestampNtzMicros(time),
-            }
-        }
         DataType::Utf8 => array.as_string::<i32>().value(row).into(),
         DataType::Binary => array.as_binary::<i32>().value(row).into(),
         DataType::FixedSizeBinary(16) => {
@@ -169,13 +237,26 @@ fn read_primitive(array: &dyn Array, row: usize) -> Option<Variant<'static, '_>>
     })
 }
 
-fn read_timestamp(array: &dyn Array, row: usize) -> Option<NaiveDateTime> {
-    match array.as_primitive_opt::<TimestampMicrosecondType>() {
-        Some(values) => values.value_as_datetime(row),
-        None => array
-            .as_primitive_opt::<TimestampNanosecondType>()?
-            .value_as_datetime(row),
-    }
+fn read_temporal(array: &dyn Array, row: usize) -> Option<Temporal> {
+    Some(match array.data_type() {
+        DataType::Date32 => Temporal::Date {
+            days: array.as_primitive::<Date32Type>().value(row),
+        },
+        DataType::Time64(TimeUnit::Microsecond) => Temporal::Time {
+            microseconds: array.as_primitive::<Time64MicrosecondType>().value(row),
+        },
+        DataType::Timestamp(unit, zone) => Temporal::Timestamp {
+            value: match array.as_primitive_opt::<TimestampMicrosecondType>() {
+                Some(values) => values.value(row),
+                None => array
+                    .as_primitive_opt::<TimestampNanosecondType>()?
+                    .value(row),
+            },
+            unit: *unit,
+            has_zone: zone.is_some(),
+        },
+        _ => return None,
+    })
 }
 
 #[cfg(test)]
@@ -189,11 +270,26 @@ mod tests {
 
     use super::*;
 
+    fn build_variant(array: &dyn Array, row: usize) -> Option<Variant<'static, '_>> {
+        Some(match read_temporal(array, row) {
+            Some(Temporal::Date { days }) => NaiveDate::from_epoch_days(days)?.into(),
+            Some(Temporal::Time { microseconds }) => {
+                DateTime::from_timestamp_micros(microseconds)?.time().into()
+            }
+            Some(Temporal::Timestamp {
+                value,
+                unit,
+                has_zone,
+            }) => build_timestamp(value, unit, has_zone)?,
+            None => read_primitive(array, row)?,
+        })
+    }
+
     /// Asserts the JSON of each of `values`, both shredded and in the variant encoding.
     fn assert_json(values: impl Array + 'static, expected: &[&str]) {
         let (metadata, encoded): (Vec<_>, Vec<_>) = (0..values.len())
             .map(|row| {
-                let variant = read_primitive(&values, row).unwrap();
+                let variant = build_variant(&values, row).unwrap();
                 VariantBuilder::new().with_value(variant).finish()
             })
             .unzip();
