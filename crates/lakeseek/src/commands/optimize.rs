@@ -59,7 +59,7 @@ pub struct Arguments {
         requires = "one_read"
     )]
     daily_rewrite_percent: f64,
-    /// Input that is sorted at one time; needs at most four times as much disk. A partition above a quarter of it is merged by key range. Give all shards the same [default: 16GiB]
+    /// Input that is sorted at one time; needs four times as much disk, or four times the largest file if that is more. A partition above a quarter of it is merged by key range. Give all shards the same [default: 16GiB]
     #[arg(long, value_name = "SIZE")]
     max_group_size: Option<ByteSize>,
     /// Also rewrite the files that are already clustered, which drops all deleted rows.
