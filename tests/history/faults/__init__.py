@@ -36,6 +36,7 @@ MAX_UNAVAILABLE_NODES: dict[Fault, int] = {
     disks.corrupt_disks_of_running_nodes: 0,
     index_store.damage_shard_objects: 0,
     index_store.damage_cluster_objects: 0,
+    index_store.damage_file_tracker: 1,
     storage.fail_catalog: 0,
     storage.truncate_bodies: 0,
     storage.flip_bits: 0,

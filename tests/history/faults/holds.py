@@ -1,31 +1,35 @@
 """The hold of an index whose last served snapshot is older than the table's history."""
 
-import re
 import time
-from datetime import datetime
+from typing import Any
 
 from harness.processes import run_command, wait_until
 
 from history.deployment import RECOVERY_TIMEOUT_SECONDS, Deployment
 from history.faults.storage import suspend_faults
 from history.iceberg import RETENTION_SECONDS
+from history.records import read_commits
 
 # A leader stores the snapshot that it has checked this often.
 APPROVAL_SAVE_SECONDS = 5
-TERM_START_PATTERN = re.compile(r"^(\S+) .* term as coordinator started .*is_indexer=true", re.M)
+
+
+def is_held(status: dict[str, Any]) -> bool:
+    return bool(status.get("blocked")) and status["blocked"]["reason"] == "rollback"
 
 
 def accept_expected_hold(deployment: Deployment) -> None:
     """The table no longer shows that it descends from the served snapshot."""
 
-    def is_held() -> bool:
-        blocked = deployment.find_leader().get_index_status().get("blocked") or {}
-        return blocked.get("reason") == "rollback" and "is deleted" in blocked["message"]
+    def has_expected_hold() -> bool:
+        status = deployment.find_leader().get_index_status()
+        return is_held(status) and "is deleted" in status["blocked"]["message"]
 
-    wait_until(is_held, "the hold", RECOVERY_TIMEOUT_SECONDS)
+    wait_until(has_expected_hold, "the hold", RECOVERY_TIMEOUT_SECONDS)
     config_path = deployment.find_leader().data_directory.with_suffix(".toml")
     with suspend_faults(deployment):
         assert "accepted" in run_command("accept-rollback", "--config", config_path).stderr
+    wait_until(lambda: not has_expected_hold(), "the end of the hold", RECOVERY_TIMEOUT_SECONDS)
 
 
 def accept_hold_of_expired_backup(deployment: Deployment, backup_time: float) -> None:
@@ -34,7 +38,7 @@ def accept_hold_of_expired_backup(deployment: Deployment, backup_time: float) ->
     def get_outcome() -> str | None:
         """Other reasons are transient: a leader that cannot match the index passes leadership."""
         status = deployment.find_leader().get_index_status()
-        if (status.get("blocked") or {}).get("reason") == "rollback":
+        if is_held(status):
             return "held"
         return "ready" if status.get("ready") else None
 
@@ -51,13 +55,16 @@ def accept_hold_after_long_outage(deployment: Deployment, start_time: float) -> 
     if min(stop_times) < start_time:
         return
 
-    def find_term_start() -> float | None:
-        log = "".join(node.read_log() for node in deployment.indexers)
-        offset = time.monotonic() - time.time()
-        texts = TERM_START_PATTERN.findall(log)
-        times = (datetime.fromisoformat(text).timestamp() + offset for text in texts)
-        return min((value for value in times if value > max(stop_times)), default=None)
+    def get_outcome() -> str | None:
+        status = deployment.find_leader().get_index_status()
+        if is_held(status):
+            return "held"
+        is_current = any(
+            commit.snapshot_id == status.get("snapshot_id") and commit.start_time > max(stop_times)
+            for commit in read_commits(deployment.directory)
+        )
+        return "current" if is_current else None
 
-    outage_seconds = wait_until(find_term_start, "a new term", 60) - max(stop_times)
-    if outage_seconds > RETENTION_SECONDS - APPROVAL_SAVE_SECONDS:
-        accept_hold_of_expired_backup(deployment, max(stop_times))
+    if wait_until(get_outcome, "the leader's check", RECOVERY_TIMEOUT_SECONDS) == "held":
+        assert time.monotonic() - min(stop_times) > RETENTION_SECONDS - APPROVAL_SAVE_SECONDS
+        accept_expected_hold(deployment)

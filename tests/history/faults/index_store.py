@@ -15,7 +15,7 @@ from harness.processes import wait_until
 from history.deployment import Deployment
 from history.faults.disks import corrupt_content, restart_with_empty_disks
 from history.faults.holds import accept_hold_of_expired_backup
-from history.faults.processes import stop_nodes
+from history.faults.processes import kill_leader, stop_nodes
 from history.faults.storage import suspend_faults
 
 WRITER_COUNT = 32
@@ -76,6 +76,13 @@ def damage_shard_objects(deployment: Deployment) -> None:
 def damage_cluster_objects(deployment: Deployment) -> None:
     for name in ("leader", "members", "tls-identity"):
         damage_objects(deployment, f"cluster/{name}", 1)
+
+
+def damage_file_tracker(deployment: Deployment) -> None:
+    """Only a new leader reads the tracker."""
+    for suffix in (".tracker", ".change"):
+        damage_objects(deployment, suffix, 1)
+    kill_leader(deployment)
 
 
 def damage_segments_and_lose_disks(deployment: Deployment) -> None:
@@ -154,4 +161,5 @@ FAULTS = [
     restore_backup_under_running_cluster,
     restore_backup_under_stopped_cluster,
     restore_backup_with_old_disks,
+    damage_file_tracker,
 ]
