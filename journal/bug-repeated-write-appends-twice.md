@@ -12,8 +12,12 @@ Refusing every repetition broke programs that append one file several times, as 
 
 Independent checks broke the first attempt, which hashed the converted rows and the URLs' text, stopped at an expired ancestor, and recorded no key with `--allow-duplicates`.
 
-**Open.** A process can die between the deletion of its lease and its exit. The lease is deleted after 7 days, and the key expires with its snapshot. Table properties would last, but ignore branches and rollbacks, and grow with every append.
+**Later finds.** The key expired with its snapshot, the lease was deleted after 7 days, and a run that was killed during the deletion of its lease had printed nothing.
 
-**Tests.** `test_repeating_a_write_of_unknown_outcome_appends_its_rows_once` and the three tests after it.
+The lease now has the key and every attempt too, and stays until the table proves that they failed. A repetition is refused if expired snapshots leave that undecided. The result is printed before the lease is deleted. No design can tie the confirmation to the exit status, because a process can be killed after its last action.
 
-**Cost.** A deliberate repetition of an interrupted run needs `--allow-duplicates`. Each input row is hashed twice. The refusal comes only after the rows are sorted and uploaded.
+**Open.** An orphan removal that deletes `_lakeseek-jobs/` makes the run look confirmed (`test_a_write_is_not_repeated_after_a_removal_of_its_snapshot_and_lease`). A table property would last, but needs a second commit for every `write` to remove it, with which other writers conflict.
+
+**Tests.** `test_repeating_a_write_of_unknown_outcome_appends_its_rows_once` and the seven tests after it.
+
+**Cost.** A deliberate repetition of an interrupted run needs `--allow-duplicates`. So does the repetition of a run that was killed just before its commit, if the commits of that time have expired. Each input row is hashed twice. The refusal comes only after the rows are sorted and uploaded.

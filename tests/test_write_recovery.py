@@ -5,6 +5,7 @@ import signal
 import subprocess
 import threading
 import time
+from datetime import timedelta
 from subprocess import PIPE, Popen
 
 import pyarrow as pa
@@ -15,6 +16,7 @@ from harness.gateways import forward_request
 from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import Lake, generate_history
 from harness.mock_server import MockServer
+from harness.optimizer import expire_leases
 from harness.processes import BINARY, run_command, wait_until
 from harness.table_files import expire_old_snapshots
 from pyiceberg.types import StringType
@@ -247,17 +249,27 @@ def test_a_successful_write_can_be_repeated(optimized_lake):
     assert len(table.refresh().scan().to_arrow()) == 3 * len(ROWS)
 
 
-def kill_write_after_commit(lake, *arguments):
+def kill_write(lake, is_last_request, *arguments):
+    """Return the output of a `write` that is killed before the reply to its last request."""
+
     def kill_before_reply(request):
-        if is_commit(request):
-            forward_request(request, lake.emulator.url)
+        if is_last_request(request):
             process.kill()
             return DENIAL
 
     with lake.intercept_requests(kill_before_reply):
         command = [BINARY, "write", "history", *arguments, "--config", lake.config_path]
-        with subprocess.Popen(command) as process:
-            assert process.wait(timeout=600) == -signal.SIGKILL
+        with subprocess.Popen(command, stdout=PIPE, text=True) as process:
+            output, _ = process.communicate(timeout=600)
+    assert process.returncode == -signal.SIGKILL
+    return output
+
+
+def kill_write_after_commit(lake, *arguments):
+    def apply_commit(request):
+        return is_commit(request) and forward_request(request, lake.emulator.url)
+
+    kill_write(lake, apply_commit, *arguments)
 
 
 @pytest.mark.parametrize("change", ["column_order", "expiry", "spelling"])
@@ -279,16 +291,62 @@ def test_a_repeated_write_is_recognized_after_a_change(optimized_lake, change):
     assert len(table.refresh().scan().to_arrow()) == len(ROWS) + 2
 
 
-@mark_known_issue("only its snapshot records the inputs of a `write`")
-def test_a_write_is_not_repeated_after_its_snapshot_has_expired(optimized_lake):
-    lake, table = optimized_lake, optimized_lake.create_table()
+@pytest.mark.parametrize("format_version", ["1", "2"])
+def test_a_write_is_not_repeated_after_its_snapshot_has_expired(optimized_lake, format_version):
+    lake = optimized_lake
+    table = lake.create_table(properties={"format-version": format_version})
     arguments = ["write", "history", lake.write_input(ROWS), "--config", lake.config_path]
     kill_write_after_commit(lake, arguments[2])
     table.refresh().append(ROWS[:1])
+    expire_leases(lake.directory, table, timedelta(days=8))
+    lake.run_json("optimize", "--rewrite-all")
+    expire_old_snapshots(table.refresh())
+    assert "may have already appended" in run_command(*arguments, check=False).stderr
+    assert len(table.refresh().scan().to_arrow()) == len(ROWS) + 1
+    run_command(*arguments, "--allow-duplicates")
+    assert len(table.refresh().scan().to_arrow()) == 2 * len(ROWS) + 1
+
+
+@mark_known_issue("only its snapshot and its lease record the inputs of a `write`")
+def test_a_write_is_not_repeated_after_a_removal_of_its_snapshot_and_lease(optimized_lake):
+    lake, table = optimized_lake, optimized_lake.create_table()
+    arguments = ["write", "history", lake.write_input(ROWS), "--config", lake.config_path]
+    kill_write_after_commit(lake, arguments[2])
+    table.io.delete(table.refresh().current_snapshot().summary["lakeseek.lease"])
+    table.append(ROWS[:1])
     expire_old_snapshots(table)
     run_command(*arguments, check=False)
     with expect_known_issue():
         assert len(table.refresh().scan().to_arrow()) == len(ROWS) + 1
+
+
+def test_a_write_that_was_killed_before_its_commit_prevents_no_repetition(optimized_lake):
+    lake, table = optimized_lake, optimized_lake.create_table()
+    arguments = ["write", "history", lake.write_input(ROWS), "--config", lake.config_path]
+
+    def kill_first_run(request):
+        if is_commit(request) and process.poll() is None:
+            process.kill()
+            return DENIAL
+
+    # Only the same catalog address proves that an attempt has failed.
+    with lake.intercept_requests(kill_first_run), Popen([BINARY, *arguments]) as process:
+        assert process.wait(timeout=600) == -signal.SIGKILL
+        for _ in range(2):
+            run_command(*arguments)
+            table.refresh().append(ROWS[:1])
+            expire_old_snapshots(table)
+    assert len(table.refresh().scan().to_arrow()) == 2 * len(ROWS) + 2
+
+
+def test_a_write_prints_its_result_before_it_permits_a_repetition(optimized_lake):
+    lake, table = optimized_lake, optimized_lake.create_table()
+
+    def is_confirmation(request):
+        names_lease = request.path.endswith("/lease") or b"/lease<" in (request.body or b"")
+        return is_deletion(request) and names_lease and table.refresh().current_snapshot()
+
+    assert f"appended {len(ROWS)} rows" in kill_write(lake, is_confirmation, lake.write_input(ROWS))
 
 
 def test_a_killed_job_is_recovered_once_its_lease_duration_has_passed(optimized_lake):

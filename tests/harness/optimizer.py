@@ -73,11 +73,11 @@ def list_orphans(directory: Path, table: Table) -> set[str]:
     return stored - list_snapshot_paths(table, table.snapshots())
 
 
-def expire_leases(directory: Path, table: Table) -> None:
+def expire_leases(directory: Path, table: Table, age: timedelta = timedelta(minutes=1)) -> None:
     """Make the table's intact leases look expired to other processes. A short `--lease-duration`
     would also end a job that a busy machine stalls. `directory` is the emulator's."""
     root = directory / "s3"
-    past_time = f"{datetime.now(UTC) - timedelta(minutes=1):%Y-%m-%dT%H:%M:%S}".encode()
+    past_time = f"{datetime.now(UTC) - age:%Y-%m-%dT%H:%M:%S}".encode()
 
     def add_checksum(body: bytes) -> bytes:
         return body + zlib.crc32(body).to_bytes(4, "little")

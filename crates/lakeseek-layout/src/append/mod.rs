@@ -42,16 +42,16 @@ use crate::commit::{
     IDEMPOTENCY_KEY_PROPERTY, NewFile, SnapshotChange, TableDefinition, TableWriter, Transform,
 };
 use crate::error::{LayoutError, Result};
-use crate::job::{Job, RunningJob, build_summary_properties, recover_expired_jobs};
+use crate::job::{
+    Job, LEASE_PROPERTY, RunningJob, build_summary_properties, check_expired_appends,
+    recover_expired_jobs,
+};
 use crate::verification::{RowDigest, Verifier};
 use calendar::check_calendar;
 use conversion::{InputConverter, check_int96_precision};
 use footer_columns::check_footer_columns;
 use partition_directories::check_directory_columns;
 pub use partition_directories::check_new_table_columns;
-
-/// The URL of the job's lease, in a snapshot summary.
-const LEASE_PROPERTY: &str = "lakeseek.lease";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct AppendReport {
@@ -60,6 +60,20 @@ pub struct AppendReport {
     pub row_count: u64,
     pub added_file_count: u64,
     pub added_bytes: u64,
+}
+
+/// A committed append. Until it is confirmed, a repetition fails as that of an interrupted run does.
+pub struct CommittedAppend<'a> {
+    pub report: AppendReport,
+    running: RunningJob,
+    table: &'a mut TableWriter,
+}
+
+impl CommittedAppend<'_> {
+    pub async fn confirm_report(self) -> AppendReport {
+        self.running.finish(self.table).await;
+        self.report
+    }
 }
 
 /// Defines a bucketed table at `location` with the columns of the Parquet file at `sample_url`.
@@ -232,7 +246,16 @@ impl<'a> ClusteredAppend<'a> {
 
     /// Sorts, writes and commits all rows as one snapshot. `cancellation` has no effect once the
     /// commit has begun, so that its outcome is reported.
-    pub async fn commit(mut self, cancellation: &CancellationToken) -> Result<AppendReport> {
+    pub async fn commit(self, cancellation: &CancellationToken) -> Result<AppendReport> {
+        let committed = self.commit_unconfirmed(cancellation).await?;
+        Ok(committed.confirm_report().await)
+    }
+
+    /// As [`Self::commit`], for a caller that first passes the report on.
+    pub async fn commit_unconfirmed(
+        mut self,
+        cancellation: &CancellationToken,
+    ) -> Result<CommittedAppend<'a>> {
         let select_fields = |state: &TableState| select_stored_fields(&state.schema);
         let verifier = Verifier::open(self.table, select_fields, &self.clusterer.memory).await?;
         let running = RunningJob::start(self.table, self.lease_duration).await?;
@@ -242,16 +265,20 @@ impl<'a> ClusteredAppend<'a> {
             self.commit_files(&running.job, files.ok_or(LayoutError::Cancelled)??)
                 .await
         };
-        let result = result.await;
-        // The deletion of the lease confirms a commit, so it is the last step.
-        if result.is_ok() {
-            recover_expired_jobs(self.table).await;
-        }
-        running.finish(self.table).await;
-        if result.is_err() {
-            recover_expired_jobs(self.table).await;
-        }
-        result
+        let (result, table) = (result.await, self.table);
+        let result = match result {
+            Ok(report) => Ok((report, running)),
+            Err(error) => {
+                running.finish(table).await;
+                Err(error)
+            }
+        };
+        recover_expired_jobs(table).await;
+        result.map(|(report, running)| CommittedAppend {
+            report,
+            running,
+            table,
+        })
     }
 
     async fn write_files(
@@ -291,6 +318,9 @@ impl<'a> ClusteredAppend<'a> {
         }
         let digest = *self.source_digest.lock();
         let key = (self.input_name.as_ref()).map(|name| format!("{:016x}", digest.hash_with(name)));
+        if let Some(key) = key.as_ref().filter(|_| !self.allows_repetition) {
+            check_expired_appends(self.table, key).await?;
+        }
         let mut summary_properties = build_summary_properties();
         summary_properties.extend(job.find_lease_url().map(|url| (LEASE_PROPERTY.into(), url)));
         let change = SnapshotChange {

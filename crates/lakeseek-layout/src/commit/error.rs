@@ -37,6 +37,10 @@ pub enum CommitError {
     RowIdsAssigned(String),
     #[error("snapshot {snapshot_id} has already appended the same rows from the same files")]
     Repeated { snapshot_id: i64 },
+    #[error(
+        "the interrupted run with the lease {lease_url} may have already appended the same rows from the same files, in a snapshot that has expired"
+    )]
+    PossiblyRepeated { lease_url: String },
     #[error("every attempt to commit to table {0} conflicted with other commits")]
     TooManyConflicts(String),
     /// The snapshot may be committed, now or later. Keep its files, and do not repeat the change.

@@ -18,6 +18,7 @@
 mod lease;
 mod records;
 mod recovery;
+mod repetition;
 
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
@@ -42,6 +43,7 @@ use lease::{check_conditional_writes, is_unsupported, update_lease};
 use records::{CommitAttempt, Intent, JobLease};
 use recovery::{AttemptState, JobOwner, delete_orphans};
 pub(crate) use recovery::{has_running_job, recover_expired_jobs};
+pub(crate) use repetition::{LEASE_PROPERTY, check_expired_appends};
 
 const LEASE_NAME: &str = "lease";
 const RENEWALS_PER_LEASE: u32 = 4;
@@ -131,6 +133,7 @@ async fn create_lease(
         expires_at: Utc::now() + duration,
         is_revoked: false,
         attempts: Vec::new(),
+        append: None,
     };
     storage.put(url, lease.encode()).await?;
     if let Err(error) = check_conditional_writes(storage, url, &lease).await {
@@ -270,8 +273,8 @@ impl Job {
         }
     }
 
-    /// Also records `attempt`, which must not be sent if this fails.
-    async fn renew_lease(&self, attempt: Option<CommitAttempt>) -> Result<()> {
+    /// Also records an attempt to commit a change, which must not be sent if this fails.
+    async fn renew_lease(&self, attempt: Option<(CommitAttempt, &SnapshotChange)>) -> Result<()> {
         let lease = OptionFuture::from(self.lease.as_ref().map(|lease| lease.lock())).await;
         // In the opposite order, a pause between these lines would go unnoticed.
         let expires_at = Utc::now() + self.lease_duration;
@@ -279,7 +282,14 @@ impl Job {
         if let Some(mut lease) = lease {
             let (mut renewed, url) = (lease.clone(), self.get_lease_url());
             renewed.expires_at = expires_at;
-            renewed.attempts.extend(attempt);
+            if let Some((attempt, change)) = attempt {
+                if let Some(key) = &change.idempotency_key {
+                    let append = renewed.append.get_or_insert_default();
+                    append.idempotency_key.clone_from(key);
+                    append.attempts.push(attempt.clone());
+                }
+                renewed.attempts.push(attempt);
+            }
             match update_lease(&self.storage, &url, |stored| stored.clone_from(&renewed)).await? {
                 Some(stored) if !stored.is_revoked => *lease = stored,
                 _ => return Err(LayoutError::LeaseRevoked { url }),
@@ -316,7 +326,7 @@ impl CommitGuard for JobCommit<'_> {
                 sequence_number: Some(sequence_number),
                 intent_url: Some(intent_url),
             };
-            Ok(self.job.renew_lease(Some(attempt)).await?)
+            Ok(self.job.renew_lease(Some((attempt, self.change))).await?)
         }
         .boxed()
     }

@@ -24,6 +24,16 @@ pub(super) struct JobLease {
     pub is_revoked: bool,
     /// The attempts that the job may have sent since it last deleted their intents.
     pub attempts: Vec<CommitAttempt>,
+    /// Releases before 0.3.1 omit it, and drop it when they revoke a lease.
+    #[serde(default)]
+    pub append: Option<UnconfirmedAppend>,
+}
+
+/// The commit of a `write` that has not reported its outcome.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct UnconfirmedAppend {
+    pub idempotency_key: String,
+    pub attempts: Vec<CommitAttempt>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -97,6 +107,7 @@ impl JobRecord for JobLease {
             expires_at: json.expires_at,
             is_revoked: json.is_revoked,
             attempts: Vec::from_iter(attempt),
+            append: None,
         }
     }
 }

@@ -12,6 +12,7 @@ use lakeseek_storage::Storage;
 
 use super::lease::{check_conditional_writes, is_unsupported, update_lease};
 use super::records::{CommitAttempt, Intent, JobLease, read_record};
+use super::repetition::retain_unconfirmed_append;
 use super::{
     CONCURRENT_REQUESTS, Intents, LEASE_NAME, delete_intents, get_jobs_directory,
     partition_intent_urls,
@@ -82,10 +83,13 @@ async fn recover_job(
         lease.is_revoked = lease.table_uuid == table_uuid && lease.expires_at <= now
     };
     let lease = update_lease(&storage, &lease_url, revoke_if_expired).await?;
-    let Some(lease) = lease.filter(|lease| lease.is_revoked && lease.table_uuid == table_uuid)
-    else {
+    let Some(lease) = lease.filter(|lease| lease.table_uuid == table_uuid) else {
         return Ok(());
     };
+    let has_append = retain_unconfirmed_append(table, &lease_url, &lease).await?;
+    if !lease.is_revoked {
+        return Ok(());
+    }
     let mut state = AttemptState::Settled;
     // Release 0.2 could remove an attempt from its lease before the intents of its uploads.
     let may_name_shared_files = lease.catalog_entry.is_none() && !table.is_gc_enabled();
@@ -108,13 +112,15 @@ async fn recover_job(
     if state != AttemptState::Pending && now - lease.expires_at > REVOKED_LEASE_RETENTION {
         // The files of an unknown attempt are left to the table's own orphan removal.
         delete_intents(&storage, intent_urls, &lease.attempts).await?;
-        storage.delete(&lease_url).await?;
+        if !has_append {
+            storage.delete(&lease_url).await?;
+        }
     }
     Ok(())
 }
 
 /// Returns the URLs of the intents below `directory`, by job directory.
-async fn list_intent_urls(
+pub(super) async fn list_intent_urls(
     storage: &Storage,
     directory: &str,
 ) -> Result<BTreeMap<String, Vec<String>>> {

@@ -111,12 +111,16 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
     drop(progress);
     append.set_input_name(input_name, arguments.allow_duplicates);
-    let report = match show_progress(append.progress(), append.commit(&cancel_on_signal()?)).await {
-        Err(LayoutError::Commit(error @ CommitError::Repeated { .. })) => {
+    let (progress, cancellation) = (append.progress(), cancel_on_signal()?);
+    let committed = match show_progress(progress, append.commit_unconfirmed(&cancellation)).await {
+        Err(LayoutError::Commit(
+            error @ (CommitError::Repeated { .. } | CommitError::PossiblyRepeated { .. }),
+        )) => {
             bail!("{error}; to append them again, add --allow-duplicates")
         }
         result => result?,
     };
+    let report = committed.report;
     let text = match report.snapshot_id {
         _ if arguments.writing.json => serde_json::to_string(&report)?,
         None => format!("{}: the inputs have no rows", target.name),
@@ -129,6 +133,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         ),
     };
     print_result(&text);
+    committed.confirm_report().await;
     Ok(())
 }
 
