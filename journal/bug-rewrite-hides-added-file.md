@@ -8,7 +8,7 @@
 
 **Fix.** It skips only the served addition of a path, and also counts in a table that was never served.
 
-**What stays open.** If those commits expire too, only the rewritten file is left. It looks like one into which a writer has copied new rows, so a hold would have to follow every compaction and expiry between two polls.
+**What stays open.** Those commits can [expire too](bug-expiry-hides-restored-rows.md).
 
 **Cost.** None.
 

@@ -5,6 +5,7 @@
 //! indexes/NAME/served                                       the last served snapshots
 //! indexes/NAME/removed/VERSION-*                            hashes of removed data files' paths
 //! indexes/NAME/served-files/...                             an inherited or restored file tracker
+//! indexes/NAME/positions/*                                  copies of position deletes
 //! indexes/NAME/source                                       the accepted addresses of the table
 //! indexes/NAME/unconfigured                                 written when no node had the index
 //! indexes/NAME/INCARNATION/build                            an unpublished generation
@@ -38,6 +39,7 @@ pub fn is_index_object(path: &str) -> bool {
             _,
             "head" | "served" | "source" | "unconfigured" | "watermark",
         ] => true,
+        [_, "positions", name] => is_incarnation(name),
         [_, "served-files", _] => true,
         [_, "removed", name] => name
             .split_once('-')

@@ -30,6 +30,8 @@ pub enum TableError {
     Schema { path: String, source: SchemaError },
     #[error("invalid file tracker state: {reason}")]
     InvalidTrackerState { reason: String },
+    #[error("cannot read the copy of a position delete from the index store: {0}")]
+    PositionCopy(Box<dyn std::error::Error + Send + Sync>),
     #[error("a manifest reader task did not finish: {0}")]
     Interrupted(#[from] tokio::task::JoinError),
 }

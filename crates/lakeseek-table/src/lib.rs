@@ -25,12 +25,13 @@ pub use inventory::{FileRole, Inventory, InventoryFile, MetadataCopy};
 pub use manifest::check_file_access;
 pub use metadata::{PartitionField, Snapshot, TableState};
 pub use partition::{Partition, PartitionValue, Scalar};
-pub use reader::{KeySet, TableReader, estimate_delete_memory};
+pub use reader::{KeySet, PositionSource, PositionsByFile, TableReader, estimate_delete_memory};
 pub use schema::{Field, FieldIds, FieldType, Projection, TableSchema};
 pub use source::TableSource;
 pub use tracker::{
-    AbandonedCommit, Ancestry, BoundColumns, CommitBound, Descent, DiffOptions, FileFingerprint,
-    FileTracker, History, IndexedFiles, InspectedFile, Inspection, InspectionCause, LiveFile,
-    PathChanges, PathHash, Restoration, RestorationOptions, RestoredFile, Retries,
-    SnapshotPosition, TableChange, TableTotals, TrackerChange, compare_history,
+    AbandonedCommit, Ancestry, BoundColumns, CommitBound, DeleteId, Descent, DiffOptions,
+    DroppedDeleteOptions, FileFingerprint, FileTracker, History, IndexedFiles, InspectedFile,
+    Inspection, InspectionCause, LiveFile, PathChanges, PathHash, Restoration, RestorationOptions,
+    RestoredFile, Retries, SnapshotPosition, TableChange, TableTotals, TrackerChange,
+    compare_history,
 };

@@ -1,13 +1,17 @@
 //! Finds the files by which a commit restores removed rows without a rollback: data files that it
 //! adds again, and delete files that it drops.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lakeseek_metadata::{ServedRecord, SnapshotRef};
 use lakeseek_storage::StorageError;
-use lakeseek_table::{FileTracker, PathHash, Snapshot, TableState};
+use lakeseek_table::{
+    DroppedDeleteOptions, FileTracker, PathHash, Snapshot, SnapshotPosition, TableReader,
+    TableState,
+};
 use lakeseek_types::Version;
 
 use super::check::{RollbackCheck, ServedFiles};
@@ -46,7 +50,7 @@ pub(super) struct FileCheck<'a> {
     has_served_files: bool,
     /// Whether `tracker` is one of `table`.
     is_same_table: bool,
-    /// Whether it has the last served snapshot, and `table` descends from that.
+    /// Whether it has the last served snapshot, and `table` descends from that or lists only later commits.
     is_ancestor: bool,
     /// Whether no snapshot of `table` is known to have been served.
     is_new_table: bool,
@@ -92,7 +96,10 @@ impl<'a> FileCheck<'a> {
                 && record.is_none_or(|record| record.snapshot.is_none() && !record.is_incomplete),
             is_ancestor: newer_record
                 .is_none_or(|record| !record.is_incomplete && record.snapshot == snapshot)
-                && snapshot.is_some_and(|snapshot| table.has_ancestor(snapshot.id)),
+                && snapshot.is_some_and(|snapshot| {
+                    table.has_ancestor(snapshot.id)
+                        || has_only_later_commits(table, snapshot.into())
+                }),
             is_same_generation: served.is_some() && generation == Some(next.generation),
             earlier_removals: BTreeSet::new(),
         };
@@ -109,11 +116,7 @@ impl<'a> FileCheck<'a> {
                 recorded.id,
                 next.key_field_id,
             );
-            let tracker = match simulate.await {
-                Err(error) if error.blocking_file().is_some() => None,
-                tracker => tracker?,
-            };
-            if let Some(tracker) = tracker {
+            if let Some(tracker) = check.reader.ignore_unreadable(simulate.await)? {
                 files.earlier_removals = files.tracker.compare_paths(&tracker).removed;
                 (files.tracker, files.is_ancestor) = (tracker, table.has_ancestor(recorded.id));
                 (files.is_same_table, files.is_same_generation) = (true, false);
@@ -131,11 +134,11 @@ impl<'a> FileCheck<'a> {
         if !self.is_same_table || self.tracker.is_reconstructed() {
             return Ok(hashes);
         }
-        let table = reader.restore_expired_ancestors(self.table).await?;
+        let table = reader.restore_expired_ancestors(self.table, None).await?;
         let recent = (empty.stream_untracked_removals(reader, &table, &self.tracker)).await?;
         let mut batches = recent.chain(
             self.tracker
-                .stream_expired_removals(reader, self.table)
+                .stream_expired_removals(reader, self.table, None)
                 .await?,
         );
         while let Some(paths) = batches.try_next().await? {
@@ -150,8 +153,25 @@ impl<'a> FileCheck<'a> {
         Ok(hashes)
     }
 
+    /// Returns the table with the expired commits since the served snapshot, and a reader for them.
+    /// Some writers leave the manifests of expired snapshots.
+    async fn restore_expired_commits(&self) -> Result<(TableReader, Cow<'a, TableState>)> {
+        let mut reader = self.check.reader.clone();
+        let served = self.tracker.get_snapshot().filter(|_| self.is_ancestor);
+        if served.is_none_or(|served| self.table.has_ancestor(served.snapshot_id)) {
+            return Ok((reader, Cow::Borrowed(self.table)));
+        }
+        let mut table = reader.restore_expired_ancestors(self.table, served).await?;
+        let served_number = served.map(|served| served.sequence_number);
+        (table.ancestors).retain(|commit| Some(commit.sequence_number) > served_number);
+        // S3 denies the read of a deleted object to a client that may not list its bucket.
+        reader.skips_unreadable_history |= table.ancestors.len() > self.table.ancestors.len();
+        Ok((reader, Cow::Owned(table)))
+    }
+
     pub async fn compare_files(&self, removed: &RemovedPaths) -> Result<FileChanges> {
-        let (reader, table, next) = (&self.check.reader, self.table, self.next.tracker);
+        let (reader, table) = self.restore_expired_commits().await?;
+        let (reader, table, next) = (&reader, &*table, self.next.tracker);
         let (tracked, empty) = (self.tracker.compare_paths(next), FileTracker::default());
         let (base, mut added) = match self.is_same_table {
             true => (&self.tracker, tracked.added),
@@ -213,6 +233,17 @@ impl<'a> FileCheck<'a> {
         }
         let unchecked_table = unchecked_table.as_ref().unwrap_or(table);
         let mut batches = (base.stream_untracked_removals(reader, unchecked_table, next)).await?;
+        // The parent of the oldest listed snapshot has expired.
+        if let (Some(served), Some(last)) = (base.get_snapshot(), next.get_snapshot())
+            && has_only_later_commits(self.table, served)
+            && !has_only_later_commits(self.table, last)
+            && !self.table.has_ancestor(served.snapshot_id)
+            && checked_index.is_none_or(|index| index > self.table.ancestors.len())
+        {
+            let added_after = Some(served.sequence_number);
+            let expired = next.stream_expired_removals(reader, self.table, added_after);
+            batches = batches.chain(expired.await?).boxed();
+        }
         while let Some(paths) = batches.try_next().await? {
             self.record_untracked(&mut changes, &paths);
             if counts_untracked {
@@ -221,9 +252,12 @@ impl<'a> FileCheck<'a> {
                     .extend(self.select_readded(&paths, removed).await?);
             }
         }
-        let requires_proof = self.check.requires_proof_of_descent;
-        let dropped =
-            base.find_dropped_deletes(reader, table, next, self.is_same_generation, requires_proof);
+        let options = DroppedDeleteOptions {
+            is_successor: self.is_same_generation,
+            trusts_replacements: !self.check.requires_proof_of_descent,
+            ..Default::default()
+        };
+        let dropped = base.find_dropped_deletes(reader, table, next, &options);
         changes.restoring_paths.extend(dropped.await?);
         Ok(changes)
     }
@@ -281,7 +315,12 @@ impl<'a> FileCheck<'a> {
         while let Some((hash, time)) = times.next().await {
             let may_be_evicted = match time {
                 Err(StorageError::NotFound { .. }) => false,
-                Err(StorageError::Rejected { .. } | StorageError::InvalidUrl { .. }) => true,
+                // A file that has left the table may have expired.
+                Err(StorageError::Rejected { .. } | StorageError::InvalidUrl { .. }) => !self
+                    .next
+                    .tracker
+                    .select_tracked_paths(&[hash].into())
+                    .is_empty(),
                 time => {
                     time?.timestamp_millis() <= (evicted_until_ms + MAX_CLOCK_SKEW_MS).cast_signed()
                 }
@@ -310,6 +349,12 @@ impl<'a> FileCheck<'a> {
             spellings.is_alias.then_some((*hash, spellings.hashes))
         })
     }
+}
+
+fn has_only_later_commits(table: &TableState, served: SnapshotPosition) -> bool {
+    let oldest = table.iter_history().last();
+    served.sequence_number > 0
+        && oldest.is_some_and(|oldest| oldest.sequence_number > served.sequence_number)
 }
 
 /// No other path of a file leads to the `hash` of its alias, and only that hash is known at the

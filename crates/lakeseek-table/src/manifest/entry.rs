@@ -121,15 +121,24 @@ pub(super) fn parse_manifest(
 }
 
 impl ManifestFile {
-    /// Returns the paths of the entries in `bytes` that record a removal.
-    pub(crate) fn parse_deleted_paths(&self, bytes: &[u8]) -> Result<Vec<Arc<str>>, TableError> {
+    /// Returns the paths of the entries in `bytes` that record a removal. With `added_after`, returns
+    /// only the files that are known to have a higher sequence number, below that of this manifest.
+    pub(crate) fn parse_deleted_paths(
+        &self,
+        bytes: &[u8],
+        added_after: Option<i64>,
+    ) -> Result<Vec<Arc<str>>, TableError> {
         let mut paths = Vec::new();
         let parse = AvroFile::parse(bytes).and_then(|file| {
             file.read_records(|decoder, record_type| {
-                let (mut status, mut path) = (None, None);
+                let (mut status, mut path, mut sequence_number) = (None, None, None);
                 for field in decoder.read_fields(record_type)? {
                     match field.name.as_str() {
                         "status" => status = decoder.read_long(&field.avro_type)?,
+                        "sequence_number" | "file_sequence_number" => {
+                            sequence_number =
+                                sequence_number.max(decoder.read_long(&field.avro_type)?)
+                        }
                         "data_file" => {
                             for field in decoder.read_fields(&field.avro_type)? {
                                 match field.name.as_str() {
@@ -141,8 +150,11 @@ impl ManifestFile {
                         _ => decoder.skip_value(&field.avro_type)?,
                     }
                 }
+                let is_selected = added_after.is_none()
+                    || added_after < sequence_number
+                        && sequence_number < Some(self.sequence_number);
                 paths.extend(
-                    path.filter(|_| status == Some(STATUS_DELETED))
+                    path.filter(|_| status == Some(STATUS_DELETED) && is_selected)
                         .map(Arc::from),
                 );
                 Ok(())

@@ -30,11 +30,11 @@ use equality::EqualityDeletes;
 pub use equality::estimate_delete_memory;
 pub use key_set::KeySet;
 use parquet_file::ParquetFile;
-use position::PositionsByFile;
+pub use position::{PositionSource, PositionsByFile};
 
 use crate::{
-    DataFile, DeleteFile, Field, FieldIds, FileScan, NewDeletes, RestoredFile, SchemaError,
-    TableError, TableSchema,
+    DataFile, DeleteFile, DeleteId, Field, FieldIds, FileScan, NewDeletes, RestoredFile,
+    SchemaError, TableError, TableSchema,
 };
 
 const LOAD_CONCURRENCY: usize = 16;
@@ -54,6 +54,11 @@ pub struct TableReader {
     position_cache: Arc<DeleteCache<DeleteFile, PositionsByFile>>,
     equality_cache: Arc<EqualityCache>,
     reference_budget: Option<MemoryBudget>,
+    position_copies: Option<Arc<dyn PositionSource>>,
+    copy_cache: Arc<DeleteCache<DeleteId, PositionsByFile>>,
+    /// Whether a comparison does without the files of earlier snapshots that may be unreadable only
+    /// briefly, such as denied manifests. Otherwise it fails.
+    pub skips_unreadable_history: bool,
 }
 
 impl TableReader {
@@ -63,6 +68,9 @@ impl TableReader {
             position_cache: DeleteCache::new().into(),
             equality_cache: DeleteCache::new().into(),
             reference_budget: None,
+            position_copies: None,
+            copy_cache: DeleteCache::new().into(),
+            skips_unreadable_history: false,
         }
     }
 
@@ -166,22 +174,19 @@ impl TableReader {
         key_field_id: i32,
         file: &RestoredFile,
     ) -> Result<Vec<Key>, TableError> {
-        let dropped = FileScan {
-            file: file.scan.file.clone(),
-            deletes: file.dropped_deletes.clone(),
-        };
-        let mut positions = RoaringTreemap::new();
-        match self.load_deleted_positions(schema, &dropped).await {
-            Ok(deleted) if !dropped.deletes.is_empty() => positions = deleted,
-            Err(error) if !error.is_not_found() => return Err(error),
-            _ => {
-                let file = ParquetFile::open_data(&self.storage, &dropped.file).await?;
-                positions.insert_range(0..file.scanner.row_count());
-            }
+        let (data_file, dropped) = (&file.scan.file, &file.dropped_deletes);
+        let known = self
+            .load_known_positions(schema, data_file, dropped)
+            .await?;
+        let mut positions = known.positions;
+        if dropped.is_empty() || !known.failures.is_empty() {
+            let file = ParquetFile::open_data(&self.storage, data_file).await?;
+            positions.insert_range(0..file.scanner.row_count());
         }
-        positions -= self.load_deleted_positions(schema, &file.scan).await?;
+        let remaining = self.load_known_positions(schema, data_file, &file.scan.deletes);
+        positions -= remaining.await?.positions;
         let mut batches = self
-            .group_rows_by_key(schema, key_field_id, &dropped.file, positions)
+            .group_rows_by_key(schema, key_field_id, data_file, positions)
             .await?;
         let mut keys = BTreeSet::new();
         while let Some(rows_by_key) = batches.try_next().await? {

@@ -5,20 +5,139 @@ use std::sync::Arc;
 
 use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
-use futures::TryStreamExt;
+use futures::future::BoxFuture;
+use futures::{StreamExt, TryStreamExt};
 use roaring::RoaringTreemap;
 
 use super::deletion_vector::parse_deletion_vector;
 use super::{TableReader, run_concurrently};
 use crate::files::{DELETED_PATH_FIELD_ID, hash_path};
-use crate::{DataFile, DeleteFile, DeleteKind, Field, FieldType, TableError, TableSchema};
+use crate::{
+    DataFile, DeleteFile, DeleteId, DeleteKind, Field, FieldType, FileScan, TableError, TableSchema,
+};
 
 const DELETED_POSITION_FIELD_ID: i32 = i32::MAX - 102;
 
+/// A deletion vector does not name its data file. Its positions have this key.
+const VECTOR_PATH_HASH: u128 = 0;
+
 /// Deleted positions by the `hash_path` of their data file.
-pub(crate) type PositionsByFile = BTreeMap<u128, RoaringTreemap>;
+pub type PositionsByFile = BTreeMap<u128, RoaringTreemap>;
+
+/// Keeps results of [`TableReader::load_all_positions`] beyond the expiry of their files.
+pub trait PositionSource: Send + Sync {
+    fn load_copy(&self, id: DeleteId)
+    -> BoxFuture<'_, Result<Option<PositionsByFile>, TableError>>;
+}
+
+/// The rows that the readable deletes of a data file remove.
+#[derive(Default)]
+pub(crate) struct KnownPositions {
+    pub positions: RoaringTreemap,
+    /// The other deletes.
+    pub failures: Vec<(Arc<DeleteFile>, TableError)>,
+}
+
+impl KnownPositions {
+    fn add_result(
+        &mut self,
+        delete: &Arc<DeleteFile>,
+        result: Result<RoaringTreemap, TableError>,
+    ) -> Result<(), TableError> {
+        match result {
+            Err(error) if error.get_unreadable_file().is_some() => {
+                self.failures.push((delete.clone(), error))
+            }
+            positions => self.positions |= positions?,
+        }
+        Ok(())
+    }
+}
+
+fn pair_with_size(all: PositionsByFile) -> (PositionsByFile, usize) {
+    let sizes = all
+        .values()
+        .map(|positions| positions.serialized_size() + 512);
+    let size_bytes = sizes.sum();
+    (all, size_bytes)
+}
+
+fn select_positions(all: &PositionsByFile, file: &DataFile) -> RoaringTreemap {
+    let positions = (all.get(&hash_path(&file.path))).or(all.get(&VECTOR_PATH_HASH));
+    positions.cloned().unwrap_or_default()
+}
 
 impl TableReader {
+    /// Only comparisons of deletes use `copies`. Scans never do.
+    pub fn with_position_copies(self, copies: Arc<dyn PositionSource>) -> Self {
+        Self {
+            position_copies: Some(copies),
+            ..self
+        }
+    }
+
+    /// Like [`Self::load_positions`], but continues after an unreadable delete.
+    pub(crate) async fn load_readable_positions(
+        &self,
+        file: &DataFile,
+        deletes: &[Arc<DeleteFile>],
+    ) -> Result<KnownPositions, TableError> {
+        let mut results =
+            run_concurrently((deletes.iter()).map(|delete| async move {
+                (delete, self.load_positions_from(file, delete).await)
+            }));
+        let mut known = KnownPositions::default();
+        while let Some((delete, result)) = results.next().await {
+            known.add_result(delete, result)?;
+        }
+        Ok(known)
+    }
+
+    /// Like [`Self::load_deleted_positions`], but uses the copy of an unreadable delete, or omits it.
+    pub(crate) async fn load_known_positions(
+        &self,
+        schema: &TableSchema,
+        file: &DataFile,
+        deletes: &[Arc<DeleteFile>],
+    ) -> Result<KnownPositions, TableError> {
+        let mut known = self.load_readable_positions(file, deletes).await?;
+        self.add_copied_positions(file, &mut known).await?;
+        let mut scan = FileScan {
+            file: file.clone(),
+            deletes: deletes.to_vec(),
+        };
+        (scan.deletes).retain(|delete| delete.equality_field_ids().is_some());
+        while !scan.deletes.is_empty() {
+            let result = Box::pin(self.load_deleted_positions(schema, &scan)).await;
+            let path = (result.as_ref().err()).and_then(TableError::get_unreadable_file);
+            let index = (scan.deletes.iter()).position(|delete| Some(&*delete.path) == path);
+            // An unreadable data file counts as a failure of its first delete.
+            known.add_result(&scan.deletes.swap_remove(index.unwrap_or(0)), result)?;
+            if index.is_none() {
+                break;
+            }
+        }
+        Ok(known)
+    }
+
+    /// Replaces those of `known.failures` that have a copy by its positions.
+    pub(crate) async fn add_copied_positions(
+        &self,
+        file: &DataFile,
+        known: &mut KnownPositions,
+    ) -> Result<(), TableError> {
+        let Some(copies) = &self.position_copies else {
+            return Ok(());
+        };
+        for (delete, error) in std::mem::take(&mut known.failures) {
+            let id = delete.to_id();
+            let load = async { copies.load_copy(id).await?.map(pair_with_size).ok_or(error) };
+            let copy = self.copy_cache.get_or_load(id, load).await;
+            known.add_result(&delete, copy.map(|all| select_positions(&all, file)))?;
+        }
+        Ok(())
+    }
+
     /// Returns the rows of `file` that the position deletes and deletion vectors in `deletes` remove.
     /// They may lie past the end of the file, because its `record_count` is not to be trusted.
     pub(crate) async fn load_positions(
@@ -43,24 +162,32 @@ impl TableReader {
         file: &DataFile,
         delete: &DeleteFile,
     ) -> Result<RoaringTreemap, TableError> {
+        Ok(select_positions(
+            &*self.load_all_positions(delete).await?,
+            file,
+        ))
+    }
+
+    /// Returns no position for an equality delete.
+    pub async fn load_all_positions(
+        &self,
+        delete: &DeleteFile,
+    ) -> Result<Arc<PositionsByFile>, TableError> {
         let path = &delete.path;
         match delete.kind {
-            DeleteKind::Equality { .. } => Ok(RoaringTreemap::new()),
-            DeleteKind::Position => Ok(self
-                .load_position_file(delete)
-                .await?
-                .get(&hash_path(&file.path))
-                .cloned()
-                .unwrap_or_default()),
+            DeleteKind::Equality { .. } => Ok(Arc::default()),
+            DeleteKind::Position => self.load_position_file(delete).await,
             DeleteKind::Vector { offset, length } => {
                 let blob = self
                     .storage
                     .get_range(path, offset..offset.saturating_add(length))
                     .await;
                 let blob = blob.map_err(|error| TableError::storage(path, error))?;
-                parse_deletion_vector(&blob, delete.record_count).map_err(|reason| {
-                    TableError::corrupt(path, format!("at offset {offset}, {reason}"))
-                })
+                let positions =
+                    parse_deletion_vector(&blob, delete.record_count).map_err(|reason| {
+                        TableError::corrupt(path, format!("at offset {offset}, {reason}"))
+                    })?;
+                Ok(Arc::new([(VECTOR_PATH_HASH, positions)].into()))
             }
         }
     }
@@ -108,10 +235,6 @@ impl TableReader {
                 );
             }
         }
-        let size_bytes = by_file
-            .values()
-            .map(|positions| positions.serialized_size() + 512)
-            .sum();
-        Ok((by_file, size_bytes))
+        Ok(pair_with_size(by_file))
     }
 }

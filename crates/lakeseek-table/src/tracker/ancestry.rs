@@ -125,12 +125,14 @@ impl TableState {
 }
 
 impl TableReader {
-    /// Returns `state` with the expired ancestors that its recent metadata files still list.
+    /// Returns `state` with the expired ancestors that its recent metadata files still list, back
+    /// to `served`.
     pub async fn restore_expired_ancestors(
         &self,
         state: &TableState,
+        served: Option<SnapshotPosition>,
     ) -> Result<TableState, TableError> {
-        let served = Ancestry::from_unknown_snapshot().served;
+        let served = served.unwrap_or(Ancestry::from_unknown_snapshot().served);
         let mut search = AncestrySearch::new(&self.storage, state, served, None);
         if state.snapshot.is_some() && search.recover_parent_id().await?.is_none() {
             search

@@ -97,7 +97,7 @@ impl DeleteDiff {
 }
 
 impl DeleteManifest {
-    fn new(mut deletes: Vec<Arc<TrackedDelete>>) -> Self {
+    pub fn new(mut deletes: Vec<Arc<TrackedDelete>>) -> Self {
         deletes.sort_by_key(|delete| Reverse(delete.file.sequence_number));
         let by_field_ids: BTreeMap<_, _> = deletes
             .iter()

@@ -9,6 +9,7 @@ use futures::{FutureExt, TryStreamExt};
 use lakeseek_types::FileId;
 
 use super::data_diff::{ChangedDeletes, DataDiff};
+use super::deferred_deletes::DeferredDeletes;
 use super::delete_diff::DeleteDiff;
 use super::delete_index::{DeleteIndex, EqualityColumns};
 use super::retained::{FileAction, RetainedFilePlanner};
@@ -218,7 +219,7 @@ impl DiffContext<'_> {
     }
 
     async fn plan_change(&self, max_delete_count: usize) -> Result<TableChange, TableError> {
-        let deletes = DeleteDiff::compute(self).await?;
+        let mut deletes = DeleteDiff::compute(self).await?;
         let columns = EqualityColumns::resolve(
             &self.state.schema,
             deletes
@@ -266,7 +267,8 @@ impl DiffContext<'_> {
                 file_id_limit: self.options.next_file_id,
             });
         }
-        self.plan_affected_files(&planner, &mut data, &mut plan)
+        let deferred = self
+            .plan_affected_files(&planner, &mut data, &mut plan)
             .await?;
         let added = data
             .added_file_ids
@@ -283,6 +285,7 @@ impl DiffContext<'_> {
             delete_count += scan.deletes.len();
             plan.tasks.push(FileTask::IndexFile { file_id, scan });
         }
+        deletes.new_manifests.extend(deferred.into_manifest());
         Ok(self.assemble_change(deletes, data, plan))
     }
 
@@ -322,6 +325,7 @@ impl DiffContext<'_> {
             ),
             columns,
             key_field_id: self.options.key_field_id,
+            defers_comparisons: self.divergence.is_none_or(|it| !it.has_dropped_deletes),
         }
     }
 
@@ -401,10 +405,18 @@ impl DiffContext<'_> {
         planner: &RetainedFilePlanner<'_>,
         data: &mut DataDiff,
         plan: &mut TaskPlan,
-    ) -> Result<(), TableError> {
+    ) -> Result<DeferredDeletes, TableError> {
+        let entries = data.affected.iter().map(|file| &file.entry);
+        let actions = run_concurrently(entries.map(|entry| planner.plan_action(entry)));
+        let actions: Vec<_> = actions.try_collect().await?;
+        let mut deferred = DeferredDeletes::default();
+        let files = (data.affected.drain(..).zip(actions)).map(|(file, (action, deletes))| {
+            deferred.add_deletes(&file.entry.file, &deletes);
+            (file, action)
+        });
         let overdue_paths = &self.retries.overdue_paths;
         let is_overdue = |delete: &Arc<DeleteFile>| overdue_paths.contains(&delete.path);
-        let (unindexed, affected): (Vec<_>, Vec<_>) = (data.affected.drain(..)).partition(|file| {
+        let (unindexed, affected): (Vec<_>, Vec<_>) = files.partition(|(file, _)| {
             self.retries.unindexed_files.contains(&file.tracked.id)
                 || !overdue_paths.is_empty()
                     && file.tracked.fingerprint != FileFingerprint::default()
@@ -414,7 +426,7 @@ impl DiffContext<'_> {
                         .iter()
                         .any(is_overdue)
         });
-        for file in unindexed {
+        for (file, _) in unindexed {
             let (id, fingerprint) = (file.tracked.id, file.tracked.fingerprint);
             let is_pinned = self.retries.pinned_files.contains(&id)
                 || !self.retries.unindexed_files.contains(&id);
@@ -428,10 +440,7 @@ impl DiffContext<'_> {
                 },
             );
         }
-        let actions =
-            run_concurrently(affected.iter().map(|file| planner.plan_action(&file.entry)));
-        let actions: Vec<_> = actions.try_collect().await?;
-        for (file, action) in affected.into_iter().zip(actions) {
+        for (file, action) in affected {
             let file_id = file.tracked.id;
             match action {
                 FileAction::Keep | FileAction::ResolveDeletes(_)
@@ -465,7 +474,7 @@ impl DiffContext<'_> {
                 }
             }
         }
-        Ok(())
+        Ok(deferred)
     }
 
     fn assemble_change(

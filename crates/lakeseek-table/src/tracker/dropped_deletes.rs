@@ -4,46 +4,75 @@ use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use futures::TryStreamExt;
+use roaring::RoaringTreemap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::deferred_deletes::DEFERRED_MANIFEST_ID;
 use super::delete_diff::DeleteDiff;
 use super::delete_index::DeleteIndex;
-use super::paths::ignore_unreadable;
 use super::retained::{list_files, subtract_deletes};
 use super::rollback::build_diff_options;
-use super::state::{DataManifest, FileIdentity, TrackedDelete, TrackedFile};
+use super::state::{DataManifest, FileIdentity, TrackedDelete};
 use super::{FileTracker, PathHash, RestoredFile};
 use crate::manifest::stream_manifests;
 use crate::reader::run_concurrently;
 use crate::{DeleteFile, DeleteKind, FileScan, TableError, TableReader, TableState};
 
+/// The `hash_delete` and the sequence number of a delete.
+pub type DeleteId = (PathHash, i64);
+
+#[derive(Default)]
+pub struct DroppedDeleteOptions {
+    /// Whether diffs led to the next tracker, so that equal file ids prove that no row returns.
+    pub is_successor: bool,
+    /// The deletes that are known to have restored rows. If there are any, a rewritten file passes only
+    /// if its last snapshot is readable.
+    pub held_hashes: BTreeSet<PathHash>,
+    /// Whether every new position delete file counts as the replacement of an unknown one.
+    pub trusts_replacements: bool,
+    /// The delete files that the served version could not read. The same holds for them.
+    pub unapplied_paths: HashSet<Arc<str>>,
+    /// The files of the next tracker whose rows no lookup returns.
+    pub refused_file_ids: RoaringTreemap,
+}
+
+pub(super) struct DeleteComparison {
+    pub may_restore_rows: bool,
+    /// The failure of a remaining delete that may remove those rows.
+    read_error: Option<TableError>,
+}
+
 impl FileTracker {
     /// Lists the hashes of this tracker's deletes whose rows return in `next`, or returned in an
     /// earlier snapshot of a file that a later commit may have rewritten.
-    ///
-    /// `is_successor` says that no diff led from `next` to this tracker, so that equal file ids prove
-    /// that no row returns. For `requires_proof`, see [`Self::restores_rows`].
     pub async fn find_dropped_deletes(
         &self,
         reader: &TableReader,
         table: &TableState,
         next: &Self,
-        is_successor: bool,
-        requires_proof: bool,
+        options: &DroppedDeleteOptions,
     ) -> Result<BTreeSet<PathHash>, TableError> {
         let [own, other] = [(self, next), (next, self)].map(|(own, other)| {
             let manifests = own.manifests.iter();
-            let changed = manifests.filter(|(id, _)| !other.manifests.contains_key(id));
+            let changed = manifests.filter(|(id, _)| {
+                **id == DEFERRED_MANIFEST_ID || !other.manifests.contains_key(id)
+            });
             let manifests = changed.filter_map(|(_, manifest)| manifest.as_deletes());
             Vec::from_iter(manifests.flat_map(|manifest| &manifest.deletes))
         });
         let [own_files, other_files] = [&own, &other]
             .map(|deletes| HashSet::<_>::from_iter(deletes.iter().map(|delete| &delete.file)));
-        let removed = (own.iter().copied()).filter(|delete| !other_files.contains(&delete.file));
+        let removed = Vec::from_iter(
+            (own.iter().copied())
+                .filter(|delete| delete.file.is_deferred() || !other_files.contains(&delete.file)),
+        );
+        let is_held = !options.held_hashes.is_empty();
+        let held = (self.iter_deletes().take_while(|_| is_held))
+            .filter(|delete| options.held_hashes.contains(&hash_delete(&delete.file)));
         // A deletion vector disables the position delete files of its data file.
         let added_vectors = (other.iter().copied())
             .filter(|delete| is_vector(&delete.file) && !own_files.contains(&delete.file));
-        let changed = Vec::from_iter(removed.chain(added_vectors));
+        let changed = Vec::from_iter(removed.iter().copied().chain(added_vectors).chain(held));
         if changed.is_empty() {
             return Ok(BTreeSet::new());
         }
@@ -55,14 +84,28 @@ impl FileTracker {
             files.sort_unstable();
             files
         });
-        let mut identities = HashSet::new();
+        let deferred = [self, next]
+            .into_iter()
+            .flat_map(Self::get_deferred_deletes);
+        let targets = deferred.flat_map(|delete| &delete.target_hashes);
+        let deferred_paths = HashSet::<_>::from_iter(targets.map(|hash| *hash as PathHash));
+        let (mut identities, mut readable_identities) = (HashSet::new(), HashSet::new());
         let adds_files = !self.compare_paths(next).added.is_empty();
         for file in own_files {
             let found = next_files.binary_search_by_key(&file.identity, |other| other.identity);
             if found.map_or(adds_files, |index| {
-                !is_successor || next_files[index].id != file.id
+                !options.is_successor
+                    || next_files[index].id != file.id
+                    || deferred_paths.contains(&file.identity.path_hash)
             }) {
                 identities.insert(file.identity);
+            }
+        }
+        for file in &next_files {
+            if deferred_paths.contains(&file.identity.path_hash)
+                && !options.refused_file_ids.contains(file.id)
+            {
+                readable_identities.insert(file.identity);
             }
         }
         if identities.is_empty() {
@@ -71,88 +114,102 @@ impl FileTracker {
         let mut search = DroppedDeleteSearch {
             tracker: self,
             reader,
-            requires_proof,
+            options,
             previous: DeleteIndex::new(self.iter_deletes()),
+            deferred: DeleteIndex::new(next.get_deferred_deletes()),
+            readable_identities,
             identities,
             hashes: BTreeSet::new(),
         };
         let [first_number, last_number] = [self, next].map(Self::get_sequence_number);
-        let numbers = first_number + 1..last_number;
+        // The tracked snapshot has already dropped the deferred deletes.
+        let numbers = first_number + i64::from(!is_held && self.get_deferred_deletes().is_empty())
+            ..last_number;
         let earlier_commits = Vec::from_iter(
             (table.iter_history()).filter(|commit| numbers.contains(&commit.sequence_number)),
         );
         let mut child =
             (next.header.snapshot).and_then(|last| table.find_snapshot(last.snapshot_id));
         let is_searched = match child {
-            Some(last) => search.search_snapshot(&table.at_snapshot(last)).await?,
+            Some(last) => {
+                search
+                    .search_snapshot(&table.at_snapshot(last), false)
+                    .await?
+            }
             None => false,
         };
+        let mut is_proven = true;
         if !is_searched {
             // The snapshot of `next` has expired. A file that has left the table since then has
             // no manifest entry any more, so only the tracked deletes show what applied to it.
-            search.search_snapshot(table).await?;
-            let is_open = |file: &&TrackedFile| search.identities.contains(&file.identity);
-            if next_files.iter().any(is_open) {
-                let removed = own.iter().filter(|one| !other_files.contains(&one.file));
-                search
-                    .hashes
-                    .extend(removed.map(|one| hash_delete(&one.file)));
-            }
+            search.search_snapshot(table, false).await?;
+            is_proven = !(next_files.iter()).any(|file| search.identities.contains(&file.identity));
         }
         // Only a commit that is not an append ends the life of a file.
         for commit in earlier_commits {
             if child.replace(commit).is_some_and(|child| !child.is_append)
                 && !search.identities.is_empty()
             {
-                search.search_snapshot(&table.at_snapshot(commit)).await?;
+                let state = table.at_snapshot(commit);
+                is_proven &= search.search_snapshot(&state, true).await? || !is_held;
             }
+        }
+        if is_held && !(is_proven && search.identities.is_empty()) {
+            search.hashes.extend(&options.held_hashes);
+        } else if !is_proven {
+            (search.hashes).extend(removed.iter().map(|delete| hash_delete(&delete.file)));
         }
         Ok(search.hashes)
     }
 
-    /// Returns whether `file.dropped_deletes` remove a row that the deletes of `file.scan` do not.
+    /// Finds out whether `file.dropped_deletes` remove a row that the deletes of `file.scan` do not.
     ///
-    /// If one of them is unreadable, only a deletion vector or a rewritten position delete file,
-    /// which keeps an old sequence number, replaces deletes by position. Without `requires_proof`,
-    /// every new position delete file does.
-    pub(super) async fn restores_rows(
+    /// If one of them is unreadable and has no copy, only a deletion vector or a rewritten position
+    /// delete file, which keeps an old sequence number, replaces it.
+    pub(super) async fn compare_deletes(
         &self,
         reader: &TableReader,
         table: &TableState,
         file: &RestoredFile,
-        requires_proof: bool,
-    ) -> Result<bool, TableError> {
-        let (schema, dropped) = (&table.schema, &file.dropped_deletes);
-        let compare = async {
-            let scan = FileScan {
-                file: file.scan.file.clone(),
-                deletes: dropped.clone(),
-            };
-            let positions = reader.load_deleted_positions(schema, &scan).await?;
-            Ok::<_, TableError>(
-                !positions.is_empty()
-                    && !positions
-                        .is_subset(&reader.load_deleted_positions(schema, &file.scan).await?),
-            )
+        options: &DroppedDeleteOptions,
+    ) -> Result<DeleteComparison, TableError> {
+        let load_positions = |deletes| {
+            Box::pin(reader.load_known_positions(&table.schema, &file.scan.file, deletes))
         };
-        match Box::pin(compare).await {
-            Err(error) if error.get_unreadable_file().is_some() => {}
-            result => return result,
-        }
         let replaces = |new: &DeleteFile, old: &DeleteFile| match (&new.kind, &old.kind) {
             (DeleteKind::Equality { .. }, _) | (_, DeleteKind::Equality { .. }) => false,
             (DeleteKind::Vector { .. }, _) => {
                 !is_vector(old) || new.record_count >= old.record_count
             }
             _ => {
-                !requires_proof
+                options.trusts_replacements
+                    || options.unapplied_paths.contains(&old.path)
                     || (old.sequence_number..=self.get_sequence_number())
                         .contains(&new.sequence_number)
             }
         };
-        Ok(!dropped.iter().all(|old| {
-            (file.scan.deletes.iter()).any(|new| replaces(new, old) && !self.has_delete_file(new))
-        }))
+        let dropped = load_positions(&file.dropped_deletes).await?;
+        let mut comparison = DeleteComparison {
+            may_restore_rows: !dropped.failures.iter().all(|(old, _)| {
+                (file.scan.deletes.iter())
+                    .any(|new| replaces(new, old) && !self.has_delete_file(new))
+            }),
+            read_error: None,
+        };
+        if !comparison.may_restore_rows && !dropped.positions.is_empty() {
+            let mut remaining = load_positions(&file.scan.deletes).await?;
+            if !dropped.positions.is_subset(&remaining.positions) {
+                comparison.may_restore_rows = true;
+                comparison.read_error = remaining.failures.pop().map(|(_, error)| error);
+            }
+        }
+        Ok(comparison)
+    }
+
+    /// Iterates over the tracked position delete files and deletion vectors.
+    pub fn iter_position_deletes(&self) -> impl Iterator<Item = &Arc<DeleteFile>> {
+        let files = self.iter_deletes().map(|delete| &delete.file);
+        files.filter(|file| file.equality_field_ids().is_none())
     }
 
     pub(super) fn iter_deletes(&self) -> impl Iterator<Item = &Arc<TrackedDelete>> {
@@ -162,6 +219,12 @@ impl FileTracker {
 
     fn get_sequence_number(&self) -> i64 {
         (self.header.snapshot).map_or(0, |snapshot| snapshot.sequence_number)
+    }
+}
+
+impl DeleteFile {
+    pub fn to_id(&self) -> DeleteId {
+        (hash_delete(self), self.sequence_number)
     }
 }
 
@@ -185,9 +248,12 @@ pub(super) fn hash_delete_path(path: &str, kind: &DeleteKind) -> PathHash {
 struct DroppedDeleteSearch<'a> {
     tracker: &'a FileTracker,
     reader: &'a TableReader,
-    requires_proof: bool,
+    options: &'a DroppedDeleteOptions,
     /// The deletes of `tracker`.
     previous: DeleteIndex<'a>,
+    /// Those that the next tracker defers. They pass for all files but `readable_identities`.
+    deferred: DeleteIndex<'a>,
+    readable_identities: HashSet<FileIdentity>,
     /// The tracked files that may have lost a delete, and that no searched snapshot has.
     identities: HashSet<FileIdentity>,
     hashes: BTreeSet<PathHash>,
@@ -195,17 +261,39 @@ struct DroppedDeleteSearch<'a> {
 
 impl DroppedDeleteSearch<'_> {
     /// Call it for newer snapshots first. Returns false if a manifest of `state` is unreadable.
-    async fn search_snapshot(&mut self, state: &TableState) -> Result<bool, TableError> {
-        ignore_unreadable(Box::pin(self.search_manifests(state)).await.map(|()| true))
+    /// `is_earlier` says that `state` precedes the snapshot of the next tracker.
+    async fn search_snapshot(
+        &mut self,
+        state: &TableState,
+        is_earlier: bool,
+    ) -> Result<bool, TableError> {
+        let result = Box::pin(self.search_manifests(state, is_earlier)).await;
+        let read_error = self.reader.ignore_unreadable(result.map(Some))?;
+        // An expiry deletes the delete files of a snapshot before its manifests.
+        let is_retried = is_earlier
+            && self.options.held_hashes.is_empty()
+            && !self.reader.skips_unreadable_history;
+        match read_error {
+            Some(Some(error)) if is_retried => Err(error),
+            read_error => Ok(read_error.is_some()),
+        }
     }
 
-    async fn search_manifests(&mut self, state: &TableState) -> Result<(), TableError> {
-        let (tracker, reader, requires_proof) = (self.tracker, self.reader, self.requires_proof);
+    /// Returns a `DeleteComparison::read_error`.
+    async fn search_manifests(
+        &mut self,
+        state: &TableState,
+        is_earlier: bool,
+    ) -> Result<Option<TableError>, TableError> {
+        let (tracker, reader, options) = (self.tracker, self.reader, self.options);
         let context = (tracker.load_context(reader, state, build_diff_options(0, 0), None)).await?;
         let deletes = DeleteDiff::compute(&context).await?;
-        if deletes.removed.is_empty() && !deletes.added.iter().any(|one| is_vector(&one.file)) {
+        if deletes.removed.is_empty()
+            && options.held_hashes.is_empty()
+            && !deletes.added.iter().any(|one| is_vector(&one.file))
+        {
             self.identities.clear();
-            return Ok(());
+            return Ok(None);
         }
         let live_manifests = deletes.live_manifests.iter();
         let current = DeleteIndex::new(live_manifests.flat_map(|manifest| &manifest.deletes));
@@ -220,12 +308,22 @@ impl DroppedDeleteSearch<'_> {
                     .is_none_or(has_open_file)
         });
         let mut loads = stream_manifests(&reader.storage, state, manifests, Vec::new());
+        let mut read_error = None;
         while let Some((_, mut entries)) = loads.try_next().await? {
             entries.retain(|entry| self.identities.remove(&FileIdentity::from_entry(entry)));
             let mut checks = Vec::new();
             for entry in entries {
-                let [before, after] =
-                    [&self.previous, &current].map(|index| index.find_deletes(&entry.file));
+                let [mut before, after, deferred] = [&self.previous, &current, &self.deferred]
+                    .map(|index| index.find_deletes(&entry.file));
+                if !is_earlier
+                    && !(self.readable_identities).contains(&FileIdentity::from_entry(&entry))
+                {
+                    before.retain(|old| {
+                        deferred
+                            .iter()
+                            .all(|it| it.file.to_id() != old.file.to_id())
+                    });
+                }
                 let file = RestoredFile {
                     dropped_deletes: list_files(&subtract_deletes(&before, &after)),
                     scan: FileScan {
@@ -237,16 +335,19 @@ impl DroppedDeleteSearch<'_> {
                     BTreeSet::from_iter(file.dropped_deletes.iter().map(|one| hash_delete(one)));
                 if !hashes.is_subset(&self.hashes) {
                     checks.push(async move {
-                        let restores = tracker.restores_rows(reader, state, &file, requires_proof);
-                        Ok::<_, TableError>(restores.await?.then_some(hashes))
+                        let comparison = tracker.compare_deletes(reader, state, &file, options);
+                        Ok::<_, TableError>((comparison.await?, hashes))
                     });
                 }
             }
             let mut results = run_concurrently(checks.into_iter());
-            while let Some(hashes) = results.try_next().await? {
-                self.hashes.extend(hashes.into_iter().flatten());
+            while let Some((comparison, hashes)) = results.try_next().await? {
+                if comparison.may_restore_rows {
+                    self.hashes.extend(hashes);
+                    read_error = read_error.or(comparison.read_error);
+                }
             }
         }
-        Ok(())
+        Ok(read_error)
     }
 }

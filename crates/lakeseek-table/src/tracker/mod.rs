@@ -10,6 +10,7 @@
 
 mod ancestry;
 mod data_diff;
+mod deferred_deletes;
 mod delete_diff;
 mod delete_index;
 mod descent;
@@ -38,6 +39,7 @@ use std::sync::Arc;
 pub use ancestry::{AbandonedCommit, Ancestry};
 pub use descent::{CommitBound, Descent, History, SnapshotPosition, compare_history};
 pub use diff::{DiffOptions, Retries, TableChange};
+pub use dropped_deletes::{DeleteId, DroppedDeleteOptions};
 pub use fingerprints::FileFingerprint;
 pub use inspection::{InspectedFile, Inspection, InspectionCause};
 pub use listing::{BoundColumns, LiveFile};
@@ -126,6 +128,7 @@ impl FileTracker {
                 }
             }
         }
+        totals.delete_file_count -= self.get_deferred_deletes().len() as u64;
         totals
     }
 

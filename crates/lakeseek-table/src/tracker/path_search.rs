@@ -6,12 +6,11 @@ use std::sync::Arc;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::paths::ignore_unreadable;
 use super::state::FileIdentity;
 use super::{FileTracker, PathHash};
 use crate::files::hash_path;
 use crate::manifest::{ManifestFile, load_manifest_list, stream_manifests};
-use crate::{TableError, TableReader, TableState};
+use crate::{Snapshot, TableError, TableReader, TableState};
 
 /// Bounds the reads of `stream_untracked_removals`.
 const MAX_SEARCHED_COMMIT_COUNT: usize = 1000;
@@ -41,7 +40,7 @@ impl FileTracker {
             let tracked = next.header.snapshot;
             let snapshot = tracked.and_then(|tracked| table.find_snapshot(tracked.snapshot_id));
             let list = load_manifest_list(&reader.storage, snapshot.or(table.snapshot.as_ref()));
-            manifests = ignore_unreadable(list.await)?;
+            manifests = reader.ignore_unreadable(list.await)?;
             manifests.retain(|manifest| !self.manifests.contains_key(&manifest.id));
         }
         let others = self
@@ -73,18 +72,15 @@ impl FileTracker {
             .filter(|(commit, _)| !commit.is_append)
             .take(MAX_SEARCHED_COMMIT_COUNT);
         let loads = Vec::from_iter(commits.map(|(commit, parent)| async move {
-            let (after, mut before) = tokio::try_join!(
-                load_manifest_list(&reader.storage, Some(commit)),
-                load_manifest_list(&reader.storage, Some(parent)),
-            )?;
-            let kept_ids: HashSet<_> = after.iter().map(|manifest| manifest.id).collect();
-            before.retain(|manifest| {
-                !kept_ids.contains(&manifest.id) && !self.manifests.contains_key(&manifest.id)
-            });
-            Ok(before)
+            let mut replaced = list_replaced_manifests(reader, commit, parent).await?;
+            replaced.retain(|manifest| !self.manifests.contains_key(&manifest.id));
+            Ok(replaced)
         }));
         let lists = stream::iter(loads).buffered(LIST_CONCURRENCY);
-        let mut replaced: Vec<_> = lists.map(ignore_unreadable).try_concat().await?;
+        let mut replaced: Vec<_> = lists
+            .map(|result| reader.ignore_unreadable(result))
+            .try_concat()
+            .await?;
         let mut size_bytes = 0_i64;
         replaced.retain(|manifest| {
             size_bytes = size_bytes.saturating_add(manifest.size_bytes);
@@ -97,26 +93,37 @@ impl FileTracker {
     }
 
     /// Streams the untracked files whose removal the manifests of the oldest snapshot of `table`
-    /// still record. No other manifest lists those files.
+    /// still record. No other manifest lists those files. With `added_after`, it streams only the files
+    /// that this snapshot removed, and that have a higher sequence number.
     pub async fn stream_expired_removals<'a>(
         &'a self,
         reader: &'a TableReader,
         table: &TableState,
+        added_after: Option<i64>,
     ) -> Result<PathStream<'a>, TableError> {
-        let list = load_manifest_list(&reader.storage, table.iter_history().last());
-        let mut manifests = ignore_unreadable(list.await)?;
-        manifests
-            .retain(|manifest| !manifest.holds_deletes && manifest.deleted_file_count != Some(0));
+        let oldest = table.iter_history().last();
+        let list = load_manifest_list(&reader.storage, oldest);
+        let mut manifests = reader.ignore_unreadable(list.await)?;
+        let oldest_id = oldest.map(|oldest| oldest.snapshot_id);
+        manifests.retain(|manifest| {
+            !manifest.holds_deletes
+                && manifest.deleted_file_count != Some(0)
+                && (added_after.is_none() || manifest.added_snapshot_id == oldest_id)
+        });
         let read_paths = move |manifest: ManifestFile| async move {
             let bytes = reader.storage.get(&manifest.path).await;
             let bytes = bytes.map_err(|error| TableError::storage(&manifest.path, error))?;
-            let paths = manifest.parse_deleted_paths(&bytes)?.into_iter();
+            let paths = manifest
+                .parse_deleted_paths(&bytes, added_after)?
+                .into_iter();
             Ok(self.omit_tracked_paths(paths.map(pair_with_hash).collect()))
         };
         let batches = stream::iter(manifests)
             .map(read_paths)
             .buffered(LIST_CONCURRENCY);
-        Ok(batches.map(ignore_unreadable).boxed())
+        Ok(batches
+            .map(|result| reader.ignore_unreadable(result))
+            .boxed())
     }
 
     fn omit_tracked_paths(
@@ -137,20 +144,21 @@ impl FileTracker {
     ) -> PathStream<'_> {
         manifests.retain(|manifest| !manifest.holds_deletes);
         let loads = stream_manifests(&reader.storage, table, manifests, Vec::new()).fuse();
-        let batches = stream::try_unfold(loads, |mut loads| async move {
-            let mut paths = BTreeMap::new();
-            while paths.len() < BATCH_PATH_COUNT
-                && let Some(result) = loads.next().await
-            {
-                let (_, entries) = ignore_unreadable(result)?;
-                paths.extend(
-                    entries
-                        .into_iter()
-                        .map(|entry| (FileIdentity::from_entry(&entry), entry.file.path)),
-                );
-            }
-            Ok((!paths.is_empty()).then_some((paths, loads)))
-        });
+        let batches =
+            stream::try_unfold((loads, reader.clone()), |(mut loads, reader)| async move {
+                let mut paths = BTreeMap::new();
+                while paths.len() < BATCH_PATH_COUNT
+                    && let Some(result) = loads.next().await
+                {
+                    let (_, entries) = reader.ignore_unreadable(result)?;
+                    paths.extend(
+                        entries
+                            .into_iter()
+                            .map(|entry| (FileIdentity::from_entry(&entry), entry.file.path)),
+                    );
+                }
+                Ok((!paths.is_empty()).then_some((paths, (loads, reader))))
+            });
         let omit_tracked = |mut paths: BTreeMap<FileIdentity, Arc<str>>| {
             for (_, file) in self.find_paths(&paths.keys().map(|file| file.path_hash).collect()) {
                 paths.remove(&file.identity);
@@ -162,6 +170,21 @@ impl FileTracker {
         };
         batches.map_ok(omit_tracked).boxed()
     }
+}
+
+/// Lists the manifests of `parent` that `commit` lacks.
+pub(super) async fn list_replaced_manifests(
+    reader: &TableReader,
+    commit: &Snapshot,
+    parent: &Snapshot,
+) -> Result<Vec<ManifestFile>, TableError> {
+    let (after, mut before) = tokio::try_join!(
+        load_manifest_list(&reader.storage, Some(commit)),
+        load_manifest_list(&reader.storage, Some(parent)),
+    )?;
+    let kept_ids: HashSet<_> = after.iter().map(|manifest| manifest.id).collect();
+    before.retain(|manifest| !kept_ids.contains(&manifest.id));
+    Ok(before)
 }
 
 fn pair_with_hash(path: Arc<str>) -> (PathHash, Arc<str>) {

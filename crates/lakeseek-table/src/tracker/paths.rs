@@ -157,7 +157,7 @@ impl FileTracker {
                 && self.select_tracked_paths(&paths) == paths
                 && self.select_paths_with_deletes(&paths).is_empty())
         };
-        ignore_unreadable(compare.await)
+        reader.ignore_unreadable(compare.await)
     }
 
     /// Returns the tracker that indexing `snapshot_id` would give, or `None` if `table` lacks it.
@@ -188,12 +188,16 @@ impl FileTracker {
     }
 }
 
-/// The files of an earlier snapshot can be deleted at any time.
-pub(super) fn ignore_unreadable<T: Default>(
-    result: Result<T, TableError>,
-) -> Result<T, TableError> {
-    match result {
-        Err(error) if error.blocking_file().is_some() => Ok(T::default()),
-        result => result,
+impl TableReader {
+    /// The files of an earlier snapshot can be deleted at any time.
+    pub fn ignore_unreadable<T: Default>(
+        &self,
+        result: Result<T, TableError>,
+    ) -> Result<T, TableError> {
+        result.or_else(|error| {
+            let is_skipped = error.blocking_file().is_some()
+                || self.skips_unreadable_history && error.get_unreadable_file().is_some();
+            is_skipped.then(T::default).ok_or(error)
+        })
     }
 }

@@ -9,7 +9,6 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 
 use super::dropped_deletes::{hash_delete, hash_delete_path};
-use super::paths::ignore_unreadable;
 use super::state::{DeleteManifest, TrackedDelete, TrackedManifest, hash_partition};
 use super::{FileTracker, PathHash};
 use crate::manifest::{load_manifest_list, stream_manifests};
@@ -97,7 +96,7 @@ impl FileTracker {
             };
             match read_files.await {
                 result if is_current => result?,
-                result => ignore_unreadable(result)?,
+                result => reader.ignore_unreadable(result)?,
             }
         }
         let restore_file = |file: &DeleteFile| match files

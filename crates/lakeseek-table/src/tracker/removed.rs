@@ -54,7 +54,7 @@ impl FileTracker {
             Ok::<_, TableError>(files)
         };
         match search.await {
-            Err(error) if error.is_not_found() => Ok(None),
+            Err(error) if error.get_unreadable_file().is_some() => Ok(None),
             files => Ok(Some(files?).filter(|files| files.len() == file_ids.len())),
         }
     }

@@ -28,10 +28,15 @@ pub(super) struct RetainedFilePlanner<'a> {
     pub current: DeleteIndex<'a>,
     pub columns: &'a EqualityColumns,
     pub key_field_id: i32,
+    pub defers_comparisons: bool,
 }
 
 impl RetainedFilePlanner<'_> {
-    pub async fn plan_action(&self, entry: &ManifestEntry) -> Result<FileAction, TableError> {
+    /// Also returns the dropped deletes whose comparison is deferred, because a remaining one is unreadable.
+    pub async fn plan_action(
+        &self,
+        entry: &ManifestEntry,
+    ) -> Result<(FileAction, Vec<Arc<DeleteFile>>), TableError> {
         let file = &entry.file;
         let (previous, current) = (
             self.previous.find_deletes(file),
@@ -43,49 +48,59 @@ impl RetainedFilePlanner<'_> {
         // Not pruned: a checkpoint has no bounds, and file ids must not depend on whether one was loaded.
         let dropped_deletes = list_files(&subtract_deletes(&previous, &current));
 
-        let mut replaced_deletes = Vec::new();
+        let (mut replaced_deletes, mut deferred) = (Vec::new(), Vec::new());
         if !dropped_deletes.is_empty() {
             let is_equality = |delete: &Arc<DeleteFile>| delete.equality_field_ids().is_some();
-            if dropped_deletes.iter().any(is_equality) {
-                return Ok(FileAction::Reindex {
-                    dropped_deletes,
-                    may_be_superseded: false,
-                });
-            }
+            let drops_equality = dropped_deletes.iter().any(is_equality);
             let current_deletes = list_files(&current);
-            let loaded = futures::try_join!(
-                self.reader.load_positions(file, &dropped_deletes),
-                self.reader.load_positions(file, &current_deletes),
-            );
-            let (dropped_positions, current_positions) = match loaded {
-                Err(error) if error.get_unreadable_file().is_some() => {
-                    return Ok(FileAction::Reindex {
-                        dropped_deletes,
-                        may_be_superseded: !deletes.iter().all(is_equality),
-                    });
-                }
-                result => result?,
-            };
-            if !dropped_positions.is_subset(&current_positions) {
-                return Ok(FileAction::Reindex {
-                    dropped_deletes,
-                    may_be_superseded: false,
+            let (mut dropped, remaining) = futures::try_join!(
+                self.reader.load_readable_positions(file, &dropped_deletes),
+                self.reader.load_readable_positions(file, &current_deletes),
+            )?;
+            let is_superseded = !drops_equality
+                && dropped.failures.is_empty()
+                && dropped.positions.is_subset(&remaining.positions);
+            if !is_superseded && !remaining.failures.is_empty() && self.defers_comparisons {
+                self.reader.add_copied_positions(file, &mut dropped).await?;
+                deferred.clone_from(&dropped_deletes);
+                deferred.retain(|delete| {
+                    !is_equality(delete) && dropped.failures.iter().all(|(it, _)| it != delete)
                 });
             }
-            if dropped_positions.len() == current_positions.len() {
-                deletes.retain(is_equality);
-            } else {
-                replaced_deletes = dropped_deletes;
+            // The file was indexed again without the deferred deletes.
+            let deferred_count = (dropped_deletes.iter())
+                .filter(|it| it.is_deferred())
+                .count();
+            let is_unchanged = deferred_count == dropped_deletes.len() && !deferred.is_empty();
+            if !is_superseded && !is_unchanged {
+                let has_failure = !dropped.failures.is_empty() || !remaining.failures.is_empty();
+                let action = FileAction::Reindex {
+                    dropped_deletes,
+                    may_be_superseded: has_failure
+                        && !drops_equality
+                        && !deletes.iter().all(is_equality),
+                };
+                return Ok((action, deferred));
+            }
+            if deferred_count == 0 {
+                if remaining.failures.is_empty()
+                    && dropped.positions.len() == remaining.positions.len()
+                {
+                    deletes.retain(is_equality);
+                } else {
+                    replaced_deletes = dropped_deletes;
+                }
             }
         }
         if deletes.is_empty() {
-            return Ok(FileAction::Keep);
+            return Ok((FileAction::Keep, deferred));
         }
         let file = file.clone();
-        Ok(FileAction::ResolveDeletes(NewDeletes {
+        let action = FileAction::ResolveDeletes(NewDeletes {
             replaced_deletes,
             ..FileScan { file, deletes }.into()
-        }))
+        });
+        Ok((action, deferred))
     }
 
     /// Returns every delete of an indexed file that `LoadKeyDeletes` tasks do not cover.

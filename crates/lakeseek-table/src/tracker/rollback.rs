@@ -4,11 +4,17 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
-use super::dropped_deletes::hash_delete;
+use futures::{StreamExt, TryStreamExt};
+
+use super::delete_index::DeleteIndex;
+use super::dropped_deletes::{DroppedDeleteOptions, hash_delete};
+use super::path_search::list_replaced_manifests;
+use super::retained::list_files;
 use super::state::FileIdentity;
 use super::{Ancestry, Descent, DiffOptions, FileTracker, PathHash, TrackerChange};
 use crate::files::hash_path;
 use crate::manifest::ManifestEntry;
+use crate::reader::run_concurrently;
 use crate::{DeleteFile, FileScan, FileTask, Snapshot, TableError, TableReader, TableState};
 
 /// No task of these diffs runs, so their file ids need only exceed the tracked ones.
@@ -31,6 +37,8 @@ pub struct RestorationOptions<'a> {
 pub struct Restoration {
     /// Empty only if no removed row returns.
     pub files: Vec<RestoredFile>,
+    /// Whether the table descends from the served snapshot, and no data file was added again.
+    pub has_only_dropped_deletes: bool,
     served_snapshot_id: i64,
     key_field_id: i32,
     served_tracker: FileTracker,
@@ -66,6 +74,9 @@ impl FileTracker {
             divergence.has_dropped_deletes |=
                 divergence.readded_paths.remove(&hash_delete(&delete.file));
         }
+        if divergence.has_dropped_deletes {
+            divergence.retaining_ids = list_retaining_commits(reader, ancestry).await?;
+        }
         let mut diff_options = build_diff_options(options.key_field_id, FIRST_UNUSED_FILE_ID);
         if divergence.assumes_rollback && !options.lists_every_file {
             diff_options.max_new_file_count = 1;
@@ -74,16 +85,40 @@ impl FileTracker {
             .plan_diff(reader, state, diff_options, Some(&divergence))
             .await?;
         let mut files = change.restored_files;
+        let strict_options = DroppedDeleteOptions {
+            held_hashes: options.readded_paths.clone(),
+            ..Default::default()
+        };
         // A later delete may have removed the same rows again.
         while let Some(file) = files.last()
             && divergence.has_dropped_deletes
             && !file.dropped_deletes.is_empty()
-            && !self.restores_rows(reader, state, file, true).await?
+            && !(self
+                .compare_deletes(reader, state, file, &strict_options)
+                .await?)
+                .may_restore_rows
         {
             files.pop();
         }
+        let has_only_dropped_deletes = divergence.has_dropped_deletes
+            && divergence.readded_paths.is_empty()
+            && divergence.restoring_ids.is_empty()
+            && ancestry.descent == Descent::Descends;
+        // It may have done so before a rewrite, or have become readable since then.
+        if has_only_dropped_deletes
+            && state.has_ancestor(ancestry.served.snapshot_id)
+            && (files.last()).is_some_and(|file| file.dropped_deletes.is_empty())
+        {
+            let mut next = self.clone();
+            next.apply(&change.tracker_change)?;
+            let search = self.find_dropped_deletes(reader, state, &next, &strict_options);
+            if Box::pin(search).await?.is_empty() {
+                files.clear();
+            }
+        }
         Ok(Restoration {
             files,
+            has_only_dropped_deletes,
             served_snapshot_id: ancestry.served.snapshot_id,
             key_field_id: options.key_field_id,
             served_tracker: self.clone(),
@@ -109,7 +144,7 @@ impl Restoration {
             .diff(reader, &state.at_snapshot(served), options)
             .await
         {
-            Err(error) if error.is_not_found() => Vec::new(),
+            Err(error) if error.get_unreadable_file().is_some() => Vec::new(),
             change => change?.tasks,
         };
         // A file of both snapshots is indexed again if it has gained a delete.
@@ -117,8 +152,40 @@ impl Restoration {
         let hash_scan = |scan: &FileScan| hash_path(&scan.file.path) as PathHash;
         let kept_paths = tracker.select_tracked_paths(&scans.iter().map(hash_scan).collect());
         scans.retain(|scan| !kept_paths.contains(&hash_scan(scan)));
+        // The index has removed the rows of a deferred delete, and not those of its replacement.
+        let deferred = DeleteIndex::new(self.served_tracker.get_deferred_deletes());
+        for scan in &mut scans {
+            let deletes = list_files(&deferred.find_deletes(&scan.file));
+            if !deletes.is_empty() {
+                let mut known = (reader.load_readable_positions(&scan.file, &scan.deletes)).await?;
+                reader.add_copied_positions(&scan.file, &mut known).await?;
+                (scan.deletes).retain(|delete| known.failures.iter().all(|(it, _)| it != delete));
+                scan.deletes.extend(deletes);
+            }
+        }
         Ok(scans)
     }
+}
+
+/// Lists the new commits that are no appends, but have every data manifest of their parents.
+async fn list_retaining_commits(
+    reader: &TableReader,
+    ancestry: &Ancestry,
+) -> Result<HashSet<i64>, TableError> {
+    let parents = ancestry.new_commits.iter().skip(1).chain(&ancestry.base);
+    let commits = (ancestry.new_commits.iter().zip(parents)).filter(|(it, _)| !it.is_append);
+    let checks = Vec::from_iter(commits.map(|(commit, parent)| async move {
+        let replaced = list_replaced_manifests(reader, commit, parent).await?;
+        let is_retaining = replaced.iter().all(|manifest| manifest.holds_deletes);
+        Ok(HashSet::from_iter(
+            is_retaining.then_some(commit.snapshot_id),
+        ))
+    }));
+    let results = run_concurrently(checks.into_iter());
+    (results
+        .map(|result| reader.ignore_unreadable(result))
+        .try_concat())
+    .await
 }
 
 pub(super) fn build_diff_options(key_field_id: i32, next_file_id: u64) -> DiffOptions {
@@ -137,6 +204,8 @@ pub(super) struct Divergence<'a> {
     readded_paths: BTreeSet<PathHash>,
     /// Whether a new commit is known to have dropped deletes that removed rows.
     pub has_dropped_deletes: bool,
+    /// New commits that are known to have removed no data file.
+    retaining_ids: HashSet<i64>,
     /// Of the served snapshot, or of a later one that was abandoned.
     served_sequence_number: i64,
     /// The known commits since the served snapshot, by id.
@@ -160,6 +229,7 @@ impl<'a> Divergence<'a> {
             restoring_ids,
             readded_paths: options.readded_paths.clone(),
             has_dropped_deletes: false,
+            retaining_ids: HashSet::new(),
             served_sequence_number: (ancestry.served.sequence_number)
                 .max(ancestry.abandoned.map_or(0, |bound| bound.sequence_number)),
             new_commits: ancestry
@@ -205,10 +275,9 @@ impl<'a> Divergence<'a> {
     pub fn may_rewrite_by_append(&self, added: &[ManifestEntry]) -> bool {
         let adding_ids: HashSet<_> = added.iter().filter_map(|entry| entry.snapshot_id).collect();
         self.has_gap
-            || self
-                .new_commits
-                .iter()
-                .any(|(id, commit)| !commit.is_append && !adding_ids.contains(id))
+            || self.new_commits.iter().any(|(id, commit)| {
+                !commit.is_append && !adding_ids.contains(id) && !self.retaining_ids.contains(id)
+            })
     }
 
     /// Returns the target of the rollback, if a later commit may have rewritten its rows.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lakeseek_table::{Descent, TableError, TableSource};
+use lakeseek_table::{Descent, DroppedDeleteOptions, TableError, TableSource};
 use lakeseek_types::Key;
 use serde_json::json;
 
@@ -273,8 +273,12 @@ async fn a_deletion_vector_restores_rows_only_if_it_lacks_a_replaced_position() 
             }
             table.index_and_check().await;
             let (reader, state) = (table.index.create_reader(), table.build_state());
+            let options = DroppedDeleteOptions {
+                is_successor: true,
+                ..Default::default()
+            };
             let dropped =
-                served.find_dropped_deletes(&reader, &state, &table.index.tracker, true, true);
+                served.find_dropped_deletes(&reader, &state, &table.index.tracker, &options);
             assert_eq!(
                 !dropped.await.unwrap().is_empty(),
                 expected,
