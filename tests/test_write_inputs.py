@@ -9,7 +9,6 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 import tomli_w
-from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import Lake, generate_history
 from harness.optimizer import count_rows
 from harness.processes import BINARY, run_command
@@ -229,15 +228,24 @@ def test_an_early_date_in_the_legacy_calendar_is_refused(optimized_lake, marker,
     assert lake.catalog.load_table("ravel.history").scan().count() == 2 * len(ROWS)
 
 
-@mark_known_issue("INT96 is decoded without a time zone")
 def test_int96_is_appended_to_a_column_with_a_time_zone(optimized_lake):
     lake, path = optimized_lake, optimized_lake.directory / "int96.parquet"
-    rows = pa.table({"listener_id": [1], "played_at": pa.array([1], pa.timestamp("us", "UTC"))})
-    lake.create_table(schema=rows.schema)
+    instant, times = pa.timestamp("us", "UTC"), [-1, 253_402_300_799_999_999]
+    pair = pa.struct({"local": pa.timestamp("us"), "instants": pa.list_(instant)})
+    rows = pa.table(
+        {
+            "listener_id": [1, 2],
+            "played_at": pa.array(times, instant),
+            "pair": pa.array([None, {"local": 1, "instants": [None, *times]}], pair),
+            "named": pa.array([[("first", 2)], None], pa.map_(pa.string(), instant)),
+        }
+    )
+    table = lake.create_table(schema=rows.schema)
     pq.write_table(rows, path, use_deprecated_int96_timestamps=True, store_schema=False)
-    result = run_command("write", "history", path, "--config", lake.config_path, check=False)
-    with expect_known_issue():
-        assert result.returncode == 0, result.stderr
+    lake.run_json("write", "history", path)
+    assert table.refresh().scan().to_arrow().sort_by("listener_id").to_pylist() == rows.to_pylist()
+    local_rows = rows.set_column(1, "played_at", pa.array(times, pa.timestamp("us")))
+    assert "played_at" in lake.run_failing("write", "history", lake.write_input(local_rows))
 
 
 def write_pandas_input(lake, index_name):

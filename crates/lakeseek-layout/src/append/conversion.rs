@@ -1,10 +1,14 @@
 //! Converts input batches to the table's columns.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 
-use arrow::array::{ArrayData, ArrayRef, FixedSizeBinaryArray, RecordBatch, new_null_array};
+use arrow::array::{
+    ArrayData, ArrayRef, FixedSizeBinaryArray, RecordBatch, RecordBatchOptions, make_array,
+    new_null_array,
+};
 use arrow::compute::{CastOptions, cast_with_options};
-use arrow::datatypes::{DataType, Field, SchemaRef};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
 use lakeseek_parquet::{FileScanner, INT96_BYTES, decode_int96};
 
 use crate::error::{LayoutError, Result};
@@ -16,6 +20,30 @@ pub(super) struct InputConverter {
 }
 
 impl InputConverter {
+    /// Takes INT96 as UTC where the table has a time zone, as Spark and Iceberg do. `raw_schema` is
+    /// that of [`FileScanner::with_raw_values`].
+    pub fn add_int96_zones(&self, batch: &RecordBatch, raw_schema: &Schema) -> Result<RecordBatch> {
+        let (mut fields, mut columns) = (
+            batch.schema_ref().fields().to_vec(),
+            batch.columns().to_vec(),
+        );
+        for ((field, column), raw) in fields.iter_mut().zip(&mut columns).zip(raw_schema.fields()) {
+            if let Ok(target) = self.file_schema.field_with_name(field.name())
+                && let Some(data) =
+                    add_zones(&column.to_data(), raw.data_type(), target.data_type())?
+            {
+                set_field_type(field, data.data_type());
+                *column = make_array(data);
+            }
+        }
+        let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+        Ok(RecordBatch::try_new_with_options(
+            Schema::new(fields).into(),
+            columns,
+            &options,
+        )?)
+    }
+
     pub fn convert_batch(&self, batch: &RecordBatch) -> Result<Vec<ArrayRef>> {
         let mut names = HashSet::new();
         for field in batch.schema_ref().fields() {
@@ -39,6 +67,54 @@ impl InputConverter {
             .map(|field| convert_field(field))
             .collect()
     }
+}
+
+/// Returns `None` if no leaf of `data` changes its type.
+fn add_zones(
+    data: &ArrayData,
+    raw_type: &DataType,
+    table_type: &DataType,
+) -> Result<Option<ArrayData>> {
+    use DataType::*;
+    let (mut fields, mut children) = (
+        get_child_fields(data.data_type()).to_vec(),
+        data.child_data().to_vec(),
+    );
+    let other_fields = get_child_fields(raw_type)
+        .iter()
+        .zip(get_child_fields(table_type));
+    for ((field, child), (raw, target)) in fields.iter_mut().zip(&mut children).zip(other_fields) {
+        if let Some(data) = add_zones(child, raw.data_type(), target.data_type())? {
+            set_field_type(field, data.data_type());
+            *child = data;
+        }
+    }
+    let data_type = match (data.data_type(), raw_type, table_type) {
+        (Timestamp(unit, None), FixedSizeBinary(_), Timestamp(_, zone)) => {
+            Timestamp(*unit, zone.clone())
+        }
+        (List(_), ..) => List(fields.remove(0)),
+        (Map(_, is_sorted), ..) => Map(fields.remove(0), *is_sorted),
+        (Struct(_), ..) => Struct(fields.into()),
+        _ => return Ok(None),
+    };
+    if data_type == *data.data_type() {
+        return Ok(None);
+    }
+    let builder = data.clone().into_builder().data_type(data_type);
+    Ok(Some(builder.child_data(children).build()?))
+}
+
+fn get_child_fields(data_type: &DataType) -> &[FieldRef] {
+    match data_type {
+        DataType::List(field) | DataType::Map(field, _) => std::slice::from_ref(field),
+        DataType::Struct(fields) => fields,
+        _ => &[],
+    }
+}
+
+fn set_field_type(field: &mut FieldRef, data_type: &DataType) {
+    Arc::make_mut(field).set_data_type(data_type.clone());
 }
 
 /// Fails if an INT96 value of the file has digits below a microsecond, which decoding would drop.

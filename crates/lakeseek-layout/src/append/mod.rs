@@ -221,8 +221,16 @@ impl<'a> ClusteredAppend<'a> {
             &self.converter.file_schema,
         )?;
         check_footer_columns(&scanner, Some(&self.converter.file_schema)).await?;
+        let (converter, raw_schema) = (
+            self.converter.clone(),
+            scanner.clone().with_raw_values().arrow_schema(),
+        );
+        let add_zones =
+            move |batch: Result<RecordBatch>| converter.add_int96_zones(&batch?, &raw_schema);
         self.converter
-            .convert_batch(&RecordBatch::new_empty(scanner.arrow_schema()))?;
+            .convert_batch(&add_zones(Ok(RecordBatch::new_empty(
+                scanner.arrow_schema(),
+            )))?)?;
         check_int96_precision(&scanner).await?;
         check_calendar(&scanner).await?;
         self.progress
@@ -240,7 +248,7 @@ impl<'a> ClusteredAppend<'a> {
         };
         let row_group_bytes = size_bytes / scanner.row_groups().len().max(1) as u64;
         let read_bytes = estimate_read_bytes(size_bytes, row_group_bytes);
-        self.add_source(batches.try_flatten_stream(), read_bytes);
+        self.add_source(batches.try_flatten_stream().map(add_zones), read_bytes);
         Ok(())
     }
 
