@@ -110,7 +110,11 @@ async fn summarize_included_rows(
     };
     let (mut summary, summed_runs, unsummed_bounds) =
         reader.run_computation(is_large, add_entries).await?;
-    let is_needed = |bounds: &OrderBounds| unsummed_bounds.overlaps(bounds);
+    // Without an order column, merges clear the bounds of entries and blocks at different times.
+    let is_needed = |bounds: &OrderBounds| match lookup.plan.definition.order_field_id {
+        Some(_) => unsummed_bounds.overlaps(bounds),
+        None => !unsummed_bounds.is_empty(),
+    };
     let add_rows = |_, batch| summary.add_rows(&lookup.plan, &batch);
     let report = (reader.read_remaining_values(lookup, summed_runs, is_needed, add_rows)).await?;
     Ok((summary, report))
@@ -136,6 +140,10 @@ impl BoundsSet {
                 .scan(i64::MIN, add_bounds)
                 .collect(),
         }
+    }
+
+    fn is_empty(&self) -> bool {
+        !self.has_nulls && self.ranges.is_empty()
     }
 
     fn overlaps(&self, other: &OrderBounds) -> bool {
