@@ -228,10 +228,12 @@ def test_an_early_date_in_the_legacy_calendar_is_refused(optimized_lake, marker,
     assert lake.catalog.load_table("ravel.history").scan().count() == 2 * len(ROWS)
 
 
-def test_int96_is_appended_to_a_column_with_a_time_zone(optimized_lake):
+@pytest.mark.parametrize("creates_table", [False, True])
+def test_int96_is_appended_to_a_column_with_a_time_zone(optimized_lake, creates_table):
     lake, path = optimized_lake, optimized_lake.directory / "int96.parquet"
     instant, times = pa.timestamp("us", "UTC"), [-1, 253_402_300_799_999_999]
-    pair = pa.struct({"local": pa.timestamp("us"), "instants": pa.list_(instant)})
+    local_type = instant if creates_table else pa.timestamp("us")
+    pair = pa.struct({"local": local_type, "instants": pa.list_(instant)})
     rows = pa.table(
         {
             "listener_id": [1, 2],
@@ -240,10 +242,12 @@ def test_int96_is_appended_to_a_column_with_a_time_zone(optimized_lake):
             "named": pa.array([[("first", 2)], None], pa.map_(pa.string(), instant)),
         }
     )
-    table = lake.create_table(schema=rows.schema)
+    if not creates_table:
+        lake.create_table(schema=rows.schema)
     pq.write_table(rows, path, use_deprecated_int96_timestamps=True, store_schema=False)
-    lake.run_json("write", "history", path)
-    assert table.refresh().scan().to_arrow().sort_by("listener_id").to_pylist() == rows.to_pylist()
+    lake.run_json("write", "history", path, *CREATION)
+    table = lake.catalog.load_table("ravel.history")
+    assert table.scan().to_arrow().sort_by("listener_id").to_pylist() == rows.to_pylist()
     local_rows = rows.set_column(1, "played_at", pa.array(times, pa.timestamp("us")))
     assert "played_at" in lake.run_failing("write", "history", lake.write_input(local_rows))
 

@@ -20,30 +20,6 @@ pub(super) struct InputConverter {
 }
 
 impl InputConverter {
-    /// Takes INT96 as UTC where the table has a time zone, as Spark and Iceberg do. `raw_schema` is
-    /// that of [`FileScanner::with_raw_values`].
-    pub fn add_int96_zones(&self, batch: &RecordBatch, raw_schema: &Schema) -> Result<RecordBatch> {
-        let (mut fields, mut columns) = (
-            batch.schema_ref().fields().to_vec(),
-            batch.columns().to_vec(),
-        );
-        for ((field, column), raw) in fields.iter_mut().zip(&mut columns).zip(raw_schema.fields()) {
-            if let Ok(target) = self.file_schema.field_with_name(field.name())
-                && let Some(data) =
-                    add_zones(&column.to_data(), raw.data_type(), target.data_type())?
-            {
-                set_field_type(field, data.data_type());
-                *column = make_array(data);
-            }
-        }
-        let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-        Ok(RecordBatch::try_new_with_options(
-            Schema::new(fields).into(),
-            columns,
-            &options,
-        )?)
-    }
-
     pub fn convert_batch(&self, batch: &RecordBatch) -> Result<Vec<ArrayRef>> {
         let mut names = HashSet::new();
         for field in batch.schema_ref().fields() {
@@ -69,29 +45,62 @@ impl InputConverter {
     }
 }
 
+/// Takes INT96 as UTC, as Spark and Iceberg do, except where `table_schema` has no time zone.
+/// `raw_schema` is that of [`FileScanner::with_raw_values`].
+pub(super) fn add_int96_zones(
+    batch: &RecordBatch,
+    raw_schema: &Schema,
+    table_schema: &Schema,
+) -> Result<RecordBatch> {
+    let (mut fields, mut columns) = (
+        batch.schema_ref().fields().to_vec(),
+        batch.columns().to_vec(),
+    );
+    for ((field, column), raw) in fields.iter_mut().zip(&mut columns).zip(raw_schema.fields()) {
+        let target = table_schema.field_with_name(field.name()).ok();
+        if let Some(data) = add_zones(
+            &column.to_data(),
+            raw.data_type(),
+            target.map(Field::data_type),
+        )? {
+            set_field_type(field, data.data_type());
+            *column = make_array(data);
+        }
+    }
+    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+    Ok(RecordBatch::try_new_with_options(
+        Schema::new(fields).into(),
+        columns,
+        &options,
+    )?)
+}
+
 /// Returns `None` if no leaf of `data` changes its type.
 fn add_zones(
     data: &ArrayData,
     raw_type: &DataType,
-    table_type: &DataType,
+    table_type: Option<&DataType>,
 ) -> Result<Option<ArrayData>> {
     use DataType::*;
     let (mut fields, mut children) = (
         get_child_fields(data.data_type()).to_vec(),
         data.child_data().to_vec(),
     );
-    let other_fields = get_child_fields(raw_type)
-        .iter()
-        .zip(get_child_fields(table_type));
-    for ((field, child), (raw, target)) in fields.iter_mut().zip(&mut children).zip(other_fields) {
-        if let Some(data) = add_zones(child, raw.data_type(), target.data_type())? {
+    let mut targets = table_type.into_iter().flat_map(get_child_fields);
+    for ((field, child), raw) in fields
+        .iter_mut()
+        .zip(&mut children)
+        .zip(get_child_fields(raw_type))
+    {
+        let target_type = targets.next().map(|target| target.data_type());
+        if let Some(data) = add_zones(child, raw.data_type(), target_type)? {
             set_field_type(field, data.data_type());
             *child = data;
         }
     }
     let data_type = match (data.data_type(), raw_type, table_type) {
-        (Timestamp(unit, None), FixedSizeBinary(_), Timestamp(_, zone)) => {
-            Timestamp(*unit, zone.clone())
+        (Timestamp(unit, None), FixedSizeBinary(_), None | Some(Timestamp(_, Some(_)))) => {
+            Timestamp(*unit, Some("UTC".into()))
         }
         (List(_), ..) => List(fields.remove(0)),
         (Map(_, is_sorted), ..) => Map(fields.remove(0), *is_sorted),

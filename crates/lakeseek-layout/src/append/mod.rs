@@ -25,6 +25,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
+use arrow::datatypes::Schema;
 use futures::{Stream, StreamExt, TryFutureExt, stream};
 use lakeseek_parquet::{FileScanner, StorageSource};
 use lakeseek_storage::Storage;
@@ -48,7 +49,7 @@ use crate::job::{
 };
 use crate::verification::{RowDigest, Verifier};
 use calendar::check_calendar;
-use conversion::{InputConverter, check_int96_precision};
+use conversion::{InputConverter, add_int96_zones, check_int96_precision};
 use footer_columns::check_footer_columns;
 use partition_directories::check_directory_columns;
 pub use partition_directories::check_new_table_columns;
@@ -86,7 +87,9 @@ pub async fn define_table(
 ) -> Result<TableDefinition> {
     let scanner = FileScanner::open(StorageSource::new(storage, sample_url), None).await?;
     check_footer_columns(&scanner, None).await?;
-    let schema = scanner.arrow_schema();
+    let sample = RecordBatch::new_empty(scanner.arrow_schema());
+    let raw_schema = scanner.with_raw_values().arrow_schema();
+    let schema = add_int96_zones(&sample, &raw_schema, &Schema::empty())?.schema();
     let sort_indexes = options.find_sort_indexes(&schema)?;
     Ok(TableDefinition {
         // Other engines' compaction selects the files that are much smaller than this. Earlier
@@ -225,8 +228,9 @@ impl<'a> ClusteredAppend<'a> {
             self.converter.clone(),
             scanner.clone().with_raw_values().arrow_schema(),
         );
-        let add_zones =
-            move |batch: Result<RecordBatch>| converter.add_int96_zones(&batch?, &raw_schema);
+        let add_zones = move |batch: Result<RecordBatch>| {
+            add_int96_zones(&batch?, &raw_schema, &converter.file_schema)
+        };
         self.converter
             .convert_batch(&add_zones(Ok(RecordBatch::new_empty(
                 scanner.arrow_schema(),
