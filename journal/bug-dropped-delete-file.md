@@ -14,6 +14,4 @@ After a loss of the index store there was no served tracker to compare with. It 
 
 **Cost.** A commit that removes delete files together with their data files makes the leader read its manifests once more. If position deletes are merged under a new sequence number, and the old files expire before a leader has seen that, the index holds. Spark's `DELETE` merges them so. Comparing only their counts would follow a dropped file after which a larger one was added. The index also holds if an unreadable equality delete file is dropped.
 
-**What stays open.** If the store is lost and the served snapshot has expired or its table was dropped, the served deletes are unknown. A dropped one is then followed, and so is a new table with the same files. A copy of the file tracker on the disks would fix that; it was not attempted.
-
 **Tests.** `tests/test_dropped_deletes.py`.

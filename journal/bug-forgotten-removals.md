@@ -14,6 +14,4 @@ Each run records the time until which runs have been evicted. A file was written
 
 **What stays open.** Suppose that the store and every indexer's disk are lost, or that 0.2.0 saw the removal, and that no manifest names the file any more. The table and the nodes are then byte for byte as they would be if another file had been removed, and this one were added for the first time. No rule can tell the two apart. Holding for every file that is older than the loss would stop at each commit that was in progress. The search of the table's history is bounded too, because it delays the first publication.
 
-An accepted file stays in the runs. So if the store is lost after the served snapshot has expired, the disks make the index hold for it once more. Exempting files by their sequence numbers would follow a commit that lists an old manifest again.
-
 **Tests.** `test_a_removed_file_is_remembered_after_an_expiry_and_a_lost_store`, whose case without evidence is expected to fail, and the indexer's `tests/removals.rs`.

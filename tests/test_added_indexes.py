@@ -1,15 +1,18 @@
 """An index that is added to the configuration holds if and only if the others of its table do."""
 
+import re
 import signal
 
 import pytest
-from harness.known_issues import expect_known_issue, mark_known_issue
+from harness.cluster import wait_until_blocked
 from harness.lake import HISTORY_INDEX, generate_history
 from harness.processes import wait_until
 from harness.rollbacks import (
     ERASED_KEY,
     delete_old_metadata_files,
+    drop_served_delete,
     erase_key,
+    lose_index_store,
     roll_back_table,
     run_accept_rollback,
     serve_erasure,
@@ -17,6 +20,7 @@ from harness.rollbacks import (
 )
 from harness.table_files import (
     commit_files,
+    compact_table,
     expire_old_snapshots,
     get_snapshot_id,
     write_equality_deletes,
@@ -54,16 +58,10 @@ def get_decision(cluster, table, index):
     return "follow" if status.get("snapshot_id") == str(get_snapshot_id(table)) else None
 
 
-def is_fresh(cluster, index):
-    response = cluster.nodes[0].send_get(f"/v1/indexes/{index}/rows", key=0, timeout_ms=500)
-    return response.ok and not response.json()["stale"]
-
-
 def wait_for_index_decision(cluster, table, index):
     return wait_until(lambda: get_decision(cluster, table, index), f"the decision of {index}")
 
 
-@mark_known_issue("removals are not inherited without a served snapshot of the same table UUID")
 def test_a_new_index_holds_for_a_recreated_table(local_lake, table, cluster, input_url):
     serve_erasure(cluster, table)
     local_lake.catalog.drop_table("ravel.history")
@@ -71,12 +69,9 @@ def test_a_new_index_holds_for_a_recreated_table(local_lake, table, cluster, inp
     table.add_files([input_url])
     assert wait_for_index_decision(cluster, table, "history") == "hold"
     restart_with_indexes(cluster, "history", "next")
-    decision = wait_for_index_decision(cluster, table, "next")
-    with expect_known_issue():
-        assert decision == "hold"
+    assert wait_for_index_decision(cluster, table, "next") == "hold"
 
 
-@mark_known_issue("a new index does not inherit the tracked deletes")
 def test_a_new_index_holds_for_a_dropped_and_expired_delete(table, cluster):
     delete_file = write_equality_deletes(table, [{"listener_id": ERASED_KEY}])
     commit_files(table, [delete_file])
@@ -86,12 +81,9 @@ def test_a_new_index_holds_for_a_dropped_and_expired_delete(table, cluster):
     expire_old_snapshots(table)
     restart_with_indexes(cluster, "history", "next")
     assert wait_for_index_decision(cluster, table, "history") == "hold"
-    decision = wait_for_index_decision(cluster, table, "next")
-    with expect_known_issue():
-        assert decision == "hold"
+    assert wait_for_index_decision(cluster, table, "next") == "hold"
 
 
-@mark_known_issue("an index with the name of a removed one uses only that outdated record")
 @pytest.mark.parametrize("expected", ["hold", "follow"])
 def test_an_index_with_a_reused_name_decides_as_the_other_index(expected, table, cluster):
     table.delete("listener_id = 1")
@@ -110,15 +102,12 @@ def test_an_index_with_a_reused_name_decides_as_the_other_index(expected, table,
         delete_old_metadata_files(table)
     assert wait_for_index_decision(cluster, table, "next") == expected
     restart_with_indexes(cluster, "next", "history")
-    wait_until(
-        lambda: get_decision(cluster, table, "history") == "hold" or is_fresh(cluster, "history"),
-        "a hold or a fresh answer",
-    )
-    with expect_known_issue():
-        assert get_decision(cluster, table, "history") == expected
+    if expected == "hold":
+        wait_until_blocked(cluster.nodes[0], "rollback")
+    else:
+        assert wait_for_index_decision(cluster, table, "history") == "follow"
 
 
-@mark_known_issue("an inherited record has no file tracker with which to compare the table")
 def test_a_repeated_removal_ends_the_hold_of_a_new_index(table, cluster, input_url):
     serve_erasure(cluster, table)
     table.add_files([input_url])
@@ -127,11 +116,9 @@ def test_a_repeated_removal_ends_the_hold_of_a_new_index(table, cluster, input_u
     assert wait_for_index_decision(cluster, table, "next") == "hold"
     commit_files(table, [], [input_url])
     cluster.wait_for_snapshot(table)
-    with expect_known_issue():
-        wait_until(lambda: get_decision(cluster, table, "next") == "follow", "the snapshot", 30)
+    cluster.wait_for_snapshot(table, "next")
 
 
-@mark_known_issue("a new index inherits the removals of accepted files, but no file tracker")
 def test_a_new_index_follows_an_accepted_file_after_an_expiry(table, cluster, input_url):
     serve_erasure(cluster, table)
     table.add_files([input_url])
@@ -143,12 +130,9 @@ def test_a_new_index_follows_an_accepted_file_after_an_expiry(table, cluster, in
     expire_old_snapshots(table)
     restart_with_indexes(cluster, "history", "next")
     cluster.wait_for_snapshot(table)
-    decision = wait_for_index_decision(cluster, table, "next")
-    with expect_known_issue():
-        assert decision == "follow"
+    assert wait_for_index_decision(cluster, table, "next") == "follow"
 
 
-@mark_known_issue("was_held ranks the record of a removed index above a newer one")
 def test_a_new_index_inherits_the_newest_record_despite_an_earlier_hold(table, cluster):
     first_id = get_snapshot_id(table)
     table.append(generate_history(2))
@@ -168,12 +152,9 @@ def test_a_new_index_inherits_the_newest_record_despite_an_earlier_hold(table, c
     expire_old_snapshots(table)
     restart_with_indexes(cluster, "next", "third")
     assert wait_for_index_decision(cluster, table, "next") == "hold"
-    decision = wait_for_index_decision(cluster, table, "third")
-    with expect_known_issue():
-        assert decision == "hold"
+    assert wait_for_index_decision(cluster, table, "third") == "hold"
 
 
-@mark_known_issue("was_held ranks the record of a removed index above a newer one")
 def test_a_new_index_does_not_inherit_an_accepted_hold(table, cluster, input_url):
     serve_erasure(cluster, table)
     table.add_files([input_url])
@@ -183,6 +164,67 @@ def test_a_new_index_does_not_inherit_an_accepted_hold(table, cluster, input_url
     run_accept_rollback(cluster, "next")
     cluster.wait_for_snapshot(table, "next")
     restart_with_indexes(cluster, "next", "third")
-    decision = wait_for_index_decision(cluster, table, "third")
-    with expect_known_issue():
-        assert decision == "follow"
+    assert wait_for_index_decision(cluster, table, "third") == "follow"
+
+
+@pytest.mark.parametrize("is_store_lost", [False, True])
+def test_two_indexes_that_replace_another_hold(is_store_lost, tmp_path, table, cluster):
+    drop_served_delete(cluster, table)
+    if is_store_lost:
+        lose_index_store(cluster, tmp_path)
+    restart_with_indexes(cluster, "next", "third")
+    for name in ("next", "third"):
+        assert wait_for_index_decision(cluster, table, name) == "hold"
+    assert str(ERASED_KEY) in run_accept_rollback(cluster, "next", "--dry-run").split()
+    run_accept_rollback(cluster, "next")
+    for name in ("next", "third"):
+        cluster.wait_for_snapshot(table, name)
+
+
+def test_an_index_that_has_served_needs_its_own_acceptance(table, cluster):
+    restart_with_indexes(cluster, "history", "next")
+    first_id = erase_key(table)
+    for name in ("history", "next"):
+        cluster.wait_for_snapshot(table, name)
+    roll_back_table(table, first_id)
+    run_accept_rollback(cluster, "history")
+    table.append(generate_history(2))
+    cluster.wait_for_snapshot(table)
+    restart_with_indexes(cluster, "history", "next", "third")
+    for name in ("third", "next"):
+        assert wait_for_index_decision(cluster, table, name) == "hold"
+    run_accept_rollback(cluster, "next")
+    for name in ("next", "third"):
+        cluster.wait_for_snapshot(table, name)
+
+
+def test_a_hold_that_starts_during_the_first_build_stops_it(lake, emulator, start_cluster):
+    table = lake.create_table()
+    table.append(generate_history(1))
+    cluster, [task] = start_cluster(lake.build_config()), table.scan().plan_files()
+    cluster.nodes[0].stop(signal.SIGTERM)
+    emulator.add_fault({"type": "error", "status": 500}, suffix=task.file.file_path[-40:])
+    restart_with_indexes(cluster, "history", "next")
+    log = cluster.nodes[0].read_log
+    wait_until(lambda: re.search("building the index.*next", log()), "the build")
+    first_id = erase_key(table)
+    cluster.wait_for_snapshot(table)
+    roll_back_table(table, first_id)
+    assert wait_for_index_decision(cluster, table, "history") == "hold"
+    emulator.clear_faults()
+    assert wait_for_index_decision(cluster, table, "next") == "hold"
+
+
+def test_frequent_removals_do_not_restart_a_new_index(table, cluster):
+    serve_erasure(cluster, table)
+    expire_old_snapshots(table)
+    restart_with_indexes(cluster, "history", "next")
+    [node] = cluster.nodes
+
+    def is_ready_after_compaction():
+        compact_table(table, generate_history(5, 50))
+        return node.get_index_status("next")["ready"]
+
+    wait_until(is_ready_after_compaction, "the first version")
+    assert "restarting indexing" not in node.read_log()
+    cluster.wait_for_snapshot(table, "next")

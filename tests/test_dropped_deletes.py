@@ -61,25 +61,6 @@ def test_a_dropped_delete_file_is_held(case, tmp_path, local_lake, local_table, 
     assert_acceptance_is_required(cluster, node, table)
 
 
-@mark_known_issue("only the index store and the served snapshot list the served deletes")
-def test_a_dropped_delete_file_is_held_after_an_expiry_and_a_lost_store(
-    tmp_path, local_lake, local_table, start_cluster
-):
-    delete_file = write_equality_deletes(local_table, [{"listener_id": ERASED_KEY}])
-    commit_files(local_table, [delete_file])
-    cluster = start_cluster(local_lake.build_config())
-    [node] = cluster.nodes
-    wait_for_recorded_snapshot(cluster, local_table)
-    node.stop(signal.SIGTERM)
-    commit_files(local_table, removed_paths=[delete_file.file_path])
-    expire_old_snapshots(local_table)
-    lose_index_store(cluster, tmp_path)
-    node.start()
-    is_held = wait_for_decision(node, local_table)
-    with expect_known_issue():
-        assert is_held
-
-
 def test_a_repeated_delete_ends_the_hold(local_lake, local_table, start_cluster):
     delete_file = write_equality_deletes(local_table, [{"listener_id": ERASED_KEY}])
     commit_files(local_table, [delete_file])

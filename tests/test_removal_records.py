@@ -1,5 +1,6 @@
 """A removed data file is recognized under every spelling, while any record of it survives."""
 
+import re
 import shutil
 import signal
 
@@ -15,6 +16,7 @@ from harness.rollbacks import (
     erase_key,
     lose_index_store,
     serve_erasure,
+    wait_for_copied_files,
     wait_for_decision,
     wait_for_recorded_snapshot,
     write_input,
@@ -98,7 +100,6 @@ def test_a_rewrite_does_not_hide_an_added_file(case, tmp_path, local_lake, start
     assert_acceptance_is_required(cluster, node, table)
 
 
-@mark_known_issue("an accepted file stays in the record of removed files")
 def test_an_acceptance_outlasts_an_expiry_and_a_lost_store(tmp_path, local_lake, start_cluster):
     table, url = local_lake.create_table(), write_input(tmp_path, 1)
     table.add_files([url])
@@ -107,15 +108,13 @@ def test_an_acceptance_outlasts_an_expiry_and_a_lost_store(tmp_path, local_lake,
     serve_erasure(cluster, table)
     table.add_files([url])
     assert_acceptance_is_required(cluster, node, table)
-    wait_for_recorded_snapshot(cluster, table)
+    wait_for_copied_files(cluster, table)
     node.stop(signal.SIGTERM)
     table.append(generate_history(2))
     expire_old_snapshots(table)
     lose_index_store(cluster, tmp_path)
     node.start()
-    is_held = wait_for_decision(node, table)
-    with expect_known_issue():
-        assert not is_held
+    assert not wait_for_decision(node, table)
 
 
 def test_a_commit_that_only_changes_the_spelling_is_followed(tmp_path, local_lake, start_cluster):
@@ -196,6 +195,58 @@ def test_late_removals_of_a_replaced_leader_cause_no_hold(tmp_path, emulator, st
     emulator.clear_faults()
     emulator.send_control("DELETE", "held")
     assert not wait_for_decision(node, table)
+
+
+def test_the_removals_of_a_failed_publication_do_not_hold_a_rebuild(
+    tmp_path, lake, emulator, start_cluster
+):
+    table = lake.create_table()
+    first, second, third = (
+        write_file(table, add_field_ids(table, generate_history(seed))) for seed in range(3)
+    )
+    commit_files(table, [first])
+    cluster = start_cluster(lake.build_config())
+    [node] = cluster.nodes
+    node.stop(signal.SIGTERM)
+    commit_files(table, [second])
+    emulator.add_fault({"type": "hold_reply"}, prefix=first.file_path.removeprefix("s3://"))
+    [directory] = tmp_path.glob("s3/index/store/indexes/history/*/versions")
+    prefix = str(directory.relative_to(tmp_path / "s3"))
+    emulator.add_fault({"type": "error", "status": 403}, method="PUT", prefix=prefix)
+    cluster.write_config(lake.build_config(sum_columns=["ms_played"]))
+    node.start()
+    wait_until(lambda: emulator.send_control("GET", "held")["count"], "the rebuild's step")
+    commit_files(table, [third], [second.file_path])
+    wait_until(lambda: any(directory.parents[1].glob("removed/*")), "the stored removal")
+
+    def has_checked_step():
+        emulator.send_control("DELETE", "held")
+        generation = re.findall(r"building the index.*generation=(\d+)", node.read_log())[-1]
+        changes = list(directory.parent.glob(f"{generation}/checkpoints/*.change"))
+        return len(changes) > 1 or "accept-rollback" in node.read_log()
+
+    wait_until(has_checked_step, "the rebuild's next step, or a hold")
+    emulator.clear_faults()
+    emulator.send_control("DELETE", "held")
+    assert not wait_for_decision(node, table)
+
+
+def test_a_new_leader_whose_listings_are_denied_knows_the_removals(
+    tmp_path, lake, emulator, start_cluster
+):
+    table, url = lake.create_table(), write_input(tmp_path, 1)
+    table.add_files([url])
+    cluster = start_cluster(lake.build_config())
+    [node] = cluster.nodes
+    serve_erasure(cluster, table)
+    node.stop(signal.SIGTERM)
+    # The path of a listing has only the bucket.
+    emulator.add_fault({"type": "error", "status": 403}, method="GET", suffix="index")
+    node.start()
+    table.delete("listener_id = 1")
+    cluster.wait_for_snapshot(table)
+    table.add_files([url])
+    assert wait_for_decision(node, table)
 
 
 @pytest.mark.other_build

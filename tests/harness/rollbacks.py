@@ -1,5 +1,6 @@
 """Erases a key, undoes that in the table, and expects the index to hold."""
 
+import signal
 from pathlib import Path
 
 import pyarrow.parquet as pq
@@ -101,6 +102,29 @@ def wait_for_recorded_snapshot(cluster: Cluster, table: Table) -> None:
         return sum(encoded_id in path.read_bytes() for path in paths) == len(cluster.nodes)
 
     wait_until(has_records, "the records")
+
+
+def wait_for_copied_files(cluster: Cluster, table: Table) -> None:
+    """Wait until every node's disk has the record and the file tracker of the current snapshot."""
+    wait_for_recorded_snapshot(cluster, table)
+    encoded_id = get_snapshot_id(table).to_bytes(8, "big")
+
+    def has_copies() -> bool:
+        paths = cluster.directory.glob("node-*/served-files/history/header")
+        return sum(encoded_id in path.read_bytes() for path in paths) == len(cluster.nodes)
+
+    wait_until(has_copies, "the copies of the file tracker")
+
+
+def drop_served_delete(cluster: Cluster, table: Table) -> None:
+    """Serve an erasure, stop all nodes, and remove every trace of its delete from `table`."""
+    delete_file = write_equality_deletes(table, [{"listener_id": ERASED_KEY}])
+    commit_files(table, [delete_file])
+    wait_for_copied_files(cluster, table)
+    for node in cluster.nodes:
+        node.stop(signal.SIGTERM)
+    commit_files(table, [], [delete_file.file_path])
+    expire_old_snapshots(table)
 
 
 def wait_for_decision(node: Node, table: Table) -> bool:

@@ -12,7 +12,7 @@ use crate::agreement::{Agreement, Departures, build_status_key};
 use crate::dispatch::Dispatcher;
 use crate::reindexing::run_local_audit;
 use crate::removed_indexes::collect_removed_indexes;
-use crate::rollback::RunDirectories;
+use crate::rollback::EvidenceStore;
 use crate::session::lead_index;
 use crate::worker::Worker;
 use crate::{IndexHandle, IndexerContext, RollbackPolicy, leadership_transfer, source_comparison};
@@ -47,6 +47,7 @@ impl Indexing {
             tokio::spawn(exit_on_panic(
                 context.shutdown.clone().run_until_cancelled_owned(task),
             ));
+            EvidenceStore::register_handlers(&context);
             leadership_transfer::register_handler(&context, indexes.clone());
             let monitor =
                 leadership_transfer::monitor_table_access(context.clone(), indexes.clone());
@@ -106,10 +107,22 @@ impl Indexing {
             context.shutdown.clone().run_until_cancelled_owned(audit),
         ));
         if let Some(dispatcher) = self.dispatcher.clone() {
-            let (cluster, directories) = (&context.cluster, context.build_run_directories(name));
+            let evidence = EvidenceStore::for_node(&context);
+            let (cluster, directories) = (&context.cluster, evidence.open_runs(name));
+            context.spawn_task(evidence.maintain_local_copy(
+                name.clone(),
+                index.versions.clone(),
+                cluster.open_head(name),
+            ));
             context
                 .spawn_task(directories.maintain_copies(cluster.clone(), cluster.open_head(name)));
-            context.spawn_task(lead_index(context.clone(), index, dispatcher, agreement));
+            context.spawn_task(lead_index(
+                context.clone(),
+                index,
+                self.indexes.clone(),
+                dispatcher,
+                agreement,
+            ));
         }
     }
 
@@ -124,15 +137,6 @@ impl Indexing {
 }
 
 impl IndexerContext {
-    pub(crate) fn build_run_directories(&self, index_name: &str) -> RunDirectories {
-        RunDirectories::new(
-            &self.storage,
-            &self.index_store,
-            index_name,
-            Some(&self.data_directory),
-        )
-    }
-
     fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.background.spawn(exit_on_panic(
             self.shutdown.clone().run_until_cancelled_owned(task),

@@ -20,6 +20,7 @@ use crate::build_state::BuildState;
 use crate::config::MAX_SHARD_COUNT;
 use crate::dispatch::Dispatcher;
 use crate::error::{IndexingError, Result};
+use crate::node::StartedIndexes;
 use crate::reindexing::record_suspect_files;
 use crate::rollback::RollbackGuard;
 use crate::status::get_unix_time_ms;
@@ -77,6 +78,7 @@ impl IndexWriter {
     pub async fn open(
         context: Arc<IndexerContext>,
         index: IndexHandle,
+        indexes: StartedIndexes,
         dispatcher: Arc<Dispatcher>,
         tracker_copies: TrackerCopies,
         epoch: u64,
@@ -96,6 +98,7 @@ impl IndexWriter {
         let rollback_guard = RollbackGuard::open(
             &context,
             &index,
+            indexes,
             &paths,
             head.get_newest_version(),
             &temporary_directory,

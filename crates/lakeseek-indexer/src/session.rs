@@ -24,8 +24,9 @@ use crate::dispatch::Dispatcher;
 use crate::error::{IndexingError, ROLLBACK, Result};
 use crate::garbage::{self, GarbageCollector};
 use crate::included::exclude_oversized_columns;
+use crate::node::StartedIndexes;
 use crate::publication::IndexWriter;
-use crate::rollback::repair_held_index;
+use crate::rollback::{inherit_evidence, repair_held_index};
 use crate::sort_columns::SortColumnResolver;
 use crate::source_comparison::SourceComparison;
 use crate::status::{StatusReport, get_unix_time_ms, report_failed_sessions};
@@ -65,6 +66,7 @@ impl TablePoll {
 pub(crate) async fn lead_index(
     context: Arc<IndexerContext>,
     index: IndexHandle,
+    indexes: StartedIndexes,
     dispatcher: Arc<Dispatcher>,
     agreement: Arc<Agreement>,
 ) {
@@ -86,6 +88,7 @@ pub(crate) async fn lead_index(
         let opening = IndexWriter::open(
             context.clone(),
             index.clone(),
+            indexes.clone(),
             dispatcher.clone(),
             trackers.clone(),
             epoch,
@@ -334,8 +337,7 @@ impl Session {
         (self.current.as_ref()).is_some_and(|build| build.state.reindexing.has_work())
     }
 
-    /// Polls the table and advances each build once.
-    async fn advance_builds(&mut self) -> Result<()> {
+    async fn poll_table(&mut self) -> Result<TablePoll> {
         let poll = TablePoll {
             started_at: BootTime::now(),
             started_at_unix_ms: get_unix_time_ms(),
@@ -348,6 +350,15 @@ impl Session {
             Some(poll.table.snapshot_retention.as_secs());
         let index_store = &self.writer.context.index_store;
         check_index_location(&self.writer.storage, index_store, &poll.table)?;
+        Ok(poll)
+    }
+
+    /// Polls the table and advances each build once.
+    async fn advance_builds(&mut self) -> Result<()> {
+        let mut poll = self.poll_table().await?;
+        if Box::pin(inherit_evidence(&mut self.writer, &poll.table)).await? {
+            poll = self.poll_table().await?;
+        }
         let configured = self.choose_configured_definition(&poll.table);
         let last_version = self.writer.get_last_version();
         let status_key = self.writer.index.versions.build_unchecked_status_key();

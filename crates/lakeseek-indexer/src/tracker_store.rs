@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use lakeseek_metadata::{GenerationPaths, TrackerLog, VersionError};
 use lakeseek_storage::Storage;
-use lakeseek_table::{FileTracker, TableError, TrackerChange};
+use lakeseek_table::{FileTracker, TrackerChange};
 use lakeseek_types::Version;
 use parking_lot::Mutex;
 use tempfile::NamedTempFile;
@@ -21,7 +21,7 @@ const MAX_CHANGES_PER_CHECKPOINT: u64 = 1024;
 const CHECKPOINT_FILES_PER_CHANGE: u64 = 10_000;
 const READ_CONCURRENCY: usize = 64;
 /// Smaller checkpoints bypass the local disk, which may be full.
-const MAX_IN_MEMORY_BYTES: u64 = 32 << 20;
+pub(crate) const MAX_IN_MEMORY_BYTES: u64 = 32 << 20;
 const CHECKPOINT_BYTES_PER_FILE: u64 = 32;
 
 /// A larger object is read in only some checks, so their mean cost is bounded.
@@ -178,13 +178,13 @@ impl TrackerStore<'_> {
         Ok(self.storage.upload_file(url, file.path()).await?)
     }
 
-    fn create_temporary_file(&self) -> Result<NamedTempFile> {
+    pub fn create_temporary_file(&self) -> Result<NamedTempFile> {
         std::fs::create_dir_all(self.temporary_directory)
             .and_then(|()| NamedTempFile::new_in(self.temporary_directory))
             .map_err(|cause| self.convert_file_error(cause))
     }
 
-    fn convert_file_error(&self, cause: io::Error) -> IndexingError {
+    pub fn convert_file_error(&self, cause: io::Error) -> IndexingError {
         IndexingError::TemporaryFile {
             directory: self.temporary_directory.display().to_string(),
             cause,
@@ -192,7 +192,7 @@ impl TrackerStore<'_> {
     }
 }
 
-fn convert_decode_error(url: &str, error: TableError) -> IndexingError {
+pub(crate) fn convert_decode_error(url: &str, error: impl ToString) -> IndexingError {
     VersionError::Corrupt {
         url: url.into(),
         reason: error.to_string(),

@@ -76,6 +76,9 @@ pub struct ServedRecord {
     /// none, and a copy of a record does not know.
     #[serde(default)]
     pub has_stored_removals: bool,
+    /// Whether another index served `snapshot`. This index has no version with the number `version`.
+    #[serde(default)]
+    pub is_inherited: bool,
 }
 
 /// A state of the table that may follow the served snapshot, as may its descendants. The leader has
@@ -116,7 +119,15 @@ impl ServedRecord {
             accepted_at_version: 0,
             is_imported: false,
             has_stored_removals: false,
+            is_inherited: false,
         }
+    }
+
+    /// Returns whether this record, which is that of a manifest, has the files that `other` stands for.
+    pub fn has_files_of(&self, other: &Self) -> bool {
+        self.table == other.table
+            && (self.version == other.version
+                || self.snapshot == other.snapshot && !other.is_incomplete)
     }
 
     /// Covers the served, approved and abandoned commits.
@@ -146,6 +157,7 @@ impl ServedRecord {
             abandoned: self.abandoned,
             readded_paths: self.readded_paths.clone(),
             is_imported: self.is_imported,
+            is_inherited: self.is_inherited,
             ..Self::new(self.table.clone(), self.version, self.snapshot)
         }
     }
@@ -180,6 +192,19 @@ pub struct ServedRecords {
     /// Those that the last acceptance covered. They stay until the accepted state is active.
     #[serde(default)]
     accepted_versions: Vec<Version>,
+    /// The policy at the last publication. Copies restore neither this field nor the later ones,
+    /// and releases before 0.3.1 drop them.
+    #[serde(default)]
+    pub follows_rollbacks: Option<bool>,
+    /// For each index that was configured at the last publication, the last version before that.
+    #[serde(default)]
+    configured_after: Option<BTreeMap<String, Version>>,
+    /// For each other index of the table, the last version that this one has inherited or ruled out.
+    #[serde(default)]
+    pub inherited_versions: BTreeMap<String, Version>,
+    /// The runs of removed files at the last publication, for a leader that may not list them.
+    #[serde(default)]
+    pub run_names: Option<BTreeSet<String>>,
 }
 
 impl StoredFormat for ServedRecords {
@@ -203,6 +228,30 @@ impl ServedRecords {
 
     pub fn get_newest_version(&self) -> Option<Version> {
         self.records.first().map(|record| record.version)
+    }
+
+    /// Returns the record of the table that was served last.
+    pub fn find_last_served(&self) -> Option<&ServedRecord> {
+        self.records.first().filter(|record| record.version > 0)
+    }
+
+    pub fn shares_table(&self, other: &Self) -> bool {
+        (self.records.iter()).any(|record| other.find(&record.table).is_some())
+    }
+
+    /// Call it before the insertion of each published version.
+    pub fn set_configured_indexes(&mut self, names: &BTreeSet<String>) {
+        let versions =
+            (names.iter()).map(|name| (name.clone(), self.find_last_version_without(name)));
+        self.configured_after = Some(versions.collect());
+    }
+
+    /// Returns the last version at whose publication the index `name` is known not to have been
+    /// configured, or 0.
+    pub fn find_last_version_without(&self, name: &str) -> Version {
+        let versions = self.configured_after.as_ref();
+        let version = versions.and_then(|it| it.get(name).copied().or(self.get_newest_version()));
+        version.unwrap_or(0)
     }
 
     pub fn get_hold_message(&self) -> Option<&str> {

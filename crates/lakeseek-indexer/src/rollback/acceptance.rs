@@ -14,11 +14,9 @@ use lakeseek_table::{Descent, FileTracker, PathHash, RestorationOptions, TableSt
 use lakeseek_types::{KeyType, Version};
 
 use super::check::RollbackCheck;
-use super::file_check::{FileCheck, NextFiles};
+use super::evidence_store::EvidenceStore;
 use super::hold::{Cause, Hold};
-use super::removed_paths::RemovedPaths;
 use super::restored_keys::RestoredKeyScan;
-use super::run_directories::RunDirectories;
 use crate::definition::open_table_source;
 use crate::error::{IndexingError, Result};
 use crate::sort_columns::StoredColumns;
@@ -30,7 +28,6 @@ pub struct PendingRollback {
     records: ServedRecords,
     table: Arc<TableState>,
     hold: Hold,
-    run_directories: RunDirectories,
     active_version: Option<Version>,
     /// `None` if `key_column` names no single column.
     key_field_id: Option<i32>,
@@ -59,7 +56,8 @@ impl PendingRollback {
         }
         let incarnation = head.map_or(0, |head| head.incarnation);
         let paths = IndexPaths::new(index_store, &index.name, incarnation);
-        let mut check = RollbackCheck::new(index, &storage, paths, std::env::temp_dir());
+        let evidence = EvidenceStore::for_command(&storage, index_store);
+        let mut check = RollbackCheck::new(index, evidence, paths, std::env::temp_dir());
         let head_version = head.and_then(|head| head.get_newest_version());
         let (mut records, served_version) = check
             .load_records(ServedRecords::default(), head_version)
@@ -88,7 +86,6 @@ impl PendingRollback {
             records,
             table,
             hold,
-            run_directories: RunDirectories::new(&storage, index_store, &index.name, None),
             active_version: head.and_then(|head| head.active.or(head.inherited)),
             key_field_id: key_field_id.unwrap_or_default(),
         }))
@@ -110,7 +107,6 @@ impl PendingRollback {
     /// Lists the keys whose rows may return, as requests spell them. Returns `None` if neither the
     /// index nor the table still has the files of the served snapshot.
     pub async fn list_restored_keys(&mut self) -> Result<Option<Vec<String>>> {
-        let (reader, table) = (&self.check.reader, &self.table);
         let key_field_id = self.key_field_id.ok_or_else(|| {
             IndexingError::InvalidDefinition(
                 "key_column names no single column; see `lakeseek check`".into(),
@@ -119,6 +115,7 @@ impl PendingRollback {
         let Some(tracker) = self.load_compared_files(key_field_id).await? else {
             return Ok(None);
         };
+        let (reader, table) = (&self.check.reader, &self.table);
         let mut readded_paths = self.find_readded_paths().await?;
         let record = self.records.find(&self.check.build_table_ref(table));
         readded_paths.extend(record.into_iter().flat_map(|record| &record.readded_paths));
@@ -147,9 +144,13 @@ impl PendingRollback {
         Ok(Some(texts))
     }
 
-    async fn load_compared_files(&self, key_field_id: i32) -> Result<Option<FileTracker>> {
-        if let Some(version) = self.hold.version
-            && let Some(served) = self.check.load_served_files(version).await?
+    async fn load_compared_files(&mut self, key_field_id: i32) -> Result<Option<FileTracker>> {
+        let table_ref = self.check.build_table_ref(&self.table);
+        let mut records =
+            (self.records.find(&table_ref).into_iter()).chain(self.records.list_unchecked());
+        if let Some(record) =
+            records.find(|it| it.table == table_ref && Some(it.version) == self.hold.version)
+            && let Some(served) = self.check.cache_served_files(&self.table, record).await?
         {
             return Ok(Some(served.tracker));
         }
@@ -166,35 +167,17 @@ impl PendingRollback {
 
     /// Lists the files for which the leader would refuse to publish the reviewed snapshot.
     async fn find_readded_paths(&self) -> Result<BTreeSet<PathHash>> {
-        let (check, table) = (&self.check, &self.table);
-        let Some((snapshot_id, key_field_id)) = self.table_snapshot_id().zip(self.key_field_id)
-        else {
+        let (check, table, records) = (&self.check, &self.table, &self.records);
+        let Some(key_field_id) = self.key_field_id else {
             return Ok(BTreeSet::new());
         };
-        let served = match self.active_version {
+        let active = match self.active_version {
             Some(version) => check.load_served_files(version).await?,
             None => None,
         };
-        let base = served
-            .clone()
-            .filter(|served| served.record.table.table_uuid == table.table_uuid);
-        let base = base.map(|served| served.tracker).unwrap_or_default();
-        let next = base
-            .simulate_snapshot(&check.reader, table, snapshot_id, key_field_id)
-            .await?;
-        let next = NextFiles {
-            tracker: &next.unwrap_or_default(),
-            generation: served
-                .as_ref()
-                .and_then(|served| served.generation)
-                .unwrap_or(0),
-            key_field_id,
-            known_paths: Vec::new(),
-        };
-        let removed = RemovedPaths::load(self.run_directories.clone()).await?;
-        let record = self.records.find(&check.build_table_ref(table));
-        let files = FileCheck::open(check, table, record, served, &next).await?;
-        Ok(files.compare_files(&removed).await?.restoring_paths)
+        let served = check.select_served_files(table, records, active).await?;
+        let record = records.find(&check.build_table_ref(table));
+        (check.find_restoring_paths(table, record, served, key_field_id)).await
     }
 
     /// Lets the index follow the reviewed snapshot and its descendants, but no later rollback.

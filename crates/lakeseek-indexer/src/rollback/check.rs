@@ -1,5 +1,6 @@
 //! Decides whether an index may follow one state of its table.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use lakeseek_metadata::{
@@ -8,12 +9,16 @@ use lakeseek_metadata::{
 };
 use lakeseek_storage::Storage;
 use lakeseek_table::{
-    Ancestry, CommitBound, Descent, FileTracker, RestorationOptions, SnapshotPosition, TableReader,
-    TableState,
+    Ancestry, CommitBound, Descent, FileTracker, PathHash, RestorationOptions, SnapshotPosition,
+    TableReader, TableState,
 };
 use lakeseek_types::Version;
 
+use super::evidence_store::EvidenceStore;
+use super::file_check::{FileCheck, NextFiles};
 use super::hold::{Cause, Hold};
+use super::removed_paths::RemovedPaths;
+use super::tracker_copy::ignore_damage;
 use crate::IndexConfig;
 use crate::error::Result;
 use crate::tracker_store::TrackerStore;
@@ -58,6 +63,8 @@ impl ServedFiles {
 }
 
 pub(super) struct RollbackCheck {
+    pub name: String,
+    pub evidence: EvidenceStore,
     pub reader: TableReader,
     pub storage: Storage,
     pub paths: IndexPaths,
@@ -71,13 +78,15 @@ pub(super) struct RollbackCheck {
 impl RollbackCheck {
     pub fn new(
         config: &IndexConfig,
-        storage: &Storage,
+        evidence: EvidenceStore,
         paths: IndexPaths,
         temporary_directory: PathBuf,
     ) -> Self {
         Self {
-            reader: TableReader::new(storage.clone()),
-            storage: storage.clone(),
+            name: config.name.clone(),
+            reader: TableReader::new(evidence.storage.clone()),
+            storage: evidence.storage.clone(),
+            evidence,
             paths,
             reference: config.get_reference().into(),
             requires_proof_of_descent: config.require_proof_of_descent,
@@ -173,6 +182,12 @@ impl RollbackCheck {
                 return Ok(Some(hold));
             }
         }
+        // An earlier record would cause a hold for what a later version has passed or accepted.
+        if let Some(lost) = records.iter_unaccepted(is_approved).next()
+            && self.has_restoring_files(table, lost).await?
+        {
+            return Ok(Some(Hold::without_snapshot(Cause::ReaddedFiles)));
+        }
         self.served_files = None;
         if !is_observed && let Some(commit) = find_logged_rollback(table, record) {
             let ancestry = self.reader.trace_ancestry(table, commit, None).await?;
@@ -239,17 +254,126 @@ impl RollbackCheck {
         if ancestry.descent != Descent::Unknown || ancestry.served.sequence_number > 0 {
             return Ok(false);
         }
-        Ok(match self.cache_served_files(record.version).await? {
+        Ok(match self.cache_served_files(table, record).await? {
             Some(served) => served.tracker.has_every_file(&self.reader, table).await?,
             None => self.requires_proof_of_descent,
         })
     }
 
-    async fn cache_served_files(&mut self, version: Version) -> Result<Option<ServedFiles>> {
-        if (self.served_files.as_ref()).is_none_or(|served| served.record.version != version) {
-            self.served_files = self.load_served_files(version).await?;
+    /// Returns `None` unless the files of `record` itself survive.
+    pub async fn cache_served_files(
+        &mut self,
+        table: &TableState,
+        record: &ServedRecord,
+    ) -> Result<Option<ServedFiles>> {
+        let is_exact = |files: &ServedFiles| files.record.has_files_of(record);
+        if !self.served_files.as_ref().is_some_and(is_exact) {
+            self.served_files = self.load_recorded_files(record).await?.filter(is_exact);
         }
-        Ok(self.served_files.clone())
+        self.restore_redacted_files(table, self.served_files.clone())
+            .await
+    }
+
+    /// Returns the files with which a new version is compared. `active` has those of the active
+    /// version, which can be older than the last served one.
+    pub async fn select_served_files(
+        &self,
+        table: &TableState,
+        records: &ServedRecords,
+        active: Option<ServedFiles>,
+    ) -> Result<Option<ServedFiles>> {
+        let Some(record) = records.find_last_served() else {
+            return Ok(active);
+        };
+        let is_current = |files: &ServedFiles| {
+            !files.tracker.is_reconstructed()
+                && (files.record.version > record.version || files.record.has_files_of(record))
+        };
+        if active.as_ref().is_some_and(is_current) {
+            return Ok(active);
+        }
+        let recorded = self.load_recorded_files(record).await?;
+        // `FileCheck` derives the files of such a snapshot, and the removals since `active`.
+        let has_snapshot = !record.is_incomplete
+            && (record.snapshot).is_some_and(|snapshot| table.has_ancestor(snapshot.id));
+        let recorded = recorded.filter(|files| {
+            active.as_ref().is_none_or(|active| {
+                !has_snapshot && (is_current(files) || files.record.version > active.record.version)
+            })
+        });
+        Ok(self
+            .restore_redacted_files(table, recorded)
+            .await?
+            .or(active))
+    }
+
+    /// Returns the files of `record`, or else earlier ones. They may be redacted.
+    pub async fn load_recorded_files(&self, record: &ServedRecord) -> Result<Option<ServedFiles>> {
+        match self.load_served_files(record.version).await? {
+            // No later version may continue that one.
+            Some(files) => Ok(Some(ServedFiles {
+                generation: None,
+                ..files
+            })),
+            None => Box::pin(self.evidence.load_copy(&self.name, record)).await,
+        }
+    }
+
+    async fn restore_redacted_files(
+        &self,
+        table: &TableState,
+        mut files: Option<ServedFiles>,
+    ) -> Result<Option<ServedFiles>> {
+        if let Some(ServedFiles { tracker, .. }) = &mut files {
+            tracker.restore_redacted_files(&self.reader, table).await?;
+        }
+        Ok(files)
+    }
+
+    /// Lists the files for which the leader would refuse to publish the snapshot of `table` after
+    /// `served`. `record` is that of `table`.
+    pub async fn find_restoring_paths(
+        &self,
+        table: &TableState,
+        record: Option<&ServedRecord>,
+        served: Option<ServedFiles>,
+        key_field_id: i32,
+    ) -> Result<BTreeSet<PathHash>> {
+        let Some(snapshot) = &table.snapshot else {
+            return Ok(BTreeSet::new());
+        };
+        let base = served
+            .clone()
+            .filter(|served| served.record.table.table_uuid == table.table_uuid);
+        let base = base.map(|served| served.tracker).unwrap_or_default();
+        let next = base
+            .simulate_snapshot(&self.reader, table, snapshot.snapshot_id, key_field_id)
+            .await?;
+        let generation = served.as_ref().and_then(|served| served.generation);
+        let next = NextFiles {
+            tracker: &next.unwrap_or_default(),
+            generation: generation.unwrap_or(0),
+            key_field_id,
+            known_paths: Vec::new(),
+        };
+        let removed = RemovedPaths::load(self.evidence.open_runs(&self.name), None).await?;
+        let files = FileCheck::open(self, table, record, served, &next).await?;
+        Ok(files.compare_files(&removed).await?.restoring_paths)
+    }
+
+    /// Repeats the check of files that the leader made without the unchecked `record`.
+    async fn has_restoring_files(
+        &mut self,
+        table: &TableState,
+        record: &ServedRecord,
+    ) -> Result<bool> {
+        let Some(served) = self.cache_served_files(table, record).await? else {
+            return Ok(false);
+        };
+        let record = Some(record).filter(|record| record.table.table_uuid == table.table_uuid);
+        let key_field_id = served.key_field_id;
+        let paths = self.find_restoring_paths(table, record, Some(served), key_field_id);
+        Ok(!Box::pin(paths).await?.is_empty())
     }
 
     /// Returns whether an unknown history can hide at most a rollback of appends.
@@ -282,7 +406,7 @@ impl RollbackCheck {
             || ancestry.denied_path.is_some()
             || record.hold_message.is_some()
             || record.was_held;
-        let Some(served) = self.cache_served_files(record.version).await? else {
+        let Some(served) = self.cache_served_files(table, record).await? else {
             return Ok(match ancestry.descent {
                 _ if !record.readded_paths.is_empty() => true,
                 Descent::Unknown => assumes_rollback,
@@ -313,10 +437,8 @@ impl RollbackCheck {
             paths: self.paths.generation(manifest.generation),
             temporary_directory: &self.temporary_directory,
         };
-        match store.load_tracker(&manifest.tracker_log).await {
-            Err(error) if error.is_index_damage() => Ok(None),
-            tracker => Ok(Some(ServedFiles::new(&manifest, tracker?))),
-        }
+        let tracker = ignore_damage(store.load_tracker(&manifest.tracker_log).await)?;
+        Ok(tracker.map(|tracker| ServedFiles::new(&manifest, tracker)))
     }
 }
 

@@ -1,28 +1,31 @@
 //! The leader's side of the rollback rule: checks every polled state of the table before any step is
 //! planned from it, and records every version before it is activated.
 
+mod inheritance;
+
 use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+pub(crate) use inheritance::inherit_evidence;
 use lakeseek_cluster::HeadWatcher;
 use lakeseek_metadata::{
-    Approval, IndexPaths, ServedRecord, ServedRecords, SnapshotRef, TableRef, VersionError,
+    Approval, IndexPaths, ServedRecord, ServedRecords, SnapshotRef, SourceAddress, TableRef,
     VersionManifest, load_local_records, load_peer_records,
 };
-use lakeseek_storage::StorageError;
 use lakeseek_table::{Descent, PathHash, TableState};
 use lakeseek_types::Version;
 use tokio::time::{Instant, sleep_until};
 
 use super::check::{RollbackCheck, ServedFiles, find_logged_rollback};
+use super::evidence_store::EvidenceStore;
 use super::file_check::{FileCheck, NextFiles};
 use super::hold::{Cause, Hold};
-use super::other_indexes::{OtherIndex, inherit_record, load_other_indexes};
-use super::removed_paths::RemovedPaths;
-use super::run_directories::RunDirectories;
+use super::removed_paths::{RemovedPaths, is_denial};
+use super::run_directories::log_disk_error;
 use crate::error::{IndexingError, Result};
+use crate::node::StartedIndexes;
 use crate::tracker_store::TrackerCopies;
 use crate::{IndexHandle, IndexerContext, RollbackPolicy};
 
@@ -39,8 +42,9 @@ pub(crate) struct RollbackGuard {
     head: HeadWatcher,
     policy: RollbackPolicy,
     records: ServedRecords,
-    /// Empty unless this index is new, and has not been checked yet.
-    other_indexes: Vec<OtherIndex>,
+    address: SourceAddress,
+    indexes: StartedIndexes,
+    has_read_other_indexes: bool,
     /// A version that some record must reach; see [`RollbackCheck::load_records`].
     served_version: Option<Version>,
     /// The table of the last check, and its [`ServedRecords::list_checked_versions`].
@@ -55,9 +59,10 @@ pub(crate) struct RollbackGuard {
     /// Whether the table's snapshot log has passed a check. Later rollbacks undo only commits that
     /// this leader has recorded, or that nobody has served.
     is_observed: bool,
-    run_directories: RunDirectories,
     /// Loaded for the first publication.
     removed_paths: Option<RemovedPaths>,
+    /// Whether it may have removals of a later snapshot than that of a current step.
+    has_new_runs: bool,
     polled_table: Option<Arc<TableState>>,
     /// The last state that passed the check.
     approval: Option<Approval>,
@@ -74,25 +79,23 @@ impl RollbackGuard {
     pub async fn open(
         context: &IndexerContext,
         index: &IndexHandle,
+        indexes: StartedIndexes,
         paths: &IndexPaths,
         head_version: Option<Version>,
         temporary_directory: &Path,
     ) -> Result<Self> {
-        let (config, storage) = (&index.config, &context.storage.with_verified_reads());
+        let (config, evidence) = (&index.config, EvidenceStore::for_node(context));
         let head = context.cluster.open_head(&config.name);
         let directory = temporary_directory.into();
-        let check = RollbackCheck::new(config, storage, paths.clone(), directory);
+        let check = RollbackCheck::new(config, evidence, paths.clone(), directory);
         let local_records = load_local_records(&head).await;
         let now = Instant::now();
         let (records, served_version) = check.load_records(local_records, head_version).await?;
-        let is_new = served_version.is_none() && records.get_newest_version().is_none();
-        let other_indexes = match is_new && config.rollback_policy == RollbackPolicy::Hold {
-            true => load_other_indexes(context, index).await?,
-            false => Vec::new(),
-        };
         Ok(Self {
             records,
-            other_indexes,
+            address: (&index.definition).into(),
+            indexes,
+            has_read_other_indexes: false,
             served_version,
             check,
             head,
@@ -103,8 +106,8 @@ impl RollbackGuard {
             is_repairing: false,
             removes_rows: true,
             is_observed: false,
-            run_directories: context.build_run_directories(&config.name),
             removed_paths: None,
+            has_new_runs: true,
             polled_table: None,
             approval: None,
             unbroken_since: 0,
@@ -135,14 +138,7 @@ impl RollbackGuard {
         self.polled_table = Some(table.clone());
         let table_ref = self.check.build_table_ref(table);
         let is_held = self.records.get_hold_message().is_some();
-        let lacks_record = self
-            .records
-            .find(&table_ref)
-            .is_none_or(|record| record.version == 0)
-            || self.records.get_newest_version() < self.served_version;
-        if lacks_record && !table.has_every_commit_after(0) {
-            sleep_until(self.opened_at + RECORD_REPAIR_TIMEOUT).await;
-        }
+        let lacks_record = self.wait_for_lost_record(table).await;
         let known_approval = self.records.find(&table_ref).map(|record| record.approval);
         let is_other_table = self
             .checked
@@ -152,22 +148,7 @@ impl RollbackGuard {
             self.merge_peer_records().await;
         }
         if is_held || is_other_table || is_announced || lacks_record {
-            let served_version = self.served_version;
-            let inherited = inherit_record(
-                &self.other_indexes,
-                table,
-                &table_ref,
-                &self.run_directories,
-            )
-            .await?;
-            self.update_records(|records| {
-                records.record_lost_version(&table_ref, served_version);
-                if let (Some(inherited), None) = (&inherited, records.find(&table_ref)) {
-                    records.insert(inherited.clone());
-                }
-            })
-            .await?;
-            self.other_indexes.clear();
+            self.refresh_records(&table_ref).await?;
         }
         let checked = Some((
             table_ref.clone(),
@@ -188,6 +169,25 @@ impl RollbackGuard {
         let snapshot = table.snapshot.as_ref().map(SnapshotRef::from);
         self.approval = Some(Approval { snapshot });
         self.save_approval(table, snapshot).await
+    }
+
+    /// Returns whether the record of `table` may be lost, after giving the nodes time to restore it.
+    async fn wait_for_lost_record(&self, table: &TableState) -> bool {
+        let lacks_record = (self.find_record(table)).is_none_or(|record| record.version == 0)
+            || self.records.get_newest_version() < self.served_version;
+        if lacks_record && !table.has_every_commit_after(0) {
+            sleep_until(self.opened_at + RECORD_REPAIR_TIMEOUT).await;
+        }
+        lacks_record
+    }
+
+    async fn refresh_records(&mut self, table: &TableRef) -> Result<()> {
+        let served_version = self.served_version;
+        (self.update_records(|records| records.record_lost_version(table, served_version))).await
+    }
+
+    fn list_configured_names(&self) -> BTreeSet<String> {
+        self.indexes.lock().keys().cloned().collect()
     }
 
     async fn check_descent(&mut self, table: &TableState, last_version: Version) -> Result<()> {
@@ -253,6 +253,10 @@ impl RollbackGuard {
             .find_record(table)
             .and_then(|record| record.hold_message.as_ref());
         if stored != Some(&message) {
+            if let Some(last) = self.records.find_last_served() {
+                // `accept-rollback` needs the served files in the index store.
+                log_disk_error(self.check.load_recorded_files(last).await);
+            }
             self.update_records(|records| {
                 let earlier_paths = records.find_or_insert(&table_ref).readded_paths.clone();
                 records.clear_holds();
@@ -350,23 +354,28 @@ impl RollbackGuard {
                 Some((manifest, None)) => self.check.load_served_files(manifest.version).await?,
                 None => None,
             };
+        self.check_other_indexes(&table).await?;
+        let served = (self
+            .check
+            .select_served_files(&table, &self.records, served))
+        .await?;
         let record = self.records.find(&self.check.build_table_ref(&table));
         let files = FileCheck::open(&self.check, &table, record, served, next).await?;
-        let mut has_new_runs = true;
         let removed = match &mut self.removed_paths {
             Some(removed) => {
-                has_new_runs = match removed.load_new_runs().await {
+                self.has_new_runs |= match removed.load_new_runs().await {
                     // A store that starts to deny listings must not stop deletes.
-                    Err(IndexingError::Version(VersionError::Storage(
-                        StorageError::Rejected { .. },
-                    ))) => false,
+                    Err(error) if is_denial(&error) => false,
                     result => result?,
                 };
                 removed
             }
             unloaded => {
-                let mut removed = RemovedPaths::load(self.run_directories.clone()).await?;
-                if removed.has_damage() || record.is_none_or(|record| !record.has_stored_removals) {
+                let is_complete = record.is_some_and(|record| record.has_stored_removals);
+                let names = self.records.run_names.as_ref().filter(|_| is_complete);
+                let directories = self.check.evidence.open_runs(&self.check.name);
+                let mut removed = RemovedPaths::load(directories, names).await?;
+                if removed.has_damage() || !is_complete {
                     let mut paths = files.list_earlier_removals().await?;
                     paths.retain(|path| !removed.contains(path));
                     removed
@@ -380,9 +389,9 @@ impl RollbackGuard {
         let mut paths = changes.restoring_paths;
         paths.retain(|path| record.is_none_or(|record| !record.accepted_paths.contains(path)));
         if self.policy == RollbackPolicy::Hold && !paths.is_empty() {
-            // A replaced leader may have stored the removals of a later snapshot than this step's.
-            // The next poll then outdates all earlier steps.
-            if has_new_runs || self.checked.is_none() {
+            // A replaced leader, or a version whose publication failed, may have stored the removals
+            // of a later snapshot than this step's. The next poll then outdates all earlier steps.
+            if std::mem::take(&mut self.has_new_runs) || self.checked.is_none() {
                 self.checked = None;
                 return Err(IndexingError::ServedRecordChanged);
             }
@@ -390,6 +399,7 @@ impl RollbackGuard {
             return self.start_hold(&table, hold, paths, last_version).await;
         }
         self.removes_rows = changes.removes_rows;
+        self.has_new_runs |= !changes.removed_paths.is_empty();
         removed
             .add_paths(changes.removed_paths, last_version, next.tracker)
             .await
@@ -447,6 +457,10 @@ impl RollbackGuard {
             record.set_append_base(previous, |first, last| table.has_only_appends(first, last));
         }
         let (checked, has_published) = (self.checked.clone(), self.has_published);
+        let last_version = self.records.find_last_served().map(|last| last.version);
+        let configured_names = self.list_configured_names();
+        let follows_rollbacks = self.policy == RollbackPolicy::Follow;
+        let run_names = self.removed_paths.as_ref().map(RemovedPaths::list_names);
         let versions = self
             .update_records(|records| {
                 let versions = records.list_checked_versions(&record.table);
@@ -455,6 +469,9 @@ impl RollbackGuard {
                     if !has_published {
                         records.skip_to_version(record.version);
                     }
+                    records.set_configured_indexes(&configured_names);
+                    records.follows_rollbacks = Some(follows_rollbacks);
+                    records.run_names.clone_from(&run_names);
                     records.insert(record.clone());
                     return Some(records.list_checked_versions(table));
                 }
@@ -471,7 +488,13 @@ impl RollbackGuard {
             versions.ok_or(IndexingError::ServedRecordChanged)?,
         ));
         (self.has_published, self.is_check_published) = (true, true);
+        // This version supersedes all earlier steps.
+        self.has_new_runs = false;
         (self.approval, self.saved_at) = (record.approval, Instant::now());
+        if last_version != manifest.parent {
+            let copy = self.check.evidence.open_stored_copy(&self.check.name);
+            copy.delete_copy().await;
+        }
         Ok(())
     }
 

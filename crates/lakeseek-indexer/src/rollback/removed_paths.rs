@@ -5,14 +5,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lakeseek_metadata::{StoredFormat, read_intact_object, write_object};
+use lakeseek_metadata::{StoredFormat, VersionError, read_intact_object, write_object};
 use lakeseek_replica::delete_objects;
+use lakeseek_storage::StorageError;
 use lakeseek_table::{FileTracker, PathHash, SnapshotPosition};
 use lakeseek_types::Version;
 use serde::{Deserialize, Serialize};
 
 use super::run_directories::RunDirectories;
-use crate::error::Result;
+use crate::error::{IndexingError, Result};
 use crate::status::get_unix_time_ms;
 
 const MAX_MERGED_PATH_COUNT: usize = 1 << 18;
@@ -60,22 +61,42 @@ pub(crate) struct RemovedPaths {
 }
 
 impl RemovedPaths {
-    pub async fn load(directories: RunDirectories) -> Result<Self> {
+    /// `recorded_names` replace the listing if that is denied.
+    pub async fn load(
+        directories: RunDirectories,
+        recorded_names: Option<&BTreeSet<String>>,
+    ) -> Result<Self> {
         let mut removed = Self {
             directories,
             runs: BTreeMap::new(),
             known_names: BTreeSet::new(),
             has_damage: false,
         };
-        removed.directories.synchronize_runs().await?;
-        removed.load_new_runs().await?;
+        let load_listed = async {
+            removed.directories.synchronize_runs().await?;
+            removed.load_new_runs().await
+        };
+        if let Err(error) = load_listed.await {
+            let Some(names) = recorded_names.filter(|_| is_denial(&error)) else {
+                return Err(error);
+            };
+            removed.load_runs(names.clone()).await?;
+            // A run of unknown name may have absorbed a missing one.
+            if removed.has_damage {
+                return Err(error);
+            }
+        }
         Ok(removed)
     }
 
     /// A node that returns with its disk can restore runs at any time. Returns whether there was one.
     pub async fn load_new_runs(&mut self) -> Result<bool> {
+        let names = self.directories.list_stored_names().await?;
+        self.load_runs(names).await
+    }
+
+    async fn load_runs(&mut self, names: BTreeSet<String>) -> Result<bool> {
         let directories = &self.directories;
-        let names = directories.list_stored_names().await?;
         for name in names.difference(&self.known_names) {
             let url = directories.build_stored_url(name);
             let mut run = read_intact_object(&directories.storage, &url).await?;
@@ -93,6 +114,34 @@ impl RemovedPaths {
         let has_new_runs = !names.is_subset(&self.known_names);
         self.known_names = names;
         Ok(has_new_runs)
+    }
+
+    /// Stores the paths that only the runs of another index have, as runs of `version`.
+    pub async fn import_runs(&mut self, other: &RunDirectories, version: Version) -> Result<()> {
+        for mut run in other.read_runs().await? {
+            run.paths.retain(|path| !self.contains(path));
+            if !run.paths.is_empty() {
+                // The names keep the order of the runs.
+                let suffix =
+                    (self.runs.len() as u64) << 32 | u64::from(lakeseek_runtime::random::<u32>());
+                self.store_run(run, version, suffix).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn store_run(&mut self, run: Run, version: Version, suffix: u64) -> Result<()> {
+        let (directories, name) = (&self.directories, format!("{version:020}-{suffix:016x}"));
+        let url = directories.build_stored_url(&name);
+        write_object(&directories.storage, &url, &run).await?;
+        directories.write_copy(&name, &run).await;
+        self.known_names.insert(name.clone());
+        self.runs.insert(name, run);
+        Ok(())
+    }
+
+    pub fn list_names(&self) -> BTreeSet<String> {
+        self.runs.keys().cloned().collect()
     }
 
     pub fn has_damage(&self) -> bool {
@@ -163,18 +212,10 @@ impl RemovedPaths {
                 new_run.evicted_until_unix_ms.max(run.stored_at_unix_ms);
             outdated_names.push(name.clone());
         }
-        let (directories, suffix) = (&self.directories, lakeseek_runtime::random::<u64>());
-        let name = format!("{version:020}-{suffix:016x}");
-        write_object(
-            &directories.storage,
-            &directories.build_stored_url(&name),
-            &new_run,
-        )
-        .await?;
-        directories.write_copy(&name, &new_run).await;
+        self.store_run(new_run, version, lakeseek_runtime::random())
+            .await?;
         self.runs.retain(|name, _| !outdated_names.contains(name));
-        self.known_names.insert(name.clone());
-        self.runs.insert(name, new_run);
+        let directories = &self.directories;
         let urls = outdated_names
             .iter()
             .map(|name| directories.build_stored_url(name));
@@ -183,4 +224,11 @@ impl RemovedPaths {
         }
         Ok(())
     }
+}
+
+pub(super) fn is_denial(error: &IndexingError) -> bool {
+    matches!(
+        error,
+        IndexingError::Version(VersionError::Storage(StorageError::Rejected { .. }))
+    )
 }

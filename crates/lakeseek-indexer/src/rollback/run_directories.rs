@@ -2,12 +2,13 @@
 //!
 //! A failure of the disk is only logged, because a node works without one.
 
-use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::Duration;
 
 use lakeseek_cluster::{Cluster, HeadWatcher};
-use lakeseek_metadata::{IndexPaths, VersionError, read_intact_object, read_object, write_object};
+use lakeseek_metadata::{IndexPaths, read_intact_object, write_object};
 use lakeseek_storage::{Storage, StorageError, join_url};
 use tokio::time::sleep;
 
@@ -112,16 +113,20 @@ impl RunDirectories {
         Ok(())
     }
 
-    /// Copies the runs of another index. Fails if one has been merged since it was listed.
-    pub(super) async fn import_runs(&self, urls: &[String]) -> Result<()> {
-        for url in urls {
-            let name = url.rsplit('/').next().unwrap_or(url);
-            match read_object::<Run>(&self.storage, url).await {
-                Err(VersionError::Corrupt { .. }) => {}
-                run => write_object(&self.storage, &self.build_stored_url(name), &run?).await?,
+    /// Reads the intact runs, oldest first, although their leader may be merging them.
+    pub(super) async fn read_runs(&self) -> Result<Vec<Run>> {
+        let (mut runs, mut is_complete) = (BTreeMap::new(), false);
+        while !std::mem::replace(&mut is_complete, true) {
+            for name in self.list_stored_names().await? {
+                let url = self.build_stored_url(&name);
+                if let Entry::Vacant(entry) = runs.entry(name) {
+                    // The run that has absorbed a missing one is in the next listing.
+                    let run: Option<Run> = read_intact_object(&self.storage, &url).await?;
+                    is_complete &= entry.insert(run).is_some();
+                }
             }
         }
-        Ok(())
+        Ok(runs.into_values().flatten().collect())
     }
 
     pub(super) fn build_stored_url(&self, name: &str) -> String {
@@ -160,10 +165,12 @@ impl RunDirectories {
     }
 }
 
-fn log_disk_error<T>(result: std::result::Result<T, impl std::fmt::Display>) -> Option<T> {
+pub(super) fn log_disk_error<T>(
+    result: std::result::Result<T, impl std::fmt::Display>,
+) -> Option<T> {
     result
         .inspect_err(
-            |error| tracing::debug!(%error, "cannot use the local records of removed data files"),
+            |error| tracing::debug!(%error, "cannot use the local records of served or removed files"),
         )
         .ok()
 }

@@ -17,7 +17,7 @@ async fn load_removed_paths(table: &TestTable, node: usize) -> RemovedPaths {
     let (index_store, directory) = (&table.config.index_store, table.get_data_directory(node));
     let directories =
         RunDirectories::new(&table.storage, index_store, INDEX_NAME, Some(&directory));
-    RemovedPaths::load(directories).await.unwrap()
+    RemovedPaths::load(directories, None).await.unwrap()
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,0 +1,310 @@
+//! Finds the served files of any index wherever they survive: in the index store, or on the disk of
+//! a running indexer.
+//!
+//! A leader moves what it needs into the index store, so that `accept-rollback` has it too.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::join_all;
+use lakeseek_cluster::rpc::methods::{LIST_SERVED_FILES_METHOD, RESTORE_SERVED_FILES_METHOD};
+use lakeseek_cluster::{Cluster, HeadWatcher};
+use lakeseek_metadata::{
+    IndexPaths, ServedRecord, StoredFormat, VersionLog, VersionManifest, load_local_records,
+    read_intact_object,
+};
+use lakeseek_storage::Storage;
+use lakeseek_table::{CommitBound, SnapshotPosition};
+use lakeseek_types::{NodeInfo, Version};
+use tokio::task::JoinError;
+use tokio::time::{Instant, sleep};
+
+use super::check::ServedFiles;
+use super::run_directories::{RunDirectories, log_disk_error};
+use super::tracker_copy::{CopyDirectory, CopyHeader};
+use crate::IndexerContext;
+use crate::error::{Result, TaskError};
+
+const LIST_TIMEOUT: Duration = Duration::from_secs(3);
+const RESTORE_TIMEOUT: Duration = Duration::from_secs(120);
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Failed copies take at most about the inverse of this as their share of the time.
+const RETRY_DELAY_RATIO: u32 = 10;
+
+/// A copy on the disk of `node`.
+pub(super) struct DiskCopy {
+    pub index_name: String,
+    pub header: CopyHeader,
+    node: NodeInfo,
+}
+
+#[derive(Clone)]
+pub(crate) struct EvidenceStore {
+    pub(super) storage: Storage,
+    pub(super) index_store: String,
+    /// Both are `None` for a command.
+    cluster: Option<Cluster>,
+    data_directory: Option<PathBuf>,
+}
+
+impl EvidenceStore {
+    pub fn for_node(context: &IndexerContext) -> Self {
+        Self {
+            cluster: Some(context.cluster.clone()),
+            data_directory: Some(context.data_directory.clone()),
+            ..Self::for_command(&context.storage, &context.index_store)
+        }
+    }
+
+    pub(super) fn for_command(storage: &Storage, index_store: &str) -> Self {
+        Self {
+            storage: storage.with_verified_reads(),
+            index_store: index_store.into(),
+            cluster: None,
+            data_directory: None,
+        }
+    }
+
+    pub fn register_handlers(context: &IndexerContext) {
+        let rpc = context.cluster.rpc();
+        let (store, background) = (Self::for_node(context), context.background.clone());
+        rpc.register_typed(LIST_SERVED_FILES_METHOD, move |name: Option<String>| {
+            let task = background.spawn(store.clone().list_local_copies(name));
+            task.map(|result| result.map_err(|error| error.to_string()))
+        });
+        let (store, background) = (Self::for_node(context), context.background.clone());
+        rpc.register_typed(RESTORE_SERVED_FILES_METHOD, move |name: String| {
+            let task = background.spawn(store.clone().restore_local_copy(name));
+            task.map(|result: Result<_, JoinError>| result?)
+                .map(|result| result.map_err(|error| error.to_string()))
+        });
+    }
+
+    /// Copies the file tracker of each new version to this node's disk. A pending version counts, so
+    /// that the disk usually has it before any answer does.
+    pub async fn maintain_local_copy(
+        self,
+        name: String,
+        versions: Arc<VersionLog>,
+        head: HeadWatcher,
+    ) {
+        let Some(directory) = self.open_local_copy(&name) else {
+            return;
+        };
+        let (mut listed, mut copied_header) = (versions.subscribe(), None);
+        listed.mark_changed();
+        while listed.changed().await.is_ok() {
+            let newest = listed.borrow_and_update().clone();
+            let Some(state) = newest.pending.or(newest.active) else {
+                continue;
+            };
+            let (header, paths) = (CopyHeader::from(&*state.manifest), state.paths.clone());
+            drop(state);
+            // The version of a restored backup must not replace a later one.
+            let recorded_version = load_local_records(&head).await.get_newest_version();
+            if copied_header.as_ref() == Some(&header)
+                || recorded_version > Some(header.record.version)
+            {
+                continue;
+            }
+            let started_at = Instant::now();
+            // While a record is unchecked, the leader needs the copy of that one.
+            let gate = &versions.record_gate;
+            if gate.check_version(header.record.version).await.is_ok()
+                && log_disk_error(directory.write_copy(&header, &paths).await) == Some(true)
+            {
+                copied_header = Some(header);
+            } else {
+                sleep(MIN_RETRY_DELAY.max(started_at.elapsed() * RETRY_DELAY_RATIO)).await;
+                listed.mark_changed();
+            }
+        }
+    }
+
+    pub fn open_runs(&self, name: &str) -> RunDirectories {
+        let data_directory = self.data_directory.as_deref();
+        RunDirectories::new(&self.storage, &self.index_store, name, data_directory)
+    }
+
+    /// Returns the redacted files of `record`, or else the newest earlier ones of its table.
+    pub(super) async fn load_copy(
+        &self,
+        name: &str,
+        record: &ServedRecord,
+    ) -> Result<Option<ServedFiles>> {
+        let stored = self.open_stored_copy(name);
+        // A disk can replace a damaged copy.
+        for _ in 0..2 {
+            let Some(header) = self.restore_copy(name, record).await? else {
+                break;
+            };
+            match stored.load_files(header).await? {
+                None if self.cluster.is_some() => stored.delete_copy().await,
+                files => return Ok(files),
+            }
+        }
+        Ok(None)
+    }
+
+    /// Gives the index `name` the files of `record` of the index `source_name`, as those of `version`.
+    pub(super) async fn inherit_copy(
+        &self,
+        (name, version): (&str, Version),
+        (source_name, record): (&str, &ServedRecord),
+    ) -> Result<()> {
+        let (storage, target) = (&self.storage, self.open_stored_copy(name));
+        let convert_header = |mut header: CopyHeader| {
+            let is_exact = header.record.has_files_of(record);
+            header.record.version = if is_exact { version } else { 0 };
+            header
+        };
+        target.delete_copy().await;
+        // The head, which names the incarnation, may be lost or corrupt.
+        let build_paths = |number| IndexPaths::new(&self.index_store, source_name, number);
+        for directory in (storage.list_subdirectories(build_paths(0).index_url())).await? {
+            let Ok(paths) = u64::from_str_radix(&directory, 16).map(build_paths) else {
+                continue;
+            };
+            let url = paths.manifest_url(record.version);
+            if let Some(manifest) = read_intact_object::<VersionManifest>(storage, &url).await? {
+                let header = convert_header(CopyHeader::from(&manifest));
+                let source = paths.generation(manifest.generation);
+                if target.write_copy(&header, &source).await? {
+                    return Ok(());
+                }
+            }
+        }
+        if let Some(header) = self.restore_copy(source_name, record).await? {
+            let source = self.open_stored_copy(source_name).build_paths(&header);
+            target.write_copy(&convert_header(header), &source).await?;
+        }
+        Ok(())
+    }
+
+    /// Asks all indexers. With `restored_name`, they first restore the lost runs of that index.
+    pub(super) async fn list_disk_copies(&self, restored_name: Option<&str>) -> Vec<DiskCopy> {
+        let Some(cluster) = &self.cluster else {
+            return Vec::new();
+        };
+        let members = cluster.subscribe_members().borrow().clone();
+        let (own, name) = (cluster.node(), &restored_name.map(String::from));
+        let peers = (members.iter()).filter(|node| node.roles.index && node.id != own.id);
+        let calls = Vec::from_iter(peers.chain([own]).map(|node| async move {
+            let (rpc, address) = (cluster.rpc(), &node.rpc_address);
+            let copies = match node.id == own.id {
+                true => self.clone().list_local_copies(name.clone()).await,
+                // Earlier releases lack the method.
+                false => (rpc.call_typed(address, LIST_SERVED_FILES_METHOD, name, LIST_TIMEOUT))
+                    .await
+                    .unwrap_or_default(),
+            };
+            Vec::from_iter(copies.into_iter().filter_map(|(index_name, bytes)| {
+                Some(DiskCopy {
+                    index_name,
+                    header: CopyHeader::decode("a node's copy", &bytes).ok()?,
+                    node: node.clone(),
+                })
+            }))
+        }));
+        join_all(calls).await.into_iter().flatten().collect()
+    }
+
+    /// Stores the best copy for `record` that a disk has, unless the stored one is as good.
+    async fn restore_copy(&self, name: &str, record: &ServedRecord) -> Result<Option<CopyHeader>> {
+        let directory = self.open_stored_copy(name);
+        let rank = |header: &CopyHeader| rank_copy(&header.record, record);
+        let mut stored = directory.read_header().await?;
+        let stored_rank = stored.as_ref().and_then(rank);
+        if let Some(cluster) = &self.cluster
+            && stored_rank.is_none_or(|(is_exact, _)| !is_exact)
+        {
+            let mut copies = self.list_disk_copies(Some(name)).await;
+            copies.retain(|copy| copy.index_name == name && rank(&copy.header) > stored_rank);
+            copies.sort_by_key(|copy| rank(&copy.header));
+            while let Some(copy) = copies.pop() {
+                if self.request_restore(cluster, copy).await? {
+                    stored = directory.read_header().await?;
+                    break;
+                }
+            }
+        }
+        Ok(stored.filter(|header| rank(header).is_some()))
+    }
+
+    async fn request_restore(&self, cluster: &Cluster, copy: DiskCopy) -> Result<bool> {
+        let (name, address) = (copy.index_name, &copy.node.rpc_address);
+        if copy.node.id == cluster.node().id {
+            return self.clone().restore_local_copy(name).await;
+        }
+        let rpc = cluster.rpc();
+        let call = rpc.call_typed(address, RESTORE_SERVED_FILES_METHOD, &name, RESTORE_TIMEOUT);
+        call.await.map_err(|error| {
+            TaskError::transient(format!("cannot restore the served files: {error}")).into()
+        })
+    }
+
+    /// Returns the encoded header of each index's copy, with the name of the index.
+    async fn list_local_copies(self, restored_name: Option<String>) -> Vec<(String, Bytes)> {
+        if let Some(name) = restored_name {
+            log_disk_error(self.open_runs(&name).synchronize_runs().await);
+        }
+        let (mut copies, Some(root)) = (Vec::new(), self.open_local_copy("")) else {
+            return Vec::new();
+        };
+        let names = log_disk_error(self.storage.list_subdirectories(&root.url).await);
+        for name in names.unwrap_or_default() {
+            if let Some(directory) = self.open_local_copy(&name)
+                && let Some(Some(header)) = log_disk_error(directory.read_header().await)
+            {
+                copies.push((name, header.encode()));
+            }
+        }
+        copies
+    }
+
+    /// Returns false if this node has no intact copy.
+    async fn restore_local_copy(self, name: String) -> Result<bool> {
+        if let Some(local) = self.open_local_copy(&name)
+            && let Some(header) = local.read_header().await?
+        {
+            let stored = self.open_stored_copy(&name);
+            return (stored.write_copy(&header, &local.build_paths(&header))).await;
+        }
+        Ok(false)
+    }
+
+    pub(super) fn open_stored_copy(&self, name: &str) -> CopyDirectory {
+        let paths = IndexPaths::new(&self.index_store, name, 0);
+        self.open_copy(name, format!("{}/served-files", paths.index_url()))
+    }
+
+    /// Its path outlasts a change of `index_store`.
+    fn open_local_copy(&self, name: &str) -> Option<CopyDirectory> {
+        let directory = self.data_directory.as_ref()?.display();
+        Some(self.open_copy(name, format!("{directory}/served-files/{name}")))
+    }
+
+    fn open_copy(&self, name: &str, url: String) -> CopyDirectory {
+        CopyDirectory {
+            storage: self.storage.clone(),
+            url,
+            temporary_directory: match &self.data_directory {
+                Some(directory) => directory.join("checkpoints").join(name),
+                None => std::env::temp_dir(),
+            },
+        }
+    }
+}
+
+/// Returns whether `copy` has the files of `record`, and its version, or `None` if it is neither of
+/// that snapshot nor of an earlier one.
+fn rank_copy(copy: &ServedRecord, record: &ServedRecord) -> Option<(bool, Version)> {
+    let is_covered = (copy.snapshot.zip(record.snapshot)).is_some_and(|(copied, served)| {
+        CommitBound::from(SnapshotPosition::from(served)).covers(&copied.into())
+    });
+    (copy.table == record.table && (is_covered || copy.version <= record.version))
+        .then(|| (copy.has_files_of(record), copy.version))
+}

@@ -1,0 +1,114 @@
+"""The indexers' disks show which deletes were served, if the index store and the table do not."""
+
+import shutil
+import signal
+
+import pyarrow as pa
+import pytest
+from harness.processes import wait_until
+from harness.rollbacks import (
+    assert_acceptance_is_required,
+    assert_key_is_not_returned,
+    drop_served_delete,
+    erase_key,
+    lose_index_store,
+    run_accept_rollback,
+    wait_for_copied_files,
+    wait_for_decision,
+    write_input,
+)
+from harness.table_files import commit_files, expire_old_snapshots, write_equality_deletes
+
+
+@pytest.mark.parametrize("loss", ["store", "backup", "tracker"])
+def test_a_dropped_and_expired_delete_is_held(
+    loss, tmp_path, local_lake, local_table, start_cluster
+):
+    cluster = start_cluster(local_lake.build_config())
+    [node] = cluster.nodes
+    node.stop(signal.SIGTERM)
+    shutil.copytree(tmp_path / "index", tmp_path / "backup")
+    node.start()
+    drop_served_delete(cluster, local_table)
+    if loss != "tracker":
+        lose_index_store(cluster, tmp_path)
+        if loss == "backup":
+            (tmp_path / "backup").rename(tmp_path / "index")
+    else:
+        cluster.expect_error("the index is damaged")
+        [directory] = (tmp_path / "index").rglob("checkpoints")
+        shutil.rmtree(directory)
+    node.start()
+    assert wait_for_decision(node, local_table)
+    assert_acceptance_is_required(cluster, node, local_table)
+
+
+def test_a_recreated_table_is_held_after_a_lost_store(tmp_path, local_lake, start_cluster):
+    table, url = local_lake.create_table(), write_input(tmp_path, 1)
+    table.add_files([url])
+    erase_key(table)
+    cluster = start_cluster(local_lake.build_config())
+    [node] = cluster.nodes
+    wait_for_copied_files(cluster, table)
+    node.stop(signal.SIGTERM)
+    local_lake.catalog.drop_table("ravel.history")
+    table = local_lake.create_table()
+    table.add_files([url])
+    lose_index_store(cluster, tmp_path)
+    node.start()
+    assert wait_for_decision(node, table)
+    assert_acceptance_is_required(cluster, node, table)
+
+
+def test_a_disk_that_returns_after_the_rebuild_shows_a_dropped_delete(
+    tmp_path, local_lake, local_table, start_cluster
+):
+    cluster = start_cluster(local_lake.build_config())
+    [node] = cluster.nodes
+    drop_served_delete(cluster, local_table)
+    lose_index_store(cluster, tmp_path)
+    leader = cluster.add_node()
+    cluster.wait_for_snapshot(local_table, node=leader)
+    node.start()
+
+    def is_held():
+        assert_key_is_not_returned(node)
+        return (leader.get_index_status()["blocked"] or {}).get("reason") == "rollback"
+
+    def is_answered(server):
+        return server.send_get("/v1/indexes/history/rows", key=1).ok
+
+    wait_until(is_held, "the hold")
+    wait_until(lambda: not is_answered(leader), "a refusal")
+    run_accept_rollback(cluster)
+    wait_until(lambda: all(map(is_answered, cluster.nodes)), "answers")
+
+
+@pytest.mark.parametrize("keeps_data_file", [False, True])
+def test_a_copy_has_the_scope_of_a_delete_but_not_its_partition_value(
+    keeps_data_file, tmp_path, local_lake, start_cluster
+):
+    keys = ["erased-listener", "other-listener"]
+    rows = pa.table({"listener_id": keys, "played_at": [1, 2]})
+    table = local_lake.create_table(schema=rows.schema)
+    table.update_spec().add_identity("listener_id").commit()
+    table.append(rows)
+    [task] = table.scan(f"listener_id = '{keys[0]}'").plan_files()
+    deletes = [write_equality_deletes(table, [{"listener_id": key}], (1, (key,))) for key in keys]
+    commit_files(table, deletes)
+    cluster = start_cluster(local_lake.build_config())
+    [node] = cluster.nodes
+    wait_for_copied_files(cluster, table)
+    node.stop(signal.SIGTERM)
+
+    def has_key(paths):
+        return any(path.is_file() and keys[0].encode() in path.read_bytes() for path in paths)
+
+    assert has_key((tmp_path / "index").rglob("checkpoints/*"))
+    assert not has_key((cluster.directory / "node-0/served-files").rglob("*"))
+    data_paths = [] if keeps_data_file else [task.file.file_path]
+    commit_files(table, [], [deletes[0].file_path, *data_paths])
+    expire_old_snapshots(table)
+    lose_index_store(cluster, tmp_path)
+    node.start()
+    assert wait_for_decision(node, table) == keeps_data_file
