@@ -12,10 +12,25 @@
 
 **A rejecting firewall** looked like a stopped node, so the indexer did not wait. From another machine the two cannot be told apart, and now both count as silent. On one machine they can: each node binds an abstract Unix socket that is named after its address. The indexer skips the wait only if that address is local, and it can bind the socket itself. A UDP socket on the RPC port was tried first, but other programs can hold that.
 
-**A backup with a pending version,** restored within 2 s of the activation, looked like a slow activation. The first attempt let no read of a pending head confirm a lookup. Lookups then waited for the slowest writes, which raised the simulated p99 of confirmations from under 55 ms to 356 ms. It also needed an exception for a store that refuses writes, which would otherwise stop all lookups. Now such a read counts only if its modification time equals that of a read under the lease. The two writes are at least 2 s apart, so a resolution of 1 s suffices.
+**A backup with a pending version,** restored within 2 s of the activation, looked like a slow activation. The first attempt let no read of a pending head confirm a lookup. Lookups then waited for the slowest writes, which raised the simulated p99 of confirmations from under 55 ms to 356 ms. It also needed an exception for a store that refuses writes, which would otherwise stop all lookups. Release 0.3.0 counted such a read if the head's modification time was unchanged, but a restore can keep that time.
 
-**Limits.** A restore within those 2 s that also keeps the modification time, such as deleting the newest object version, gives the node exactly the replies of a slow activation. An address that is forwarded from the indexer's own machine to another network namespace can be bound while its node runs.
+Since 0.3.1, no read of a pending head confirms the previous version. Instead, a read that starts after all leases have ended activates the pending one. So lookups wait for no write. Nodes pass on the leader's activation time, and a new leader no longer rewrites a pending head, which started another lease. Activating by the timer alone is wrong: a node with a lease can replace a lost head without the pending version. The model has a counterexample for that, for the rewrite, and for a node of an earlier release.
 
-**Tests.** `partitions.rs` in the cluster simulation, the model of the start check, and `test_a_node_behind_a_rejecting_firewall_does_not_serve_a_backup`.
+**A forwarded port** of the indexer's own machine could be bound while its node ran in another network namespace. Nodes now report their namespace, and the socket proves a stop only within one.
 
-**Cost.** After a store outage or pause of over 45 s, an index that is behind its table or has no catalog is held. A new indexer with a silent member delays commits by up to 46 s. If it replaces the only node and the table has changed, it also refuses lookups: for 53 s, against 6 s before (measured). A store with a latency above 1.5 s, formerly 2.5 s, causes repeated holds. `cluster/members` has two more optional fields. A member that crashed on another machine now counts as silent too. A node that first reads a pending version without a lease answers only after its activation.
+**Limits.** An indexer cannot wait for a node that `cluster/members` lacks, as after its loss or a first restore. It sees what it sees at any start of a stopped cluster, so the only fix would refuse lookups for 46 s at each such start. A wrong answer also needs a partition of under 45 s, within which that indexer publishes and stops, and the store is restored.
+
+A store outage of over 45 s ends in a hold that needs the catalog. The nodes get exactly the replies of a longer partition with such an indexer, which waits only 46 s. An unbounded wait would let one dead node stop all commits.
+
+**Tests.** `partitions.rs` in the cluster simulation, with an expected failure for each limit; `activation.rs`; the models of publication and of the start check; and `test_a_node_behind_a_rejecting_firewall_does_not_serve_a_backup`.
+
+**Cost.** After a store outage or pause of over 45 s, an index that is behind its table or has no catalog is held. A new indexer with a silent member delays commits by up to 46 s. If it replaces the only node and the table has changed, it also refuses lookups: for 53 s, against 6 s before (measured). A store with a latency above 1.5 s, formerly 2.5 s, causes repeated holds. `cluster/members` has three more optional fields. A member that crashed on another machine now counts as silent too.
+
+Activation by a read needs format level 5. A node that cannot reach the leader delays lookups by up to 0.7 s in each publication (computed). Fewer lookups wait than before, but the slowest wait longer. This is from `activation.rs`, with 4 nodes, 200 seeds and the fault during a publication:
+
+| Fault | Delayed lookups, before | After | Their p99, before | After |
+|---|---|---|---|---|
+| None | 4,803 | 4,214 | 38 ms | 45 ms |
+| The leader is killed | 19,382 | 4,461 | 40 ms | 295 ms |
+| The store is 500 ms slower | 75,776 | 75,767 | 537 ms | 835 ms |
+| The store refuses writes | 559,416 | 1,674 | 40 ms | 54 ms |

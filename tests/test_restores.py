@@ -5,6 +5,7 @@ import shutil
 import signal
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -417,3 +418,54 @@ def test_a_node_behind_a_rejecting_firewall_does_not_serve_a_backup(
     paused.process.send_signal(signal.SIGCONT)
     response = paused.send_get("/v1/indexes/history/rows", key=ERASED_KEY, timeout_ms=30_000)
     assert response.status_code == 503
+
+
+def test_lookups_resume_after_an_outage_although_a_pending_version_cannot_be_activated(
+    emulator, lake, history_table, start_cluster
+):
+    cluster = start_cluster(lake.build_config(), node_count=2)
+    head_url = f"{emulator.url}/index/store/indexes/history/head"
+    error = {"type": "error", "status": 503}
+
+    def has_pending_version():
+        return b"pending\xc0" not in requests.get(head_url, timeout=60).content
+
+    def interrupt_publication():
+        emulator.clear_faults()
+        wait_until(lambda: not has_pending_version(), "the last activation")
+        history_table.append(generate_history(2, listener_count=1))
+        snapshot_id = str(history_table.metadata.current_snapshot_id)
+
+        def is_served():
+            return cluster.nodes[0].get_index_status().get("snapshot_id") == snapshot_id
+
+        wait_until(lambda: has_pending_version() or is_served(), "the proposal")
+        emulator.add_fault(error, prefix="index/", method="PUT")
+        time.sleep(GAP_SECONDS)
+        return has_pending_version()
+
+    wait_until(interrupt_publication, "a version that stays pending")
+    for signal_number in (signal.SIGSTOP, signal.SIGCONT):
+        time.sleep(GAP_SECONDS * (signal_number == signal.SIGCONT))
+        for node in cluster.nodes:
+            node.process.send_signal(signal_number)
+    answers = [node.get_rows(ERASED_KEY, timeout_ms=30_000) for node in cluster.nodes]
+    assert answers[0]["version"] == answers[1]["version"] and has_pending_version()
+
+
+def test_a_starting_peer_is_not_reported_as_another_protocol(
+    tmp_path, emulator, lake, history_table, start_cluster
+):
+    cluster = start_cluster(lake.build_config())
+    with reserve_port() as rpc_port, ThreadPoolExecutor() as pool:
+        held, peer = cluster.nodes[0], cluster.add_node("--rpc-port", rpc_port)
+        cluster.wait_until_ready()
+        (tmp_path / "catalog.db").rename(tmp_path / "unavailable.db")
+        restart_nodes(cluster)
+        wait_until(lambda: held.get_index_status()["held"], "the hold")
+        emulator.add_fault({"type": "delay_reply", "delay_ms": 1500}, suffix="cluster/members")
+        peer.stop()
+        start = pool.submit(peer.start)
+        while not start.done():
+            assert "protocol" not in held.get_index_status()["not_ready_reason"]
+        start.result()

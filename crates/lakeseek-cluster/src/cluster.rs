@@ -18,8 +18,8 @@ use crate::context::Context;
 use crate::head::HeadRequest;
 use crate::membership::{Membership, may_be_copied_store};
 use crate::rpc::{
-    HEAD_METHOD, INDEXER_REPORT_METHOD, Identity, LAST_SEEN_METHOD, Router, Rpc, SYNC_AGES_METHOD,
-    TcpTransport, Transport, accept_connections, hold_address,
+    HEAD_METHOD, INDEXER_REPORT_METHOD, Identity, LAST_SEEN_METHOD, LEASE_METHOD, Router, Rpc,
+    SYNC_AGES_METHOD, TcpTransport, Transport, accept_connections, hold_address,
 };
 use crate::runtime::{SystemRuntime, TaskGroup};
 use crate::store::IndexStore;
@@ -85,26 +85,23 @@ impl Cluster {
             tracing::warn!(%error, "the index store may be a copy, but its TLS key cannot be replaced");
         }
         let router = Arc::<Router>::default();
+        tasks.spawn(hold_address(node.rpc_address.clone()));
+        let environment = Environment {
+            runtime,
+            store,
+            disk,
+            transport: Arc::new(TcpTransport::new(identity.clone(), tasks.clone())),
+            router: router.clone(),
+        };
+        let cluster = Self::start_tasks(node, environment, tasks.clone()).await;
+        // Peers take a missing handler of this crate for another protocol.
         tasks.spawn(accept_connections(
             rpc_listener,
-            identity.clone(),
-            router.clone(),
+            identity,
+            router,
             tasks.clone(),
         ));
-        tasks.spawn(hold_address(node.rpc_address.clone()));
-        let transport = Arc::new(TcpTransport::new(identity, tasks.clone()));
-        Ok(Self::start_tasks(
-            node,
-            Environment {
-                runtime,
-                store,
-                disk,
-                transport,
-                router,
-            },
-            tasks,
-        )
-        .await)
+        Ok(cluster)
     }
 
     /// Like [`Self::start`], with injected clocks, store and network.
@@ -166,6 +163,14 @@ impl Cluster {
         let find_reporting_head = find_head.clone();
         rpc.register_typed(INDEXER_REPORT_METHOD, move |index: String| {
             std::future::ready(find_reporting_head(&index).map(|head| head.build_indexer_report()))
+        });
+        let find_leased_head = find_head.clone();
+        rpc.register_typed(LEASE_METHOD, move |request: HeadRequest| {
+            let head = find_leased_head(&request.index);
+            async move {
+                let lease = head?.answer_peer(request).await?.to_lease();
+                lease.ok_or_else(|| "the activation of the version is not stored yet".into())
+            }
         });
         rpc.register_typed(HEAD_METHOD, move |request: HeadRequest| {
             let head = find_head(&request.index);

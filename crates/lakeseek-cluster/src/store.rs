@@ -4,7 +4,7 @@
 //! Version 1 had a line of JSON, `{"format":1,"record":...}`, before that line. A node replaces an
 //! object only if that line does not match, so no release replaces the objects of a newer one.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -21,9 +21,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 /// A linearizable store. Paths are relative to the root of the index store.
 #[async_trait]
 pub trait Store: Send + Sync {
-    /// Returns the object, its ETag and its modification time. The read must not share an earlier
-    /// request.
-    async fn read(&self, path: &str) -> Result<Option<(Bytes, ETag, SystemTime)>, String>;
+    /// Returns the object and its ETag. The read must not share an earlier request.
+    async fn read(&self, path: &str) -> Result<Option<(Bytes, ETag)>, String>;
 
     /// Writes if the object has the ETag `expected`, or is absent when that is `None`. Returns
     /// the new ETag, or `None` on a conflict. After an error,
@@ -53,10 +52,10 @@ impl Store for IndexStore {
         rate.map_or(Duration::ZERO, |rate| Duration::from_secs(1) / rate)
     }
 
-    async fn read(&self, path: &str) -> Result<Option<(Bytes, ETag, SystemTime)>, String> {
+    async fn read(&self, path: &str) -> Result<Option<(Bytes, ETag)>, String> {
         let result = self
             .storage
-            .get_tagged_with_time(&join_url(&self.root_url, path))
+            .get_tagged(&join_url(&self.root_url, path))
             .await;
         result.map_err(|error| match error {
             StorageError::Rejected { .. } => error.to_string(),
@@ -87,7 +86,7 @@ impl Store for IndexStore {
 pub(crate) enum Stored<T> {
     Missing,
     Corrupt(Bytes, ETag),
-    Valid(T, ETag, SystemTime),
+    Valid(T, ETag),
 }
 
 impl<T> Stored<T> {
@@ -95,7 +94,7 @@ impl<T> Stored<T> {
         match self {
             Self::Missing => (None, None),
             Self::Corrupt(_, etag) => (None, Some(etag)),
-            Self::Valid(record, etag, _) => (Some(record), Some(etag)),
+            Self::Valid(record, etag) => (Some(record), Some(etag)),
         }
     }
 }
@@ -117,11 +116,11 @@ impl dyn Store {
         &self,
         path: &str,
     ) -> Result<Stored<T>, ClusterError> {
-        let Some((bytes, etag, modified_at)) = run_request(path, self.read(path)).await? else {
+        let Some((bytes, etag)) = run_request(path, self.read(path)).await? else {
             return Ok(Stored::Missing);
         };
         match decode_record(path, &bytes).map_err(|cause| ClusterError::Incompatible { cause })? {
-            Some(record) => Ok(Stored::Valid(record, etag, modified_at)),
+            Some(record) => Ok(Stored::Valid(record, etag)),
             None => Ok(Stored::Corrupt(bytes, etag)),
         }
     }

@@ -9,7 +9,6 @@ use std::fmt;
 use std::hash::Hash;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::SystemTime;
 
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
@@ -350,15 +349,6 @@ impl Storage {
 
     /// Returns the object with the tag that [`Storage::put_if`] takes, or `None` if it is absent.
     pub async fn get_tagged(&self, url: &str) -> Result<Option<(Bytes, ETag)>> {
-        let object = self.get_tagged_with_time(url).await?;
-        Ok(object.map(|(bytes, etag, _)| (bytes, etag)))
-    }
-
-    /// Like [`Storage::get_tagged`], and also returns the modification time.
-    pub async fn get_tagged_with_time(
-        &self,
-        url: &str,
-    ) -> Result<Option<(Bytes, ETag, SystemTime)>> {
         self.compare_reads(url, || self.get_tagged_once(url)).await
     }
 
@@ -383,7 +373,7 @@ impl Storage {
         Ok(Some((receive_body(url, response).await?, etag)))
     }
 
-    async fn get_tagged_once(&self, url: &str) -> Result<Option<(Bytes, ETag, SystemTime)>> {
+    async fn get_tagged_once(&self, url: &str) -> Result<Option<(Bytes, ETag)>> {
         let (store, path) = self.resolve_store(url, Retries::Enabled)?;
         let _permit = self.acquire_read_permit().await;
         let response =
@@ -392,13 +382,12 @@ impl Storage {
                 result => result.with_url(url)?,
             };
         let (etag, version) = (response.meta.e_tag.clone(), response.meta.version.clone());
-        let modified_at = response.meta.last_modified.into();
         let bytes = receive_body(url, response).await?;
         let etag = match self.resolve_url(url)? {
             ObjectUrl::Local(_) => local::compute_etag(&bytes),
             ObjectUrl::Remote(object) => select_tag(url, object.service, etag, version)?,
         };
-        Ok(Some((bytes, etag, modified_at)))
+        Ok(Some((bytes, etag)))
     }
 
     pub async fn put(&self, url: &str, bytes: Bytes) -> Result<()> {

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-use lakeseek_cluster::protocol::Head;
+use lakeseek_cluster::protocol::{Head, LEASE_PERIOD};
 use lakeseek_types::{FileId, StoredFormat, Version};
+use tokio::time::Instant;
 
 #[derive(Default)]
 pub struct LookupStatistics {
@@ -32,11 +33,13 @@ impl LookupStatistics {
 
 #[derive(Default)]
 pub struct Auditor {
-    /// The highest version that a stored head has ever listed as active.
+    /// The highest version that a stored head has ever listed as active, or a read has activated.
     pub active_version: Option<Version>,
     /// The same, since the last restore under a stopped cluster.
     stored_version: Option<Version>,
     activated_versions: BTreeSet<Version>,
+    /// When a stored head first listed each version as pending.
+    proposal_times: BTreeMap<Version, Instant>,
     /// The position of each version in the order of allocation.
     allocated_versions: BTreeMap<Version, u64>,
     /// Whether that order replaces the order of numbers, which a restore and a slow clock can lower.
@@ -68,6 +71,9 @@ impl Auditor {
 
     pub fn record_head_write(&mut self, bytes: &[u8]) {
         let head = decode_head(bytes);
+        if let Some(pending) = head.pending {
+            (self.proposal_times.entry(pending.version)).or_insert_with(Instant::now);
+        }
         let Some(version) = head.active_version() else {
             return;
         };
@@ -77,9 +83,13 @@ impl Auditor {
                 self.stored_version
             ));
         }
+        self.stored_version = self.stored_version.max(Some(version));
+        self.record_activation(version);
+    }
+
+    fn record_activation(&mut self, version: Version) {
         self.active_version =
             std::cmp::max_by_key(self.active_version, Some(version), |it| self.get_rank(*it));
-        self.stored_version = self.stored_version.max(Some(version));
         self.activated_versions.insert(version);
     }
 
@@ -90,7 +100,12 @@ impl Auditor {
                 "stale answer at {version} after {active_at_arrival:?} was activated"
             ));
         }
-        if !self.activated_versions.contains(&version) {
+        if self.activated_versions.contains(&version) {
+            return;
+        }
+        if (self.proposal_times.get(&version)).is_some_and(|time| time.elapsed() >= LEASE_PERIOD) {
+            self.record_activation(version);
+        } else {
             self.violations
                 .push(format!("version {version} was used before its activation"));
         }

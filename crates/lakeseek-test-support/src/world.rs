@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash};
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -41,6 +41,10 @@ pub struct Conditions {
     /// The probability that a message is lost, and that it is delayed by up to 3 s.
     pub network_fault_rate: f64,
     pub is_catalog_down: bool,
+    /// Whether the conditional writes of the cluster's objects fail.
+    pub refuses_writes: bool,
+    /// Is added to the latency of each request to the store.
+    pub store_delay: Duration,
     /// What the store asks of its clients. It is not enforced.
     pub min_read_interval: Duration,
     /// Requests fail for the URLs that start with one of these.
@@ -50,6 +54,8 @@ pub struct Conditions {
     pub loses_read_requests: bool,
     /// Pairs of sender and receiver.
     pub blocked_links: BTreeSet<(NodeIndex, NodeIndex)>,
+    /// This node has a network namespace of its own. Its forwarded port refuses blocked calls.
+    pub forwarded_node: Option<NodeIndex>,
     pub wall_clock_errors_s: BTreeMap<NodeIndex, f64>,
     /// Time that a process's monotonic clock did not count. This breaks a protocol assumption.
     pub uncounted_time: BTreeMap<ProcessId, Duration>,
@@ -72,8 +78,7 @@ pub struct World {
     /// The index store.
     pub objects: Mutex<Objects>,
     pub(crate) table_objects: Mutex<Objects>,
-    /// Conditional writes do not change these.
-    pub write_times: Mutex<BTreeMap<String, DateTime<Utc>>>,
+    pub(crate) write_times: Mutex<BTreeMap<String, DateTime<Utc>>>,
     pub disks: Mutex<BTreeMap<NodeId, Arc<Disk>>>,
     pub endpoints: Mutex<BTreeMap<NodeIndex, (ProcessId, Arc<Router>)>>,
     pub conditions: Mutex<Conditions>,
@@ -159,7 +164,7 @@ impl World {
             (false, true) => 200..1001,
             (false, false) => 15..41,
         };
-        let total = self.sample_duration(range_ms);
+        let total = self.sample_duration(range_ms) + self.conditions.lock().store_delay;
         let before = self.sample_duration(1..total.as_millis() as u64);
         (before, total - before)
     }
@@ -204,11 +209,11 @@ pub struct Disk {
 
 #[async_trait]
 impl Store for Disk {
-    async fn read(&self, path: &str) -> Result<Option<(Bytes, ETag, SystemTime)>, String> {
+    async fn read(&self, path: &str) -> Result<Option<(Bytes, ETag)>, String> {
         let files = self.files.lock();
         Ok(files
             .get(path)
-            .map(|bytes| (bytes.clone(), compute_etag(bytes), SystemTime::UNIX_EPOCH)))
+            .map(|bytes| (bytes.clone(), compute_etag(bytes))))
     }
 
     async fn write_if(
@@ -355,6 +360,14 @@ impl Process {
         request: Bytes,
     ) -> Option<Result<Reply, String>> {
         let world = &self.world;
+        let is_refused = {
+            let conditions = world.conditions.lock();
+            conditions.forwarded_node == Some(receiver)
+                && conditions.blocked_links.contains(&(self.node, receiver))
+        };
+        if is_refused {
+            return Some(Err(CONNECTION_REFUSED.into()));
+        }
         world
             .transmit_message(self.node, receiver)
             .await
@@ -428,7 +441,7 @@ impl Store for Process {
         self.world.conditions.lock().min_read_interval
     }
 
-    async fn read(&self, path: &str) -> Result<Option<(Bytes, ETag, SystemTime)>, String> {
+    async fn read(&self, path: &str) -> Result<Option<(Bytes, ETag)>, String> {
         let world = &self.world;
         *world
             .traffic
@@ -456,7 +469,6 @@ impl Store for Process {
             return Err("the store is unreachable".into());
         }
         let object = world.objects.lock().get(path).cloned();
-        let write_time = world.write_times.lock().get(path).copied();
         sleep(after).await;
         self.check_store_connection()?;
         Ok(object.map(|stored| {
@@ -464,11 +476,7 @@ impl Store for Process {
             if world.sample_store_fault() {
                 bytes[world.sample_index(stored.len())] ^= 1;
             }
-            (
-                bytes.into(),
-                compute_etag(&stored),
-                write_time.unwrap_or_default().into(),
-            )
+            (bytes.into(), compute_etag(&stored))
         }))
     }
 
@@ -479,6 +487,10 @@ impl Store for Process {
         expected: Option<ETag>,
     ) -> Result<Option<ETag>, String> {
         self.world.traffic.lock().write_count += 1;
+        if self.world.conditions.lock().refuses_writes {
+            sleep(self.world.sample_store_delays().0).await;
+            return Err("the store refuses writes".into());
+        }
         let path = path.to_owned();
         self.send_store_request(|process| process.apply_write(path, bytes, expected))
             .await
@@ -486,7 +498,11 @@ impl Store for Process {
 }
 
 impl Transport for Process {
-    /// Only a killed process refuses connections.
+    fn get_namespace_id(&self) -> Option<u64> {
+        Some((self.world.conditions.lock().forwarded_node == Some(self.node)).into())
+    }
+
+    /// Within a namespace, only a killed process refuses connections.
     fn has_stopped(&self, _address: &str) -> BoxFuture<'static, bool> {
         Box::pin(std::future::ready(true))
     }

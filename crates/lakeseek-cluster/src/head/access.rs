@@ -7,7 +7,7 @@
 //! the objects are from a backup too.
 
 use std::sync::{Arc, LazyLock};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use lakeseek_storage::{ETag, Storage};
 use lakeseek_types::StoredFormat;
@@ -96,8 +96,8 @@ impl HeadTracker {
         let result = self.context.store.read_record(&self.path).await;
         *self.read_error.lock() = result.as_ref().err().cloned();
         let outcome = match result {
-            Ok(Stored::Valid(head, _, modified_at)) if !is_regression(&head, &known) => {
-                self.record_read(head, Some(modified_at), started_at);
+            Ok(Stored::Valid(head, _)) if !is_regression(&head, &known) => {
+                self.record_read(head, started_at);
                 *self.last_read.lock() = Some((head, started_at));
                 "valid"
             }
@@ -116,21 +116,19 @@ impl HeadTracker {
         outcome == "valid"
     }
 
-    /// A pending version may have been activated since the lease ended, and `head` restored from a
-    /// backup. So such a read confirms the active version only if `modified_at` is unchanged.
-    /// Otherwise requests wait for the activation.
-    fn record_read(&self, head: Head, modified_at: Option<SystemTime>, started_at: BootTime) {
-        let mut observation = Observation::from_read(head, started_at);
-        if head.pending.is_some() && head.active.is_some() {
-            let (read, now) = (modified_at.map(|time| (head, time)), self.context.now());
-            let mut leased_read = self.leased_read.lock();
-            if (self.get_view()).is_some_and(|view| view.observation.covers(now)) {
-                *leased_read = read.or(*leased_read);
-            } else if read.is_none() || read != *leased_read {
-                observation.valid_until = BootTime::default();
-            }
+    fn record_read(&self, head: Head, started_at: BootTime) {
+        let view = self.get_view();
+        if view.is_some_and(|view| view.is_activation_lost_in(&head)) {
+            return self.reject_head(head);
         }
-        self.record_observation(observation);
+        let activated = (view.filter(|_| self.can_activate_by_read()))
+            .and_then(|view| Observation::from_activating_read(&view, head, started_at));
+        let observation = activated.unwrap_or_else(|| Observation::from_read(head, started_at));
+        self.merge_observation(observation, Some(started_at));
+    }
+
+    pub fn can_activate_by_read(&self) -> bool {
+        self.context.get_format_level() >= FormatLevel::ACTIVATION_BY_READ
     }
 
     pub async fn run_repairs(self: Arc<Self>) {
@@ -157,7 +155,7 @@ impl HeadTracker {
             if let (Some(head), Some(etag)) = (stored, &etag)
                 && !is_regression(&head, &known)
             {
-                self.record_read(head, None, started_at);
+                self.record_read(head, started_at);
                 return Ok((head, etag.clone()));
             }
             let runtime = &self.context.tasks.runtime;
@@ -256,6 +254,7 @@ impl HeadTracker {
         activator: Activator,
         extra_delay: Duration,
     ) -> bool {
+        let mut heads = self.stored_head.subscribe();
         loop {
             let view = self.get_view().filter(|view| view.observation.head == head);
             let Some(activation_time) = view.and_then(|view| view.activation_time(activator))
@@ -266,7 +265,7 @@ impl HeadTracker {
             if remaining.is_zero() {
                 return true;
             }
-            tokio::time::sleep(remaining).await;
+            let _ = tokio::time::timeout(remaining, heads.changed()).await;
         }
     }
 }

@@ -114,11 +114,8 @@ impl HeadWatcher {
 
     /// Makes the head count as restored if it still has `incarnation`, so that it is replaced.
     pub fn reject_incarnation(&self, incarnation: u64) {
-        if let Some(mut head) = (self.0.get_head()).filter(|head| head.incarnation == incarnation) {
-            // Only a replacement descends from both of two heads that have different tokens.
-            head.fencing_token = !head.fencing_token;
-            self.0.record_last_seen(head.into());
-            self.0.repair_requested.notify_one();
+        if let Some(head) = (self.0.get_head()).filter(|head| head.incarnation == incarnation) {
+            self.0.reject_head(head);
         }
     }
 
@@ -210,6 +207,14 @@ impl HeadTracker {
             heads,
             served: None,
         });
+    }
+
+    /// Makes `head` and its descendants count as restored.
+    pub fn reject_head(&self, mut head: Head) {
+        // Only a replacement descends from both of two heads that have different tokens.
+        head.fencing_token = !head.fencing_token;
+        self.record_last_seen(head.into());
+        self.repair_requested.notify_one();
     }
 
     fn merge_last_seen(&self, other: LastSeen) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 
-use super::protocol::{Activator, Head, LEASE_PERIOD, Observation};
+use super::protocol::{Activator, Head, LEASE_PERIOD};
 use super::relay::{Condition, LONG_POLL_DURATION};
 use super::watcher::HeadTracker;
 use crate::{BootTime, ClusterError};
@@ -48,8 +48,8 @@ impl HeadTracker {
             return false;
         };
         let oldest_acceptable_read = self.context.now().saturating_sub(LEASE_PERIOD / 2);
-        observation
-            .covers(Observation::from_read(observation.head, oldest_acceptable_read).valid_until)
+        let has_pending = observation.get_effective_head().pending.is_some();
+        observation.covers(oldest_acceptable_read + LEASE_PERIOD * u32::from(!has_pending))
     }
 
     /// Receives each change at once, from the leader or through a relay. The changes carry the
@@ -104,8 +104,8 @@ impl HeadTracker {
             )
             .await
         {
-            known = Some(observation.head.into());
-            if observation.head.pending.is_some() {
+            known = Some(observation.into());
+            if observation.get_effective_head().pending.is_some() {
                 let renewal = self
                     .clone()
                     .renew_lease(address.to_owned(), observation.valid_until);
@@ -141,10 +141,10 @@ impl HeadTracker {
     }
 
     pub async fn run_overdue_activations(self: Arc<Self>) {
-        let mut states = self.state.subscribe();
+        let mut heads = self.stored_head.subscribe();
         loop {
-            let _ = states
-                .wait_for(|state| state.is_some_and(|state| state.pending.is_some()))
+            let _ = heads
+                .wait_for(|head| head.is_some_and(|head| head.pending.is_some()))
                 .await;
             let Some(head) = self.get_head() else {
                 continue;

@@ -1,13 +1,16 @@
 //! The rules of version publication as pure functions, shared with the model checker.
 //!
 //! A node's knowledge is one [`Observation`]: a head, and a local time `valid_until` up to which no
-//! version above `head.active` is activated. A request that arrived at or before `valid_until` may
-//! be answered at `head.active`. A lease is an observation whose `valid_until` is in the future.
+//! version above its active one is activated. A request that arrived at or before `valid_until` may
+//! be answered at that version. A lease is an observation whose `valid_until` is in the future.
+//!
+//! A pending version is *due* once all leases on its predecessor have ended. A write then activates
+//! it, and so does a read, which lets lookups continue while the store refuses writes.
 //!
 //! | Source | `valid_until` |
 //! |---|---|
-//! | A read that started at t and lists a pending version | t, if the node has read the same write of it under a lease |
-//! | A read that started at t and lists none | t + L |
+//! | A read that lists a pending version that is not due | None: the head may be a backup, restored after the activation |
+//! | Any other read that started at t | t + L |
 //! | A successful write that started at t, since each write restarts the activation wait | t + L |
 //! | The proposer's write of `pending` that started at t | t + L + 200 ms, or its own activation time if earlier |
 //! | A peer's reply to a call sent at t | t + the peer's validity relative to the call's arrival |
@@ -253,63 +256,125 @@ impl Head {
 pub struct Observation {
     pub head: Head,
     pub valid_until: BootTime,
+    /// A time by which `head.pending` is due.
+    pub due_at: Option<BootTime>,
+    /// Whether a read has activated `head.pending`.
+    pub is_activated: bool,
 }
 
-/// An observation whose validity is relative to the arrival of the call that it answers.
+/// An observation whose times are relative to the arrival of the call that it answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RelayedObservation {
-    pub head: Head,
+    lease: RelayedLease,
+    /// From the reply, because a call can wait for seconds.
+    due_in: Option<Duration>,
+    is_activated: bool,
+}
+
+/// What nodes exchange below [`crate::FormatLevel::ACTIVATION_BY_READ`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RelayedLease {
+    head: Head,
     valid_for: Duration,
     expired_for: Duration,
 }
 
-impl Observation {
-    pub fn from_read(head: Head, started_at: BootTime) -> Self {
-        match head.pending {
-            Some(_) => Self {
-                head,
-                valid_until: started_at,
-            },
-            None => Self::from_write(head, started_at),
+impl RelayedObservation {
+    /// Returns `None` if the receiver would apply the lease to the previous version.
+    pub fn to_lease(self) -> Option<RelayedLease> {
+        (!self.is_activated).then_some(self.lease)
+    }
+}
+
+impl From<RelayedLease> for RelayedObservation {
+    fn from(lease: RelayedLease) -> Self {
+        Self {
+            lease,
+            due_in: None,
+            is_activated: false,
         }
+    }
+}
+
+impl Observation {
+    pub fn new(head: Head, valid_until: BootTime) -> Self {
+        Self {
+            head,
+            valid_until,
+            due_at: None,
+            is_activated: false,
+        }
+    }
+
+    pub fn from_read(head: Head, started_at: BootTime) -> Self {
+        match (head.pending, head.active) {
+            (Some(_), Some(_)) => Self::new(head, BootTime::default()),
+            (Some(_), None) => Self::new(head, started_at),
+            (None, _) => Self::from_write(head, started_at),
+        }
+    }
+
+    /// Returns a lease on `head.pending`, if that was due when the read started. An earlier read does
+    /// not suffice, because a node with a lease can replace a lost head without its pending version.
+    pub fn from_activating_read(view: &HeadView, head: Head, started_at: BootTime) -> Option<Self> {
+        let known = view.observation;
+        let is_due = known.is_activated || known.due_at? <= started_at;
+        (is_due && known.head == head && head.active.is_some()).then(|| Self {
+            is_activated: true,
+            ..Self::from_write(head, started_at)
+        })
     }
 
     pub fn from_write(head: Head, started_at: BootTime) -> Self {
         let lease_period = Duration::from_millis(head.lease_period_ms).min(LEASE_PERIOD);
-        Self {
-            head,
-            valid_until: started_at + lease_period,
-        }
+        Self::new(head, started_at + lease_period)
     }
 
-    /// Returns the proposer's lease, given its view after a proposal that started at `started_at`.
-    pub fn from_proposal(view: &HeadView, started_at: BootTime) -> Option<Self> {
-        let activation_time = view.activation_time(Activator::Proposer)?;
+    /// Returns the proposer's lease, given its view after the proposal. Every lease in that view is
+    /// from a request that started before the proposal took effect.
+    pub fn from_proposal(view: &HeadView) -> Option<Self> {
+        let due_at = view.activation_time(Activator::Proposer)?;
+        let known = view.observation;
         Some(Self {
-            head: view.observation.head,
-            valid_until: activation_time.min(started_at + PROPOSER_LEASE_PERIOD),
+            valid_until: due_at.min(known.valid_until + (PROPOSER_LEASE_PERIOD - LEASE_PERIOD)),
+            due_at: Some(due_at),
+            ..known
         })
     }
 
     /// Converts a peer's reply to the local clock, assuming the least favourable drift.
-    pub fn from_peer(reply: RelayedObservation, sent_at: BootTime) -> Self {
-        let RelayedObservation {
+    pub fn from_peer(reply: RelayedObservation, sent_at: BootTime, received_at: BootTime) -> Self {
+        let RelayedLease {
             head,
             valid_for,
             expired_for,
-        } = reply;
+        } = reply.lease;
         let margin = valid_for.max(expired_for) / DRIFT_DIVISOR;
         Self {
             head,
             valid_until: (sent_at + valid_for).saturating_sub(expired_for.saturating_add(margin)),
+            due_at: (reply.due_in).map(|due_in| received_at + due_in + due_in / DRIFT_DIVISOR),
+            is_activated: reply.is_activated,
         }
     }
 
-    pub fn to_relayed(self, arrival: BootTime) -> RelayedObservation {
+    pub fn to_relayed(self, arrival: BootTime, now: BootTime) -> RelayedObservation {
         RelayedObservation {
-            head: self.head,
-            valid_for: self.valid_until.duration_since(arrival),
-            expired_for: arrival.duration_since(self.valid_until),
+            lease: RelayedLease {
+                head: self.head,
+                valid_for: self.valid_until.duration_since(arrival),
+                expired_for: arrival.duration_since(self.valid_until),
+            },
+            due_in: self.due_at.map(|due_at| due_at.duration_since(now)),
+            is_activated: self.is_activated,
+        }
+    }
+
+    /// Returns `head` with the versions that are in force. The result may never have been stored.
+    pub fn get_effective_head(&self) -> Head {
+        match self.is_activated {
+            true => self.head.activate_pending(),
+            false => self.head,
         }
     }
 
@@ -339,20 +404,38 @@ impl HeadView {
         mut observation: Observation,
         now: BootTime,
     ) -> Option<Self> {
-        let mut first_seen_at = now;
+        let (head, mut first_seen_at) = (observation.head, now);
+        let mut due_at = (head.pending).map(|_| now + head.activation_wait(Activator::Other));
         if let Some(known) = known {
-            if !observation.head.descends_from(&known.observation.head) {
+            if !observation.head.descends_from(&known.observation.head)
+                || known.is_activation_lost_in(&observation.head)
+            {
                 return None;
             }
             observation.valid_until = observation.valid_until.max(known.observation.valid_until);
             if observation.head == known.observation.head {
                 first_seen_at = known.first_seen_at;
+                observation.is_activated |= known.observation.is_activated;
+                due_at = known.observation.due_at;
             }
         }
+        observation.due_at = due_at.into_iter().chain(observation.due_at).min();
         Some(Self {
             observation,
             first_seen_at,
         })
+    }
+
+    /// Returns whether `head` has higher counters than the known one, but lacks the version that a read
+    /// has activated. It then continues a backup.
+    pub fn is_activation_lost_in(&self, head: &Head) -> bool {
+        let known = &self.observation;
+        let active = known.get_effective_head().active_version();
+        known.is_activated
+            && *head != known.head
+            && head.descends_from(&known.head)
+            && head.active.is_some()
+            && head.active_version() < active
     }
 
     /// Returns the time from which this node may activate the pending version, if there is one.

@@ -5,6 +5,7 @@
 //! recomputes the write. A lost reply can therefore skip numbers, but never issues one twice.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -13,10 +14,25 @@ use lakeseek_runtime::RetryPolicy;
 use lakeseek_storage::ETag;
 use lakeseek_types::{FileId, Version};
 use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 use super::protocol::{Activator, Head, Observation, Publication};
 use super::watcher::{HeadState, HeadTracker, HeadWatcher};
 use crate::ClusterError;
+
+const PROPOSAL_READ_INTERVAL: Duration = Duration::from_millis(80);
+
+/// Finds out when a slow `write` takes effect. Lookups wait from 2.2 s after the last request that is
+/// known to precede a proposal, until 2.02 s after the first that is known to follow it.
+async fn read_during_write<T>(tracker: &Arc<HeadTracker>, write: impl Future<Output = T>) -> T {
+    let mut write = pin!(write);
+    loop {
+        match timeout(PROPOSAL_READ_INTERVAL, &mut write).await {
+            Ok(result) => return result,
+            Err(_) => tracker.start_store_read(),
+        }
+    }
+}
 
 /// The only writer of one index's versions, until another is opened.
 ///
@@ -41,22 +57,31 @@ impl Publisher {
             head,
             etag: Some(etag),
         };
-        publisher
-            .update_head(|publisher, head| {
+        while publisher.head.publisher_id != id {
+            // A write that kept a pending version would start a lease, which no activating read awaits.
+            let awaited = publisher.head;
+            let is_due = (publisher.tracker)
+                .wait_for_activation_time(awaited, Activator::Other, Duration::ZERO)
+                .await;
+            if awaited.pending.is_some() && !is_due {
+                publisher.etag = None;
+            }
+            let update = publisher.update_head(|publisher, head| {
                 if head.leader_epoch > epoch {
                     // If the leader object was lost or restored, the next term must pass this epoch.
                     let minimum_epoch = &publisher.tracker.context.minimum_epoch;
                     minimum_epoch.fetch_max(head.leader_epoch, Ordering::Relaxed);
                     return Err(publisher.build_fenced_error());
                 }
-                Ok(Some(Head {
+                let can_write = head.pending.is_none() || is_due && head == awaited;
+                Ok(can_write.then(|| Head {
                     leader_epoch: epoch,
                     publisher_id: id,
-                    ..head.increment_sequence()
+                    ..head.activate_pending()
                 }))
-            })
-            .await?;
-        publisher.activate_pending(Activator::Other).await?;
+            });
+            update.await?;
+        }
         Ok(publisher)
     }
 
@@ -133,15 +158,15 @@ impl Publisher {
     async fn write_publication(&mut self, publication: Publication) -> Result<(), ClusterError> {
         let pending = Some(publication);
         (self.tracker.newest_proposal).fetch_max(publication.version, Ordering::SeqCst);
-        let started_at = self.tracker.context.now();
-        self.update_own_head(|head| {
+        let tracker = self.tracker.clone();
+        let proposal = self.update_own_head(|head| {
             let is_written = head.pending == pending || head.active == pending;
             (!is_written).then(|| head.propose_version(publication))
-        })
-        .await?;
+        });
+        read_during_write(&tracker, proposal).await?;
         if let Some(view) = self.tracker.get_view()
             && view.observation.head == self.head
-            && let Some(lease) = Observation::from_proposal(&view, started_at)
+            && let Some(lease) = Observation::from_proposal(&view)
         {
             self.tracker.record_observation(lease);
         }

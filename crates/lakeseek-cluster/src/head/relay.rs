@@ -7,9 +7,9 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::protocol::{Observation, RelayedObservation};
+use super::protocol::{Observation, RelayedLease, RelayedObservation};
 use super::watcher::{HeadState, HeadTracker, HeadWatcher};
-use crate::rpc::{HEAD_METHOD, RpcError, SYNC_AGES_METHOD};
+use crate::rpc::{HEAD_METHOD, LEASE_METHOD, RpcError, SYNC_AGES_METHOD};
 
 pub(super) const LONG_POLL_DURATION: Duration = Duration::from_secs(10);
 pub(super) const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -45,17 +45,20 @@ impl HeadTracker {
             condition,
         };
         let sent_at = self.context.now();
-        let reply = self
-            .context
-            .rpc
-            .call_typed(address, HEAD_METHOD, &request, timeout)
-            .await;
+        let rpc = &self.context.rpc;
+        let reply = if self.can_activate_by_read() {
+            rpc.call_typed(address, HEAD_METHOD, &request, timeout)
+                .await
+        } else {
+            let call = rpc.call_typed::<_, RelayedLease>(address, LEASE_METHOD, &request, timeout);
+            call.await.map(RelayedObservation::from)
+        };
         match reply {
             Err(RpcError::Timeout { .. }) if !is_immediate => {}
             Err(_) => self.context.record_relay_failure(address),
             Ok(_) => {}
         }
-        let observation = Observation::from_peer(reply.ok()?, sent_at);
+        let observation = Observation::from_peer(reply.ok()?, sent_at, self.context.now());
         self.record_observation(observation).then_some(observation)
     }
 
@@ -90,6 +93,6 @@ impl HeadWatcher {
             }
         }
         let view = self.0.get_view().ok_or("the head has not been read yet")?;
-        Ok(view.observation.to_relayed(arrival))
+        Ok(view.observation.to_relayed(arrival, self.0.context.now()))
     }
 }

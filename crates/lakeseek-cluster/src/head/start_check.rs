@@ -54,13 +54,19 @@ impl CheckedView {
     /// Like [`HeadView::merge`]. It starts a hold if `known` is absent, or `observation` ends a gap.
     ///
     /// A publication takes [`LEASE_PERIOD`], so a node that confirmed no head for longer may have
-    /// missed a version and the restore that lost it.
-    pub fn merge(known: Option<&Self>, observation: Observation, now: BootTime) -> Option<Self> {
+    /// missed a version and the restore that lost it. `read_at` is the start of the read that gave
+    /// `observation`, if this node made it.
+    pub fn merge(
+        known: Option<&Self>,
+        observation: Observation,
+        read_at: Option<BootTime>,
+        now: BootTime,
+    ) -> Option<Self> {
         let view = HeadView::merge(known.map(|known| &known.view), observation, now)?;
-        let confirmed_at = match observation.head.pending {
+        let confirmed_at = read_at.unwrap_or(match observation.get_effective_head().pending {
             Some(_) => observation.valid_until.min(now),
             None => observation.valid_until.saturating_sub(LEASE_PERIOD),
-        };
+        });
         let Some(known) = known else {
             return Some(Self {
                 view,
@@ -90,16 +96,17 @@ impl CheckedView {
     /// Returns the view after the hold, if `proof` ends it. Each head in `last_seen` can reject it.
     pub fn apply_proof(&self, proof: &Proof, last_seen: &[Head]) -> Option<Self> {
         let head = &self.view.observation.head;
+        let effective = self.view.observation.get_effective_head();
         let is_about_head = match proof.evidence {
             Evidence::Confirmed(confirmed) => head.descends_from(&confirmed),
             // A higher version may continue a backup, from a build that was stored in it.
-            Evidence::CatalogRead(version) => head.active_version() == Some(version),
+            Evidence::CatalogRead(version) => effective.active_version() == Some(version),
             // Any node may have activated a proposal, without its proposer's knowledge.
             Evidence::IndexersUnchanged { newest_proposal } => {
                 (self.gap_started_at)
                     .is_some_and(|start| self.held_since <= Some(start + MAX_PROVABLE_GAP))
-                    && head.pending.is_none()
-                    && newest_proposal <= head.active_version()
+                    && effective.pending.is_none()
+                    && newest_proposal <= effective.active_version()
             }
         };
         let is_proven = is_about_head
@@ -116,7 +123,10 @@ impl CheckedView {
     pub fn get_servable_version(&self, arrival: BootTime) -> Option<Version> {
         let observation = &self.view.observation;
         let is_servable = self.held_since.is_none() && observation.covers(arrival);
-        observation.head.active_version().filter(|_| is_servable)
+        observation
+            .get_effective_head()
+            .active_version()
+            .filter(|_| is_servable)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use lakeseek_types::{FileId, Version};
@@ -77,6 +77,12 @@ impl From<Head> for HeadState {
     }
 }
 
+impl From<Observation> for HeadState {
+    fn from(observation: Observation) -> Self {
+        observation.get_effective_head().into()
+    }
+}
+
 /// Follows the head of one index. Cheap to clone.
 #[derive(Clone)]
 pub struct HeadWatcher(pub(super) Arc<HeadTracker>);
@@ -99,8 +105,6 @@ pub(super) struct HeadTracker {
     pub pauses: Mutex<PauseDetector>,
     /// The last valid head that this node read, and the start of that read.
     pub last_read: Mutex<Option<(Head, BootTime)>>,
-    /// The last head that this node read under a lease, and its modification time in the store.
-    pub leased_read: Mutex<Option<(Head, SystemTime)>>,
     /// Why the last read of the head failed.
     pub read_error: Mutex<Option<ClusterError>>,
     /// The RPC address of a peer that lacked the method of the last start check.
@@ -110,6 +114,8 @@ pub(super) struct HeadTracker {
     is_suspended: watch::Sender<bool>,
     pub progress: Arc<ProgressHistory>,
     pub state: watch::Sender<Option<HeadState>>,
+    /// Unlike `state`, it changes only with writes.
+    pub stored_head: watch::Sender<Option<Head>>,
     /// Signals every accepted observation. Its receivers are the waiting confirmations.
     pub observations: watch::Sender<()>,
     /// The latest arrival time that has needed a confirmation.
@@ -137,13 +143,13 @@ impl HeadWatcher {
             discontinuity_count: AtomicU64::default(),
             pauses: Mutex::default(),
             last_read: Mutex::default(),
-            leased_read: Mutex::default(),
             read_error: Mutex::default(),
             incompatible_peer: Mutex::default(),
             check_requested: Notify::new(),
             is_held: watch::Sender::new(true),
             is_suspended: watch::Sender::new(false),
             state: watch::Sender::default(),
+            stored_head: watch::Sender::default(),
             observations: watch::Sender::default(),
             latest_arrival: watch::Sender::default(),
             last_relay_reply_at: ArcSwap::default(),
@@ -241,8 +247,8 @@ impl HeadWatcher {
         let now = self.0.context.now();
         let leased = self.0.get_view().map(|view| view.observation);
         match leased.filter(|observation| observation.covers(now)) {
-            Some(observation) => observation.head.into(),
-            None => self.0.confirm_version(now).await.head.into(),
+            Some(observation) => observation.into(),
+            None => self.0.confirm_version(now).await.into(),
         }
     }
 
@@ -282,7 +288,7 @@ impl HeadWatcher {
 
     /// Returns `None` until a head has been read. The result may be out of date.
     pub fn get_latest(&self) -> Option<HeadState> {
-        self.0.get_head().map(HeadState::from)
+        self.0.get_view().map(|view| view.observation.into())
     }
 
     /// Increases whenever this node may have missed a restore and its successor's publications. A
@@ -388,12 +394,17 @@ impl HeadTracker {
     /// Merges `observation` into the view. Returns false if its head does not descend from the
     /// known one.
     pub fn record_observation(&self, observation: Observation) -> bool {
+        self.merge_observation(observation, None)
+    }
+
+    /// See [`CheckedView::merge`] for `read_at`.
+    pub fn merge_observation(&self, observation: Observation, read_at: Option<BootTime>) -> bool {
         if is_regression(&observation.head, &self.list_known_heads()) {
             return false;
         }
         let now = self.context.now();
         self.count_unleased_time(now);
-        if let Some(active) = observation.head.active {
+        if let Some(active) = observation.get_effective_head().active {
             self.progress
                 .record_activation(active.version, active.synced_at_unix_ms);
             if let Some(clock) = *self.context.earlier_release_clock.lock() {
@@ -402,7 +413,7 @@ impl HeadTracker {
         }
         self.pauses.lock().record_activity(now);
         let is_accepted = self.update_view(|known| {
-            let merged = CheckedView::merge(known, observation, now)?;
+            let merged = CheckedView::merge(known, observation, read_at, now)?;
             // One publisher issues no number twice.
             let publisher_id = known.map(|known| known.view.observation.head.publisher_id);
             if merged.held_since.is_some()
@@ -428,8 +439,12 @@ impl HeadTracker {
             next.map(Arc::new).or_else(|| known.clone())
         });
         let is_state_changed = self.state.send_if_modified(|state| {
-            let latest = self.get_head().map(HeadState::from);
+            let latest = self.get_view().map(|view| view.observation.into());
             std::mem::replace(state, latest) != latest
+        });
+        self.stored_head.send_if_modified(|head| {
+            let latest = self.get_head();
+            std::mem::replace(head, latest) != latest
         });
         let is_hold_changed = self.is_held.send_if_modified(|is_held| {
             let latest = self.is_held();

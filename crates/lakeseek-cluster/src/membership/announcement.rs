@@ -16,7 +16,7 @@ use lakeseek_types::{NodeId, NodeInfo};
 use tokio::time::timeout;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{MEMBERS_PATH, MemberTable, MembersRecord, Membership, Notice};
+use super::{MEMBERS_PATH, MemberTable, MembersRecord, Membership, Notice, Status};
 use crate::BootTime;
 use crate::rpc::NOTICE_METHOD;
 use crate::start_check::MAX_PROVABLE_GAP;
@@ -29,6 +29,8 @@ const MAX_CONCURRENT_NOTICES: usize = 1024;
 
 /// Only the first candidates of an election are recorded, which bounds the stored size.
 const MAX_RECORDED_INDEXER_COUNT: usize = 8;
+
+pub(super) const NAMESPACE_KEY: &str = "/namespace";
 
 /// For each node, the hashes of the RPC addresses of indexers that it lists.
 pub(super) type ListedIndexers = BTreeMap<NodeId, Vec<u64>>;
@@ -65,13 +67,21 @@ impl MemberTable {
         std::mem::replace(known, hashes) != *known
     }
 
+    pub(super) fn record_namespace(&mut self, id: NodeId, status: &Status) {
+        if let Some(Ok(bytes)) = status.get(NAMESPACE_KEY).map(|value| value[..].try_into()) {
+            self.namespace_ids.insert(id, u64::from_le_bytes(bytes));
+        }
+    }
+
     /// Returns the nodes that were dropped from the list, and may still trust it.
     pub(super) fn list_expired_nodes(&mut self, now: BootTime) -> Vec<NodeInfo> {
         self.expired.retain(|id, (_, expired_at)| {
             now < *expired_at + ANNOUNCEMENT_PERIOD && !self.list.nodes().contains_key(id)
         });
-        (self.listed_indexers)
-            .retain(|id, _| self.expired.contains_key(id) || self.list.nodes().contains_key(id));
+        let is_known =
+            |id: &NodeId| self.expired.contains_key(id) || self.list.nodes().contains_key(id);
+        self.listed_indexers.retain(|id, _| is_known(id));
+        self.namespace_ids.retain(|id, _| is_known(id));
         (self.expired.values().map(|(node, _)| node.clone())).collect()
     }
 }
@@ -119,6 +129,9 @@ impl Membership {
         for (id, hashes) in stored.listed_indexers {
             table.listed_indexers.entry(id).or_insert(hashes);
         }
+        for (id, namespace_id) in stored.namespace_ids {
+            table.namespace_ids.entry(id).or_insert(namespace_id);
+        }
     }
 
     /// Lets this node publish once every node knows it, or no longer trusts its member list.
@@ -162,11 +175,15 @@ impl Membership {
     async fn inform_node(&self, node: NodeInfo) {
         let (rpc, address) = (&self.context.rpc, &node.rpc_address);
         let notice = Notice::NewLeader(self.context.node.clone());
+        let namespace_id = self.table.lock().namespace_ids.get(&node.id).copied();
+        // Release 0.3.0 reports none.
+        let may_share_namespace =
+            namespace_id.is_none() || namespace_id == rpc.transport.get_namespace_id();
         let send_notice = || async {
             match (rpc.call_typed(address, NOTICE_METHOD, &notice, NOTICE_TIMEOUT)).await {
                 // A node without the handler is starting, or takes no proof from indexers.
                 Err(error) if error.is_unknown_method() => Ok(()),
-                Err(error) if error.is_connection_refused() => {
+                Err(error) if error.is_connection_refused() && may_share_namespace => {
                     (rpc.transport.has_stopped(address).await.then_some(())).ok_or(error)
                 }
                 result => result,

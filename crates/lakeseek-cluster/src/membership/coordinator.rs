@@ -72,6 +72,7 @@ impl Membership {
         table.renewed_at = None;
         table.health.clear();
         table.listed_indexers.clear();
+        table.namespace_ids.clear();
         drop(table);
         // The term may have ended between a change of the list and its publication.
         self.publish_members();
@@ -280,17 +281,20 @@ impl Membership {
             .store
             .read_verified_record(MEMBERS_PATH)
             .await?;
-        let (nodes, newly_lost, expired, listed_indexers) = {
+        let (nodes, newly_lost, expired, listed_indexers, namespace_ids) = {
+            let status = self.status.borrow().clone();
             let mut table = self.table.lock();
             let nodes = table.list.nodes().values().cloned().collect();
             let digest = table.list.digest();
             table.record_listed_indexers(self.context.node.id, digest);
+            table.record_namespace(self.context.node.id, &status);
             let expired = table.list_expired_nodes(self.context.now());
             (
                 nodes,
                 table.newly_lost.clone(),
                 expired,
                 table.listed_indexers.clone(),
+                table.namespace_ids.clone(),
             )
         };
         let stored: MembersRecord = stored.unwrap_or_default();
@@ -298,6 +302,7 @@ impl Membership {
         let record = MembersRecord {
             expired,
             listed_indexers,
+            namespace_ids,
             ..stored.build_next(nodes, &newly_lost, unix_time)
         };
         let write = self.context.store.write_record(MEMBERS_PATH, &record, etag);
@@ -343,6 +348,7 @@ impl Membership {
             table.health.remove(&node.id);
             table.list.remove(node.id);
         } else {
+            table.record_namespace(node.id, &status);
             table.health.insert(
                 node.id,
                 MemberHealth {

@@ -41,8 +41,10 @@ impl FormatLevel {
     pub const COLUMN_BOUNDARIES: Self = Self(3);
     /// Stored state and RPC methods that release 0.2.0 would ignore or misread.
     pub const V0_3: Self = Self(4);
+    /// No node takes a read of a pending version for a confirmation of its predecessor.
+    pub const ACTIVATION_BY_READ: Self = Self(5);
     /// What this release reads.
-    pub const CURRENT: Self = Self::V0_3;
+    pub const CURRENT: Self = Self::ACTIVATION_BY_READ;
 
     pub(super) fn from_status(status: &Status) -> Self {
         let bytes = status.get(KEY).and_then(|value| value[..].try_into().ok());

@@ -61,7 +61,7 @@ impl Membership {
             .context
             .store
             .read_record::<MembersRecord>(MEMBERS_PATH);
-        if let Ok(Ok(Stored::Valid(record, ..))) = tokio::time::timeout(READ_TIMEOUT, read).await {
+        if let Ok(Ok(Stored::Valid(record, _))) = tokio::time::timeout(READ_TIMEOUT, read).await {
             *self.last_read_losses.lock() = record.lost;
         }
         self.last_read_losses.lock().clone()

@@ -31,7 +31,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 
-use self::announcement::{Join, ListedIndexers};
+use self::announcement::{Join, ListedIndexers, NAMESPACE_KEY};
 use self::batching::QueuedHeartbeat;
 pub use self::format_level::FormatLevel;
 use self::format_level::MemberLevels;
@@ -102,6 +102,8 @@ struct MembersRecord {
     expired: Vec<NodeInfo>,
     #[serde(default)]
     listed_indexers: ListedIndexers,
+    #[serde(default)]
+    namespace_ids: BTreeMap<NodeId, u64>,
 }
 
 impl From<Vec<NodeInfo>> for MembersRecord {
@@ -162,6 +164,8 @@ struct MemberTable {
     newly_lost: Vec<LostMember>,
     expired: BTreeMap<NodeId, (NodeInfo, BootTime)>,
     listed_indexers: ListedIndexers,
+    /// See [`crate::rpc::Transport::get_namespace_id`].
+    namespace_ids: BTreeMap<NodeId, u64>,
     join: Option<Join>,
     /// The last renewal, while this node is the coordinator.
     renewed_at: Option<BootTime>,
@@ -199,15 +203,19 @@ impl Membership {
             context.store.read_record::<MembersRecord>(MEMBERS_PATH),
             context.store.read_record::<LeaderRecord>(LEADER_PATH),
         );
-        if let Ok(Stored::Valid(MembersRecord { nodes, .. }, ..)) = members {
+        if let Ok(Stored::Valid(MembersRecord { nodes, .. }, _)) = members {
             nodes.into_iter().for_each(|node| table.list.insert(node));
+        }
+        let mut status = FormatLevel::CURRENT.to_status();
+        if let Some(id) = context.rpc.transport.get_namespace_id() {
+            status.insert(NAMESPACE_KEY.into(), id.to_le_bytes().to_vec().into());
         }
         let membership = Arc::new(Self {
             table: Mutex::new(table),
             list_changed: Notify::new(),
             joined: Notify::new(),
             leadership: watch::Sender::default(),
-            status: watch::Sender::new(FormatLevel::CURRENT.to_status()),
+            status: watch::Sender::new(status),
             progress: watch::Sender::default(),
             leader_reads: Mutex::default(),
             has_earlier_coordinator: false.into(),
@@ -220,7 +228,7 @@ impl Membership {
             left: context.tasks.shutdown.child_token(),
             context: context.clone(),
         });
-        if let Ok(Stored::Valid(record, ..)) = leader {
+        if let Ok(Stored::Valid(record, _)) = leader {
             membership.record_progress(record.progress);
         }
         membership.publish_members();

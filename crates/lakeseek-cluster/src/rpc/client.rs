@@ -19,7 +19,7 @@ use tokio_util::codec::FramedRead;
 
 use super::frame::{Frame, FrameCodec, FrameKind, MAX_CALLS_IN_FLIGHT, write_frames};
 use super::identity::is_rejection;
-use super::liveness::is_unused_local_address;
+use super::liveness::{is_unused_local_address, read_namespace_id};
 use super::{CONNECTION_REFUSED, FIRST_BULK_METHOD, Identity, Reply, Transport};
 use crate::runtime::TaskGroup;
 
@@ -86,6 +86,10 @@ impl TcpTransport {
 }
 
 impl Transport for TcpTransport {
+    fn get_namespace_id(&self) -> Option<u64> {
+        read_namespace_id()
+    }
+
     fn has_stopped(&self, address: &str) -> BoxFuture<'static, bool> {
         Box::pin(is_unused_local_address(address.into()))
     }

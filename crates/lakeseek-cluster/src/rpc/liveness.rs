@@ -14,6 +14,14 @@ fn bind_marker(address: &str) -> io::Result<UnixListener> {
     UnixListener::bind(format!("\0lakeseek/{:016x}", xxh3_64(address.as_bytes())))
 }
 
+/// Identifies the scope of this process's markers. A port can be forwarded to another namespace.
+pub(super) fn read_namespace_id() -> Option<u64> {
+    let mut bytes = std::fs::read("/proc/sys/kernel/random/boot_id").ok()?;
+    let namespace = std::fs::read_link("/proc/self/ns/net").ok()?;
+    bytes.extend(namespace.as_os_str().as_encoded_bytes());
+    Some(xxh3_64(&bytes))
+}
+
 /// Keeps the marker of `address` bound until the future is dropped.
 pub(crate) async fn hold_address(address: String) {
     let bind = || async { bind_marker(&address) };

@@ -39,11 +39,13 @@ pub(crate) const HEARTBEAT_METHOD: u8 = 1;
 pub(crate) const FORWARD_HEARTBEAT_METHOD: u8 = 3;
 pub(crate) const HEARTBEAT_BATCH_METHOD: u8 = 4;
 pub(crate) const LAST_SEEN_METHOD: u8 = 5;
-pub(crate) const HEAD_METHOD: u8 = 6;
+/// Precedes [`HEAD_METHOD`], below format level 5.
+pub(crate) const LEASE_METHOD: u8 = 6;
 pub(crate) const NOTICE_METHOD: u8 = 7;
 pub(crate) const INDEXER_REPORT_METHOD: u8 = 8;
 pub(crate) const CHALLENGE_METHOD: u8 = 9;
 pub(crate) const SYNC_AGES_METHOD: u8 = 10;
+pub(crate) const HEAD_METHOD: u8 = 11;
 
 /// Release 0.1.0 rejects an unknown method with these words too.
 const NO_HANDLER: &str = "has no handler";
@@ -88,7 +90,11 @@ pub trait Transport: Send + Sync {
         request: Bytes,
     ) -> BoxFuture<'static, Result<Reply, String>>;
 
-    /// Returns whether the process at `address`, which refuses connections, has provably stopped.
+    /// Identifies this machine's boot and this process's network namespace.
+    fn get_namespace_id(&self) -> Option<u64>;
+
+    /// Returns whether the process at `address`, which refuses connections, has provably stopped,
+    /// provided that it had this namespace.
     fn has_stopped(&self, address: &str) -> BoxFuture<'static, bool>;
 }
 

@@ -4,7 +4,8 @@
 //! A version's number is that of its snapshot. `publication` covers the timing of leases, so here a
 //! node answers from the stored head right after reading it. Calls and catalog reads take several
 //! steps. The store is restored only while each node is stopped or in a pause that outlasts a
-//! publication, or under a node that has seen the lost head. A pause also stands for a partition.
+//! publication, or under a node that has seen the lost head's newest version, if only as pending.
+//! A pause also stands for a partition.
 //! `Publish` is the work of an indexer that joins and stops at once. Its notice to a paused node is
 //! lost, so it publishes only if that pause outlasts `MAX_PROVABLE_GAP`.
 
@@ -41,6 +42,7 @@ enum Defect {
     RestartedIndexerCounts,
     /// An indexer reports only the heads that it has received.
     ProposalsAreNotReported,
+    PendingHeadConfirms,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -53,6 +55,8 @@ struct StartModel {
     commit_count: u64,
     pause_count: u8,
     has_long_pauses: bool,
+    /// Whether reads activate versions, and a node can miss an activation without a pause.
+    has_activating_reads: bool,
     defect: Option<Defect>,
 }
 
@@ -62,6 +66,7 @@ const RESTARTS: StartModel = StartModel {
     commit_count: 2,
     pause_count: 1,
     has_long_pauses: true,
+    has_activating_reads: false,
     defect: None,
 };
 
@@ -81,6 +86,12 @@ const GAPS: StartModel = StartModel {
 const LONG_GAPS: StartModel = StartModel {
     has_long_pauses: true,
     ..GAPS
+};
+
+const ACTIVATIONS: StartModel = StartModel {
+    has_activating_reads: true,
+    pause_count: 1,
+    ..LONG_GAPS
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
@@ -133,6 +144,8 @@ enum Action {
         is_long: bool,
     },
     ReadHead(usize),
+    /// A read after the pending version is due.
+    ActivateByRead(usize),
     WriteDisk(usize),
     ReadCatalog(usize),
     AskPeer(usize),
@@ -187,14 +200,24 @@ impl StartModel {
 
     /// Returns `None` if the node rejects the stored head. Its repair is a lost head to the other
     /// nodes, which `publication` covers.
-    fn read_head(&self, state: &mut State, index: usize) -> Option<()> {
+    fn read_head(&self, state: &mut State, index: usize, is_due: bool) -> Option<()> {
         let node = &mut state.nodes[index];
         if is_regression(&state.stored, &self.list_last_seen(node)) {
             return None;
         }
         let merge_at = |now| {
-            let observation = Observation::from_read(state.stored, now);
-            CheckedView::merge(node.view.as_ref(), observation, now)
+            let mut known = node.view;
+            let mut observation = Observation::from_read(state.stored, now);
+            if let Some(CheckedView { view, .. }) = &mut known {
+                view.observation.valid_until = BootTime::default();
+                view.observation.due_at = is_due.then_some(now);
+                let activated = Observation::from_activating_read(view, state.stored, now);
+                observation = activated.unwrap_or(observation);
+            }
+            if self.has_defect(Defect::PendingHeadConfirms) {
+                observation.valid_until = observation.valid_until.max(now);
+            }
+            CheckedView::merge(known.as_ref(), observation, Some(now), now)
         };
         let mut checked = merge_at(node.now)?;
         if node.view.is_none() || node.is_paused {
@@ -211,6 +234,7 @@ impl StartModel {
             }
             None => node.last_seen.is_some() && self.has_defect(Defect::DiskConfirms),
         };
+        checked.view.observation.due_at = None;
         checked.held_since = checked.held_since.filter(|_| !skips_hold);
         (node.view, node.is_paused, node.is_pause_long) = (Some(checked), false, false);
         if let Some(version) = checked.get_servable_version(node.now) {
@@ -225,7 +249,7 @@ impl StartModel {
     fn ask_peer(&self, state: &mut State, index: usize) -> Option<Head> {
         let peer_index = (index + 1) % NODE_COUNT;
         if !self.has_defect(Defect::PeerConfirmsWithoutLease) {
-            self.read_head(state, peer_index)?;
+            self.read_head(state, peer_index, false)?;
         }
         let peer = &state.nodes[peer_index];
         peer.get_head()
@@ -266,7 +290,11 @@ impl StartModel {
             if self.rolls_back_table {
                 return node.disk == Some(state.stored);
             }
-            node.view.is_none() || node.is_paused || node.get_head() == Some(state.stored)
+            let is_current = |head: Head| {
+                head == state.stored
+                    || self.has_activating_reads && head.activate_pending() == state.stored
+            };
+            node.is_paused || node.get_head().is_none_or(is_current)
         };
         state.nodes.iter().all(is_covered)
     }
@@ -315,6 +343,12 @@ impl Model for StartModel {
             actions.extend(node.proof.map(|_| Action::ApplyProof(index)));
             if node.view.is_none() {
                 continue;
+            }
+            if self.has_activating_reads
+                && state.stored.pending.is_some()
+                && node.get_head() == Some(state.stored)
+            {
+                actions.push(Action::ActivateByRead(index));
             }
             actions.extend((!self.has_indexer).then_some(Action::WriteDisk(index)));
             if node.is_held() && node.proof.is_none() {
@@ -393,7 +427,8 @@ impl Model for StartModel {
                 node.is_pause_long |= is_long;
                 state.remaining_pauses -= 1;
             }
-            Action::ReadHead(index) => self.read_head(&mut state, index)?,
+            Action::ReadHead(index) => self.read_head(&mut state, index, false)?,
+            Action::ActivateByRead(index) => self.read_head(&mut state, index, true)?,
             Action::WriteDisk(index) => state.nodes[index].disk = state.nodes[index].get_head(),
             Action::ReadCatalog(index) => start_proof(
                 &mut state.nodes[index],
@@ -440,6 +475,11 @@ fn start_check_is_safe() {
 }
 
 #[test]
+fn start_check_is_safe_with_activating_reads() {
+    run_checker(ACTIVATIONS).assert_properties();
+}
+
+#[test]
 fn every_defect_has_a_counterexample() {
     for (model, defect) in [
         (RESTARTS, Defect::DiskConfirms),
@@ -453,6 +493,7 @@ fn every_defect_has_a_counterexample() {
         (GAPS, Defect::NoHoldAfterShortPause),
         (GAPS, Defect::RestartedIndexerCounts),
         (GAPS, Defect::ProposalsAreNotReported),
+        (ACTIVATIONS, Defect::PendingHeadConfirms),
         (LONG_GAPS, Defect::NoHoldAfterLongPause),
         (LONG_GAPS, Defect::IndexersProveLongGap),
     ] {

@@ -7,6 +7,7 @@
 //! LAKESEEK_SIMULATION_SEEDS=0..20000 cargo test -p lakeseek-cluster --test simulation linearizable
 //! ```
 
+mod activation;
 mod clocks;
 mod cost;
 mod nodes;

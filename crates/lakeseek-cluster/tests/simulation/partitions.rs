@@ -5,6 +5,7 @@ use std::time::Duration;
 use lakeseek_types::Roles;
 use tokio::time::sleep;
 
+use crate::activation::wait_for_proposal;
 use crate::nodes::{INDEX, Simulation};
 use crate::restores::{assert_held, set_catalog_outage};
 use crate::scenarios::{SERVING_NODE, run_scenario};
@@ -75,6 +76,67 @@ fn indexer_that_joins_and_stops_during_a_partition_is_not_overlooked() {
 }
 
 #[test]
+fn node_behind_a_forwarded_port_does_not_count_as_stopped() {
+    run_scenario(async |simulation, _| {
+        simulation.world.conditions.lock().forwarded_node = Some(SERVING_NODE);
+        simulation.restart_node(SERVING_NODE);
+        simulation.wait_until_stable().await;
+        publish_and_restore_during_partition(simulation, |_| {}).await;
+    });
+}
+
+/// A known issue: such an indexer sees what any indexer sees at a restart of all nodes.
+#[test]
+#[should_panic(expected = "overlooked indexer")]
+fn node_that_the_stored_member_list_lacks_does_not_serve_a_backup() {
+    run_scenario(async |simulation, _| {
+        let lose_members = |objects: &mut Objects| objects.retain(|path, _| path == HEAD_PATH);
+        publish_and_restore_during_partition(simulation, lose_members).await;
+    });
+}
+
+/// Stops all indexers, and applies `change_store` before a new one starts.
+async fn publish_and_restore_during_partition(
+    simulation: &mut Simulation,
+    change_store: impl Fn(&mut Objects),
+) {
+    (0..SERVING_NODE).for_each(|node| simulation.kill_node(node));
+    sleep(Duration::from_secs(30)).await;
+    let backup = simulation.world.objects.lock().clone();
+    isolate_serving_node(simulation);
+    change_store(&mut simulation.world.objects.lock());
+    simulation.add_nodes(1, Roles::ALL);
+    simulation.wait_for_publication(60).await;
+    restore_store(simulation, backup);
+    sleep(Duration::from_secs(10)).await;
+    let head = simulation.get_cluster(SERVING_NODE).open_head(INDEX);
+    assert!(head.is_held(), "overlooked indexer");
+}
+
+/// A known issue: the nodes cannot tell this from a partition in which a new indexer has published.
+#[test]
+#[should_panic(expected = "no end of the hold")]
+fn long_store_outage_needs_no_catalog() {
+    run_scenario(async |simulation, _| {
+        set_catalog_outage(simulation, true);
+        sleep(Duration::from_secs(10)).await;
+        simulation.world.conditions.lock().nodes_without_store = (0..=SERVING_NODE).collect();
+        sleep(Duration::from_secs(50)).await;
+        simulation
+            .world
+            .conditions
+            .lock()
+            .nodes_without_store
+            .clear();
+        let head = simulation.get_cluster(SERVING_NODE).open_head(INDEX);
+        let has_lease = |_: &Simulation| head.get_lease().is_some();
+        simulation
+            .wait_until("end of the hold", 30, has_lease)
+            .await;
+    });
+}
+
+#[test]
 fn restarted_indexers_do_not_wait_for_a_node_that_lists_them() {
     run_scenario(async |simulation, _| {
         set_catalog_outage(simulation, true);
@@ -93,34 +155,13 @@ fn restarted_indexers_do_not_wait_for_a_node_that_lists_them() {
 
 #[test]
 fn backup_with_a_pending_version_is_not_served_just_after_its_activation() {
-    restore_pending_head(Duration::from_secs(2));
-}
-
-/// A known issue: the node cannot tell this from a slow activation.
-#[test]
-#[should_panic(expected = "stale answer")]
-fn backup_with_a_pending_version_and_its_modification_time_is_not_served() {
-    restore_pending_head(Duration::ZERO);
-}
-
-fn restore_pending_head(write_time_increase: Duration) {
     run_scenario(async |simulation, _| {
-        let mut states = simulation
-            .get_cluster(SERVING_NODE)
-            .open_head(INDEX)
-            .subscribe();
-        for is_pending in [false, true] {
-            let _ = states
-                .wait_for(|state| state.unwrap().pending.is_some() == is_pending)
-                .await;
-        }
+        wait_for_proposal(simulation).await;
         let backup = simulation.world.objects.lock().clone();
         sleep(Duration::from_millis(1500)).await;
         isolate_serving_node(simulation);
         simulation.wait_for_publication(10).await;
         restore_store(simulation, backup);
-        let write_times = &simulation.world.write_times;
-        *write_times.lock().entry(HEAD_PATH.into()).or_default() += write_time_increase;
         sleep(Duration::from_secs(10)).await;
     });
 }

@@ -22,6 +22,7 @@ const LEASES: PublicationModel = PublicationModel {
     lost_reply_count: 1,
     has_relays: true,
     can_lose_head: false,
+    earlier_nodes: &[],
     defect: None,
 };
 
@@ -88,6 +89,38 @@ const PENDING_VERSION: PublicationModel = PublicationModel {
     ..KEPT_VERSION
 };
 
+/// A relay whose second request can activate the version.
+const ACTIVATING_READ: PublicationModel = PublicationModel {
+    nodes: [
+        (Phase::Reading, 1),
+        (Phase::Reading, 2),
+        (Phase::Publishing(ALLOCATED_VERSION), 0),
+    ],
+    lost_reply_count: 0,
+    ..LEASES
+};
+
+/// A proposer that activates by a read while another publisher opens.
+const ACTIVATING_FAILOVER: PublicationModel = PublicationModel {
+    nodes: [
+        (Phase::Reading, 1),
+        (Phase::Publishing(ALLOCATED_VERSION), 1),
+        (Phase::Opening, 1),
+    ],
+    lost_reply_count: 0,
+    ..FAILOVER
+};
+
+/// The same, while another node replaces the lost head under its lease.
+const ACTIVATING_LOSS: PublicationModel = PublicationModel {
+    nodes: [
+        (Phase::Reading, 1),
+        (Phase::Publishing(ALLOCATED_VERSION), 1),
+        (Phase::Watching, 2),
+    ],
+    ..KEPT_VERSION
+};
+
 /// Makes two ticks longer than the proposer's wait, but shorter than that of other nodes.
 fn separate_waits(model: PublicationModel) -> PublicationModel {
     PublicationModel {
@@ -116,6 +149,34 @@ fn protocol_is_safe() {
 }
 
 #[test]
+fn activation_by_read_is_safe() {
+    for model in [
+        separate_waits(ACTIVATING_READ),
+        ACTIVATING_FAILOVER,
+        ACTIVATING_LOSS,
+    ] {
+        run_checker(model).assert_properties();
+    }
+}
+
+/// Release 0.2.0 confirms the active version by any read, and so does 0.3.0 without a restore.
+#[test]
+fn protocol_is_safe_beside_earlier_releases() {
+    for (model, earlier_nodes) in [
+        (LEASES, &[0][..]),
+        (FAILOVER, &[0]),
+        (FAILOVER, &[2]),
+        (LOST_HEAD, &[0, 2]),
+    ] {
+        run_checker(PublicationModel {
+            earlier_nodes,
+            ..model
+        })
+        .assert_properties();
+    }
+}
+
+#[test]
 fn every_defect_has_a_counterexample() {
     for (model, defect, property) in [
         (LEASES, Defect::LeaseStartsAtReply, LINEARIZABLE),
@@ -132,7 +193,29 @@ fn every_defect_has_a_counterexample() {
             Defect::AnyNodeActivatesLikeProposer,
             LINEARIZABLE,
         ),
-        (FAILOVER, Defect::WriteDoesNotRestartWait, LINEARIZABLE),
+        (
+            PublicationModel {
+                earlier_nodes: &[2],
+                ..FAILOVER
+            },
+            Defect::WriteDoesNotRestartWait,
+            LINEARIZABLE,
+        ),
+        (ACTIVATING_READ, Defect::ReadActivatesEarly, LINEARIZABLE),
+        (
+            PublicationModel {
+                earlier_nodes: &[0],
+                ..ACTIVATING_READ
+            },
+            Defect::ReadActivatesBesideEarlierRelease,
+            LINEARIZABLE,
+        ),
+        (
+            ACTIVATING_FAILOVER,
+            Defect::OpeningKeepsPendingVersion,
+            LINEAR_HISTORY,
+        ),
+        (ACTIVATING_LOSS, Defect::ReplyTimeActivates, LINEAR_HISTORY),
         (LOST_HEAD, Defect::NoWaitAfterLostHead, LINEARIZABLE),
         (
             KEPT_VERSION,

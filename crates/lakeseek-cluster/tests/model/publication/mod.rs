@@ -41,6 +41,10 @@ enum Defect {
     VersionIsPendingAfterOldRead,
     NoPublisherCheck,
     UnconditionalWrites,
+    ReadActivatesEarly,
+    ReadActivatesBesideEarlierRelease,
+    OpeningKeepsPendingVersion,
+    ReplyTimeActivates,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -52,6 +56,8 @@ struct PublicationModel {
     lost_reply_count: u8,
     has_relays: bool,
     can_lose_head: bool,
+    /// The nodes of a release before 0.3.1. Without any, reads activate versions.
+    earlier_nodes: &'static [usize],
     defect: Option<Defect>,
 }
 
@@ -153,7 +159,7 @@ impl State {
     fn get_answer(&self) -> Option<Version> {
         let (observation, lookup) = (self.nodes[READER].view?.observation, self.lookup?);
         observation
-            .head
+            .get_effective_head()
             .active_version()
             .filter(|_| observation.covers(lookup.arrival))
     }
@@ -171,6 +177,36 @@ impl State {
 impl PublicationModel {
     fn has_defect(&self, defect: Defect) -> bool {
         self.defect == Some(defect)
+    }
+
+    fn can_activate_by_read(&self, index: usize) -> bool {
+        self.earlier_nodes.is_empty()
+            || !self.earlier_nodes.contains(&index)
+                && self.has_defect(Defect::ReadActivatesBesideEarlierRelease)
+    }
+
+    /// Mirrors `record_read`.
+    fn observe_read(
+        &self,
+        state: &State,
+        index: usize,
+        head: Head,
+        sent_at: BootTime,
+    ) -> Observation {
+        if self.earlier_nodes.contains(&index) && head.pending.is_some() {
+            return Observation::new(head, sent_at);
+        }
+        let view = (state.nodes[index].view).filter(|_| self.can_activate_by_read(index));
+        let activated = view.and_then(|mut view| {
+            let due_at = view.observation.due_at.as_mut()?;
+            if self.has_defect(Defect::ReadActivatesEarly)
+                || self.has_defect(Defect::ReplyTimeActivates) && *due_at <= state.get_time(index)
+            {
+                *due_at = sent_at;
+            }
+            Observation::from_activating_read(&view, head, sent_at)
+        });
+        activated.unwrap_or_else(|| Observation::from_read(head, sent_at))
     }
 
     fn can_activate(&self, node: &Node, head: Head, now: BootTime) -> bool {
@@ -211,11 +247,18 @@ impl PublicationModel {
             });
         };
         let base = head.increment_sequence();
+        let is_due = self.can_activate(node, head, state.get_time(index));
+        let keeps_pending = self.earlier_nodes.contains(&index)
+            || self.has_defect(Defect::OpeningKeepsPendingVersion);
         let next = match node.phase {
-            Phase::Opening => Head {
+            Phase::Opening if keeps_pending || head.pending.is_none() || is_due => Head {
                 leader_epoch: id,
                 publisher_id: id,
-                ..base
+                ..if keeps_pending {
+                    base
+                } else {
+                    head.activate_pending()
+                }
             },
             Phase::Allocating if head.pending.is_none() => Head {
                 last_version: head.last_version + 1,
@@ -225,7 +268,7 @@ impl PublicationModel {
                 version,
                 synced_at_unix_ms: 0,
             }),
-            _ if self.can_activate(node, head, state.get_time(index)) => head.activate_pending(),
+            _ if is_due => head.activate_pending(),
             _ => return None,
         };
         Some(Write { expected, next })
@@ -248,12 +291,14 @@ impl PublicationModel {
             Message::Write(write) => self
                 .apply_write(state, write)
                 .then_some(Message::WriteReply(write)),
-            Message::PeerCall(peer) => Some(Message::PeerReply(
-                state.nodes[peer]
-                    .view?
-                    .observation
-                    .to_relayed(state.get_time(peer) + CLOCK_RESOLUTION),
-            )),
+            Message::PeerCall(peer) => {
+                let (view, now) = (state.nodes[peer].view?, state.get_time(peer));
+                let mut relayed = view.observation.to_relayed(now + CLOCK_RESOLUTION, now);
+                if !self.can_activate_by_read(index) {
+                    relayed = relayed.to_lease()?.into();
+                }
+                Some(Message::PeerReply(relayed))
+            }
             reply => {
                 self.update_view(state, index, reply, sent_at);
                 self.extend_proposer_lease(&mut state.nodes[index], reply, sent_at);
@@ -276,13 +321,19 @@ impl PublicationModel {
             | (Message::WriteReply(Write { next: head, .. }), _) => {
                 Observation::from_write(head, sent_at)
             }
-            (Message::ReadReply(Some(head)), _) => Observation::from_read(head, sent_at),
+            (Message::ReadReply(Some(head)), _) => self.observe_read(state, index, head, sent_at),
             (Message::PeerReply(relayed), Some(Defect::RelayedLeaseStartsAtReply)) => {
-                Observation::from_peer(relayed, now)
+                Observation::from_peer(relayed, now, now)
             }
-            (Message::PeerReply(relayed), _) => Observation::from_peer(relayed, sent_at),
+            (Message::PeerReply(relayed), _) => Observation::from_peer(relayed, sent_at, now),
             _ => return,
         };
+        if let Some(pending) = observation.head.pending
+            && observation.is_activated
+            && !state.activations.contains(&pending.version)
+        {
+            state.activations.push(pending.version);
+        }
         let known = &mut state.nodes[index].view;
         let waiting_view = known.filter(|view| {
             self.has_defect(Defect::WriteDoesNotRestartWait)
@@ -295,7 +346,7 @@ impl PublicationModel {
     fn extend_proposer_lease(&self, node: &mut Node, reply: Message, sent_at: BootTime) {
         if let (Phase::Publishing(_), Message::WriteReply(_), Some(view)) =
             (node.phase, reply, &mut node.view)
-            && let Some(lease) = Observation::from_proposal(view, sent_at)
+            && let Some(lease) = Observation::from_proposal(view)
         {
             view.observation = lease;
             if self.has_defect(Defect::ProposerLeaseOutlastsActivation) {
@@ -388,6 +439,12 @@ impl PublicationModel {
                 view.first_seen_at = BootTime::default();
             }
             let may_keep_version = self.can_lose_head && self.nodes[index].1 > 1;
+            if let Some(view) = &mut node.view
+                && let Some(due_at) = &mut view.observation.due_at
+                && (view.observation.is_activated || !self.can_activate_by_read(index))
+            {
+                *due_at = BootTime::default();
+            }
             if index != READER && !self.has_relays && !may_keep_version {
                 node.view
                     .iter_mut()
