@@ -14,7 +14,8 @@ def edit_object(path):
     content = bytearray(path.read_bytes()[: -4 - CHECKSUM_LINE_LENGTH * is_head])
     yield content
     content += zlib.crc32(content).to_bytes(4, "little")
-    path.write_bytes(content + f"\n{zlib.crc32(content):08x}\n".encode() * is_head)
+    content += f"\n{zlib.crc32(content):08x}\n".encode() * is_head
+    path.write_bytes(content)
 
 
 def update_integer_field(path, field, compute_value):
