@@ -4,6 +4,7 @@ import contextlib
 import json
 import re
 import shutil
+import signal
 from datetime import date
 from decimal import Decimal
 
@@ -398,6 +399,31 @@ def test_open_segments_count_after_their_files_are_deleted(local_lake, table, st
     shutil.rmtree(directory, ignore_errors=True)
     [node] = verify_key(cluster, KEY)["nodes"]
     assert node["copies"]["record_count"] > 0
+
+
+def test_a_node_without_a_record_is_asked_for_stopped_nodes(
+    local_lake, table, start_cluster, tmp_path
+):
+    cluster = start_cluster(build_config(local_lake), node_count=2)
+    node, stopped_node = cluster.nodes
+    paths = [
+        tmp_path / f"index/store/cluster/nodes/{item.get_json('/v1/status')['node_id']}"
+        for item in cluster.nodes
+    ]
+
+    def has_seen(index, path):
+        known_nodes = cluster.directory / f"node-{index}/known-nodes"
+        return path.exists() and known_nodes.exists() and path.name in known_nodes.read_text()
+
+    wait_until(lambda: has_seen(0, paths[1]), "the second member")
+    stopped_node.stop(signal.SIGTERM)
+    cluster.add_node()
+    wait_until(lambda: has_seen(2, paths[0]), "the third member")
+    wait_until(lambda: len(list(paths[0].parent.iterdir())) == 3, "its record")
+    for path in paths:
+        path.unlink()
+    report = verify_key(cluster, KEY, "--skip-scan")
+    assert (report["result"], len(report["nodes"])) == ("unknown", 3)
 
 
 def test_a_node_whose_record_was_lost_is_listed_until_it_is_forgotten(

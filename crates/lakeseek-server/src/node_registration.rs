@@ -8,7 +8,7 @@ use lakeseek_index::included::{ColumnSearch, KeyCounts};
 use lakeseek_metadata::{CountRequest, NodeCopies, NodeRecord, forget_node};
 use lakeseek_runtime::{RetryPolicy, exit_on_panic};
 use lakeseek_types::NodeId;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::context::NodeContext;
 use crate::http::{Api, SharedApi};
@@ -16,6 +16,7 @@ use crate::known_nodes::track_known_nodes;
 
 /// Restores the record after the index store was lost, or a running node was forgotten.
 const REGISTRATION_INTERVAL: Duration = Duration::from_mins(10);
+const TERM_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Records this node in the index store, and answers `CountRequest`s. `replaced_node_ids` are
 /// the nodes whose data directories this one has deleted.
@@ -52,14 +53,22 @@ async fn maintain_record(context: Arc<NodeContext>, replaced_node_ids: Vec<NodeI
         release: Some(env!("CARGO_PKG_VERSION").into()),
     };
     let write_record = || record.write(&context.storage, &context.config.index_store);
+    let get_epoch = || context.cluster.get_leader().map(|leader| leader.epoch);
     loop {
+        let epoch = get_epoch();
         let _ = RetryPolicy::URGENT
             .run(write_record, |error| {
                 tracing::debug!(%error, "cannot write the node record; retrying");
                 true
             })
             .await;
-        sleep(REGISTRATION_INTERVAL).await;
+        // A loss or restore of the index store also starts a new term.
+        let wait_for_new_term = async {
+            while get_epoch().is_none_or(|current| Some(current) == epoch) {
+                sleep(TERM_POLL_INTERVAL).await;
+            }
+        };
+        let _ = timeout(REGISTRATION_INTERVAL, wait_for_new_term).await;
     }
 }
 

@@ -35,8 +35,15 @@ pub async fn count_node_copies(
 ) -> anyhow::Result<Vec<NodeCounts>> {
     let rpc = &Rpc::connect(storage.clone(), index_store).await?;
     let mut nodes = list_nodes(storage, index_store).await?;
-    let forgotten_ids = list_forgotten_nodes(storage, index_store).await?;
-    nodes.extend(find_unrecorded_nodes(rpc, &nodes, forgotten_ids).await);
+    let mut excluded_ids = list_forgotten_nodes(storage, index_store).await?;
+    excluded_ids.extend(nodes.iter().map(|record| record.id));
+    // A node without a record can be the only one that remembers another.
+    let mut asked_count = 0;
+    while asked_count < nodes.len() {
+        let found = find_unrecorded_nodes(rpc, &nodes[asked_count..], &mut excluded_ids).await;
+        asked_count = nodes.len();
+        nodes.extend(found);
+    }
     let progress = &Progress::start(nodes.len() * keys.len(), "keys counted on nodes");
     let call_node = |node: NodeRecord| async move {
         let count_copies = async |key: &Key| {
@@ -92,13 +99,12 @@ pub async fn count_node_copies(
         .await)
 }
 
-/// Returns the nodes that the running ones remember, and that have neither a record nor `excluded_ids`.
+/// Returns the nodes that those of `records` remember, except `excluded_ids`, and adds their ids to it.
 async fn find_unrecorded_nodes(
     rpc: &Rpc,
     records: &[NodeRecord],
-    mut excluded_ids: HashSet<NodeId>,
+    excluded_ids: &mut HashSet<NodeId>,
 ) -> Vec<NodeRecord> {
-    excluded_ids.extend(records.iter().map(|record| record.id));
     let calls = stream::iter(records).map(|record| {
         rpc.call_typed(
             &record.rpc_address,
