@@ -8,8 +8,10 @@
 
 **Fix.** Removed files with deletes are not scanned. Skipping only their deleted rows would lose the sign that unpurged values need a rewrite.
 
-**Open.** Another delete still stores the key. Omitting the rows of the earlier delete files was tried and undone: an independent check overwrote one of them, which cancelled a new delete, so a deleted row was served (`test_an_overwritten_delete_file_does_not_cancel_a_later_delete`). A safe fix must probe the index for each key.
+A worker probes the parent version for the key of each key delete, and of each row delete in a file with earlier deletes. It omits the delete only if the key has no row there. Omitting the rows of the earlier delete files was tried first and undone: an independent check overwrote one of them, which cancelled a new delete, so a deleted row was served (`test_an_overwritten_delete_file_does_not_cancel_a_later_delete`).
 
-**Tests.** `test_a_later_commit_does_not_store_an_erased_key`; its last case is expected to fail.
+**Open.** A rebuild has no version to probe, nor has a step that follows another one with new files in the same version. A batch also stops probing after 20 s, so that a slow index does not delay deletes. The key then stays until the next purge (`test_a_delete_during_a_build_does_not_store_an_erased_key`).
 
-**Cost.** After the removal of a file with deletes, the next purge rewrites every value object.
+**Tests.** `test_a_later_commit_does_not_store_an_erased_key`.
+
+**Cost.** One probe for each such key. After the removal of a file with deletes, the next purge rewrites every value object.

@@ -12,7 +12,7 @@ Failing each affected file as a whole was rejected: one key's delete would refus
 
 An independent check of the first attempt got a wrong answer: an overwritten data file was indexed again, and its new bytes were served. The file now keeps its fingerprint under its new id, and is unreadable until it matches. That check also found that a newer unreadable delete restarted the delay, and that a record without files still refused keys.
 
-**Open.** A readable file without a fingerprint, as 0.2.0 indexed it, keeps its rows. One with over 16 unreadable deletes fails as a whole. The tracker appears to have lost the delete's bounds by then, so every older file of its partition counts as affected. After a loss of the tracker, the missing entries make an intact file look changed, so it stays refused. That check also showed that a held index keeps the restored values of its unpublished step, and that an unreadable delete makes a merge of other position deletes hold. These three had no attempt, and have tests that are expected to fail.
+Later finds have their own files: [refusals](bug-purge-refuses-unrelated-keys.md), [missed purges](bug-unreadable-delete-needs-indexer.md) and [holds](bug-held-index-keeps-erased-values.md).
 
 **Tests.** `test_the_values_of_an_unreadable_delete_are_purged` and the four tests after it.
 

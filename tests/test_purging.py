@@ -141,25 +141,43 @@ def test_the_values_of_a_dropped_column_leave_without_another_commit(
     assert node.read_log().count("building the index") == 1
 
 
-@pytest.mark.parametrize(
-    "commit",
-    [
-        "compaction",
-        pytest.param("delete", marks=mark_known_issue("a delete is recorded for deleted rows too")),
-    ],
-)
+@pytest.mark.parametrize("commit", ["compaction", "key", "other", "position"])
 def test_a_later_commit_does_not_store_an_erased_key(local_lake, start_cluster, commit):
     table = create_table(local_lake)
-    [task] = table.scan("key = 7").plan_files()
+    [path] = [task.file.file_path for task in table.scan("key = 7").plan_files()]
     commit_files(table, [write_equality_deletes(table, [{"number": 7}])])
     cluster = start_cluster(build_config(local_lake) | {"purge_deadline": "1h"})
     rows = build_rows(range(KEY_COUNT), "first").filter(~pc.field("key").isin([6, 7]))
     if commit == "compaction":
-        commit_files(table, [write_file(table, add_field_ids(table, rows))], [task.file.file_path])
+        commit_files(table, [write_file(table, add_field_ids(table, rows))], [path])
+    elif commit == "position":
+        commit_files(table, [write_position_deletes(table, [(path, 6), (path, 7)])])
     else:
-        commit_files(table, [write_equality_deletes(table, [{"other": 6}, {"other": 7}])])
+        commit_files(table, [write_equality_deletes(table, [{commit: 6}, {commit: 7}])])
     cluster.wait_for_snapshot(table)
     assert_rows_are_served(cluster.nodes[0], "history", "key", rows.to_pylist(), range(KEY_COUNT))
+    assert not verify_key(cluster, "7", "--skip-scan")["objects"]
+
+
+@mark_known_issue("an unpublished build cannot be probed for the keys of a delete")
+def test_a_delete_during_a_build_does_not_store_an_erased_key(lake, emulator, start_cluster):
+    table = create_table_from_rows(lake, build_rows(range(KEY_COUNT), "first"))
+    [task] = table.scan().plan_files()
+    # The start check reads a file of the smallest manifest.
+    table.append(build_rows(range(1), "a"))
+    commit_files(table, [write_equality_deletes(table, [{"key": 7}])])
+    columns = {"key_column": "key", "order_column": "number"}
+    cluster = start_cluster(lake.build_config(**columns))
+    [node] = cluster.nodes
+    node.stop(signal.SIGTERM)
+    cluster.write_config(lake.build_config(**columns, sum_columns=["other"]))
+    emulator.add_fault({"type": "hold_reply"}, suffix=task.file.file_path.rsplit("/")[-1])
+    node.start()
+    wait_until(lambda: node.read_log().count("building the index") == 2, "the rebuild")
+    commit_files(table, [write_equality_deletes(table, [{"key": 7}])])
+    cluster.wait_for_snapshot(table)
+    emulator.clear_faults()
+    wait_until(lambda: node.read_log().count("first version of a generation") == 2, "its end")
     objects = verify_key(cluster, "7", "--skip-scan")["objects"]
     with expect_known_issue():
         assert not objects
@@ -304,6 +322,22 @@ def test_a_hanging_rebuild_is_purged_after_each_delete(tmp_path, lake, emulator,
     wait_for_purge(lambda: list_holders(b"first-of-8.", store))
 
 
+@pytest.mark.parametrize("column", ["key", "other"])
+def test_a_hanging_delete_does_not_postpone_the_purge_of_a_build(
+    tmp_path, lake, emulator, start_cluster, column
+):
+    store = tmp_path / "s3/index"
+    table, cluster = start_hanging_build(lake, emulator, start_cluster, store)
+    delete_file = write_equality_deletes(table, [{column: 7}])
+    emulator.add_fault({"type": "hold_reply"}, suffix=delete_file.file_path.rsplit("/")[-1])
+    commit_files(table, [delete_file])
+    wait_for_purge(lambda: list_holders(b"first-of-7.", store))
+    emulator.clear_faults()
+    cluster.wait_until_ready()
+    cluster.wait_for_snapshot(table)
+    assert [cluster.nodes[0].get_rows(key)["row_count"] for key in (7, 8)] == [0, 2]
+
+
 def stop_stored_build(lake, emulator, start_cluster, store):
     """A purge makes even a small build store its plan."""
     table, cluster = start_hanging_build(lake, emulator, start_cluster, store)
@@ -331,6 +365,25 @@ def test_a_resumed_build_writes_nothing_to_the_store_that_it_was_copied_from(
     cluster.wait_for_snapshot(table)
     assert set(store.rglob("*")) == paths
     assert node.get_rows(8)["row_count"] == 2
+
+
+def test_appends_do_not_interrupt_a_batch_that_outlasts_the_purge_deadline(
+    lake, emulator, start_cluster
+):
+    table = create_table_from_rows(lake, build_rows(range(KEY_COUNT), "first"))
+    [task] = table.scan().plan_files()
+    # The start check reads a file of the smallest manifest.
+    table.append(build_rows(range(1), "a"))
+    suffix = task.file.file_path.rsplit("/")[-1]
+    emulator.add_fault({"type": "delay_reply", "delay_ms": 7_000}, suffix=suffix)
+    node = start_cluster(build_config(lake), node_count=0).add_node()
+
+    def is_ready_after_append():
+        table.append(build_rows(range(1), "a"))
+        time.sleep(0.5)
+        return node.is_ready()
+
+    wait_until(is_ready_after_append, "the end of the build")
 
 
 def test_a_resumed_build_ends_although_commits_arrive_faster_than_its_batches(
@@ -439,14 +492,62 @@ def test_further_unreadable_deletes_do_not_postpone_a_purge(tmp_path, lake, star
     wait_until(is_purged_after_commit, "the purge")
 
 
-@mark_known_issue("a data file with over 16 unreadable deletes fails as a whole")
 def test_many_unreadable_deletes_refuse_no_other_key(tmp_path, lake, start_cluster):
     table = create_table(lake)
     cluster = start_cluster(build_config(lake))
-    commit_unreadable_deletes(table, cluster, *17 * [[{"key": 7}]])
+    commit_unreadable_deletes(table, cluster, *40 * [[{"key": 7}]])
     wait_for_purge(lambda: list_holders(b"first-of-7.", tmp_path / "s3/index"))
-    with expect_known_issue():
-        assert get_lookup_status(cluster, 20) == 200
+    assert [get_lookup_status(cluster, key) for key in (7, 20)] == [422, 200]
+
+
+@pytest.mark.parametrize("column", ["key", "other"])
+def test_a_purge_refuses_only_the_keys_of_live_affected_files(
+    tmp_path, lake, start_cluster, column
+):
+    """Key 50 is between the two data files."""
+    table = create_table(lake)
+    cluster = start_cluster(build_config(lake))
+    [path] = [task.file.file_path for task in table.scan("key = 7").plan_files()]
+    commit_unreadable_deletes(table, cluster, [{column: 7}, {column: 107}])
+    wait_for_purge(lambda: list_holders(b"first-of-7.", tmp_path / "s3/index"))
+    assert [get_lookup_status(cluster, key) for key in (7, 50, 107)] == [422, 200, 422]
+    rows = build_rows(range(KEY_COUNT), "second")
+    commit_files(table, [write_file(table, add_field_ids(table, rows))], [path])
+    cluster.wait_for_snapshot(table)
+    assert_rows_are_served(cluster.nodes[0], "history", "key", rows.to_pylist(), range(KEY_COUNT))
+    assert get_lookup_status(cluster, 107) == 422
+
+
+@pytest.mark.parametrize("kind", ["key", "position"])
+def test_an_unreadable_delete_is_purged_without_an_indexer(tmp_path, lake, start_cluster, kind):
+    """The indexer's long deadline keeps it from purging before it stops."""
+    table, store = create_table(lake), tmp_path / "s3/index"
+    [path] = [task.file.file_path for task in table.scan("key = 7").plan_files()]
+    cluster = start_cluster(build_config(lake) | {"purge_deadline": "1h"}, node_count=0)
+    indexer = cluster.add_node("--roles", "index")
+    wait_until(lambda: list_holders(b"first-of-7.", store), "the first delta")
+    cluster.config_path = cluster.config_path.with_name("server.toml")
+    cluster.write_config(cluster.config | {"purge_deadline": "8s"})
+    server = cluster.add_node("--roles", "serve")
+    cluster.wait_until_ready()
+    if kind == "key":
+        delete_file = write_equality_deletes(table, [{"key": 7}])
+    else:
+        delete_file = write_position_deletes(table, [(path, 7)])
+    content = read_object(table, delete_file.file_path)
+    write_object(table, delete_file.file_path, bytes(len(content)))
+    commit_files(table, [delete_file])
+    cluster.wait_for_snapshot(table, node=server)
+    indexer.stop()
+    wait_for_purge(lambda: list_holders(b"first-of-7.", store))
+
+    def get_status(key):
+        return server.send_get("/v1/indexes/history/rows", key=key).status_code
+
+    assert [get_status(key) for key in (7, 8 if kind == "key" else 3_000)] == [503, 200]
+    write_object(table, delete_file.file_path, content)
+    indexer.start()
+    check_rows_return(server, build_rows(range(0), ""))
 
 
 def test_an_overwritten_delete_file_does_not_cancel_a_later_delete(local_lake, start_cluster):
@@ -464,7 +565,6 @@ def test_an_overwritten_delete_file_does_not_cancel_a_later_delete(local_lake, s
     assert node.get_rows(6)["rows"] == []
 
 
-@mark_known_issue("without a fingerprint, withheld rows make a data file look changed")
 def test_withheld_rows_return_after_a_loss_of_the_tracker(tmp_path, lake, emulator, start_cluster):
     table, store = create_table(lake), tmp_path / "s3/index"
     [path] = [task.file.file_path for task in table.scan("key = 7").plan_files()]
@@ -483,11 +583,35 @@ def test_withheld_rows_return_after_a_loss_of_the_tracker(tmp_path, lake, emulat
     write_object(table, delete_file.file_path, content)
     cluster.nodes[0].start()
     cluster.wait_for_snapshot(table)
-    with expect_known_issue():
-        wait_until(lambda: get_lookup_status(cluster, 7) == 200, "the withheld rows", 10)
+    wait_until(lambda: get_lookup_status(cluster, 7) == 200, "the withheld rows")
+    rows = build_rows(range(KEY_COUNT), "first").filter(~pc.field("key").isin([0, 20, 35]))
+    assert_rows_are_served(cluster.nodes[0], "history", "key", rows.to_pylist(), range(KEY_COUNT))
 
 
-@mark_known_issue("the unpublished step of a held index keeps the restored values")
+def test_files_without_a_fingerprint_are_purged(tmp_path, lake, emulator, start_cluster):
+    """Release 0.2.0 and a reconstructed tracker have none. The second file is overwritten."""
+    table, store = create_table(lake), tmp_path / "s3/index"
+    file, changed_file = (
+        write_file(table, add_field_ids(table, build_rows(range(39, 60), note)))
+        for note in ("later", "other")
+    )
+    commit_files(table, [file])
+    cluster = start_cluster(build_config(lake))
+    cluster.expect_error("tracker")
+    [node] = cluster.nodes
+    node.stop(signal.SIGTERM)
+    for change_path in list(store.rglob("*.change")):
+        delete_object(emulator, store, change_path)
+    write_object(table, file.file_path, read_object(table, changed_file.file_path))
+    node.start()
+    wait_until(lambda: "reconstructed the file tracker" in node.read_log(), "the new tracker")
+    commit_unreadable_deletes(table, cluster, [{"key": 39}])
+    wait_for_purge(lambda: list_holders(b"-of-39.", store))
+    rows = build_rows(range(39), "first").to_pylist()
+    assert_rows_are_served(node, "history", "key", rows, range(39))
+    assert "changed since it was indexed" in node.send_get("/v1/indexes/history/rows", key=50).text
+
+
 def test_a_held_index_does_not_keep_erased_values(tmp_path, lake, start_cluster):
     table, store = create_table(lake), tmp_path / "s3/index"
     delete_file = write_equality_deletes(table, [{"key": 7}])
@@ -495,11 +619,23 @@ def test_a_held_index_does_not_keep_erased_values(tmp_path, lake, start_cluster)
     cluster = start_cluster(build_config(lake))
     commit_files(table, [], [delete_file.file_path])
     wait_until_blocked(cluster.nodes[0], "rollback")
-    with expect_known_issue():
-        wait_until(lambda: not list_holders(b"first-of-7.", store), "the purge", 12)
+    wait_for_purge(lambda: list_holders(b"first-of-7.", store))
 
 
-@mark_known_issue("another unreadable delete makes merged position deletes look dropped")
+def test_a_held_index_purges_behind_an_unreadable_delete(tmp_path, lake, start_cluster):
+    table = create_table(lake)
+    cluster = start_cluster(build_config(lake) | {"purge_deadline": "1h"})
+    [node] = cluster.nodes
+    commit_unreadable_deletes(table, cluster, [{"key": 7}])
+    node.stop(signal.SIGTERM)
+    previous_id = table.current_snapshot().parent_snapshot_id
+    table.manage_snapshots().set_current_snapshot(previous_id).commit()
+    cluster.write_config(cluster.config | {"purge_deadline": "8s"})
+    node.start()
+    wait_for_purge(lambda: list_holders(b"first-of-7.", tmp_path / "s3/index"))
+    wait_until_blocked(node, "rollback")
+
+
 def test_a_merge_of_readable_position_deletes_causes_no_hold(local_lake, start_cluster):
     table = create_table(local_lake)
     [path] = [task.file.file_path for task in table.scan("key = 7").plan_files()]
@@ -517,8 +653,7 @@ def test_a_merge_of_readable_position_deletes_causes_no_hold(local_lake, start_c
         return (is_current or status["stale_reason"] == "rollback") and status
 
     status = wait_until(get_final_status, "the new snapshot or a hold")
-    with expect_known_issue():
-        assert status["stale_reason"] != "rollback"
+    assert status["stale_reason"] != "rollback"
 
 
 def test_a_lost_value_object_stops_neither_purges_nor_other_keys(

@@ -1,6 +1,6 @@
 //! Batches of tasks: the messages between the leader and workers, and how tasks are grouped.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::{AddAssign, Range};
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use lakeseek_index::SegmentRef;
 use lakeseek_metadata::{CoveredFiles, FileIdSet, GenerationPaths, IndexDefinition};
 use lakeseek_table::{FileFingerprint, FileScan, FileTask, TableSchema};
 use lakeseek_types::{FileId, Shard, Version};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::covering::CoveringPlan;
 use crate::dispatch::WorkerRequest;
@@ -21,7 +21,8 @@ use crate::withholding::WithheldKeys;
 /// `WORKER_REVISION`, as one byte each.
 pub(crate) const SLOT_COUNT_STATUS: &str = "indexing/slots";
 /// A leader uses no worker with a lower revision. Release 0.2.0 announces none, and misreads some files.
-pub(crate) const WORKER_REVISION: u8 = 1;
+/// Release 0.3.0 announces 1, and ignores `BatchRequest::history`.
+pub(crate) const WORKER_REVISION: u8 = 2;
 
 /// The fixed cost of a task, in bytes of Parquet that take as long to index.
 pub(crate) const TASK_OVERHEAD_BYTES: u64 = 256 << 10;
@@ -62,6 +63,29 @@ pub(crate) struct BatchRequest {
     /// The files whose task has failed before. `None` if the leader knows no `unverified_files`.
     pub retried_file_ids: Option<FileIdSet>,
     pub withheld_keys: WithheldKeys,
+    #[serde(deserialize_with = "deserialize_history")]
+    pub history: FileHistory,
+}
+
+/// What earlier versions hold of the files of a batch.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct FileHistory {
+    /// As `TableChange::previous_ids`.
+    pub previous_ids: HashMap<FileId, FileId>,
+    pub delete_base: Option<DeleteBase>,
+}
+
+/// A version that has every row to which the deletes of a step can apply.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct DeleteBase {
+    pub version: Version,
+    /// As `TableChange::ids_with_earlier_deletes`.
+    pub file_ids: FileIdSet,
+}
+
+/// The request of a leader of release 0.3.0 ends before this field.
+fn deserialize_history<'de, D: Deserializer<'de>>(input: D) -> Result<FileHistory, D::Error> {
+    Ok(FileHistory::deserialize(input).unwrap_or_default())
 }
 
 /// From a leader of release 0.2.0 or earlier.
@@ -163,7 +187,12 @@ pub(crate) fn estimate_cost_bytes(tasks: &[FileTask]) -> u64 {
 
 /// Cuts `tasks` into runs of similar cost, usually several for each of `slot_count` worker slots.
 /// Neighbouring tasks stay together, because they tend to share delete files and shards.
-pub(crate) fn split_into_batches(tasks: &[FileTask], slot_count: usize) -> Vec<Range<usize>> {
+/// `cost_divisor` divides the usual cost of a batch.
+pub(crate) fn split_into_batches(
+    tasks: &[FileTask],
+    slot_count: usize,
+    cost_divisor: u64,
+) -> Vec<Range<usize>> {
     let (mut remaining_cost, slot_count) = (estimate_cost_bytes(tasks), slot_count.max(1) as u64);
     let slot_cost = remaining_cost / slot_count;
     let target_cost = LARGE_BATCH_COST_BYTES
@@ -174,7 +203,7 @@ pub(crate) fn split_into_batches(tasks: &[FileTask], slot_count: usize) -> Vec<R
     for end in 1..=tasks.len() {
         cost = cost.saturating_add(estimate_cost_bytes(&tasks[end - 1..end]));
         let final_cost = (remaining_cost / slot_count / 2).max(MIN_FINAL_BATCH_COST_BYTES);
-        if cost >= target_cost.min(final_cost) || end == tasks.len() {
+        if cost >= target_cost.min(final_cost) / cost_divisor || end == tasks.len() {
             remaining_cost = remaining_cost.saturating_sub(cost);
             batches.push(start..end);
             (start, cost) = (end, 0);

@@ -16,14 +16,16 @@ use lakeseek_types::wire::IndexingProgress;
 use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::batch::{TaskContext, estimate_cost_bytes, split_into_batches, sum_added_bytes};
+use crate::batch::{
+    DeleteBase, TaskContext, estimate_cost_bytes, split_into_batches, sum_added_bytes,
+};
 use crate::build_state::BuildState;
 use crate::covering::CoveringPlan;
 use crate::error::Result;
 use crate::failures::RetrySchedule;
 use crate::included::{check_budget, list_sample_tasks, plan_removal_scans, sample_value_share};
 use crate::publication::IndexWriter;
-use crate::purging::{PurgePlan, PurgeSchedule};
+use crate::purging::{PurgePlan, PurgeSchedule, compute_delete_timeout};
 use crate::reindexing::{ReindexingPlanner, ReindexingProgress};
 use crate::rollback::NextFiles;
 use crate::session::TablePoll;
@@ -40,6 +42,7 @@ struct RunningStep {
     started_at: Instant,
     /// The last value of `counters.indexed_bytes` that the purge schedule knows.
     recorded_bytes: u64,
+    interrupted_at: Option<Instant>,
 }
 
 /// A build with its file tracker and its running step. Dropping it cancels the step.
@@ -184,10 +187,21 @@ impl Build {
                 counters,
                 started_at: Instant::now(),
                 recorded_bytes: 0,
+                interrupted_at: None,
             }
         });
-        if is_purge_due && (self.state.needs_purge || plan.may_hold_removed_values(poll)) {
-            (running.counters.is_interrupted).store(true, Ordering::Relaxed);
+        if let Some(time) = running.interrupted_at {
+            let is_overdue =
+                time.elapsed() >= compute_delete_timeout(writer.context.purge_deadline);
+            (running.counters.is_overdue).store(is_overdue, Ordering::Relaxed);
+        } else if is_purge_due {
+            let search = plan.may_hold_removed_values(&self.tracker, &writer.table_reader, poll);
+            if self.state.needs_purge || Box::pin(search).await? {
+                (running.counters.is_interrupted).store(true, Ordering::Relaxed);
+                running.interrupted_at = Some(Instant::now());
+            } else if plan.snapshot != poll.get_snapshot() {
+                self.purge_schedule.skip_purge();
+            }
         }
         let joined = timeout(STEP_WAIT_TIMEOUT, &mut running.task).await;
         let indexed_bytes = running.counters.indexed_bytes.load(Ordering::Relaxed);
@@ -445,8 +459,10 @@ impl Build {
             None => tasks.partition_point(|task| !task.is_new_file()),
         };
         let slot_count = writer.dispatcher.count_slots();
-        let mut batches = split_into_batches(&tasks[..delete_count], slot_count);
-        let other_batches = split_into_batches(&tasks[delete_count..], slot_count).into_iter();
+        let divisor = (self.state.parent).map_or(self.purge_schedule.batch_cost_divisor, |_| 1);
+        let mut batches = split_into_batches(&tasks[..delete_count], slot_count, 1);
+        let other_batches =
+            split_into_batches(&tasks[delete_count..], slot_count, divisor).into_iter();
         batches.extend(
             other_batches.map(|batch| batch.start + delete_count..batch.end + delete_count),
         );
@@ -465,8 +481,14 @@ impl Build {
             fingerprints
                 .extend(tracker.find_fingerprints(&change.added_file_ids.clone().collect()));
         }
+        // The parent lacks the rows of the files that earlier steps have added.
+        let base_version = (self.state.parent).filter(|_| self.state.added_files.0.is_empty());
         Ok(StepPlan {
             fingerprints,
+            delete_base: base_version.map(|version| DeleteBase {
+                version,
+                file_ids: FileIdSet(change.ids_with_earlier_deletes.into_iter().collect()),
+            }),
             context: TaskContext {
                 covering,
                 paths: writer.paths.generation(self.state.generation),

@@ -53,7 +53,8 @@ pub(crate) struct BuildState {
     /// The tracked files that a step has deferred, or did not index before an interruption.
     #[serde(default)]
     pub pending_files: FileIdSet,
-    /// The indexed files that lack new deletes, and may have changed. The next step indexes them again.
+    /// The indexed files that lack new deletes, because they may have changed or a purge could not
+    /// wait. The next step indexes them again.
     #[serde(default)]
     pub unverified_files: FileIdSet,
     /// Whether `deltas` can hold values that a completed step has removed.
@@ -276,13 +277,20 @@ impl BuildState {
         let planned_count = plan.tasks.iter().filter(|task| task.is_new_file()).count();
         let first_deferred_id = plan.added_file_ids.start + planned_count as u64;
         (self.pending_files.0).insert_range(first_deferred_id..plan.added_file_ids.end);
+        let mut overdue_ids = RoaringTreemap::new();
         for task in plan.iter_remaining_tasks(&output) {
-            if let FileTask::IndexFile { file_id, .. } = task {
-                self.pending_files.0.insert(*file_id);
+            match task {
+                FileTask::IndexFile { file_id, .. } => _ = self.pending_files.0.insert(*file_id),
+                FileTask::ResolveDeletes { file_id, .. } => _ = overdue_ids.insert(*file_id),
+                // Only a build without a parent is interrupted, so these are all indexed files.
+                FileTask::LoadKeyDeletes { .. } => {
+                    overdue_ids |= &self.added_files.0 - &self.removed_files.0
+                }
+                FileTask::ScanRemovedFile { .. } => {}
             }
         }
-        self.removed_files.0 |= &self.pending_files.0;
-        self.unverified_files.0 |= output.unverified_files.0;
+        self.removed_files.0 |= &self.pending_files.0 | &overdue_ids;
+        self.unverified_files.0 |= output.unverified_files.0 | overdue_ids;
         self.unverified_files.0 -= &plan.removed_file_ids.0;
         self.needs_purge |= plan.removes_values;
         self.deltas.extend(output.deltas);

@@ -134,8 +134,16 @@ impl BuildState {
                     tracker.has_delete_file(file) && is_missing(TaskId::KeyDeletes(file.clone()))
                 }
                 MissingWork::LostRecords { file_id, .. } => is_in_table(*file_id),
-                MissingWork::WithheldRows { file_ids, .. } => {
+                MissingWork::WithheldRows {
+                    file_ids, groups, ..
+                } => {
                     file_ids.0 -= &plan.removed_file_ids.0;
+                    if let Some(groups) = groups {
+                        groups.retain_mut(|(ids, _)| {
+                            ids.0 &= &file_ids.0;
+                            !ids.0.is_empty()
+                        });
+                    }
                     true
                 }
             });
@@ -171,6 +179,8 @@ impl BuildState {
             let extent = extents.get(&task_id).cloned().unwrap_or_default();
             let earlier = previous.get(&failure.path);
             let file = UnreadableFile {
+                data_extent: matches!(failure.task, FileTask::ResolveDeletes { .. })
+                    .then(|| extent.clone()),
                 missing_work: failure.describe_missing_work(extent),
                 first_failure_unix_ms: earlier
                     .map_or(step_unix_ms, |file| file.first_failure_unix_ms)
@@ -215,6 +225,11 @@ impl BuildState {
             };
             let entry = shared.entry(file.path.clone());
             let (record, all_ids) = entry.or_insert_with(|| (file.clone(), FileIdSet::default()));
+            let extents = record.data_extent.take().zip(file.data_extent.as_ref());
+            record.data_extent = extents.map(|(mut extent, other)| {
+                extent.add_extent(other);
+                extent
+            });
             record.is_confirmed |= file.is_confirmed;
             record.first_failure_unix_ms =
                 file.first_failure_unix_ms.min(record.first_failure_unix_ms);
@@ -356,6 +371,7 @@ mod tests {
             message: "access denied".into(),
             missing_work: MissingWork::RowDeletes { file_id },
             first_failure_unix_ms: 0,
+            data_extent: None,
             is_confirmed,
         };
         (0..count).map(build_file).collect()

@@ -1,8 +1,9 @@
 //! Purges a generation that is not published yet, and so has no replicas that would.
 //!
 //! Once a purge is due, the running step ends early, and leaves its remaining files to later steps.
-//! The next one records the table's deletes and ends early too. A step without tasks then merges
-//! all deltas into new ones, after which every older object of the build is garbage.
+//! The next one records the table's deletes and ends early too. If a delete takes too long, its data
+//! files are removed instead, and indexed again later. A step without tasks then merges all deltas
+//! into new ones, after which every older object of the build is garbage.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -10,6 +11,7 @@ use std::time::Duration;
 use lakeseek_cluster::rpc::methods::PURGE_DELTAS_METHOD;
 use lakeseek_index::{LiveColumns, SegmentRef};
 use lakeseek_metadata::FileIdSet;
+use lakeseek_table::{DiffOptions, FileTask, FileTracker, TableReader, TrackerChange};
 use lakeseek_types::{FileId, Shard};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -18,12 +20,21 @@ use crate::batch::TaskContext;
 use crate::build_state::BuildState;
 use crate::config::MAX_SHARD_COUNT;
 use crate::dispatch::WorkerRequest;
+use crate::error::Result;
 use crate::partitioning::{MAX_OUTPUT_BYTES, MergeRequest};
 use crate::session::TablePoll;
 use crate::step::StepPlan;
 
 /// As for the replicas, this leaves time for the merge and for garbage collection.
 const PURGES_PER_DEADLINE: u32 = 4;
+const MIN_DELETE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Batches shrink by this factor after each purge interval in which none was completed.
+const BATCH_COST_RATIO: u64 = 16;
+
+/// Returns how long a purge waits for the deletes of an interrupted step.
+pub(crate) fn compute_delete_timeout(purge_deadline: Duration) -> Duration {
+    (purge_deadline / 8).max(MIN_DELETE_TIMEOUT)
+}
 
 /// What the merges of a purge keep.
 #[derive(Clone, Serialize, Deserialize)]
@@ -102,12 +113,32 @@ impl PurgePlan {
 }
 
 impl StepPlan {
-    /// Returns whether the build may need a purge after this step or the next one. Only the next
-    /// diff shows whether later commits have removed rows, whatever their summaries say.
-    pub fn may_hold_removed_values(&self, poll: &TablePoll) -> bool {
-        self.removes_values
-            || self.context.schema != poll.table.schema
-            || self.snapshot != poll.get_snapshot()
+    /// Returns whether the build may need a purge after this step or the next one. `tracker` is the
+    /// one before this step.
+    pub async fn may_hold_removed_values(
+        &self,
+        tracker: &FileTracker,
+        reader: &TableReader,
+        poll: &TablePoll,
+    ) -> Result<bool> {
+        if self.removes_values || self.context.schema != poll.table.schema {
+            return Ok(true);
+        }
+        if self.snapshot == poll.get_snapshot() {
+            return Ok(false);
+        }
+        // Only a diff shows whether later commits have removed rows, whatever their summaries say.
+        let mut tracker = tracker.clone();
+        tracker.apply(&TrackerChange::decode(&self.tracker_change)?)?;
+        let options = DiffOptions {
+            key_field_id: self.context.definition.key_field_id,
+            next_file_id: self.added_file_ids.end,
+            max_new_file_count: 0,
+        };
+        let change = tracker.diff(reader, &poll.table, options).await;
+        Ok(!change.is_ok_and(|change| {
+            change.removed_file_ids.is_empty() && change.tasks.iter().all(FileTask::is_new_file)
+        }))
     }
 }
 
@@ -134,6 +165,8 @@ pub(crate) struct PurgeSchedule {
     remaining_file_count: u64,
     /// Whether that number has once failed to fall, which has the same effect.
     is_behind: bool,
+    /// As in `split_into_batches`. A purge discards the running batches, so they must end between two.
+    pub batch_cost_divisor: u64,
 }
 
 impl PurgeSchedule {
@@ -145,6 +178,7 @@ impl PurgeSchedule {
             earlier_idle_time: Duration::ZERO,
             remaining_file_count: u64::MAX,
             is_behind: false,
+            batch_cost_divisor: 1,
         }
     }
 
@@ -174,6 +208,9 @@ impl PurgeSchedule {
     }
 
     pub fn record_purge(&mut self, remaining_file_count: u64) {
+        if !self.has_indexed_files {
+            self.batch_cost_divisor = self.batch_cost_divisor.saturating_mul(BATCH_COST_RATIO);
+        }
         self.is_behind |= remaining_file_count >= self.remaining_file_count;
         self.remaining_file_count = remaining_file_count;
         (self.has_indexed_files, self.progressed_at) = (false, Instant::now());

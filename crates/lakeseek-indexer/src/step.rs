@@ -29,7 +29,8 @@ use tokio::time::Instant;
 
 use crate::Thresholds;
 use crate::batch::{
-    BatchOutput, BatchRequest, Fingerprints, IncludedOutput, TaskContext, sum_added_bytes,
+    BatchOutput, BatchRequest, DeleteBase, FileHistory, Fingerprints, IncludedOutput, TaskContext,
+    sum_added_bytes,
 };
 use crate::dispatch::Dispatcher;
 use crate::error::{Result, TaskError};
@@ -63,6 +64,8 @@ pub(crate) struct StepPlan {
     pub fingerprints: Fingerprints,
     #[serde(default)]
     pub withholding: WithholdingPlan,
+    #[serde(default)]
+    pub delete_base: Option<DeleteBase>,
     pub added_file_ids: Range<FileId>,
     pub removed_file_ids: FileIdSet,
     /// An encoded `TrackerChange`.
@@ -136,6 +139,8 @@ pub(crate) struct StepCounters {
     pub indexed_bytes: AtomicU64,
     /// Makes the step end once only new files remain.
     pub is_interrupted: AtomicBool,
+    /// Makes it end without waiting for its deletes.
+    pub is_overdue: AtomicBool,
 }
 
 struct StepRun {
@@ -249,7 +254,19 @@ impl StepPlan {
         let tasks = self.get_batch(batch_index);
         let file_ids = tasks.iter().filter_map(FileTask::get_file_id);
         let is_retried = |id: &FileId| self.retried_tasks.contains(&TaskId::DataFile(*id));
+        let history = FileHistory {
+            previous_ids: (file_ids.clone())
+                .filter_map(|id| Some((id, *self.withholding.previous_ids.get(&id)?)))
+                .collect(),
+            delete_base: self.delete_base.as_ref().map(|base| DeleteBase {
+                version: base.version,
+                file_ids: FileIdSet(
+                    (file_ids.clone().filter(|id| base.file_ids.0.contains(*id))).collect(),
+                ),
+            }),
+        };
         BatchRequest {
+            history,
             retried_file_ids: Some(FileIdSet(file_ids.clone().filter(is_retried).collect())),
             context: self.context.clone(),
             tasks: tasks.to_vec(),
@@ -301,8 +318,9 @@ impl StepRun {
             if self.is_save_due() {
                 self.save_output().await?;
             }
-            if self.counters.is_interrupted.load(Ordering::Relaxed)
-                && (self.plan.iter_remaining_tasks(&self.output)).all(FileTask::is_new_file)
+            if self.counters.is_overdue.load(Ordering::Relaxed)
+                || self.counters.is_interrupted.load(Ordering::Relaxed)
+                    && (self.plan.iter_remaining_tasks(&self.output)).all(FileTask::is_new_file)
             {
                 return Ok(());
             }

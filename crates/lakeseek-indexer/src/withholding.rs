@@ -3,7 +3,7 @@
 //! After a quarter of `purge_deadline`, its data files are indexed again without those rows. The
 //! failed tasks are still retried. Once none is left, the files are indexed again in full.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
 use lakeseek_cluster::FormatLevel;
@@ -18,14 +18,19 @@ use crate::status::get_unix_time_ms;
 
 /// Leaves time to index the files again, to merge the shards, and to collect garbage.
 const DEADLINE_DIVISOR: u32 = 4;
+/// Bounds the groups of all records together, because every node reads them at every commit.
+const MAX_GROUP_COUNT: usize = 4096;
 
-/// For new files, the bounds of the keys whose rows are not indexed.
+/// By data file, the bounds of the keys whose rows are not indexed.
 pub(crate) type WithheldKeys = HashMap<FileId, Vec<FileExtent>>;
 
 /// What one step withholds.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct WithholdingPlan {
     pub keys: WithheldKeys,
+    /// As `TableChange::previous_ids`.
+    #[serde(default)]
+    pub previous_ids: HashMap<FileId, FileId>,
     /// They replace the `MissingWork::WithheldRows` of the same paths.
     records: HashMap<Arc<str>, UnreadableFile>,
 }
@@ -37,67 +42,116 @@ impl WithholdingPlan {
     }
 }
 
+/// Some data files, and the bounds of their withheld rows.
+type FileGroup = (FileIdSet, FileExtent);
+
 pub(crate) struct WithholdingPlanner<'a> {
     /// By path, the failed deletes whose rows must not be in the index.
     overdue: HashMap<&'a Arc<str>, &'a UnreadableFile>,
-    /// By path, the `MissingWork::WithheldRows`.
-    records: HashMap<&'a Arc<str>, &'a UnreadableFile>,
-    /// The files with withheld rows whose deletes no longer fail.
-    released_ids: RoaringTreemap,
+    /// By path, the groups of each `MissingWork::WithheldRows`.
+    records: HashMap<&'a Arc<str>, Vec<FileGroup>>,
+    /// Those of `overdue` whose rows are still in the index.
+    new_paths: Vec<&'a Arc<str>>,
+    /// The files that are indexed again, to release their withheld rows or to withhold others.
+    reindexed_ids: RoaringTreemap,
 }
 
 impl<'a> WithholdingPlanner<'a> {
     pub fn new(context: &IndexerContext, files: &'a [UnreadableFile]) -> Self {
-        let records = files.iter().filter(|file| file.is_withholding());
-        let records: HashMap<_, _> = records.map(|file| (&file.path, file)).collect();
-        let mut failures = find_failed_deletes(files);
-        let mut released_ids = RoaringTreemap::new();
-        for (path, record) in &records {
-            if let MissingWork::WithheldRows { file_ids, .. } = &record.missing_work
-                && !failures.contains_key(path)
-            {
-                released_ids |= &file_ids.0;
+        let mut overdue = find_failed_deletes(files);
+        let (mut records, mut complete_paths) = (HashMap::new(), HashSet::new());
+        let (mut released_ids, mut reindexed_ids) = (RoaringTreemap::new(), RoaringTreemap::new());
+        for file in files {
+            let MissingWork::WithheldRows {
+                file_ids,
+                extent,
+                groups,
+            } = &file.missing_work
+            else {
+                continue;
+            };
+            match groups {
+                _ if !overdue.contains_key(&file.path) => released_ids |= &file_ids.0,
+                Some(_) => _ = complete_paths.insert(&file.path),
+                // Release 0.3.0 skipped files without a fingerprint, and listed unaffected ones.
+                None => reindexed_ids |= &file_ids.0,
             }
+            let build_only_group =
+                || Vec::from_iter(extent.clone().map(|it| (file_ids.clone(), it)));
+            records.insert(&file.path, groups.clone().unwrap_or_else(build_only_group));
         }
         // A task reports only one of its unreadable delete files.
-        released_ids -= collect_unresolved_ids(files);
+        reindexed_ids |= released_ids - collect_unresolved_ids(files);
         let delay_ms = (context.purge_deadline / DEADLINE_DIVISOR).as_millis() as u64;
         let cutoff_unix_ms = get_unix_time_ms().saturating_sub(delay_ms);
         let is_supported = context.cluster.get_format_level() >= FormatLevel::V0_3;
-        failures.retain(|path, file| {
+        overdue.retain(|path, file| {
             records.contains_key(path)
                 || is_supported && file.is_confirmed && file.first_failure_unix_ms <= cutoff_unix_ms
         });
+        let is_new = |path: &Arc<str>| overdue.contains_key(path) && !complete_paths.contains(path);
+        // The path may be that of the data file, which then loses all of its entries.
+        reindexed_ids |= collect_unresolved_ids(files.iter().filter(|file| is_new(&file.path)));
         Self {
-            overdue: failures,
+            new_paths: overdue
+                .keys()
+                .copied()
+                .filter(|path| is_new(path))
+                .collect(),
+            overdue,
             records,
-            released_ids,
+            reindexed_ids,
         }
     }
 
     pub fn has_work(&self) -> bool {
-        !self.released_ids.is_empty() || self.iter_new_paths().next().is_some()
-    }
-
-    fn iter_new_paths(&self) -> impl Iterator<Item = &Arc<str>> {
-        (self.overdue.keys().copied()).filter(|path| !self.records.contains_key(path))
+        !(self.reindexed_ids.is_empty() && self.new_paths.is_empty())
     }
 
     pub fn select_files(&self, retries: &mut Retries) {
-        retries.unindexed_files.extend(&self.released_ids);
-        retries.pinned_files.extend(&self.released_ids);
-        retries.overdue_paths = self.iter_new_paths().cloned().collect();
+        retries.unindexed_files.extend(&self.reindexed_ids);
+        retries.pinned_files.extend(&self.reindexed_ids);
+        for &path in &self.new_paths {
+            (retries.overdue_deletes).insert(path.clone(), get_delete_extent(self.overdue[path]));
+        }
     }
 
-    pub fn plan_change(&self, change: &TableChange) -> WithholdingPlan {
-        let mut plan = WithholdingPlan::default();
+    pub fn plan_change(mut self, change: &TableChange) -> WithholdingPlan {
+        let mut plan = WithholdingPlan {
+            previous_ids: change.previous_ids.clone(),
+            ..WithholdingPlan::default()
+        };
+        // A comparison of these files with the index must expect no entries of their withheld keys.
+        let task_ids = change.tasks.iter().filter_map(FileTask::get_file_id);
+        let compared_ids =
+            RoaringTreemap::from_iter(task_ids.chain(plan.previous_ids.values().copied()));
+        for (file_ids, extent) in self.records.values().flatten() {
+            for file_id in &file_ids.0 & &compared_ids {
+                plan.keys.entry(file_id).or_default().push(extent.clone());
+            }
+        }
+        for task in &change.tasks {
+            let &FileTask::IndexFile { file_id, ref scan } = task else {
+                continue;
+            };
+            for failure in (scan.deletes.iter()).filter_map(|file| self.overdue.get(&file.path)) {
+                let extent = change.extents.get(&TaskId::DataFile(file_id));
+                let extent = extent.cloned().unwrap_or_default();
+                if let Some(withheld) = extent.intersect_keys(&get_delete_extent(failure)) {
+                    let groups = self.records.entry(&failure.path).or_default();
+                    groups.push((FileIdSet([file_id].into()), withheld.clone()));
+                    plan.keys.entry(file_id).or_default().push(withheld);
+                }
+            }
+        }
         for (&path, &failure) in &self.overdue {
-            let missing_work = match self.records.get(path) {
-                Some(record) => record.missing_work.clone(),
-                None => MissingWork::WithheldRows {
-                    file_ids: FileIdSet::default(),
-                    extent: None,
-                },
+            let groups = self.records.remove(path).unwrap_or_default();
+            let groups = merge_groups(groups, MAX_GROUP_COUNT.div_ceil(self.overdue.len()));
+            let (file_ids, extent) = combine_groups(groups.iter().cloned()).unzip();
+            let missing_work = MissingWork::WithheldRows {
+                file_ids: file_ids.unwrap_or_default(),
+                extent,
+                groups: Some(groups),
             };
             let record = UnreadableFile {
                 missing_work,
@@ -105,41 +159,52 @@ impl<'a> WithholdingPlanner<'a> {
             };
             plan.records.insert(path.clone(), record);
         }
-        for task in &change.tasks {
-            let &FileTask::IndexFile { file_id, ref scan } = task else {
-                continue;
-            };
-            for delete in &scan.deletes {
-                let Some(MissingWork::WithheldRows { file_ids, extent }) =
-                    (plan.records.get_mut(&delete.path)).map(|record| &mut record.missing_work)
-                else {
-                    continue;
-                };
-                let withheld = match &self.overdue[&delete.path].missing_work {
-                    MissingWork::KeyDeletes { extent, .. } if extent.has_key_bounds() => {
-                        Some(extent)
-                    }
-                    _ => change.extents.get(&TaskId::DataFile(file_id)),
-                };
-                let withheld = withheld.cloned().unwrap_or_default();
-                file_ids.0.insert(file_id);
-                (extent.get_or_insert_with(|| withheld.clone())).add_extent(&withheld);
-                plan.keys.entry(file_id).or_default().push(withheld);
-            }
-        }
         plan
     }
 }
 
+/// Returns the bounds of the keys whose rows the failed delete may remove.
+fn get_delete_extent(failure: &UnreadableFile) -> FileExtent {
+    match &failure.missing_work {
+        MissingWork::KeyDeletes { extent, .. } => extent.clone(),
+        _ => FileExtent::default(),
+    }
+}
+
+/// Merges the groups with equal extents, and then those with adjacent keys until `max_count` are left.
+fn merge_groups(groups: Vec<FileGroup>, max_count: usize) -> Vec<FileGroup> {
+    let mut by_extent = BTreeMap::<_, FileIdSet>::new();
+    for (file_ids, extent) in groups {
+        by_extent.entry(extent).or_default().0 |= file_ids.0;
+    }
+    let chunk_length = by_extent.len().div_ceil(max_count);
+    let mut sorted = by_extent.into_iter().map(|(extent, ids)| (ids, extent));
+    std::iter::from_fn(|| combine_groups(sorted.by_ref().take(chunk_length))).collect()
+}
+
+fn combine_groups(groups: impl Iterator<Item = FileGroup>) -> Option<FileGroup> {
+    let mut combined = groups.reduce(|(file_ids, mut extent), other| {
+        extent.add_extent(&other.1);
+        (FileIdSet(file_ids.0 | other.0.0), extent)
+    })?;
+    combined.0.0.optimize();
+    Some(combined)
+}
+
 fn find_failed_deletes(files: &[UnreadableFile]) -> HashMap<&Arc<str>, &UnreadableFile> {
     use MissingWork::{KeyDeletes, RowDeletes, SharedRowDeletes};
-    let failures = files.iter().filter(|file| {
-        matches!(
-            file.missing_work,
-            KeyDeletes { .. } | RowDeletes { .. } | SharedRowDeletes { .. }
-        )
-    });
-    failures.map(|file| (&file.path, file)).collect()
+    let mut failures = HashMap::new();
+    for file in files {
+        match file.missing_work {
+            // One file can fail both kinds of task, and only this record has its bounds.
+            KeyDeletes { .. } => _ = failures.insert(&file.path, file),
+            RowDeletes { .. } | SharedRowDeletes { .. } => {
+                _ = failures.entry(&file.path).or_insert(file)
+            }
+            _ => {}
+        }
+    }
+    failures
 }
 
 /// Returns the indexed files that lack row deletes because of `files`.

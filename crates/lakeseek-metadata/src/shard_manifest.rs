@@ -39,9 +39,7 @@ impl ShardManifest {
                 ProbeTarget::Directory => false,
                 ProbeTarget::Entries | ProbeTarget::Rows(_) => !gap.has_entries,
             };
-            is_affected
-                && gap.positions.contains_key(query.key)
-                && !version.reindexing.has_closed_gap(gap)
+            is_affected && gap.contains_key(query.key) && !version.reindexing.has_closed_gap(gap)
         })
     }
 }

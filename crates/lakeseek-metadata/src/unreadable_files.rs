@@ -1,5 +1,6 @@
 //! The files of a snapshot that indexing could not read, and the lookups that depend on them.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use lakeseek_index::PositionRange;
@@ -7,7 +8,7 @@ use lakeseek_table::{DeleteFile, FileExtent};
 use lakeseek_types::{FileId, Key, OrderRange, ProbeHit};
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::FileIdSet;
+use crate::{FileIdSet, VersionManifest};
 
 /// Indexing work that failed because of a data file or a delete file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -20,6 +21,9 @@ pub struct UnreadableFile {
     pub first_failure_unix_ms: u64,
     /// Whether the failure is known not to be transient. Always true in a version.
     pub is_confirmed: bool,
+    /// Encloses the data files that lack row deletes. Releases before 0.3.1 omit it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub data_extent: Option<FileExtent>,
 }
 
 /// Removes the body of the store's response, which release 0.2.0 kept. It can have a session token.
@@ -59,6 +63,9 @@ pub enum MissingWork {
         file_ids: FileIdSet,
         /// Encloses those rows. `None` before the first file.
         extent: Option<FileExtent>,
+        /// Groups of `file_ids`, each with narrower bounds. `None` if release 0.3.0 wrote the record.
+        #[serde(default)]
+        groups: Option<Vec<(FileIdSet, FileExtent)>>,
     },
 }
 
@@ -81,7 +88,15 @@ impl UnreadableFile {
     pub fn affects_lookup(&self, key: &Key, range: OrderRange, hits: &[ProbeHit]) -> bool {
         match &self.missing_work {
             MissingWork::Rows { extent, .. } => extent.may_contain(key, range),
-            MissingWork::WithheldRows { file_ids, extent } => {
+            MissingWork::WithheldRows {
+                groups: Some(groups),
+                ..
+            } => (groups.iter()).any(|(_, extent)| extent.may_contain(key, range)),
+            MissingWork::WithheldRows {
+                file_ids,
+                extent,
+                groups: None,
+            } => {
                 !file_ids.0.is_empty()
                     && (extent.as_ref()).is_some_and(|extent| extent.may_contain(key, range))
             }
@@ -105,5 +120,28 @@ impl UnreadableFile {
                 }
             }
         }
+    }
+}
+
+impl VersionManifest {
+    /// Returns the earliest `first_failure_unix_ms` and the extents of the failed deletes whose rows
+    /// are still in the index.
+    pub fn find_unpurged_deletes(&self) -> Option<(u64, Vec<FileExtent>)> {
+        let withholding = self
+            .unreadable_files
+            .iter()
+            .filter(|file| file.is_withholding());
+        let purged_paths: HashSet<_> = withholding.map(|file| &file.path).collect();
+        let (times, extents): (Vec<_>, Vec<_>) = (self.unreadable_files.iter())
+            .filter(|file| !purged_paths.contains(&file.path))
+            .filter_map(|file| {
+                let extent = match &file.missing_work {
+                    MissingWork::KeyDeletes { extent, .. } => extent,
+                    _ => file.data_extent.as_ref()?,
+                };
+                Some((file.first_failure_unix_ms, extent.clone()))
+            })
+            .unzip();
+        Some((times.into_iter().min()?, extents))
     }
 }

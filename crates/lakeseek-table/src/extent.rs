@@ -8,8 +8,8 @@ use crate::manifest::FileBounds;
 use crate::schema::NANOSECONDS_PER_DAY;
 use crate::{Field, FieldType, KeyBucket, Partition, Scalar, TableState};
 
-/// The default proves nothing.
-#[derive(Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// The default proves nothing. Extents are ordered by their lower key bound.
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FileExtent {
     /// Inclusive. Strings and binary values may be truncated.
     key_bounds: Option<(Scalar, Scalar)>,
@@ -66,20 +66,33 @@ impl FileExtent {
     pub fn add_extent(&mut self, other: &Self) {
         let key_bounds = self.key_bounds.take().zip(other.key_bounds.clone());
         self.key_bounds = key_bounds.map(|(left, right)| {
-            let mut upper_bounds = [left.1, right.1];
-            upper_bounds.sort();
-            let upper = match upper_bounds {
-                // An upper bound allows the values that start with it.
-                [Scalar::Bytes(prefix), Scalar::Bytes(value)] if value.starts_with(&prefix) => {
-                    Scalar::Bytes(prefix)
-                }
-                [_, larger] => larger,
-            };
+            let [_, upper] = sort_upper_bounds([left.1, right.1]);
             (left.0.min(right.0), upper)
         });
         self.order_bounds = (self.order_bounds.zip(other.order_bounds))
             .map(|(left, right)| (left.0.min(right.0), left.1.max(right.1)));
         self.key_bucket = None;
+    }
+
+    /// Narrows the key bounds to those of `other`. Returns `None` if no key is within both, which
+    /// ignores keys with U+FFFD.
+    pub fn intersect_keys(&self, other: &Self) -> Option<Self> {
+        let key_bounds = match (self.key_bounds.clone(), other.key_bounds.clone()) {
+            (Some(left), Some(right)) => {
+                let (lower, [upper, _]) =
+                    (left.0.max(right.0), sort_upper_bounds([left.1, right.1]));
+                if lower > upper && !is_prefix(&upper, &lower) {
+                    return None;
+                }
+                Some((lower, upper))
+            }
+            (left, right) => left.or(right),
+        };
+        Some(Self {
+            key_bounds,
+            key_bucket: None,
+            order_bounds: self.order_bounds,
+        })
     }
 
     pub fn has_key_bounds(&self) -> bool {
@@ -127,6 +140,19 @@ impl FileExtent {
                 .windows(REPLACEMENT_CHARACTER.len())
                 .any(|part| part == REPLACEMENT_CHARACTER)
     }
+}
+
+/// Puts the bound that allows fewer keys first. An upper bound allows the values that start with it.
+fn sort_upper_bounds(mut bounds: [Scalar; 2]) -> [Scalar; 2] {
+    bounds.sort();
+    if is_prefix(&bounds[0], &bounds[1]) {
+        bounds.reverse();
+    }
+    bounds
+}
+
+fn is_prefix(prefix: &Scalar, value: &Scalar) -> bool {
+    matches!((prefix, value), (Scalar::Bytes(prefix), Scalar::Bytes(value)) if value.starts_with(prefix))
 }
 
 /// Returns the inclusive bounds of the values of `field` that `transform` maps to `value`.
@@ -185,6 +211,35 @@ mod tests {
             compute_partition_bounds(&Field::optional(1, "time", field_type), "hour", 2),
             Some((7_200_000_000, 10_799_999_999))
         );
+    }
+
+    #[test]
+    fn an_intersection_has_exactly_the_keys_of_both_extents() {
+        let texts = ["", "a", "ab", "abc", "ac", "b", "ba"];
+        let build_extent = |(lower, upper): (&str, &str)| FileExtent {
+            key_bounds: Some(
+                [lower, upper]
+                    .map(|text| Scalar::Bytes(text.as_bytes().to_vec()))
+                    .into(),
+            ),
+            ..FileExtent::default()
+        };
+        let pairs = texts
+            .iter()
+            .flat_map(|lower| texts.map(|upper| (*lower, upper)));
+        let extents = Vec::from_iter(pairs.map(build_extent));
+        for (left, right) in extents
+            .iter()
+            .flat_map(|left| extents.iter().map(move |right| (left, right)))
+        {
+            for key in texts.map(|text| Key::from_bytes(text.as_bytes())) {
+                assert_eq!(
+                    left.intersect_keys(right)
+                        .is_some_and(|extent| extent.may_contain_key(&key)),
+                    left.may_contain_key(&key) && right.may_contain_key(&key)
+                );
+            }
+        }
     }
 
     #[test]

@@ -28,7 +28,6 @@ use crate::build_state::BuildState;
 use crate::error::Result;
 use crate::publication::IndexWriter;
 use crate::status::get_unix_time_ms;
-use crate::withholding::collect_unresolved_ids;
 
 const MAX_FOOTER_COUNT: usize = 4096;
 
@@ -90,21 +89,6 @@ impl ReindexingPlanner<'_> {
         }
         let lost_ids = retries.lost_files.drain().collect();
         self.select_readable_files(lost_ids, retries).await?;
-        // A delete cannot be resolved in an unreadable data file. Indexing that again drops its rows.
-        let files = self.state.unreadable_files.iter();
-        let ids =
-            collect_unresolved_ids(files.filter(|file| retries.overdue_paths.contains(&file.path)));
-        let pinned_ids = self.tracker.find_fingerprints(&ids);
-        retries.unindexed_files.extend(pinned_ids.keys());
-        retries.pinned_files.extend(pinned_ids.keys());
-        let ids = ids
-            .iter()
-            .filter(|id| !pinned_ids.contains_key(id))
-            .collect();
-        let unreadable = self
-            .select_readable_files(ids, &mut Retries::default())
-            .await?;
-        (retries.unindexed_files).extend(unreadable.iter().map(|file| file.file_id));
         // More work would keep the version from being published.
         if !self.state.pending_files.0.is_empty() {
             return Ok(ReindexingProgress::None);
@@ -220,6 +204,7 @@ impl ReindexingPlanner<'_> {
             },
             first_failure_unix_ms: get_unix_time_ms(),
             is_confirmed: true,
+            data_extent: None,
         });
         Ok(ReindexingProgress::Repair {
             next_file_id: next_file_id.unwrap_or(end),

@@ -1,4 +1,4 @@
-//! Closes the gaps of a held index, by versions that keep its snapshot.
+//! Closes the gaps of a held index and purges it, by versions that keep its snapshot.
 
 use std::sync::Arc;
 
@@ -11,6 +11,7 @@ use crate::build_state::BuildState;
 use crate::error::Result;
 use crate::publication::IndexWriter;
 use crate::session::TablePoll;
+use crate::withholding::WithholdingPlanner;
 
 /// Advances the repair in `build` once, unless the served snapshot has left the table of `poll`.
 pub(crate) async fn repair_held_index(
@@ -22,9 +23,14 @@ pub(crate) async fn repair_held_index(
         return Ok(());
     };
     // Earlier releases take the time of every version for that of a catalog read.
-    let is_due = build.state.reindexing.find_running_pass().is_some()
+    let is_due = (build.state.reindexing.find_running_pass().is_some()
+        || WithholdingPlanner::new(&writer.context, &served.unreadable_files).has_work())
         && writer.context.cluster.get_format_level() >= FormatLevel::V0_3;
     if !is_due || !writer.rollback_guard.begin_repair(&served) {
+        // Its deltas can have the rows that the held snapshot restores.
+        if build.state.has_steps() {
+            *build = Build::open(writer, BuildState::from_parent(&served)).await?;
+        }
         return Ok(());
     }
     let state = &build.state;

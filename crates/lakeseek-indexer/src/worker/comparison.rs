@@ -1,4 +1,5 @@
-//! Compares a data file that has no fingerprint with its entries, before a delete is resolved in it.
+//! Compares a data file that has no fingerprint with its entries, before a delete is resolved in it
+//! or a purge indexes it again.
 //!
 //! Release 0.2.0 recorded no fingerprints, and a reconstructed tracker has none. But an entry has the
 //! checksums of its row group, and the key of any live row leads to one.
@@ -8,12 +9,13 @@ use std::collections::BTreeSet;
 use futures::TryStreamExt;
 use lakeseek_parquet::{FileScanner, StorageSource};
 use lakeseek_storage::Storage;
-use lakeseek_table::{FileFingerprint, NewDeletes, TableReader};
+use lakeseek_table::{FileExtent, FileFingerprint, NewDeletes, TableReader};
 use lakeseek_types::{ByteRange, Key, KeyColumn, Location};
 use tokio::task::yield_now;
 
-use super::fingerprint::{ContentHasher, build_change_error, list_ranges, read_etag_checksum};
+use super::fingerprint::{ContentHasher, list_ranges, read_etag_checksum};
 use super::stored_entries::StoredEntries;
+use super::withheld_rows::is_withheld;
 use crate::batch::TaskContext;
 use crate::error::TaskError;
 
@@ -25,6 +27,7 @@ pub(super) enum Comparison {
     Unchanged(Option<FileFingerprint>),
     /// Only indexing the file again is certain to apply the deletes.
     Inconclusive,
+    Changed,
 }
 
 pub(super) struct FileComparer<'a> {
@@ -33,14 +36,23 @@ pub(super) struct FileComparer<'a> {
     pub context: &'a TaskContext,
     pub entries: StoredEntries<'a>,
     pub deletes: &'a NewDeletes,
+    /// The bounds of the keys whose rows have no entries.
+    pub withheld_extents: &'a [FileExtent],
+}
+
+/// How much of a file is compared.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum ComparisonScope {
+    DeletedRows,
+    AllRows,
 }
 
 impl FileComparer<'_> {
-    /// Fails with a [`TaskError`] if the file is unreadable or has changed, and with another error if
-    /// the index is unreadable. Rows that earlier deletes have removed can look like a change, so the
-    /// repetition of the task has all deletes of the file.
-    pub async fn compare_file(&self) -> anyhow::Result<Comparison> {
-        if self.has_entries_of_deleted_rows().await? {
+    /// Fails with a [`TaskError`] if the file is unreadable, and with another error if the index is.
+    /// Rows that earlier deletes have removed can look like a change, so the repetition of the task
+    /// has all deletes of the file.
+    pub async fn compare_file(&self, scope: ComparisonScope) -> anyhow::Result<Comparison> {
+        if scope == ComparisonScope::DeletedRows && self.has_entries_of_deleted_rows().await? {
             return Ok(Comparison::Unchanged(None));
         }
         let (schema, scan) = (&self.context.schema, &self.deletes.scan);
@@ -74,7 +86,10 @@ impl FileComparer<'_> {
                     KeyColumn::new(batch.column(0)).map_err(|error| describe(error.into()))?;
                 for row in 0..batch.num_rows() {
                     if live_keys.len() < MAX_PROBED_KEY_COUNT && !deleted.contains(position) {
-                        live_keys.extend(keys.get(row));
+                        live_keys.extend(
+                            keys.get(row)
+                                .filter(|key| !is_withheld(self.withheld_extents, key)),
+                        );
                     }
                     position += 1;
                 }
@@ -82,7 +97,7 @@ impl FileComparer<'_> {
             if live_keys.is_empty() {
                 is_conclusive = false;
             } else if !self.has_indexed_bytes(&group.location, live_keys).await? {
-                return Err(build_change_error(&scan.file).into());
+                return Ok(Comparison::Changed);
             }
             yield_now().await;
         }

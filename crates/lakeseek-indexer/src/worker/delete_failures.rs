@@ -1,8 +1,9 @@
 //! Remembers the delete files that a batch cannot read, and indexes data files without them.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
-use lakeseek_table::{FileScan, FileTask, TableReader};
+use lakeseek_table::{DeleteFile, FileScan, FileTask, TableReader};
 use lakeseek_types::FileId;
 use parking_lot::Mutex;
 use roaring::RoaringTreemap;
@@ -11,20 +12,21 @@ use crate::batch::TaskContext;
 use crate::error::TaskError;
 use crate::failures::TaskFailure;
 
-/// Each one repeats the matching of a data file's other deletes. With more, the data file fails.
-pub(super) const MAX_OMITTED_DELETE_COUNT: usize = 16;
-
 pub(super) struct DeleteFailures {
     /// By the path of the delete file, which can apply to every task of the batch.
     errors: Mutex<HashMap<String, TaskError>>,
-    max_omitted_count: usize,
+    /// The deletes on the key column that files were indexed without, each with an id above theirs.
+    omitted_key_deletes: Mutex<HashMap<Arc<DeleteFile>, FileId>>,
+    /// If false, a data file with an unreadable delete fails as a whole.
+    omits_deletes: bool,
 }
 
 impl DeleteFailures {
-    pub fn new(max_omitted_count: usize) -> Self {
+    pub fn new(omits_deletes: bool) -> Self {
         Self {
             errors: Mutex::default(),
-            max_omitted_count,
+            omitted_key_deletes: Mutex::default(),
+            omits_deletes,
         }
     }
 
@@ -49,40 +51,58 @@ impl DeleteFailures {
         (scan.deletes.iter()).find_map(|delete| errors.get(&*delete.path).cloned())
     }
 
-    /// Returns the rows that the readable deletes of `scan` remove, and a failure for each of up to
-    /// `max_omitted_count` others, as if it had been committed after the file was indexed.
+    /// Removes the unreadable deletes from `scan`, as if they had been committed after the file was
+    /// indexed. Returns the rows that the others remove, and a failure if row deletes are missing.
     pub async fn load_readable_deletes(
         &self,
         reader: &TableReader,
         context: &TaskContext,
         file_id: FileId,
-        mut scan: FileScan,
-    ) -> Result<(RoaringTreemap, Vec<TaskFailure>), TaskError> {
-        let mut failures = Vec::new();
-        loop {
-            let load = reader.load_deleted_positions(&context.schema, &scan);
-            let error = match self.read_deletes(&scan, load).await {
-                Ok(positions) => return Ok((positions, failures)),
-                Err(error) => error,
-            };
-            let file = match find_failed_delete(&scan, &error) {
-                Some(index) if failures.len() < self.max_omitted_count => {
-                    scan.deletes.remove(index)
+        scan: &mut FileScan,
+    ) -> Result<(RoaringTreemap, Option<TaskFailure>), TaskError> {
+        let mut row_error = None;
+        let positions = loop {
+            let load = reader.load_deleted_positions(&context.schema, scan);
+            match self.read_deletes(scan, load).await {
+                Err(error) if self.omits_deletes && find_failed_delete(scan, &error).is_some() => {}
+                result => break result?,
+            }
+            let errors = self.errors.lock();
+            for file in (scan.deletes).extract_if(.., |file| errors.contains_key(&*file.path)) {
+                if file.equality_field_ids() == Some(&[context.definition.key_field_id]) {
+                    let mut omitted = self.omitted_key_deletes.lock();
+                    let file_id_limit = omitted.entry(file).or_default();
+                    *file_id_limit = (file_id + 1).max(*file_id_limit);
+                } else {
+                    row_error = Some(errors[&*file.path].clone());
                 }
-                _ => return Err(error),
-            };
-            let task = match file.equality_field_ids() == Some(&[context.definition.key_field_id]) {
-                true => FileTask::LoadKeyDeletes {
+            }
+        };
+        let build_failure = |error| {
+            let deletes = scan.clone().into();
+            TaskFailure::from_error(FileTask::ResolveDeletes { file_id, deletes }, error)
+        };
+        Ok((positions, row_error.map(build_failure).transpose()?))
+    }
+
+    /// Returns a failure for each delete on the key column that `load_readable_deletes` has removed.
+    pub fn take_key_failures(&self) -> Result<Vec<TaskFailure>, TaskError> {
+        let errors = self.errors.lock();
+        let build_failure = |(file, file_id_limit): (Arc<DeleteFile>, _)| {
+            let error = errors[&*file.path].clone();
+            TaskFailure::from_error(
+                FileTask::LoadKeyDeletes {
                     file,
-                    file_id_limit: file_id + 1,
+                    file_id_limit,
                 },
-                false => FileTask::ResolveDeletes {
-                    file_id,
-                    deletes: scan.clone().into(),
-                },
-            };
-            failures.push(TaskFailure::from_error(task, error)?);
-        }
+                error,
+            )
+        };
+        self.omitted_key_deletes
+            .lock()
+            .drain()
+            .map(build_failure)
+            .collect()
     }
 }
 

@@ -13,6 +13,12 @@ use crate::error::TaskError;
 /// One request reads a smaller file, so its ETag would save none.
 const MIN_TAGGED_FILE_BYTES: u64 = 1 << 20;
 
+/// Of a file that differed from its entries when they were purged. Nothing can prove its restoration.
+pub(super) const UNMATCHABLE_FINGERPRINT: FileFingerprint = FileFingerprint {
+    content_checksum: 0,
+    etag_checksum: u32::MAX,
+};
+
 /// Computes `FileFingerprint::content_checksum` from the checksums of a scan.
 pub(super) struct ContentHasher(Hasher);
 
@@ -66,6 +72,10 @@ pub(super) async fn check_fingerprint(
     let Some(expected) = expected else {
         return Ok(());
     };
+    if expected == UNMATCHABLE_FINGERPRINT {
+        let cause = "it has changed since it was indexed, and its checksums were purged; replace it in a commit";
+        return Err(TaskError::in_file(&file.path, cause));
+    }
     if expected.etag_checksum != 0
         && read_etag_checksum(storage, file).await == expected.etag_checksum
     {

@@ -5,6 +5,7 @@
 mod clustering;
 mod comparison;
 mod delete_failures;
+mod delete_filter;
 mod file;
 mod fingerprint;
 mod grouping;
@@ -17,6 +18,7 @@ mod sink;
 mod stored_entries;
 mod withheld_rows;
 
+use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 
@@ -39,15 +41,18 @@ use prometheus::{IntCounter, register_int_counter};
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
-use self::comparison::{Comparison, FileComparer};
-use self::delete_failures::{DeleteFailures, MAX_OMITTED_DELETE_COUNT};
-use self::fingerprint::{check_fingerprint, read_etag_checksum};
+use self::comparison::{Comparison, ComparisonScope, FileComparer};
+use self::delete_failures::DeleteFailures;
+use self::delete_filter::DeleteFilter;
+use self::fingerprint::{
+    UNMATCHABLE_FINGERPRINT, build_change_error, check_fingerprint, read_etag_checksum,
+};
 use self::sink::RecordSink;
 pub(crate) use self::sink::store_delta;
 use self::stored_entries::{OpenIndexes, StoredEntries};
 use self::withheld_rows::find_withheld_rows;
 use crate::batch::{
-    BatchOutput, BatchRequest, Fingerprints, LegacyBatchRequest, SLOT_COUNT_STATUS, TaskContext,
+    BatchOutput, BatchRequest, Fingerprints, LegacyBatchRequest, SLOT_COUNT_STATUS,
     WORKER_REVISION, estimate_cost_bytes,
 };
 use crate::covering::CoveringPlan;
@@ -104,6 +109,15 @@ pub(crate) struct Worker {
     priority: IndexingPriority,
 }
 
+/// What the tasks of one batch share beside their sink.
+struct BatchState<'a> {
+    delete_failures: DeleteFailures,
+    delete_filter: DeleteFilter<'a>,
+    fingerprints: &'a Fingerprints,
+    retried_file_ids: Option<&'a FileIdSet>,
+    previous_ids: &'a HashMap<FileId, FileId>,
+}
+
 struct Slots {
     /// How many batches of a backfill the node runs at once.
     count: u8,
@@ -138,9 +152,7 @@ impl Worker {
             priority: context.indexing_priority.clone(),
         });
         worker.update_slots();
-        worker.register_handler(context, |worker, request| {
-            worker.run_batch(request, MAX_OMITTED_DELETE_COUNT)
-        });
+        worker.register_handler(context, |worker, request| worker.run_batch(request, true));
         // Such a leader expects only failures of the tasks that it has sent.
         worker.register_handler(context, |worker, LegacyBatchRequest { context, tasks }| {
             worker.run_batch(
@@ -150,8 +162,9 @@ impl Worker {
                     fingerprints: Default::default(),
                     withheld_keys: Default::default(),
                     retried_file_ids: None,
+                    history: Default::default(),
                 },
-                0,
+                false,
             )
         });
         worker.register_handler(context, |worker, request| worker.run_merge(request, None));
@@ -224,7 +237,7 @@ impl Worker {
     async fn run_batch(
         self: Arc<Self>,
         mut request: BatchRequest,
-        max_omitted_count: usize,
+        omits_deletes: bool,
     ) -> Result<BatchOutput, TaskError> {
         let format_level = self.cluster.get_format_level();
         // Release 0.1.0 reads neither shared directories nor the current covering rows.
@@ -251,9 +264,14 @@ impl Worker {
         let slot_count = usize::from(self.slots.lock().count);
         let large_file_storage =
             &file_storage.with_read_limit(MAX_LARGE_READS_PER_CORE * self.core_count / slot_count);
-        let delete_failures = &DeleteFailures::new(max_omitted_count);
-        let (fingerprints, retried_ids) =
-            (&request.fingerprints, request.retried_file_ids.as_ref());
+        let delete_base = request.history.delete_base.as_ref();
+        let batch = &BatchState {
+            delete_failures: DeleteFailures::new(omits_deletes),
+            delete_filter: DeleteFilter::new(&self.indexes, &request.context.paths, delete_base),
+            fingerprints: &request.fingerprints,
+            retried_file_ids: request.retried_file_ids.as_ref(),
+            previous_ids: &request.history.previous_ids,
+        };
         let run_within_budget = |task: FileTask| {
             let (worker, sink, budget) = (&self, &sink, &budget);
             async move {
@@ -269,19 +287,8 @@ impl Worker {
                     MIN_LARGE_FILE_BYTES.. => large_file_storage,
                     _ => file_storage,
                 };
-                let result = worker
-                    .run_task(
-                        &task,
-                        storage,
-                        sink,
-                        delete_failures,
-                        fingerprints,
-                        retried_ids,
-                    )
-                    .await;
-                result.or_else(|error| {
-                    TaskFailure::from_error(task, error).map(|failure| vec![failure])
-                })
+                let result = worker.run_task(&task, storage, sink, batch).await;
+                result.or_else(|error| TaskFailure::from_error(task, error).map(Some))
             }
         };
         let outcomes = stream::iter(request.tasks)
@@ -289,53 +296,61 @@ impl Worker {
             .buffer_unordered(MAX_CONCURRENT_MIB as usize);
         let failures: Vec<_> = outcomes.try_collect().await?;
         let mut output = sink.finish().await?;
-        output.failures = failures.into_iter().flatten().collect();
+        output.failures = batch.delete_failures.take_key_failures()?;
+        output.failures.extend(failures.into_iter().flatten());
         Ok(output)
     }
 
-    /// Returns the failures of the deletes that the task has omitted.
+    /// Returns a failure if the task has omitted row deletes.
     async fn run_task(
         &self,
         task: &FileTask,
         storage: &Storage,
         sink: &RecordSink<'_>,
-        delete_failures: &DeleteFailures,
-        fingerprints: &Fingerprints,
-        retried_file_ids: Option<&FileIdSet>,
-    ) -> Result<Vec<TaskFailure>, TaskError> {
+        batch: &BatchState<'_>,
+    ) -> Result<Option<TaskFailure>, TaskError> {
+        let fingerprints = batch.fingerprints;
         let check_file =
             |file_id, file| check_fingerprint(storage, file, fingerprints.get(file_id).copied());
         let result = match task {
             FileTask::IndexFile { file_id, scan } => {
                 check_file(file_id, &scan.file).await?;
-                return self
-                    .index_file(*file_id, scan, storage, sink, delete_failures)
-                    .await;
+                return self.index_file(*file_id, scan, storage, sink, batch).await;
             }
             FileTask::ResolveDeletes { file_id, deletes } => {
                 let resolution = async {
-                    match retried_file_ids.filter(|_| !fingerprints.contains_key(file_id)) {
+                    let file = &deletes.scan.file;
+                    match (batch.retried_file_ids).filter(|_| !fingerprints.contains_key(file_id)) {
                         Some(retried_ids) => {
                             let is_retry = retried_ids.0.contains(*file_id);
-                            let comparison = self.compare_file(
-                                *file_id,
-                                deletes,
-                                storage,
-                                sink.context,
-                                is_retry,
-                            );
-                            let Comparison::Unchanged(fingerprint) = comparison.boxed().await?
-                            else {
-                                sink.unverified_files.lock().0.insert(*file_id);
-                                return Ok(());
-                            };
-                            (sink.fingerprints.lock()).extend(fingerprint.map(|it| (*file_id, it)));
+                            let scope = ComparisonScope::DeletedRows;
+                            let comparison =
+                                self.compare_file(*file_id, deletes, storage, sink, scope);
+                            match comparison.boxed().await? {
+                                Ok(Comparison::Changed) => return Err(build_change_error(file)),
+                                Ok(Comparison::Unchanged(fingerprint)) if !is_retry => {
+                                    (sink.fingerprints.lock())
+                                        .extend(fingerprint.map(|it| (*file_id, it)))
+                                }
+                                Err(error) if is_retry => {
+                                    let cause =
+                                        format!("cannot compare it with the index: {error}");
+                                    return Err(TaskError::in_file(&file.path, cause));
+                                }
+                                // A damaged index must not delay deletes, and resolving all deletes
+                                // of a retry would store erased keys again.
+                                _ => {
+                                    sink.unverified_files.lock().0.insert(*file_id);
+                                    return Ok(());
+                                }
+                            }
                         }
-                        None => check_file(file_id, &deletes.scan.file).await?,
+                        None => check_file(file_id, file).await?,
                     }
-                    self.resolve_deletes(*file_id, deletes, sink).await
+                    self.resolve_deletes(*file_id, deletes, sink, &batch.delete_filter)
+                        .await
                 };
-                delete_failures
+                (batch.delete_failures)
                     .read_deletes(&deletes.scan, resolution)
                     .await
             }
@@ -356,28 +371,35 @@ impl Worker {
                 file_id_limit,
             } => {
                 let context = sink.context;
-                let keys = self
+                let mut batches = self
                     .table_reader
                     .load_key_deletes(&context.schema, context.definition.key_field_id, file)
                     .await?;
                 let delete = file.to_key_delete(context.version, *file_id_limit);
-                sink.write_delete_batches(keys, |builder, key| {
-                    builder.add_key_delete(&key, delete.clone())
-                })
-                .await
+                while let Some(keys) = batches.try_next().await? {
+                    let deletes = keys.into_iter().zip(std::iter::repeat(())).collect();
+                    let deletes = batch.delete_filter.select_deletes(None, deletes).await;
+                    sink.write_deletes(deletes, |builder, (key, ())| {
+                        builder.add_key_delete(&key, delete.clone())
+                    })
+                    .await?;
+                }
+                Ok(())
             }
         };
-        result.map(|()| Vec::new())
+        result.map(|()| None)
     }
 
+    /// The inner result is an error if the index is unreadable.
     async fn compare_file(
         &self,
         file_id: FileId,
         deletes: &NewDeletes,
         storage: &Storage,
-        context: &TaskContext,
-        is_retry: bool,
-    ) -> Result<Comparison, TaskError> {
+        sink: &RecordSink<'_>,
+        scope: ComparisonScope,
+    ) -> Result<anyhow::Result<Comparison>, TaskError> {
+        let context = sink.context;
         let _permit = self.comparison_permits.acquire().await;
         let comparison = async {
             let (cluster, indexes, reader) = (&self.cluster, &self.indexes, &self.table_reader);
@@ -397,19 +419,14 @@ impl Worker {
                 context,
                 entries,
                 deletes,
+                withheld_extents: sink.withheld_keys.get(&file_id).map_or(&[], Vec::as_slice),
             };
-            comparer.compare_file().await
+            comparer.compare_file(scope).await
         };
         match comparison.await.map_err(anyhow::Error::downcast) {
             Err(Ok(error)) => Err(error),
-            Err(Err(error)) if is_retry => {
-                let cause = format_args!("cannot compare it with the index: {error}");
-                Err(TaskError::in_file(&deletes.scan.file.path, cause))
-            }
-            Ok(comparison) if !is_retry => Ok(comparison),
-            // A damaged index must not delay deletes, and resolving all deletes of a retry would
-            // store erased keys again.
-            _ => Ok(Comparison::Inconclusive),
+            Err(Err(error)) => Ok(Err(error)),
+            Ok(comparison) => Ok(Ok(comparison)),
         }
     }
 
@@ -419,21 +436,32 @@ impl Worker {
         scan: &FileScan,
         storage: &Storage,
         sink: &RecordSink<'_>,
-        delete_failures: &DeleteFailures,
-    ) -> Result<Vec<TaskFailure>, TaskError> {
+        batch: &BatchState<'_>,
+    ) -> Result<Option<TaskFailure>, TaskError> {
+        let mut readable_scan = scan.clone();
         let source = StorageSource::new(storage, &scan.file.path);
         let (etag_checksum, scanner, deleted) = tokio::join!(
             read_etag_checksum(storage, &scan.file),
             FileScanner::open(source, Some(scan.file.size_bytes)),
-            delete_failures.load_readable_deletes(
+            batch.delete_failures.load_readable_deletes(
                 &self.table_reader,
                 sink.context,
                 file_id,
-                scan.clone()
+                &mut readable_scan
             )
         );
         let scanner = scanner?.with_raw_values();
-        let (mut deleted, failures) = deleted?;
+        let (mut deleted, failure) = deleted?;
+        if let Some(&previous_id) = batch.previous_ids.get(&file_id) {
+            let (deletes, scope) = (&readable_scan.into(), ComparisonScope::AllRows);
+            let comparison = self.compare_file(previous_id, deletes, storage, sink, scope);
+            if let Ok(Comparison::Changed) = comparison.boxed().await? {
+                sink.fingerprints
+                    .lock()
+                    .insert(file_id, UNMATCHABLE_FINGERPRINT);
+                return Err(build_change_error(&scan.file));
+            }
+        }
         if let Some(extents) = sink.withheld_keys.get(&file_id) {
             deleted |= Box::pin(find_withheld_rows(
                 &self.table_reader,
@@ -452,7 +480,7 @@ impl Worker {
         sink.fingerprints.lock().insert(file_id, fingerprint);
         INDEXED_FILES.inc();
         INDEXED_BYTES.inc_by(scanner.size_bytes());
-        Ok(failures)
+        Ok(failure)
     }
 
     async fn resolve_deletes(
@@ -460,23 +488,29 @@ impl Worker {
         file_id: FileId,
         deletes: &NewDeletes,
         sink: &RecordSink<'_>,
+        filter: &DeleteFilter<'_>,
     ) -> Result<(), TaskError> {
         let context = sink.context;
-        let result = self
+        let mut batches = self
             .table_reader
             .resolve_row_deletes(&context.schema, context.definition.key_field_id, deletes)
-            .await;
-        sink.write_delete_batches(result?, |builder, (key, rows)| {
-            builder.add_row_delete(
-                &key,
-                RowDelete {
-                    version: context.version,
-                    file_id,
-                    rows,
-                },
-            )
-        })
-        .await
+            .await?;
+        while let Some(rows_by_key) = batches.try_next().await? {
+            let selection = filter.select_deletes(Some(file_id), Vec::from_iter(rows_by_key));
+            sink.write_deletes(selection.await, |builder, (key, rows)| {
+                let version = context.version;
+                builder.add_row_delete(
+                    &key,
+                    RowDelete {
+                        version,
+                        file_id,
+                        rows,
+                    },
+                )
+            })
+            .await?;
+        }
+        Ok(())
     }
 }
 

@@ -3,8 +3,6 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::TryStreamExt;
-use futures::stream::BoxStream;
 use lakeseek_index::included::{FinishedObject, RewriteOptions, ValueRewriter};
 use lakeseek_index::{
     IndexError, Segment, SegmentBuilder, SegmentInfo, SegmentRef, combine_segments,
@@ -12,7 +10,6 @@ use lakeseek_index::{
 use lakeseek_metadata::{CoveredFiles, FileIdSet, GenerationPaths};
 use lakeseek_replica::VALUE_OBJECT_BYTES;
 use lakeseek_storage::{Storage, StorageError};
-use lakeseek_table::TableError;
 use lakeseek_types::{FileId, Shard};
 use parking_lot::Mutex;
 
@@ -121,18 +118,6 @@ impl<'a> RecordSink<'a> {
                 .is_some()
         })
         .await
-    }
-
-    /// Calls `add_delete` for each item of `batches`.
-    pub async fn write_delete_batches<B: IntoIterator>(
-        &self,
-        mut batches: BoxStream<'static, Result<B, TableError>>,
-        mut add_delete: impl FnMut(&mut SegmentBuilder, B::Item),
-    ) -> Result<(), TaskError> {
-        while let Some(deletes) = batches.try_next().await? {
-            self.write_deletes(deletes, &mut add_delete).await?;
-        }
-        Ok(())
     }
 
     /// Calls `add_records` until it returns false. Each call may get a new builder.

@@ -20,6 +20,14 @@ pub(crate) type OpenIndexes = Mutex<BTreeMap<String, (Arc<VersionLog>, Arc<Probe
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_PROBE_BYTES: u64 = 16 << 20;
 
+pub(super) fn find_open_index(
+    indexes: &OpenIndexes,
+    name: &str,
+) -> anyhow::Result<(Arc<VersionLog>, Arc<Prober>)> {
+    let index = indexes.lock().get(name).cloned();
+    index.context("this node does not have the index")
+}
+
 pub(super) struct StoredEntries<'a> {
     storage: &'a Storage,
     prober: Arc<Prober>,
@@ -37,8 +45,7 @@ impl<'a> StoredEntries<'a> {
         file_id: FileId,
     ) -> anyhow::Result<Option<Self>> {
         let name = paths.find_index_name().unwrap_or_default();
-        let index = indexes.lock().get(name).cloned();
-        let (versions, prober) = index.context("this node does not have the index")?;
+        let (versions, prober) = find_open_index(indexes, name)?;
         let head = timeout(PROBE_TIMEOUT, cluster.open_head(name).confirm_head()).await?;
         let Some(version) = head.active.or(versions.get_inherited_version(&head)) else {
             return Ok(None);

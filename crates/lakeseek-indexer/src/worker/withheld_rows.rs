@@ -2,11 +2,15 @@
 
 use futures::TryStreamExt;
 use lakeseek_table::{DataFile, FieldIds, FileExtent, FileScan, TableReader};
-use lakeseek_types::KeyColumn;
+use lakeseek_types::{Key, KeyColumn};
 use roaring::RoaringTreemap;
 
 use crate::batch::TaskContext;
 use crate::error::TaskError;
+
+pub(super) fn is_withheld(extents: &[FileExtent], key: &Key) -> bool {
+    extents.iter().any(|extent| extent.may_contain_key(key))
+}
 
 /// Returns the positions of the keys that one of `extents` may contain.
 pub(super) async fn find_withheld_rows(
@@ -27,10 +31,8 @@ pub(super) async fn find_withheld_rows(
     while let Some(batch) = batches.try_next().await? {
         let keys = KeyColumn::new(batch.column(0))
             .map_err(|error| TaskError::in_file(&file.path, anyhow::Error::from(error)))?;
-        let rows = (0..batch.num_rows()).filter(|row| {
-            (keys.get(*row))
-                .is_some_and(|key| extents.iter().any(|extent| extent.may_contain_key(&key)))
-        });
+        let rows = (0..batch.num_rows())
+            .filter(|row| (keys.get(*row)).is_some_and(|key| is_withheld(extents, &key)));
         positions.extend(rows.map(|row| first_position + row as u64));
         first_position += batch.num_rows() as u64;
     }

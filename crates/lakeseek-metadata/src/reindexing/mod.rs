@@ -8,6 +8,7 @@ mod audit;
 use std::ops::Range;
 
 use lakeseek_index::PositionRange;
+use lakeseek_table::FileExtent;
 use lakeseek_types::{FileId, Key};
 use serde::{Deserialize, Serialize};
 
@@ -19,13 +20,23 @@ use crate::FileIdSet;
 const MAX_COMPLETE_PASS_COUNT: usize = 8;
 
 /// Records that a shard has lost.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Gap {
     pub positions: PositionRange,
     /// The records of files with this id or a higher one are complete.
     pub file_id_limit: FileId,
     /// Whether only included values are missing, and every row still has its entry.
     pub has_entries: bool,
+    /// If set, only the keys within one of these are missing. Releases before 0.3.1 ignore it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub extents: Option<Vec<FileExtent>>,
+}
+
+impl Gap {
+    pub fn contains_key(&self, key: &Key) -> bool {
+        let has_key = |extents: &Vec<FileExtent>| extents.iter().any(|it| it.may_contain_key(key));
+        self.positions.contains_key(key) && self.extents.as_ref().is_none_or(has_key)
+    }
 }
 
 /// Indexes every file again that has an id below `file_ids.end` and may hold a key of `ranges`.
@@ -130,6 +141,7 @@ mod tests {
             positions,
             file_id_limit,
             has_entries: false,
+            extents: None,
         }
     }
 
@@ -137,14 +149,14 @@ mod tests {
     fn only_a_complete_pass_over_its_keys_and_files_closes_a_gap() {
         let mut reindexing = Reindexing::default();
         let gap = build_gap(10, 20, 100);
-        assert_eq!(reindexing.schedule_gaps(vec![gap]), 1);
+        assert_eq!(reindexing.schedule_gaps(vec![gap.clone()]), 1);
         reindexing.advance_pass(99);
         assert!(!reindexing.has_closed_gap(&gap));
 
         // These arrive after the first pass has skipped files that have only their keys.
         let later_gaps = [build_gap(15, 25, 100), build_gap(10, 20, 101)];
-        for later in later_gaps {
-            assert_eq!(reindexing.schedule_gaps(vec![gap, later]), 1);
+        for later in later_gaps.clone() {
+            assert_eq!(reindexing.schedule_gaps(vec![gap.clone(), later]), 1);
         }
         reindexing.advance_pass(100);
         assert!(

@@ -6,6 +6,7 @@
 //! unreferenced object for `garbage`.
 
 mod replacement;
+mod unreadable_deletes;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -353,7 +354,10 @@ impl<'a> Merger<'a> {
             self.purge_interval + self.purge_interval / 2 * u32::from(has_delta_values);
         let is_purge_due = (version > manifest.purged_version || has_retired_values(state))
             && compute_age(manifest.purged_at_unix_ms) >= purge_delay;
-        if is_purge_due || state.base.resolved.is_inherited() {
+        if is_purge_due
+            || self.find_overdue_gap(state).is_some()
+            || state.base.resolved.is_inherited()
+        {
             return Some(MergeKind::Full);
         }
         if has_delta_values || exceeds_inline_budget(state, self.shard.shard) {
@@ -425,10 +429,17 @@ impl<'a> Merger<'a> {
                 (manifest.floor, manifest.committed_at_unix_ms);
         }
         manifest.segments.truncate(start);
+        let mut input = state.clone();
+        if kind >= MergeKind::Full
+            && let Some(gap) = self.find_overdue_gap(&state)
+        {
+            input = self.add_gap_deletes(input, gap.clone()).await?;
+            manifest.gaps.push(gap);
+        }
         let mut merged = None;
         if start < state.segments.len() {
             merged = self
-                .write_segment(state.clone(), kind, start, &mut manifest)
+                .write_segment(input, kind, start, &mut manifest)
                 .await?;
         }
         manifest
@@ -513,6 +524,7 @@ impl<'a> Merger<'a> {
                 positions: lost.positions,
                 file_id_limit,
                 has_entries: !lost.has_block_only_rows,
+                extents: None,
             });
             manifest.gaps.extend(gaps.filter(|_| file_id_limit > 0));
             merged = directory.open_output(output, &info)?;

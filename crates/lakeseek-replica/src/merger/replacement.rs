@@ -112,6 +112,7 @@ impl Merger<'_> {
             positions: shard.shard.into(),
             file_id_limit: active.live_files.get_id_limit(),
             has_entries: false,
+            extents: None,
         };
         let manifest = ShardManifest {
             sequence: floor.max(previous.manifest.sequence + 1),

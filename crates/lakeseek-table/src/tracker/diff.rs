@@ -16,7 +16,7 @@ use super::retained::{FileAction, RetainedFilePlanner};
 use super::rollback::Divergence;
 use super::state::{DataManifest, TrackedDelete, TrackedManifest};
 use super::{FileFingerprint, FileTracker, RestoredFile, TrackerChange};
-use crate::manifest::{FileBounds, ManifestFile, load_manifest_list};
+use crate::manifest::{FileBounds, ManifestEntry, ManifestFile, load_manifest_list};
 use crate::reader::run_concurrently;
 use crate::{
     DeleteFile, FileExtent, FileTask, Snapshot, TableError, TableReader, TableState, TaskId,
@@ -49,9 +49,9 @@ pub struct Retries {
     pub lost_files: HashSet<FileId>,
     /// Each is treated as if the table had rewritten it, so its unchanged files keep their ids.
     pub outdated_manifest_ids: HashSet<u128>,
-    /// Each file to which a delete file with one of these paths applies counts as unindexed and
-    /// pinned, if it has a fingerprint.
-    pub overdue_paths: HashSet<Arc<str>>,
+    /// The key bounds of some delete files, by path. Each file that one of them may remove rows from
+    /// counts as unindexed and pinned.
+    pub overdue_deletes: HashMap<Arc<str>, FileExtent>,
     /// Those of `unindexed_files` that keep their fingerprints under their new ids.
     pub pinned_files: HashSet<FileId>,
 }
@@ -77,13 +77,18 @@ impl Retries {
 /// The work that brings an index from a tracker's state to a snapshot.
 pub struct TableChange {
     pub tasks: Vec<FileTask>,
-    /// Of the files of the `IndexFile` tasks, and of the new and retried deletes on the key column.
+    /// Of the files of the `IndexFile` and `ResolveDeletes` tasks,
+    /// and of the new and retried deletes on the key column.
     pub extents: HashMap<TaskId, FileExtent>,
     /// The ids of the `IndexFile` tasks. After `diff_with_retries` the last ones can lack a task, and
     /// must be among the `Retries::unindexed_files` of the next diff.
     pub added_file_ids: Range<FileId>,
     /// Ascending.
     pub removed_file_ids: Vec<FileId>,
+    /// By new id, the previous id of each pinned file without a fingerprint.
+    pub previous_ids: HashMap<FileId, FileId>,
+    /// The files of the `ResolveDeletes` tasks that earlier deletes may have removed rows from.
+    pub ids_with_earlier_deletes: Vec<FileId>,
     /// False if `max_new_file_count` was reached. The index then matches no snapshot and must not be
     /// published: run the tasks, apply the change and diff again, against this or a newer snapshot.
     pub is_complete: bool,
@@ -111,6 +116,8 @@ impl FileTracker {
             extents: HashMap::new(),
             added_file_ids: 0..0,
             removed_file_ids: Vec::new(),
+            previous_ids: HashMap::new(),
+            ids_with_earlier_deletes: Vec::new(),
             is_complete: false,
             tracker_change: self.build_change(Vec::new(), BTreeMap::new(), self.header.snapshot),
             restored_files: Vec::new(),
@@ -206,7 +213,10 @@ pub(super) struct DiffContext<'a> {
 }
 
 /// The outputs of a diff that do not change the tracker.
+#[derive(Default)]
 struct TaskPlan {
+    previous_ids: HashMap<FileId, FileId>,
+    ids_with_earlier_deletes: Vec<FileId>,
     tasks: Vec<FileTask>,
     extents: HashMap<TaskId, FileExtent>,
     restored_files: Vec<RestoredFile>,
@@ -227,11 +237,11 @@ impl DiffContext<'_> {
                 .iter()
                 .flat_map(|manifest| &manifest.equality_samples),
         );
-        let overdue_paths = &self.retries.overdue_paths;
+        let overdue = &self.retries.overdue_deletes;
         let overdue_deletes = (deletes.live_manifests.iter())
-            .filter(|_| !overdue_paths.is_empty())
+            .filter(|_| !overdue.is_empty())
             .flat_map(|manifest| &manifest.deletes)
-            .filter(|delete| overdue_paths.contains(&delete.file.path));
+            .filter(|delete| overdue.contains_key(&delete.file.path));
         let changed_deletes = ChangedDeletes {
             added: DeleteIndex::new(
                 deletes
@@ -246,11 +256,7 @@ impl DiffContext<'_> {
         let mut data = DataDiff::compute(self, &changed_deletes).await?;
 
         let planner = self.build_planner(&deletes, &data, &columns);
-        let mut plan = TaskPlan {
-            tasks: Vec::new(),
-            extents: HashMap::new(),
-            restored_files: Vec::new(),
-        };
+        let mut plan = TaskPlan::default();
         self.find_restored_additions(&planner, &data, &mut plan)
             .await?;
         for delete in self.list_key_deletes(&deletes) {
@@ -414,34 +420,35 @@ impl DiffContext<'_> {
             deferred.add_deletes(&file.entry.file, &deletes);
             (file, action)
         });
-        let overdue_paths = &self.retries.overdue_paths;
-        let is_overdue = |delete: &Arc<DeleteFile>| overdue_paths.contains(&delete.path);
+        let overdue = &self.retries.overdue_deletes;
+        let has_overdue_delete = |entry: &ManifestEntry| {
+            let extent = self.build_extent(&entry.bounds, &entry.file.partition_values);
+            (planner.build_scan(entry).deletes.iter())
+                .filter_map(|delete| overdue.get(&delete.path))
+                .any(|deleted| extent.intersect_keys(deleted).is_some())
+        };
         let (unindexed, affected): (Vec<_>, Vec<_>) = files.partition(|(file, _)| {
             self.retries.unindexed_files.contains(&file.tracked.id)
-                || !overdue_paths.is_empty()
-                    && file.tracked.fingerprint != FileFingerprint::default()
-                    && planner
-                        .build_scan(&file.entry)
-                        .deletes
-                        .iter()
-                        .any(is_overdue)
+                || !overdue.is_empty() && has_overdue_delete(&file.entry)
         });
         for (file, _) in unindexed {
-            let (id, fingerprint) = (file.tracked.id, file.tracked.fingerprint);
+            let (id, mut fingerprint) = (file.tracked.id, file.tracked.fingerprint);
             let is_pinned = self.retries.pinned_files.contains(&id)
                 || !self.retries.unindexed_files.contains(&id);
-            data.reindex_file(
-                self,
-                file,
-                if is_pinned {
-                    fingerprint
-                } else {
-                    FileFingerprint::default()
-                },
-            );
+            if !is_pinned {
+                fingerprint = FileFingerprint::default();
+            } else if fingerprint == FileFingerprint::default() {
+                plan.previous_ids.insert(data.added_file_ids.end, id);
+            }
+            data.reindex_file(self, file, fingerprint);
         }
         for (file, action) in affected {
-            let file_id = file.tracked.id;
+            let (file_id, entry) = (file.tracked.id, &file.entry);
+            let extent = self.build_extent(&entry.bounds, &entry.file.partition_values);
+            plan.extents.insert(TaskId::DataFile(file_id), extent);
+            if !planner.previous.find_deletes(&entry.file).is_empty() {
+                plan.ids_with_earlier_deletes.push(file_id);
+            }
             match action {
                 FileAction::Keep | FileAction::ResolveDeletes(_)
                     if self.retries.unresolved_files.contains(&file_id) =>
@@ -500,6 +507,8 @@ impl DiffContext<'_> {
         TableChange {
             tasks: plan.tasks,
             extents: plan.extents,
+            previous_ids: plan.previous_ids,
+            ids_with_earlier_deletes: plan.ids_with_earlier_deletes,
             added_file_ids: data.added_file_ids,
             removed_file_ids: data.removed_file_ids,
             is_complete: data.is_complete,

@@ -1,0 +1,110 @@
+//! Omits the deletes of keys without rows, whose records would store an erased key again.
+//!
+//! The only proof is a probe that finds no row at the parent version, as a lookup would. No later
+//! version adds rows to that version's file ids. Earlier delete files prove nothing, because they may
+//! have changed since they were applied.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use lakeseek_index::ProbeTarget;
+use lakeseek_metadata::{GenerationPaths, VersionState};
+use lakeseek_replica::{ProbeAttempt, ProbeMemory, Prober};
+use lakeseek_types::{FileId, Key, OrderRange};
+use parking_lot::Mutex;
+use tokio::sync::{OnceCell, Semaphore};
+use tokio::task::coop::consume_budget;
+use tokio::time::{Instant, timeout};
+
+use super::stored_entries::{OpenIndexes, find_open_index};
+use crate::batch::DeleteBase;
+
+/// A key whose entries need more memory has rows.
+const MAX_PROBE_BYTES: u64 = 256 << 10;
+const MAX_CONCURRENT_PROBES: usize = 32;
+/// A slow index must not delay deletes. So a batch stops probing after one probe has taken
+/// `PROBE_TIMEOUT`, or all of them `BATCH_TIMEOUT` at full concurrency.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+const BATCH_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Shared by the tasks of one batch.
+pub(super) struct DeleteFilter<'a> {
+    indexes: &'a OpenIndexes,
+    paths: &'a GenerationPaths,
+    base: Option<&'a DeleteBase>,
+    /// Loaded for the first probe. `None` if that failed.
+    version: OnceCell<Option<(Arc<VersionState>, Arc<Prober>)>>,
+    permits: Semaphore,
+    remaining_time: Mutex<Duration>,
+}
+
+impl<'a> DeleteFilter<'a> {
+    pub fn new(
+        indexes: &'a OpenIndexes,
+        paths: &'a GenerationPaths,
+        base: Option<&'a DeleteBase>,
+    ) -> Self {
+        Self {
+            indexes,
+            paths,
+            base,
+            version: OnceCell::new(),
+            permits: Semaphore::new(MAX_CONCURRENT_PROBES),
+            remaining_time: Mutex::new(BATCH_TIMEOUT * MAX_CONCURRENT_PROBES as u32),
+        }
+    }
+
+    /// Returns those of `deletes` whose key may have rows. `file_id` is `None` for key deletes.
+    pub async fn select_deletes<T>(
+        &self,
+        file_id: Option<FileId>,
+        deletes: Vec<(Key, T)>,
+    ) -> Vec<(Key, T)> {
+        let may_repeat = |base: &DeleteBase| file_id.is_none_or(|id| base.file_ids.0.contains(id));
+        if !self.base.is_some_and(may_repeat) {
+            return deletes;
+        }
+        let select =
+            |delete: (Key, T)| async move { (!self.is_absent(&delete.0).await).then_some(delete) };
+        let results = stream::iter(deletes)
+            .map(select)
+            .buffered(MAX_CONCURRENT_PROBES);
+        results.filter_map(std::future::ready).collect().await
+    }
+
+    async fn is_absent(&self, key: &Key) -> bool {
+        // A local probe waits for nothing.
+        consume_budget().await;
+        let _permit = self.permits.acquire().await;
+        if self.remaining_time.lock().is_zero() {
+            return false;
+        }
+        let started_at = Instant::now();
+        let probe = async {
+            let (state, prober) = self
+                .version
+                .get_or_init(|| Box::pin(self.load_version()))
+                .await
+                .as_ref()?;
+            let memory = ProbeMemory::from_inline_bytes(MAX_PROBE_BYTES);
+            let attempt =
+                ProbeAttempt::new(state, key, OrderRange::ALL, ProbeTarget::ENTRIES, &memory);
+            prober.run_attempt(attempt).await.ok()
+        };
+        let result = timeout(PROBE_TIMEOUT, probe).await;
+        let mut remaining_time = self.remaining_time.lock();
+        *remaining_time = match result {
+            Ok(_) => remaining_time.saturating_sub(started_at.elapsed()),
+            Err(_) => Duration::ZERO,
+        };
+        matches!(result, Ok(Some(output)) if output.hits.is_empty() && output.blocks.is_empty())
+    }
+
+    async fn load_version(&self) -> Option<(Arc<VersionState>, Arc<Prober>)> {
+        let (versions, prober) =
+            find_open_index(self.indexes, self.paths.find_index_name()?).ok()?;
+        let state = versions.load(self.base?.version).await.ok()?;
+        (state.paths.is_same_generation(self.paths)).then_some((state, prober))
+    }
+}

@@ -1,0 +1,13 @@
+# A build's purge depended on the time of its batches
+
+**Found by** a comparison of the manual with that of 0.2.0.
+
+**Symptom.** A build kept deleted values for as long as one of its delete tasks hung. A build with a batch that took over half of `purge_deadline` never ended while the table changed, even by appends.
+
+**Cause.** A purge waited for all deletes. Any new snapshot interrupted the step, and the next one planned equally large batches.
+
+**Fix.** A purge waits an eighth of the deadline for deletes, and at least 5 s. It then drops their data files, which are indexed again. The leader interrupts a step only if a diff shows a removal. Batches shrink to a sixteenth after each interval in which none was completed.
+
+**Tests.** `test_a_hanging_delete_does_not_postpone_the_purge_of_a_build`, `test_appends_do_not_interrupt_a_batch_that_outlasts_the_purge_deadline`.
+
+**Cost.** A build still cannot end while rows are removed in every half of the deadline and one data file takes longer than that. Letting that task finish would store its deleted rows late.

@@ -1,0 +1,13 @@
+# An unreadable delete was not purged without an indexer, or in files of 0.2.0
+
+**Found by** an independent check of that purge, and a review of its limits.
+
+**Symptom.** The values stayed beyond `purge_deadline` if the last indexer stopped after publishing the snapshot, or if the data file had no fingerprint.
+
+**Cause.** Only the leader withheld rows. It skipped files without a fingerprint, because indexing changed bytes would serve them.
+
+**Fix.** The worker compares such a file with the entries of its previous id. If they differ, the file loses its entries and stays refused until a commit replaces it, because nothing is left that could prove its restoration. Without an indexer, each shard drops the keys within the delete's bounds after half of the deadline, and records them as a gap. Withholding rows before the snapshot is published was rejected: it can read the whole table, which would delay all other deletes.
+
+**Tests.** `test_an_unreadable_delete_is_purged_without_an_indexer`, `test_files_without_a_fingerprint_are_purged`.
+
+**Cost.** Closing those gaps indexes every file again. Earlier releases ignore a gap's optional bounds, and refuse its whole shard. A leader uses no worker of 0.3.0, which would skip the comparison.
