@@ -19,7 +19,7 @@ A hold that began during the first build was missed too, because the record was 
 
 The predecessor is a configured index that holds, or else the one that has served or abandoned the latest commit. The choice is repeated before the first publication and during a hold. It is not repeated for ordinary commits, because each inheritance outdates the running step.
 
-Each publication records the configured indexes. That shows a returning index that it has missed versions. An index that merely lags never inherits, so another's acceptance does not end its hold.
+Each publication, and each copy of its files on a disk, records the configured indexes. That shows a returning index that it has missed versions. An index that merely lags never inherits, so another's acceptance does not end its hold.
 
 **Rejected.** Asking the live index for its verdict fails after a rename. Copying the tracker as it is would keep partition values beyond the removal of the index.
 

@@ -5,13 +5,16 @@ import signal
 
 import pytest
 from harness.cluster import wait_until_blocked
+from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import HISTORY_INDEX, generate_history
 from harness.processes import wait_until
 from harness.rollbacks import (
     ERASED_KEY,
     delete_old_metadata_files,
     drop_served_delete,
+    erase_history,
     erase_key,
+    has_copied_files,
     lose_index_store,
     roll_back_table,
     run_accept_rollback,
@@ -84,14 +87,19 @@ def test_a_new_index_holds_for_a_dropped_and_expired_delete(table, cluster):
     assert wait_for_index_decision(cluster, table, "next") == "hold"
 
 
-@pytest.mark.parametrize("expected", ["hold", "follow"])
-def test_an_index_with_a_reused_name_decides_as_the_other_index(expected, table, cluster):
+@pytest.mark.parametrize(
+    ("expected", "is_store_lost"), [("hold", False), ("hold", True), ("follow", False)]
+)
+def test_an_index_with_a_reused_name_decides_as_the_other_index(
+    expected, is_store_lost, tmp_path, table, cluster
+):
     table.delete("listener_id = 1")
     cluster.wait_for_snapshot(table)
     first_id = get_snapshot_id(table)
     restart_with_indexes(cluster, "next")
     table.delete(f"listener_id = {ERASED_KEY}")
     cluster.wait_for_snapshot(table, "next")
+    erasure_id = get_snapshot_id(table)
     if expected == "hold":
         roll_back_table(table, first_id)
         expire_old_snapshots(table)
@@ -101,6 +109,10 @@ def test_an_index_with_a_reused_name_decides_as_the_other_index(expected, table,
         expire_old_snapshots(table)
         delete_old_metadata_files(table)
     assert wait_for_index_decision(cluster, table, "next") == expected
+    if is_store_lost:
+        wait_until(lambda: has_copied_files(cluster, erasure_id, "next"), "the copy")
+        cluster.nodes[0].stop(signal.SIGTERM)
+        lose_index_store(cluster, tmp_path)
     restart_with_indexes(cluster, "next", "history")
     if expected == "hold":
         wait_until_blocked(cluster.nodes[0], "rollback")
@@ -228,3 +240,19 @@ def test_frequent_removals_do_not_restart_a_new_index(table, cluster):
     wait_until(is_ready_after_compaction, "the first version")
     assert "restarting indexing" not in node.read_log()
     cluster.wait_for_snapshot(table, "next")
+
+
+@mark_known_issue("a deleted history looks the same with and without a rollback")
+def test_the_record_of_a_removed_index_causes_no_hold_without_a_rollback(
+    local_lake, table, cluster
+):
+    serve_erasure(cluster, table)
+    local_lake.create_table("other").append(generate_history(1))
+    cluster.nodes[0].stop(signal.SIGTERM)
+    cluster.write_config(local_lake.build_config(name="other", table="ravel.other"))
+    cluster.nodes[0].start()
+    erase_history(table)
+    restart_with_indexes(cluster, "next")
+    decision = wait_for_index_decision(cluster, table, "next")
+    with expect_known_issue():
+        assert decision == "follow"

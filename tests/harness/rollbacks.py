@@ -107,13 +107,13 @@ def wait_for_recorded_snapshot(cluster: Cluster, table: Table) -> None:
 def wait_for_copied_files(cluster: Cluster, table: Table) -> None:
     """Wait until every node's disk has the record and the file tracker of the current snapshot."""
     wait_for_recorded_snapshot(cluster, table)
-    encoded_id = get_snapshot_id(table).to_bytes(8, "big")
+    wait_until(lambda: has_copied_files(cluster, get_snapshot_id(table)), "the copies")
 
-    def has_copies() -> bool:
-        paths = cluster.directory.glob("node-*/served-files/history/header")
-        return sum(encoded_id in path.read_bytes() for path in paths) == len(cluster.nodes)
 
-    wait_until(has_copies, "the copies of the file tracker")
+def has_copied_files(cluster: Cluster, snapshot_id: int, index: str = "history") -> bool:
+    paths = cluster.directory.glob(f"node-*/served-files/{index}/header")
+    encoded_id = snapshot_id.to_bytes(8, "big")
+    return sum(encoded_id in path.read_bytes() for path in paths) == len(cluster.nodes)
 
 
 def drop_served_delete(cluster: Cluster, table: Table) -> None:

@@ -113,6 +113,7 @@ impl Indexing {
                 name.clone(),
                 index.versions.clone(),
                 cluster.open_head(name),
+                self.indexes.clone(),
             ));
             context
                 .spawn_task(directories.maintain_copies(cluster.clone(), cluster.open_head(name)));

@@ -27,6 +27,7 @@ use super::run_directories::{RunDirectories, log_disk_error};
 use super::tracker_copy::{CopyDirectory, CopyHeader};
 use crate::IndexerContext;
 use crate::error::{Result, TaskError};
+use crate::node::StartedIndexes;
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(3);
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -90,19 +91,28 @@ impl EvidenceStore {
         name: String,
         versions: Arc<VersionLog>,
         head: HeadWatcher,
+        indexes: StartedIndexes,
     ) {
         let Some(directory) = self.open_local_copy(&name) else {
             return;
         };
-        let (mut listed, mut copied_header) = (versions.subscribe(), None);
+        let (mut listed, mut copied_header) = (
+            versions.subscribe(),
+            log_disk_error(directory.read_header().await).flatten(),
+        );
         listed.mark_changed();
         while listed.changed().await.is_ok() {
             let newest = listed.borrow_and_update().clone();
             let Some(state) = newest.pending.or(newest.active) else {
                 continue;
             };
-            let (header, paths) = (CopyHeader::from(&*state.manifest), state.paths.clone());
+            let (mut header, paths) = (CopyHeader::from(&*state.manifest), state.paths.clone());
             drop(state);
+            // The names stay those of the time at which the version was new.
+            header.configured_names = match &copied_header {
+                Some(copied) if copied.record == header.record => copied.configured_names.clone(),
+                _ => indexes.lock().keys().cloned().collect(),
+            };
             // The version of a restored backup must not replace a later one.
             let recorded_version = load_local_records(&head).await.get_newest_version();
             if copied_header.as_ref() == Some(&header)

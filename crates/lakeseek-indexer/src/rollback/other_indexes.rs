@@ -10,6 +10,7 @@ use lakeseek_metadata::{
 use lakeseek_table::{CommitBound, SnapshotPosition};
 
 use super::evidence_store::EvidenceStore;
+use super::tracker_copy::CopyHeader;
 use crate::error::Result;
 
 const READ_CONCURRENCY: usize = 16;
@@ -22,6 +23,8 @@ pub(super) struct OtherIndex {
     pub last: ServedRecord,
     /// Whether it is configured, and has published a version.
     pub is_serving: bool,
+    /// The last version on a disk, if its node did not have the own index then.
+    missed_record: Option<ServedRecord>,
 }
 
 impl OtherIndex {
@@ -55,18 +58,18 @@ impl OtherIndexSearch<'_> {
         names.remove(self.own_name);
         let reads = Vec::from_iter(names.into_iter().map(|name| {
             let copy = copies.iter().rfind(|copy| copy.index_name == name);
-            self.read_index(name, copy.map(|copy| copy.header.record.clone()))
+            self.read_index(name, copy.map(|copy| &copy.header))
         }));
         let results = stream::iter(reads).buffered(READ_CONCURRENCY);
         let others: Vec<_> = results.try_collect().await?;
         Ok(others.into_iter().flatten().collect())
     }
 
-    /// `copied` is the newest record on a disk that has the own address.
+    /// `header` is that of the newest copy on a disk that has the own address.
     async fn read_index(
         &self,
         name: String,
-        copied: Option<ServedRecord>,
+        header: Option<&CopyHeader>,
     ) -> Result<Option<OtherIndex>> {
         let (storage, index_store) = (&self.evidence.storage, &self.evidence.index_store);
         let source = SourceRecord::read(storage, index_store, &name, None).await?;
@@ -77,7 +80,9 @@ impl OtherIndexSearch<'_> {
         let url = IndexPaths::new(index_store, &name, 0).served_records_url();
         let mut records: ServedRecords =
             read_intact_object(storage, &url).await?.unwrap_or_default();
-        if let Some(copied) = &copied {
+        let copied = header.map(|header| &header.record);
+        let missed = header.filter(|header| !header.configured_names.contains(self.own_name));
+        if let Some(copied) = copied {
             // It is newer if the index store was lost or restored, and no node has the index.
             let known = records.find(&copied.table);
             if known.is_none_or(|known| bound_commits(known) < bound_commits(copied)) {
@@ -91,6 +96,7 @@ impl OtherIndexSearch<'_> {
         });
         Ok(last.map(|last| OtherIndex {
             is_serving: self.configured_names.contains(&name) && !last.is_inherited,
+            missed_record: missed.map(|header| header.record.clone()),
             name,
             records,
             last,
@@ -108,9 +114,13 @@ pub(super) fn select_predecessor<'a>(
     let may_hold = |other: &&OtherIndex| other.records.follows_rollbacks != Some(true);
     let held = select_newest(others.iter().filter(may_hold)).filter(|other| other.is_held());
     let best = held.or_else(|| select_newest(others.iter()))?;
-    let was_configured = |other: &OtherIndex| {
+    let is_later = |record: &ServedRecord| {
+        (own.find(&record.table)).is_none_or(|known| bound_commits(known) < bound_commits(record))
+    };
+    let has_missed_version = |other: &OtherIndex| {
         let inherited = own.inherited_versions.get(&other.name).copied();
-        other.records.find_last_version_without(own_name) <= inherited.unwrap_or(0)
+        other.records.find_last_version_without(own_name) > inherited.unwrap_or(0)
+            || other.missed_record.as_ref().is_some_and(is_later)
     };
     let inherits = match own.find_last_served() {
         None => true,
@@ -128,12 +138,7 @@ pub(super) fn select_predecessor<'a>(
         }
         // Its source was replaced.
         Some(_) if own.find(table).is_none() && !own.shares_table(&best.records) => true,
-        Some(_) => {
-            let known = own.find(&best.last.table);
-            !others.iter().all(was_configured)
-                && may_hold(&best)
-                && known.is_none_or(|known| bound_commits(known) < bound_commits(&best.last))
-        }
+        Some(_) => others.iter().any(has_missed_version) && may_hold(&best) && is_later(&best.last),
     };
     inherits.then_some(best)
 }

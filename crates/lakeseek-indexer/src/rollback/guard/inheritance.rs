@@ -28,7 +28,8 @@ pub(crate) async fn inherit_evidence(writer: &mut IndexWriter, table: &TableStat
         guard.merge_peer_records().await;
         guard.refresh_records(&table_ref).await?;
     }
-    let reads_disks = guard.is_new();
+    // Without `follows_rollbacks`, the stored records may have been lost.
+    let reads_disks = guard.is_new() || guard.records.follows_rollbacks.is_none();
     let others = guard.list_other_indexes(&table_ref, reads_disks).await?;
     let predecessor = select_predecessor(&others, &guard.check.name, &guard.records, &table_ref);
     let mut inherited = Vec::new();
