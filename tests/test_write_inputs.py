@@ -296,7 +296,31 @@ def test_the_files_of_the_table_are_no_inputs(optimized_lake):
     lake = optimized_lake
     lake.run_json("write", "history", lake.write_input(ROWS), *CREATION)
     [task, *_] = lake.load_table().scan().plan_files()
-    for source in ("s3a://lake/", task.file.file_path):
+    for source in ("s3a://lake/history/data/", task.file.file_path):
         assert "table's data directory" in lake.run_failing("write", "history", source)
-    lake.run_json("write", "history", "s3://lake/history/", "--allow-duplicates")
+    lake.run_json("write", "history", "s3://lake/history/data/", "--allow-duplicates")
     lake.assert_rows(pa.concat_tables([ROWS, ROWS]))
+
+
+@pytest.mark.parametrize(
+    "metadata_path", ["_delta_log/0.json", ".hoodie/hoodie.properties", "metadata/v1.metadata.json"]
+)
+def test_the_files_of_another_table_are_no_inputs(optimized_lake, metadata_path):
+    lake, root = optimized_lake, optimized_lake.directory / "input/table"
+    lake.create_table()
+    (root / metadata_path).parent.mkdir(parents=True)
+    (root / metadata_path).write_text("{}")
+    lake.write_input(ROWS, "table2/data/part-0")
+    lake.run_json("write", "history", root.parent)
+    lake.write_input(ROWS, "table/data/part-0")
+    for source in (root, root.parent):
+        assert "deleted and replaced rows" in lake.run_failing("write", "history", source)
+
+
+def test_a_column_that_unnamed_directories_may_hold_is_refused(optimized_lake):
+    lake = optimized_lake
+    table, path = lake.create_table(), lake.write_input(ROWS.drop_columns("ms_played"), "7/part-0")
+    error = lake.run_failing("write", "history", path.parent.parent)
+    assert '"ms_played" is missing, and the name of' in error
+    lake.run_json("write", "history", path)
+    assert table.refresh().scan().to_arrow()["ms_played"].to_pylist() == [None] * len(ROWS)

@@ -51,8 +51,8 @@ use crate::verification::{RowDigest, Verifier};
 use calendar::check_calendar;
 use conversion::{InputConverter, add_int96_zones, check_int96_precision};
 use footer_columns::check_footer_columns;
-use partition_directories::check_directory_columns;
 pub use partition_directories::check_new_table_columns;
+use partition_directories::{check_all_columns, check_directory_columns};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct AppendReport {
@@ -215,6 +215,15 @@ impl<'a> ClusteredAppend<'a> {
 
     /// Adds the rows of the Parquet file at `url`, after checking its columns.
     pub async fn add_parquet_file(&mut self, url: &str) -> Result<()> {
+        self.add_file(url, false).await
+    }
+
+    /// As [`Self::add_parquet_file`], for a file whose directory may hold any column that it lacks.
+    pub async fn add_partition_file(&mut self, url: &str) -> Result<()> {
+        self.add_file(url, true).await
+    }
+
+    async fn add_file(&mut self, url: &str, requires_all_columns: bool) -> Result<()> {
         let storage = self.table.storage().with_verified_reads();
         let scanner = FileScanner::open(StorageSource::new(&storage, url), None).await?;
         check_directory_columns(
@@ -223,6 +232,9 @@ impl<'a> ClusteredAppend<'a> {
             &scanner.arrow_schema(),
             &self.converter.file_schema,
         )?;
+        if requires_all_columns && scanner.row_count() > 0 {
+            check_all_columns(&scanner.arrow_schema(), &self.converter.file_schema)?;
+        }
         check_footer_columns(&scanner, Some(&self.converter.file_schema)).await?;
         let (converter, raw_schema) = (
             self.converter.clone(),

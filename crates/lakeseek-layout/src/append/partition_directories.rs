@@ -25,6 +25,20 @@ pub(super) fn check_directory_columns(
     })
 }
 
+/// Fails if the file lacks a column. PyArrow's `write_dataset` writes `DE/part-0.parquet`.
+pub(super) fn check_all_columns(file_schema: &Schema, table_schema: &Schema) -> Result<()> {
+    let mut names = table_schema.fields().iter().map(|field| field.name());
+    match names.find(|name| !has_column(file_schema, name)) {
+        Some(name) => Err(LayoutError::InvalidInput {
+            column: name.clone(),
+            reason: "is missing, and the name of the file's directory may be its value; export \
+                     the rows with that column, or name the files as inputs to store nulls"
+                .to_owned(),
+        }),
+        None => Ok(()),
+    }
+}
+
 /// Fails if a directory of the input `url` names a column that a table with `schema` would lack.
 pub fn check_new_table_columns(storage: &Storage, url: &str, schema: &Schema) -> Result<()> {
     check_names(storage, url, |name| {

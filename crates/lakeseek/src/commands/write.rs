@@ -1,6 +1,6 @@
 //! `lakeseek write`.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
@@ -46,10 +46,11 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut target = arguments.writing.find_table(Some(&arguments.index)).await?;
     let storage = target.catalog.storage();
-    let mut urls = Vec::new();
+    let mut files = Vec::new();
     for input in &arguments.inputs {
-        urls.extend(list_input_files(storage, input).await?);
+        files.extend(list_input_files(storage, input).await?);
     }
+    let urls = Vec::from_iter(files.iter().map(|file| file.url.clone()));
     check_distinct_files(storage, &urls)?;
     let input_name = build_input_name(storage, &urls)?;
     let check_inputs = |data_directory: &str| {
@@ -102,11 +103,16 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     target.resolve_columns(&table).await?;
     let mut append = ClusteredAppend::new(&mut table, &target.options)?;
     let progress = Progress::start(urls.len(), "input files checked");
-    for url in &urls {
-        append
-            .add_parquet_file(url)
-            .await
-            .with_context(|| format!("cannot append {url}"))?;
+    for InputFile {
+        url,
+        may_be_partition,
+    } in &files
+    {
+        let result = match may_be_partition {
+            true => append.add_partition_file(url).await,
+            false => append.add_parquet_file(url).await,
+        };
+        result.with_context(|| format!("cannot append {url}"))?;
         progress.add_count(1);
     }
     drop(progress);
@@ -163,7 +169,13 @@ fn resolve_input_path(input: &str) -> io::Result<PathBuf> {
         })
 }
 
-async fn list_input_files(storage: &Storage, input: &str) -> anyhow::Result<Vec<String>> {
+struct InputFile {
+    url: String,
+    /// It was listed in a subdirectory whose name may be the value of an unnamed column.
+    may_be_partition: bool,
+}
+
+async fn list_input_files(storage: &Storage, input: &str) -> anyhow::Result<Vec<InputFile>> {
     let (url, is_directory) = if input.contains("://") {
         (input.to_owned(), input.ends_with('/'))
     } else {
@@ -171,16 +183,31 @@ async fn list_input_files(storage: &Storage, input: &str) -> anyhow::Result<Vec<
         (path.to_string_lossy().into_owned(), path.is_dir())
     };
     if !is_directory {
-        return Ok(vec![url]);
+        return Ok(vec![InputFile {
+            url,
+            may_be_partition: false,
+        }]);
     }
     let objects = storage.list_verified(&url).await?;
     let url = url.trim_end_matches('/');
     check_links(storage, url)?;
-    let mut urls = Vec::new();
+    let suffixes = objects.iter().map(|object| &object.url[url.len()..]);
+    let table_directories: HashSet<_> = suffixes.filter_map(find_table_directory).collect();
+    let mut files = Vec::new();
     for object in objects {
         let suffix = &object.url[url.len()..];
         if is_data_file(suffix) {
-            urls.push(object.url);
+            let mut directories = suffix.match_indices('/').map(|(index, _)| &suffix[..index]);
+            ensure!(
+                !directories.any(|directory| table_directories.contains(directory)),
+                "{} is in a Delta Lake, Hudi or Iceberg table, whose files also hold deleted and replaced rows; export that table's rows",
+                object.url
+            );
+            let mut names = suffix.rsplit('/').skip(1);
+            files.push(InputFile {
+                may_be_partition: names.any(|name| !name.is_empty() && !name.contains('=')),
+                url: object.url,
+            });
         } else if object.size >= 4 && !suffix.split('/').any(is_hidden) {
             ensure!(
                 storage.get_range(&object.url, 0..4).await? != "PAR1",
@@ -189,8 +216,18 @@ async fn list_input_files(storage: &Storage, input: &str) -> anyhow::Result<Vec<
             );
         }
     }
-    ensure!(!urls.is_empty(), "{input} holds no *.parquet file");
-    Ok(urls)
+    ensure!(!files.is_empty(), "{input} holds no *.parquet file");
+    Ok(files)
+}
+
+/// Returns the data directory of the table whose metadata is at `path`.
+fn find_table_directory(path: &str) -> Option<String> {
+    if let Some((root, _)) = (path.split_once("/_delta_log/")).or(path.split_once("/.hoodie/")) {
+        return Some(root.to_owned());
+    }
+    let (root, name) = path.rsplit_once("/metadata/")?;
+    name.contains(".metadata.json")
+        .then(|| format!("{root}/data"))
 }
 
 /// Fails for a broken link below a local `directory_url`, which its listing omits.
