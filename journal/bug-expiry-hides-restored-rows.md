@@ -4,13 +4,13 @@
 
 **Symptom.** Between two polls, a removed file was added again or a delete file was dropped, the data file was rewritten, and snapshots expired. The index served the erased rows.
 
-**Cause.** The search of the commits between two polls read only listed snapshots. It ignored even those once the child of the served snapshot had expired.
+**Cause.** The search of the commits between two polls read only listed snapshots. It ignored even those once the child of the served snapshot had expired, as a second check found, or after a rollback of appends.
 
 **Fix.** It uses each kind of manifest that survives:
 
 | Evidence | Left by |
 |---|---|
-| Listed snapshots that are later than the served one | An expiry that ends before the rewrite |
+| Listed snapshots that are later than the served one | An expiry that ends before the rewrite, or a rollback |
 | Expired snapshots in the last 100 metadata files | An expiry that deletes no manifests, such as PyIceberg's |
 | Entries with the status `DELETED` that the oldest snapshot wrote, for files with a sequence number above the served one | An expiry that keeps the rewrite |
 

@@ -8,7 +8,7 @@
 
 **Fix.** The missing-bucket codes of S3, GCS and Azure are a kind of rejection. That alone failed the test: a HEAD response has no body, and so no code. A HEAD that gets 404 from a remote store is therefore followed by a GET of one byte.
 
-An independent check of that fix found that it blocked indexing of a table whose earlier snapshots are in a deleted bucket. The indexer takes such files for missing again. Only `verify` and the index store's readers tell the two apart. A 403 for such history still blocks indexing, with its cause: it may be brief, and skipping it would lose the evidence of removed files.
+An independent check of that fix found that it blocked indexing of a table whose earlier snapshots are in a deleted bucket. The indexer takes such files for missing again. Only `verify` and the index store's readers tell the two apart.
 
 **Tests.** `test_missing_bucket_is_no_proof_that_a_file_is_deleted`, `test_history_in_a_deleted_bucket_does_not_block_indexing`.
 

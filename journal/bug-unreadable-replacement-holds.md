@@ -1,13 +1,13 @@
-# An unreadable delete file that replaces another causes a hold
+# An unreadable delete file that replaced another caused a hold
 
 **Found by** an independent check with Spark.
 
-**Symptom.** Spark's `DELETE` in format version 2 replaces a position delete file. While the new file is unreadable, the index holds and its answers are stale. If a data file is rewritten meanwhile, the hold outlasts the repair.
+**Symptom.** Spark's `DELETE` in format version 2 replaces a position delete file. While the new file was unreadable, the index held, and served the newly deleted rows as stale.
 
-**Cause.** The check for dropped deletes cannot compare the two files. During a hold, every rewritten file counts as one that may restore rows.
+**Cause.** The check for dropped deletes had to decide at the commit, and could not compare the two files.
 
-**Fix.** None yet. Following the commit needs the comparison to be repeated when the file becomes readable. Trusting the files' row counts would be a guess.
+**Fix.** The comparison is deferred. The file tracker keeps the replaced deletes as a manifest that no snapshot lists, so every diff finds them dropped again. A version may defer them only for a data file whose lookups it refuses. No row of that file is therefore served before the comparison has passed. An earlier release takes that manifest for one that the table has removed.
 
-**Tests.** `test_an_unreadable_replacement_causes_no_hold` in `tests/test_dropped_deletes.py` is an expected failure.
+**Cost.** While a comparison is deferred, each step reads the manifests of its data files, and tries their deletes. A rebuild does not inherit the deferred deletes, so it holds until the file is readable. So does a leader that alone cannot read the file.
 
-**Cost.** None.
+**Test.** `test_an_unreadable_replacement_is_compared_after_its_repair`.

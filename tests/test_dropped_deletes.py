@@ -2,6 +2,7 @@
 
 import signal
 
+import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
 from harness.known_issues import expect_known_issue, mark_known_issue
@@ -18,10 +19,13 @@ from harness.rollbacks import (
     wait_for_recorded_snapshot,
 )
 from harness.table_files import (
+    add_field_ids,
     commit_files,
     compact_table,
     expire_old_snapshots,
+    read_object,
     write_equality_deletes,
+    write_file,
     write_object,
     write_position_deletes,
 )
@@ -57,7 +61,7 @@ def test_a_dropped_delete_file_is_held(case, tmp_path, local_lake, local_table, 
     node.start()
     wait_until(lambda: "delete files" in node.read_log(), "the hold")
     keys = run_accept_rollback(cluster, "--dry-run").split()
-    assert keys == [str(ERASED_KEY)] or (case == "expired" and str(ERASED_KEY) in keys)
+    assert keys == [str(ERASED_KEY)]
     assert_acceptance_is_required(cluster, node, table)
 
 
@@ -97,34 +101,138 @@ def test_maintenance_of_delete_files_is_followed(local_lake, local_table, start_
     assert_table_is_served([node], table)
 
 
+def list_position_copies(tmp_path):
+    return {path for path in tmp_path.glob("index/**/positions/*") if "#" not in path.name}
+
+
 @pytest.mark.parametrize(
-    "requires_proof",
-    [False, pytest.param(True, marks=mark_known_issue("an expired delete file is not comparable"))],
+    "case",
+    [
+        "merged",
+        "compacted",
+        "lost_copy",
+        "no_copy_and_no_proof",
+        pytest.param("no_copy", marks=mark_known_issue("the expired positions are unknown")),
+    ],
 )
 def test_merged_position_deletes_are_followed_after_an_expiry(
-    requires_proof, local_lake, local_table, start_cluster
+    case, tmp_path, local_lake, local_table, start_cluster
 ):
     table, positions = local_table, list_positions(local_table, ERASED_KEY)
     replaced = write_position_deletes(table, positions[:1])
     commit_files(table, [replaced])
-    [node] = start_cluster(local_lake.build_config(require_proof_of_descent=requires_proof)).nodes
+    config = local_lake.build_config(require_proof_of_descent=case != "no_copy_and_no_proof")
+    [node] = start_cluster(config | {"purge_deadline": "16s"}).nodes
+    copies = list_position_copies(tmp_path)
+    if case == "lost_copy":
+        for path in copies:
+            path.unlink(missing_ok=True)
+        copies = wait_until(lambda: list_position_copies(tmp_path), "a new copy")
     node.stop(signal.SIGTERM)
+    if case.startswith("no_copy"):
+        for path in list_position_copies(tmp_path):
+            path.unlink()
     commit_files(table, [write_position_deletes(table, positions)], [replaced.file_path])
     expire_old_snapshots(table)
+    if case == "compacted":
+        compact_table(table)
     node.start()
     is_held = wait_for_decision(node, table)
     with expect_known_issue():
         assert not is_held
+    wait_until(node.is_ready, "readiness")
+    assert_table_is_served([node], table)
+    wait_until(lambda: not copies & list_position_copies(tmp_path), "the unused copy's deletion")
+    assert list_position_copies(tmp_path)
 
 
-@mark_known_issue("an unreadable delete file does not show that it replaces another")
-def test_an_unreadable_replacement_causes_no_hold(local_lake, local_table, start_cluster):
+def test_an_expired_delete_file_is_not_replaced_by_a_larger_one_of_other_rows(
+    local_lake, local_table, start_cluster
+):
     table, positions = local_table, list_positions(local_table, ERASED_KEY)
-    replaced, merged = (write_position_deletes(table, part) for part in (positions[:1], positions))
+    replacement = write_position_deletes(table, positions[1:] + list_positions(table, 7))
+    replaced = write_position_deletes(table, positions)
+    cluster = start_cluster(local_lake.build_config())
+    [node] = cluster.nodes
+    commit_files(table, [replaced])
+    cluster.wait_for_snapshot(table)
+    node.stop(signal.SIGTERM)
+    commit_files(table, [replacement], [replaced.file_path])
+    expire_old_snapshots(table)
+    node.start()
+    assert wait_for_decision(node, table)
+    assert run_accept_rollback(cluster, "--dry-run").split() == [str(ERASED_KEY)]
+
+
+@pytest.mark.parametrize("is_compacted", [False, True])
+@pytest.mark.parametrize("restores_row", [False, True])
+def test_an_unreadable_replacement_is_compared_after_its_repair(
+    restores_row, is_compacted, local_lake, local_table, start_cluster
+):
+    table, positions = local_table, list_positions(local_table, ERASED_KEY)
+    replaced = write_position_deletes(table, positions[:1])
+    merged = write_position_deletes(table, positions[restores_row:])
+    later_delete = write_position_deletes(table, list_positions(table, 7))
     commit_files(table, [replaced])
     [node] = start_cluster(local_lake.build_config()).nodes
-    write_object(table, merged.file_path, bytes(merged.file_size_in_bytes))
+    content = read_object(table, merged.file_path)
+    write_object(table, merged.file_path, bytes(len(content)))
     commit_files(table, [merged], [replaced.file_path])
-    is_held = wait_for_decision(node, table)
-    with expect_known_issue():
-        assert not is_held
+    assert not wait_for_decision(node, table)
+    commit_files(table, [later_delete])
+    assert not wait_for_decision(node, table)
+    assert node.send_get("/v1/indexes/history/rows", key=ERASED_KEY).status_code == 422
+    node.stop(signal.SIGTERM)
+    expire_old_snapshots(table)
+    write_object(table, merged.file_path, content)
+    if is_compacted:
+        compact_table(table)
+    table.append(generate_history(2).filter(pc.field("listener_id") != ERASED_KEY))
+    node.start()
+    assert wait_for_decision(node, table) == restores_row
+    assert_key_is_not_returned(node)
+    if not restores_row:
+        wait_until(node.is_ready, "readiness")
+        assert_table_is_served([node], table)
+
+
+@pytest.mark.parametrize("deleted_key", [ERASED_KEY, 7])
+def test_a_copy_on_write_delete_ends_the_hold_if_it_removes_the_rows(
+    deleted_key, local_lake, local_table, start_cluster
+):
+    table = local_table
+    delete_file = write_equality_deletes(table, [{"listener_id": ERASED_KEY}])
+    commit_files(table, [delete_file])
+    cluster = start_cluster(local_lake.build_config())
+    [node] = cluster.nodes
+    commit_files(table, removed_paths=[delete_file.file_path])
+    assert wait_for_decision(node, table)
+    table.delete(f"listener_id = {deleted_key}")
+    table.append(generate_history(2))
+    if deleted_key == ERASED_KEY:
+        cluster.wait_for_snapshot(table)
+        assert_table_is_served([node], table)
+    else:
+        assert run_accept_rollback(cluster, "--dry-run").split() == [str(ERASED_KEY)]
+        assert_acceptance_is_required(cluster, node, table)
+
+
+def test_a_repeated_delete_ends_the_hold_after_a_compaction(local_lake, local_table, start_cluster):
+    table = local_table
+    delete_file = write_equality_deletes(table, [{"listener_id": ERASED_KEY}])
+    commit_files(table, [delete_file])
+    cluster = start_cluster(local_lake.build_config())
+    [node] = cluster.nodes
+    commit_files(table, removed_paths=[delete_file.file_path])
+    assert wait_for_decision(node, table)
+    node.stop(signal.SIGTERM)
+    erase_key(table)
+    table.append(generate_history(2))
+    rows = pa.concat_tables([generate_history(1), generate_history(2)])
+    compact_rows = rows.filter(pc.field("listener_id") != ERASED_KEY)
+    paths = table.inspect.data_files()["file_path"].to_pylist()
+    commit_files(table, [write_file(table, add_field_ids(table, compact_rows))], paths)
+    node.start()
+    cluster.wait_for_snapshot(table)
+    wait_until(node.is_ready, "readiness")
+    assert node.get_rows(ERASED_KEY)["rows"] == []

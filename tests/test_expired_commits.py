@@ -8,11 +8,12 @@ from harness.rollbacks import (
     assert_acceptance_is_required,
     delete_old_metadata_files,
     erase_key,
+    roll_back_table,
     serve_erasure,
     wait_for_decision,
     write_input,
 )
-from harness.table_files import commit_files, expire_old_snapshots
+from harness.table_files import commit_files, expire_old_snapshots, get_snapshot_id
 
 
 def rewrite_and_expire(table, evidence):
@@ -58,6 +59,32 @@ def test_an_expiry_does_not_hide_a_dropped_delete(local_lake, local_table, start
     node.stop(signal.SIGTERM)
     commit_files(table, removed_paths=table.inspect.delete_files()["file_path"].to_pylist())
     rewrite_and_expire(table, "metadata_file")
+    node.start()
+    assert wait_for_decision(node, table)
+    assert_acceptance_is_required(cluster, node, table)
+
+
+@pytest.mark.parametrize("case", ["undone_append", "format_version_1"])
+def test_later_commits_are_searched_without_the_served_snapshot(
+    case, tmp_path, local_lake, start_cluster
+):
+    properties = {"format-version": "1" if case == "format_version_1" else "2"}
+    table, url = local_lake.create_table(properties=properties), write_input(tmp_path, 1)
+    table.add_files([url])
+    cluster = start_cluster(local_lake.build_config())
+    [node] = cluster.nodes
+    serve_erasure(cluster, table)
+    erasure_id = get_snapshot_id(table)
+    table.append(generate_history(2))
+    cluster.wait_for_snapshot(table)
+    node.stop(signal.SIGTERM)
+    if case == "undone_append":
+        roll_back_table(table, erasure_id)
+    table.add_files([url])
+    if case == "undone_append":
+        table.delete("listener_id = 7")
+    else:
+        rewrite_and_expire(table, "metadata_file")
     node.start()
     assert wait_for_decision(node, table)
     assert_acceptance_is_required(cluster, node, table)

@@ -10,7 +10,6 @@ import tomli_w
 from harness.cluster import Node
 from harness.erasure import verify_key
 from harness.gateways import forward_request
-from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import assert_table_is_served, generate_history
 from harness.mock_server import MockServer
 from harness.processes import BINARY, list_unexpected_errors, run_command, wait_until
@@ -334,11 +333,12 @@ def test_history_in_a_deleted_bucket_does_not_block_indexing(emulator, lake, sta
         assert cluster.nodes[0].get_rows(7)["rows"] == []
 
 
-@mark_known_issue("the search for removed files does not skip a denied snapshot")
 def test_denied_history_does_not_block_indexing(emulator, lake, start_cluster):
-    create_moved_table(emulator, lake)
+    table = create_moved_table(emulator, lake)
     emulator.add_fault({"type": "error", "status": 403}, prefix="old/")
-    node = start_cluster(lake.build_config(), node_count=0).add_node()
-    wait_until(lambda: node.is_ready() or "indexing is blocked" in node.read_log(), "an outcome")
-    with expect_known_issue():
-        assert node.is_ready()
+    cluster = start_cluster(lake.build_config(), node_count=0)
+    node = cluster.add_node()
+    wait_until(node.is_ready, "the end of the retries", 180)
+    table.delete("listener_id = 7")
+    cluster.wait_for_snapshot(table)
+    assert node.get_rows(7)["rows"] == []

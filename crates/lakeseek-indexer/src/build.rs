@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::FutureExt;
 use lakeseek_cluster::FormatLevel;
 use lakeseek_metadata::{FileIdSet, read_intact_object};
 use lakeseek_replica::get_object_age;
@@ -182,6 +183,9 @@ impl Build {
                 counters.clone(),
                 writer.context.thresholds,
             );
+            let copies = writer.rollback_guard.get_position_copies();
+            let (reader, tracker) = (writer.table_reader.clone(), self.tracker.clone());
+            let step = (copies.copy_deletes(reader, tracker, plan.clone())).then(|()| step);
             RunningStep {
                 task: AbortOnDropHandle::new(tokio::spawn(step)),
                 counters,
@@ -243,6 +247,8 @@ impl Build {
                 generation: self.state.generation,
                 key_field_id: self.state.definition.key_field_id,
                 known_paths: plan.tasks.iter().map(|task| task.path().clone()).collect(),
+                unreadable_files: &self.state.unreadable_files,
+                served_unreadable_files: served.map_or(&[], |served| &served.unreadable_files),
             };
             let guard = &mut writer.rollback_guard;
             Box::pin(guard.check_files(served, &writer.tracker_copies, &next, last_version))

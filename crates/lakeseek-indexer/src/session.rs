@@ -162,6 +162,8 @@ struct Session {
     oversized_definition: Option<IndexDefinition>,
     report: StatusReport,
     collector: GarbageCollector,
+    /// See `PositionCopies::start_synchronization`.
+    position_synchronization: Option<AbortOnDropHandle<()>>,
     maintained_at: Option<Instant>,
     /// When the session began, or last needed a new version.
     changed_at: Instant,
@@ -183,6 +185,7 @@ impl Session {
             oversized_definition: None,
             report,
             collector: GarbageCollector::default(),
+            position_synchronization: None,
             maintained_at: None,
             changed_at: Instant::now(),
         };
@@ -583,6 +586,18 @@ impl Session {
         }
         if needs_version && let Some(plan) = build.advance_to_table(&mut self.writer, poll).await? {
             self.writer.publish_build(&mut build.state, &plan).await?;
+        }
+        if !build.state.has_steps()
+            && self.replacement.is_none()
+            && (self.position_synchronization.as_ref()).is_none_or(|task| task.is_finished())
+        {
+            let writer = &self.writer;
+            let tracker = writer.tracker_copies.get(&build.state.tracker_log);
+            let copies = writer.rollback_guard.get_position_copies();
+            let interval = garbage::compute_interval(writer.context.purge_deadline);
+            self.position_synchronization = tracker.map(|tracker| {
+                copies.start_synchronization(writer.table_reader.clone(), tracker, interval)
+            });
         }
         compared
     }

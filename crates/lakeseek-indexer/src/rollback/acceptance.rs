@@ -58,6 +58,8 @@ impl PendingRollback {
         let paths = IndexPaths::new(index_store, &index.name, incarnation);
         let evidence = EvidenceStore::for_command(&storage, index_store);
         let mut check = RollbackCheck::new(index, evidence, paths, std::env::temp_dir());
+        // An acceptance does not cover the files that only the leader finds.
+        check.reader.skips_unreadable_history = true;
         let head_version = head.and_then(|head| head.get_newest_version());
         let (mut records, served_version) = check
             .load_records(ServedRecords::default(), head_version)

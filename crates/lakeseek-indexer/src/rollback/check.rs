@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use lakeseek_metadata::{
     Approval, IndexPaths, ServedRecord, ServedRecords, TableRef, VersionError, VersionManifest,
@@ -17,7 +18,9 @@ use lakeseek_types::Version;
 use super::evidence_store::EvidenceStore;
 use super::file_check::{FileCheck, NextFiles};
 use super::hold::{Cause, Hold};
+use super::position_copies::PositionCopies;
 use super::removed_paths::RemovedPaths;
+use super::restored_keys::RewriteCheck;
 use super::tracker_copy::ignore_damage;
 use crate::IndexConfig;
 use crate::error::Result;
@@ -66,6 +69,8 @@ pub(super) struct RollbackCheck {
     pub name: String,
     pub evidence: EvidenceStore,
     pub reader: TableReader,
+    pub position_copies: Arc<PositionCopies>,
+    rewrite_check: RewriteCheck,
     pub storage: Storage,
     pub paths: IndexPaths,
     pub reference: String,
@@ -82,9 +87,13 @@ impl RollbackCheck {
         paths: IndexPaths,
         temporary_directory: PathBuf,
     ) -> Self {
+        let position_copies = Arc::new(PositionCopies::new(&evidence.storage, &paths));
         Self {
             name: config.name.clone(),
-            reader: TableReader::new(evidence.storage.clone()),
+            reader: TableReader::new(evidence.storage.clone())
+                .with_position_copies(position_copies.clone()),
+            position_copies,
+            rewrite_check: RewriteCheck::default(),
             storage: evidence.storage.clone(),
             evidence,
             paths,
@@ -355,6 +364,8 @@ impl RollbackCheck {
             generation: generation.unwrap_or(0),
             key_field_id,
             known_paths: Vec::new(),
+            unreadable_files: &[],
+            served_unreadable_files: &[],
         };
         let removed = RemovedPaths::load(self.evidence.open_runs(&self.name), None).await?;
         let files = FileCheck::open(self, table, record, served, &next).await?;
@@ -422,7 +433,36 @@ impl RollbackCheck {
         let restoration = served
             .tracker
             .find_restoration(&self.reader, table, ancestry, options);
-        Ok(!restoration.await?.files.is_empty())
+        let restoration = restoration.await?;
+        let proof = (self.rewrite_check).omits_restored_rows(&self.reader, table, &restoration);
+        Ok(!restoration.files.is_empty() && !Box::pin(proof).await?)
+    }
+
+    /// Returns whether `paths` are dropped deletes, whose rows a rewrite has removed again.
+    pub async fn has_repeated_deletes(
+        &mut self,
+        table: &TableState,
+        record: &ServedRecord,
+        paths: &BTreeSet<PathHash>,
+    ) -> Result<bool> {
+        let served = self.cache_served_files(table, record).await?;
+        let Some((served, snapshot)) = served.zip(record.snapshot) else {
+            return Ok(false);
+        };
+        let reader = &self.reader;
+        let ancestry = (reader.trace_ancestry(table, snapshot.into(), record.abandoned)).await?;
+        let options = RestorationOptions {
+            key_field_id: served.key_field_id,
+            assumes_rollback: true,
+            lists_every_file: false,
+            readded_paths: paths,
+        };
+        let restoration = (served.tracker).find_restoration(reader, table, &ancestry, options);
+        let restoration = restoration.await?;
+        (self
+            .rewrite_check
+            .omits_restored_rows(reader, table, &restoration))
+        .await
     }
 
     /// Returns `None` if the objects of `version` are lost.

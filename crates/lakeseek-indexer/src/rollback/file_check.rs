@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use lakeseek_metadata::{ServedRecord, SnapshotRef};
+use lakeseek_metadata::{MissingWork, ServedRecord, SnapshotRef, UnreadableFile};
 use lakeseek_storage::StorageError;
 use lakeseek_table::{
     DroppedDeleteOptions, FileTracker, PathHash, Snapshot, SnapshotPosition, TableReader,
@@ -17,6 +17,7 @@ use lakeseek_types::Version;
 use super::check::{RollbackCheck, ServedFiles};
 use super::removed_paths::RemovedPaths;
 use crate::error::Result;
+use crate::withholding::collect_unresolved_ids;
 
 /// Between a leader's clock and that of the table's store.
 const MAX_CLOCK_SKEW_MS: u64 = 60 * 60 * 1000;
@@ -29,6 +30,9 @@ pub(crate) struct NextFiles<'a> {
     pub key_field_id: i32,
     /// Some paths of its new files. They save reads of manifests.
     pub known_paths: Vec<Arc<str>>,
+    pub unreadable_files: &'a [UnreadableFile],
+    /// Those of the served version.
+    pub served_unreadable_files: &'a [UnreadableFile],
 }
 
 #[derive(Default)]
@@ -50,8 +54,8 @@ pub(super) struct FileCheck<'a> {
     has_served_files: bool,
     /// Whether `tracker` is one of `table`.
     is_same_table: bool,
-    /// Whether it has the last served snapshot, and `table` descends from that or lists only later commits.
-    is_ancestor: bool,
+    /// Whether it has the last served snapshot.
+    is_last_served: bool,
     /// Whether no snapshot of `table` is known to have been served.
     is_new_table: bool,
     /// Whether diffs led from it to `next`.
@@ -94,12 +98,9 @@ impl<'a> FileCheck<'a> {
             is_same_table: served.is_some(),
             is_new_table: snapshot.is_none()
                 && record.is_none_or(|record| record.snapshot.is_none() && !record.is_incomplete),
-            is_ancestor: newer_record
+            is_last_served: newer_record
                 .is_none_or(|record| !record.is_incomplete && record.snapshot == snapshot)
-                && snapshot.is_some_and(|snapshot| {
-                    table.has_ancestor(snapshot.id)
-                        || has_only_later_commits(table, snapshot.into())
-                }),
+                && snapshot.is_some(),
             is_same_generation: served.is_some() && generation == Some(next.generation),
             earlier_removals: BTreeSet::new(),
         };
@@ -118,7 +119,7 @@ impl<'a> FileCheck<'a> {
             );
             if let Some(tracker) = check.reader.ignore_unreadable(simulate.await)? {
                 files.earlier_removals = files.tracker.compare_paths(&tracker).removed;
-                (files.tracker, files.is_ancestor) = (tracker, table.has_ancestor(recorded.id));
+                (files.tracker, files.is_last_served) = (tracker, true);
                 (files.is_same_table, files.is_same_generation) = (true, false);
                 files.has_served_files = true;
             }
@@ -153,17 +154,27 @@ impl<'a> FileCheck<'a> {
         Ok(hashes)
     }
 
+    /// Returns the last served snapshot, if the history of the table lacks it and its child.
+    fn find_detached_snapshot(&self) -> Option<SnapshotPosition> {
+        let served = self.tracker.get_snapshot().filter(|_| self.is_last_served);
+        served.filter(|served| !self.table.has_ancestor(served.snapshot_id))
+    }
+
+    /// Like [`Self::find_detached_snapshot`], if that history has only later commits.
+    fn find_expired_snapshot(&self) -> Option<SnapshotPosition> {
+        let oldest = self.table.iter_history().last()?;
+        (self.find_detached_snapshot()).filter(|served| is_later_commit(oldest, *served))
+    }
+
     /// Returns the table with the expired commits since the served snapshot, and a reader for them.
     /// Some writers leave the manifests of expired snapshots.
     async fn restore_expired_commits(&self) -> Result<(TableReader, Cow<'a, TableState>)> {
         let mut reader = self.check.reader.clone();
-        let served = self.tracker.get_snapshot().filter(|_| self.is_ancestor);
-        if served.is_none_or(|served| self.table.has_ancestor(served.snapshot_id)) {
+        let Some(served) = self.find_expired_snapshot() else {
             return Ok((reader, Cow::Borrowed(self.table)));
-        }
-        let mut table = reader.restore_expired_ancestors(self.table, served).await?;
-        let served_number = served.map(|served| served.sequence_number);
-        (table.ancestors).retain(|commit| Some(commit.sequence_number) > served_number);
+        };
+        let mut table = (reader.restore_expired_ancestors(self.table, Some(served))).await?;
+        (table.ancestors).retain(|commit| is_later_commit(commit, served));
         // S3 denies the read of a deleted object to a client that may not list its bucket.
         reader.skips_unreadable_history |= table.ancestors.len() > self.table.ancestors.len();
         Ok((reader, Cow::Owned(table)))
@@ -177,14 +188,18 @@ impl<'a> FileCheck<'a> {
             true => (&self.tracker, tracked.added),
             false => (&empty, empty.compare_paths(next).added),
         };
+        let retained = &added & &tracked.removed;
+        added = &added
+            - &base
+                .select_promoted_paths(reader, table, next, &retained)
+                .await?;
         let mut changes = FileChanges {
             removes_rows: tracked.adds_deletes || !tracked.removed.is_empty(),
             removed_paths: &tracked.removed - &next.select_tracked_paths(&tracked.removed),
             ..FileChanges::default()
         };
-        // A rewrite may have copied the rows of an untracked file. Without descent, those files
-        // include the ones that were removed before the served snapshot.
-        let counts_untracked = (self.is_ancestor || self.is_new_table) && !added.is_empty();
+        // A rewrite may have copied the rows of an untracked file.
+        let counts_untracked = (self.is_last_served || self.is_new_table) && !added.is_empty();
         let known_paths = &self.next.known_paths;
         let mut batches =
             (base.stream_added_paths(reader, table, next, added.clone(), known_paths)).await?;
@@ -219,9 +234,14 @@ impl<'a> FileCheck<'a> {
             Some(position) == base.get_snapshot() || removed.is_checked(&position)
         });
         let checked = checked_index.and_then(|index| table.iter_history().nth(index));
-        if let Some((index, checked)) = checked_index.zip(checked)
-            && Some(checked.to_position()) != base.get_snapshot()
-        {
+        let is_served = checked.map(Snapshot::to_position) == base.get_snapshot();
+        // After a rollback, the history has removals that precede the served snapshot too.
+        let first_later_index = self.find_detached_snapshot().and_then(|served| {
+            let index = (table.iter_history()).position(|commit| !is_later_commit(commit, served));
+            Some(index?.saturating_sub(1))
+        });
+        let checked_indexes = checked_index.filter(|_| !is_served).into_iter();
+        if let Some(index) = checked_indexes.chain(first_later_index).min() {
             let mut batches = (base.stream_untracked_removals(reader, table, next)).await?;
             while let Some(paths) = batches.try_next().await? {
                 self.record_untracked(&mut changes, &paths);
@@ -234,10 +254,8 @@ impl<'a> FileCheck<'a> {
         let unchecked_table = unchecked_table.as_ref().unwrap_or(table);
         let mut batches = (base.stream_untracked_removals(reader, unchecked_table, next)).await?;
         // The parent of the oldest listed snapshot has expired.
-        if let (Some(served), Some(last)) = (base.get_snapshot(), next.get_snapshot())
-            && has_only_later_commits(self.table, served)
-            && !has_only_later_commits(self.table, last)
-            && !self.table.has_ancestor(served.snapshot_id)
+        if let Some((served, last)) = self.find_expired_snapshot().zip(next.get_snapshot())
+            && (self.table.iter_history()).any(|commit| commit.snapshot_id == last.snapshot_id)
             && checked_index.is_none_or(|index| index > self.table.ancestors.len())
         {
             let added_after = Some(served.sequence_number);
@@ -252,14 +270,27 @@ impl<'a> FileCheck<'a> {
                     .extend(self.select_readded(&paths, removed).await?);
             }
         }
-        let options = DroppedDeleteOptions {
-            is_successor: self.is_same_generation,
-            trusts_replacements: !self.check.requires_proof_of_descent,
-            ..Default::default()
-        };
+        let options = self.build_delete_options();
         let dropped = base.find_dropped_deletes(reader, table, next, &options);
         changes.restoring_paths.extend(dropped.await?);
         Ok(changes)
+    }
+
+    fn build_delete_options(&self) -> DroppedDeleteOptions {
+        let mut refused_file_ids = collect_unresolved_ids(self.next.unreadable_files);
+        for file in self.next.unreadable_files {
+            if let MissingWork::Rows { file_id, .. } = file.missing_work {
+                refused_file_ids.insert(file_id);
+            }
+        }
+        let unapplied = self.next.served_unreadable_files.iter();
+        DroppedDeleteOptions {
+            is_successor: self.is_same_generation,
+            held_hashes: BTreeSet::new(),
+            trusts_replacements: !self.check.requires_proof_of_descent,
+            unapplied_paths: unapplied.map(|file| file.path.clone()).collect(),
+            refused_file_ids,
+        }
     }
 
     /// Adds files that were added and removed between the two snapshots.
@@ -351,10 +382,11 @@ impl<'a> FileCheck<'a> {
     }
 }
 
-fn has_only_later_commits(table: &TableState, served: SnapshotPosition) -> bool {
-    let oldest = table.iter_history().last();
-    served.sequence_number > 0
-        && oldest.is_some_and(|oldest| oldest.sequence_number > served.sequence_number)
+fn is_later_commit(commit: &Snapshot, served: SnapshotPosition) -> bool {
+    match commit.sequence_number.max(served.sequence_number) {
+        0 => commit.timestamp_ms > served.timestamp_ms,
+        _ => commit.sequence_number > served.sequence_number,
+    }
 }
 
 /// No other path of a file leads to the `hash` of its alias, and only that hash is known at the

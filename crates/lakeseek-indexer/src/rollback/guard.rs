@@ -22,6 +22,7 @@ use super::check::{RollbackCheck, ServedFiles, find_logged_rollback};
 use super::evidence_store::EvidenceStore;
 use super::file_check::{FileCheck, NextFiles};
 use super::hold::{Cause, Hold};
+use super::position_copies::PositionCopies;
 use super::removed_paths::{RemovedPaths, is_denial};
 use super::run_directories::log_disk_error;
 use crate::error::{IndexingError, Result};
@@ -36,6 +37,8 @@ const RECORD_REPAIR_TIMEOUT: Duration = Duration::from_secs(3);
 const APPROVAL_SAVE_INTERVAL: Duration = Duration::from_secs(5);
 /// During a hold, the check takes at most about the inverse of this as its share of the time.
 const HOLD_CHECK_DELAY_RATIO: u32 = 10;
+/// A denied file of an earlier snapshot counts as expired after `check_files` has failed for this long.
+const UNREADABLE_HISTORY_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub(crate) struct RollbackGuard {
     check: RollbackCheck,
@@ -73,6 +76,8 @@ pub(crate) struct RollbackGuard {
     opened_at: Instant,
     saved_at: Instant,
     next_hold_check_at: Instant,
+    /// Since when unreadable files of the table have made `check_files` fail.
+    unreadable_since: Option<Instant>,
 }
 
 impl RollbackGuard {
@@ -115,7 +120,12 @@ impl RollbackGuard {
             opened_at: now,
             saved_at: now,
             next_hold_check_at: now,
+            unreadable_since: None,
         })
+    }
+
+    pub fn get_position_copies(&self) -> Arc<PositionCopies> {
+        self.check.position_copies.clone()
     }
 
     /// Returns the hold of the last check, which may have been that of an earlier leader.
@@ -341,6 +351,26 @@ impl RollbackGuard {
         next: &NextFiles<'_>,
         last_version: Version,
     ) -> Result<()> {
+        let result = Box::pin(self.compare_files(served, trackers, next, last_version)).await;
+        match &result {
+            Ok(()) => self.unreadable_since = None,
+            Err(IndexingError::Table(error)) if error.get_unreadable_file().is_some() => {
+                self.unreadable_since.get_or_insert_with(Instant::now);
+            }
+            Err(_) => {}
+        }
+        self.check.reader.skips_unreadable_history = (self.unreadable_since)
+            .is_some_and(|time| time.elapsed() >= UNREADABLE_HISTORY_TIMEOUT);
+        result
+    }
+
+    async fn compare_files(
+        &mut self,
+        served: Option<&Arc<VersionManifest>>,
+        trackers: &TrackerCopies,
+        next: &NextFiles<'_>,
+        last_version: Version,
+    ) -> Result<()> {
         if self.is_repairing {
             return Ok(());
         }
@@ -388,6 +418,12 @@ impl RollbackGuard {
         let changes = files.compare_files(removed).await?;
         let mut paths = changes.restoring_paths;
         paths.retain(|path| record.is_none_or(|record| !record.accepted_paths.contains(path)));
+        if let Some(record) = record.filter(|_| self.policy == RollbackPolicy::Hold)
+            && !paths.is_empty()
+            && Box::pin(self.check.has_repeated_deletes(&table, record, &paths)).await?
+        {
+            paths.clear();
+        }
         if self.policy == RollbackPolicy::Hold && !paths.is_empty() {
             // A replaced leader, or a version whose publication failed, may have stored the removals
             // of a later snapshot than this step's. The next poll then outdates all earlier steps.

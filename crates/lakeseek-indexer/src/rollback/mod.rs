@@ -15,6 +15,7 @@ mod hold;
 #[cfg(test)]
 mod model;
 mod other_indexes;
+mod position_copies;
 mod removed_paths;
 mod restored_keys;
 mod run_directories;

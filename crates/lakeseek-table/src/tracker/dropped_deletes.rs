@@ -310,7 +310,11 @@ impl DroppedDeleteSearch<'_> {
         let mut loads = stream_manifests(&reader.storage, state, manifests, Vec::new());
         let mut read_error = None;
         while let Some((_, mut entries)) = loads.try_next().await? {
-            entries.retain(|entry| self.identities.remove(&FileIdentity::from_entry(entry)));
+            entries.retain(|entry| {
+                self.identities.remove(&FileIdentity::from_entry(entry))
+                    || (FileIdentity::list_unpromoted(entry).iter())
+                        .any(|it| self.identities.remove(it))
+            });
             let mut checks = Vec::new();
             for entry in entries {
                 let [mut before, after, deferred] = [&self.previous, &current, &self.deferred]

@@ -23,6 +23,61 @@ const BATCH_PATH_COUNT: usize = 100_000;
 type PathStream<'a> = BoxStream<'a, Result<BTreeMap<PathHash, Arc<str>>, TableError>>;
 
 impl FileTracker {
+    /// Selects those of `hashes` whose files in `next` are all tracked, with the partition values
+    /// that they had before a promotion.
+    pub async fn select_promoted_paths(
+        &self,
+        reader: &TableReader,
+        table: &TableState,
+        next: &Self,
+        hashes: &BTreeSet<PathHash>,
+    ) -> Result<BTreeSet<PathHash>, TableError> {
+        let (mut promoted, mut added) = (BTreeSet::new(), BTreeSet::new());
+        if hashes.is_empty() {
+            return Ok(promoted);
+        }
+        let mut tracked = self.list_identities(hashes);
+        let manifests = self.list_new_manifests(reader, table, next).await?;
+        let mut loads = stream_manifests(&reader.storage, table, manifests, Vec::new());
+        while let Some((_, entries)) = loads.try_next().await? {
+            for entry in entries {
+                let identity = FileIdentity::from_entry(&entry);
+                if hashes.contains(&identity.path_hash) {
+                    match (FileIdentity::list_unpromoted(&entry).iter())
+                        .any(|it| tracked.remove(it))
+                    {
+                        true => promoted.insert(identity.path_hash),
+                        false => added.insert(identity.path_hash),
+                    };
+                }
+            }
+        }
+        Ok(&promoted - &added)
+    }
+
+    /// Lists the untracked data manifests of the snapshot of `next`, or else of `table`.
+    async fn list_new_manifests(
+        &self,
+        reader: &TableReader,
+        table: &TableState,
+        next: &Self,
+    ) -> Result<Vec<ManifestFile>, TableError> {
+        let tracked = next.header.snapshot;
+        let snapshot = tracked.and_then(|tracked| table.find_snapshot(tracked.snapshot_id));
+        let list = load_manifest_list(&reader.storage, snapshot.or(table.snapshot.as_ref()));
+        let mut manifests = reader.ignore_unreadable(list.await)?;
+        manifests.retain(|it| !it.holds_deletes && !self.manifests.contains_key(&it.id));
+        Ok(manifests)
+    }
+
+    fn list_identities(&self, hashes: &BTreeSet<PathHash>) -> HashSet<FileIdentity> {
+        HashSet::from_iter(
+            self.find_paths(hashes)
+                .iter()
+                .map(|(_, file)| file.identity),
+        )
+    }
+
     /// Streams the paths of the files of `next` that have `hashes`, and that this tracker lacks. It
     /// reads manifests only if one is not among `known_paths`, and omits those that have expired.
     pub async fn stream_added_paths(
@@ -37,11 +92,7 @@ impl FileTracker {
         let known = BTreeMap::from_iter(known.filter(|(hash, _)| hashes.remove(hash)));
         let mut manifests = Vec::new();
         if !hashes.is_empty() {
-            let tracked = next.header.snapshot;
-            let snapshot = tracked.and_then(|tracked| table.find_snapshot(tracked.snapshot_id));
-            let list = load_manifest_list(&reader.storage, snapshot.or(table.snapshot.as_ref()));
-            manifests = reader.ignore_unreadable(list.await)?;
-            manifests.retain(|manifest| !self.manifests.contains_key(&manifest.id));
+            manifests = self.list_new_manifests(reader, table, next).await?;
         }
         let others = self
             .stream_paths(reader, table, manifests)
@@ -151,22 +202,26 @@ impl FileTracker {
                     && let Some(result) = loads.next().await
                 {
                     let (_, entries) = reader.ignore_unreadable(result)?;
-                    paths.extend(
-                        entries
-                            .into_iter()
-                            .map(|entry| (FileIdentity::from_entry(&entry), entry.file.path)),
-                    );
+                    for entry in entries {
+                        let (identity, earlier) = (
+                            FileIdentity::from_entry(&entry),
+                            FileIdentity::list_unpromoted(&entry),
+                        );
+                        paths.insert(identity, (entry.file.path, earlier));
+                    }
                 }
                 Ok((!paths.is_empty()).then_some((paths, (loads, reader))))
             });
-        let omit_tracked = |mut paths: BTreeMap<FileIdentity, Arc<str>>| {
-            for (_, file) in self.find_paths(&paths.keys().map(|file| file.path_hash).collect()) {
-                paths.remove(&file.identity);
-            }
-            paths
-                .into_iter()
-                .map(|(file, path)| (file.path_hash, path))
-                .collect()
+        let omit_tracked = |mut paths: BTreeMap<FileIdentity, (Arc<str>, Vec<FileIdentity>)>| {
+            let tracked = self.list_identities(&paths.keys().map(|file| file.path_hash).collect());
+            paths.retain(|file, (_, earlier)| {
+                !earlier.iter().chain([file]).any(|it| tracked.contains(it))
+            });
+            BTreeMap::from_iter(
+                paths
+                    .into_iter()
+                    .map(|(file, (path, _))| (file.path_hash, path)),
+            )
         };
         batches.map_ok(omit_tracked).boxed()
     }

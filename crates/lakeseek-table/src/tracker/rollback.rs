@@ -40,7 +40,7 @@ pub struct Restoration {
     /// Whether the table descends from the served snapshot, and no data file was added again.
     pub has_only_dropped_deletes: bool,
     served_snapshot_id: i64,
-    key_field_id: i32,
+    pub key_field_id: i32,
     served_tracker: FileTracker,
     tracker_change: TrackerChange,
 }
