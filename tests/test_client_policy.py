@@ -351,7 +351,9 @@ def test_nodes_that_left_the_topology_are_a_last_resort(cluster, create_client):
     assert look_up_key(client, 1) != cluster.urls[0]
 
 
-@pytest.mark.parametrize(("status", "code"), [(404, "unknown_index"), (401, "unauthenticated")])
+@pytest.mark.parametrize(
+    ("status", "code"), [(404, "unknown_index"), (401, "unauthenticated"), (403, "forbidden")]
+)
 def test_a_configured_url_decides_on_a_new_index_or_token(cluster, create_client, status, code):
     client = discover_nodes(cluster, create_client(cluster.urls[0], **NO_HEDGING))
     refusal = build_refusal(status, code)

@@ -136,7 +136,7 @@ export class AttemptGroup {
     // A new index or token reaches the nodes one by one, and the configured URLs decide.
     if (
       node.expectedId !== undefined &&
-      ["unknown_index", "unauthenticated"].includes(error.code)
+      ["unknown_index", "unauthenticated", "forbidden"].includes(error.code)
     ) {
       const { router } = this.dispatcher;
       this.#lastError = error;

@@ -183,7 +183,10 @@ impl<'a> AttemptGroup<'a> {
     ) -> bool {
         // A new index or token reaches the nodes one by one, and the configured URLs decide.
         if node.expected_id.is_some()
-            && matches!(error.code(), Some("unknown_index" | "unauthenticated"))
+            && matches!(
+                error.code(),
+                Some("unknown_index" | "unauthenticated" | "forbidden")
+            )
         {
             let table = self.dispatcher.routing_table.load();
             self.retry_times.push((node, self.deadline));

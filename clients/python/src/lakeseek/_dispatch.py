@@ -163,7 +163,8 @@ class AttemptGroup:
             self._fail_over(self._select_node())
             return
         # A new index or token reaches the nodes one by one, and the configured URLs decide.
-        if node.expected_id is not None and error.code in ("unknown_index", "unauthenticated"):
+        is_unconfigured = error.code in ("unknown_index", "unauthenticated", "forbidden")
+        if node.expected_id is not None and is_unconfigured:
             router, self._retry_times[node] = self._dispatcher.router, self._deadline
             self._fail_over(router.select_node(router.list_seed_nodes(), self._tried_nodes))
             return
