@@ -6,7 +6,7 @@
 
 **Cause.** Only the expired file showed that the new one has all of its positions.
 
-**Fix.** Before the tasks of a step run, the leader copies the positions of its new position delete files and deletion vectors to `positions/`, in objects of about 128 KiB. A comparison uses the copy of a file that it cannot read. So it is exact for expired deletion vectors and rewritten delete files too, which were judged by counts and sequence numbers. A background task copies what is missing, as after an upgrade, and deletes objects without a live delete. Earlier releases ignore the directory.
+**Fix.** Before the tasks of a step run, the leader copies the positions of its new position delete files and deletion vectors to `positions/`, in objects of about 128 KiB. A comparison uses the copy of a file that it cannot read. So it is exact for expired deletion vectors and rewritten delete files too, which were judged by counts and sequence numbers. A background task copies what is missing, as after an upgrade, and deletes objects without a live delete. An added index imports the copies of its predecessor. Earlier releases ignore the directory.
 
 **Rejected.** The file tracker is in memory and in every checkpoint, so positions would make both grow with the deleted rows. A count or a sample cannot prove that one set has another. The index has the live positions, but by key, so a comparison would probe every key of the file.
 

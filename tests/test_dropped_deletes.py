@@ -5,8 +5,9 @@ import signal
 import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
+from harness.cluster import wait_until_blocked
 from harness.known_issues import expect_known_issue, mark_known_issue
-from harness.lake import assert_table_is_served, generate_history
+from harness.lake import HISTORY_INDEX, assert_table_is_served, generate_history
 from harness.processes import wait_until
 from harness.rollbacks import (
     ERASED_KEY,
@@ -236,3 +237,65 @@ def test_a_repeated_delete_ends_the_hold_after_a_compaction(local_lake, local_ta
     cluster.wait_for_snapshot(table)
     wait_until(node.is_ready, "readiness")
     assert node.get_rows(ERASED_KEY)["rows"] == []
+
+
+@mark_known_issue("the served rows have expired, so the rewritten ones are not comparable")
+def test_a_copy_on_write_delete_ends_the_hold_after_an_expiry(
+    local_lake, local_table, start_cluster
+):
+    delete_file = write_equality_deletes(local_table, [{"listener_id": ERASED_KEY}])
+    commit_files(local_table, [delete_file])
+    cluster = start_cluster(local_lake.build_config())
+    commit_files(local_table, removed_paths=[delete_file.file_path])
+    assert wait_for_decision(cluster.nodes[0], local_table)
+    cluster.nodes[0].stop(signal.SIGTERM)
+    local_table.delete(f"listener_id = {ERASED_KEY}")
+    assert run_accept_rollback(cluster, "--dry-run").split() == []
+    expire_old_snapshots(local_table)
+    keys = run_accept_rollback(cluster, "--dry-run").split()
+    with expect_known_issue():
+        assert keys == []
+
+
+def test_a_rebuild_keeps_a_deferred_comparison(local_lake, local_table, start_cluster):
+    table, positions = local_table, list_positions(local_table, ERASED_KEY)
+    replaced, other = (write_position_deletes(table, [position]) for position in positions[:2])
+    commit_files(table, [replaced])
+    cluster = start_cluster(local_lake.build_config())
+    [node], content = cluster.nodes, read_object(table, other.file_path)
+    write_object(table, other.file_path, bytes(len(content)))
+    commit_files(table, [other], [replaced.file_path])
+    assert not wait_for_decision(node, table)
+    node.stop(signal.SIGTERM)
+    cluster.write_config(
+        local_lake.build_config(included_columns=["track_id"], max_included_percent=1_000)
+    )
+    node.start()
+
+    def get_final_status():
+        status = node.get_index_status()
+        return (
+            status.get("included_columns") or status.get("stale_reason") == "rollback"
+        ) and status
+
+    assert wait_until(get_final_status, "the rebuild or a hold")["included_columns"]
+    write_object(table, other.file_path, content)
+    wait_until_blocked(node, "rollback")
+    assert_key_is_not_returned(node)
+
+
+def test_a_renamed_index_follows_merged_position_deletes_after_an_expiry(
+    local_lake, local_table, start_cluster
+):
+    table, positions = local_table, list_positions(local_table, ERASED_KEY)
+    replaced = write_position_deletes(table, positions[:1])
+    commit_files(table, [replaced])
+    config = local_lake.build_config()
+    cluster = start_cluster(config | {"indexes": [HISTORY_INDEX | {"name": "earlier"}]})
+    [node] = cluster.nodes
+    node.stop(signal.SIGTERM)
+    commit_files(table, [write_position_deletes(table, positions)], [replaced.file_path])
+    expire_old_snapshots(table)
+    cluster.write_config(config)
+    node.start()
+    assert not wait_for_decision(node, table)

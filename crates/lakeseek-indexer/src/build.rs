@@ -366,6 +366,10 @@ impl Build {
         (retries.unindexed_files).extend(pending_files | &self.state.unverified_files.0);
         let withholding = WithholdingPlanner::new(&writer.context, &self.state.unreadable_files);
         withholding.select_files(&mut retries);
+        if let (Some(served), None) = (&writer.served, self.state.parent) {
+            retries.replaced_tracker =
+                (writer.tracker_copies.get(&served.tracker_log)).unwrap_or_default();
+        }
         let planner = ReindexingPlanner {
             writer,
             tracker: &self.tracker,

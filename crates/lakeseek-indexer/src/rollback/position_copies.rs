@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use lakeseek_metadata::{FileIdSet, IndexPaths, StoredFormat, read_intact_object, write_object};
 use lakeseek_replica::delete_objects;
-use lakeseek_storage::Storage;
+use lakeseek_storage::{ObjectInfo, Storage};
 use lakeseek_table::{
     DeleteFile, DeleteId, FileTracker, PositionSource, PositionsByFile, TableError, TableReader,
     TrackerChange,
@@ -103,6 +103,22 @@ impl PositionCopies {
         if let Err(error) = copy.await {
             tracing::warn!(%error, "cannot copy deleted positions; it will be retried");
         }
+    }
+
+    /// Adds the copies of the index at `paths`, whose served files this one inherits.
+    pub(super) async fn import_copies(&self, paths: &IndexPaths) -> Result<()> {
+        self.load_directory().await?;
+        let source = Self::new(&self.storage, paths);
+        let import_object = |stored: ObjectInfo| async move {
+            let mut object = self.read_copies(&stored.url).await?;
+            object.deletes.retain(|id, _| self.find_url(id).is_none());
+            self.write_copies(object).await
+        };
+        let objects = stream::iter(self.storage.list(&source.directory_url).await?);
+        (objects
+            .map(Ok)
+            .try_for_each_concurrent(READ_CONCURRENCY, import_object))
+        .await
     }
 
     /// Starts a task that makes the copies match `tracker`, and ends `interval` later. No served or

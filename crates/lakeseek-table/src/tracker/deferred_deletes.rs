@@ -28,6 +28,13 @@ impl DeferredDeletes {
         }
     }
 
+    pub fn inherit_deletes(&mut self, tracker: &FileTracker) {
+        for delete in tracker.get_deferred_deletes() {
+            let target_hashes = self.0.entry(DeleteFile::clone(&delete.file)).or_default();
+            target_hashes.extend(&delete.target_hashes);
+        }
+    }
+
     pub fn into_manifest(self) -> Option<(u128, Arc<DeleteManifest>)> {
         let deletes = Vec::from_iter(self.0.into_iter().map(|(file, mut target_hashes)| {
             target_hashes.sort_unstable();

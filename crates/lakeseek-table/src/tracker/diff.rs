@@ -54,6 +54,8 @@ pub struct Retries {
     pub overdue_deletes: HashMap<Arc<str>, FileExtent>,
     /// Those of `unindexed_files` that keep their fingerprints under their new ids.
     pub pinned_files: HashSet<FileId>,
+    /// In a rebuild, the served tracker. The change gets its deferred comparisons of deletes.
+    pub replaced_tracker: FileTracker,
 }
 
 impl Retries {
@@ -273,7 +275,7 @@ impl DiffContext<'_> {
                 file_id_limit: self.options.next_file_id,
             });
         }
-        let deferred = self
+        let mut deferred = self
             .plan_affected_files(&planner, &mut data, &mut plan)
             .await?;
         let added = data
@@ -291,6 +293,7 @@ impl DiffContext<'_> {
             delete_count += scan.deletes.len();
             plan.tasks.push(FileTask::IndexFile { file_id, scan });
         }
+        deferred.inherit_deletes(&self.retries.replaced_tracker);
         deletes.new_manifests.extend(deferred.into_manifest());
         Ok(self.assemble_change(deletes, data, plan))
     }

@@ -3,7 +3,7 @@
 //! It gets that one's record under a version number of its own, with its served files and removals.
 //! The checks then treat the record as that of a version whose index objects are lost.
 
-use lakeseek_metadata::{ServedRecord, ServedRecords, TableRef};
+use lakeseek_metadata::{IndexPaths, ServedRecord, ServedRecords, TableRef};
 use lakeseek_table::TableState;
 use lakeseek_types::Version;
 
@@ -40,6 +40,8 @@ pub(crate) async fn inherit_evidence(writer: &mut IndexWriter, table: &TableStat
         let evidence = &check.evidence;
         if !may_have_followed_rollback(predecessor, table) {
             (evidence.inherit_copy((&check.name, version), (&predecessor.name, last))).await?;
+            let paths = IndexPaths::new(&evidence.index_store, &predecessor.name, 0);
+            check.position_copies.import_copies(&paths).await?;
             inherited = convert_records(predecessor, &table_ref, [earlier_version, version]);
         }
         let mut removed = RemovedPaths::load(evidence.open_runs(&check.name), None).await?;
