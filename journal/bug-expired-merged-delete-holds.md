@@ -14,4 +14,4 @@
 
 **What stays open.** No copy exists if the file expires before a leader of this release has seen it, or if the index store is lost too. Equality deletes have no copies, because their values must be purged. The index holds in those cases, since the deleted rows are unknown.
 
-**Tests.** `test_merged_position_deletes_are_followed_after_an_expiry`, whose case `no_copy` is expected to fail, and `test_an_expired_delete_file_is_not_replaced_by_a_larger_one_of_other_rows`.
+**Tests.** `copies_decide_whether_an_expired_delete_was_replaced`, `test_merged_position_deletes_are_followed_after_an_expiry`, whose case `no_copy` is expected to fail, and `test_an_expired_delete_file_is_not_replaced_by_a_larger_one_of_other_rows`.

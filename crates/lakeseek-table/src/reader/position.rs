@@ -62,8 +62,8 @@ fn pair_with_size(all: PositionsByFile) -> (PositionsByFile, usize) {
     (all, size_bytes)
 }
 
-fn select_positions(all: &PositionsByFile, file: &DataFile) -> RoaringTreemap {
-    let positions = (all.get(&hash_path(&file.path))).or(all.get(&VECTOR_PATH_HASH));
+fn select_positions(all: &PositionsByFile, path_hash: u128) -> RoaringTreemap {
+    let positions = all.get(&path_hash).or(all.get(&VECTOR_PATH_HASH));
     positions.cloned().unwrap_or_default()
 }
 
@@ -126,16 +126,52 @@ impl TableReader {
         file: &DataFile,
         known: &mut KnownPositions,
     ) -> Result<(), TableError> {
-        let Some(copies) = &self.position_copies else {
-            return Ok(());
-        };
         for (delete, error) in std::mem::take(&mut known.failures) {
-            let id = delete.to_id();
-            let load = async { copies.load_copy(id).await?.map(pair_with_size).ok_or(error) };
-            let copy = self.copy_cache.get_or_load(id, load).await;
-            known.add_result(&delete, copy.map(|all| select_positions(&all, file)))?;
+            let copy = self.load_copy(&delete, error).await;
+            known.add_result(
+                &delete,
+                copy.map(|all| select_positions(&all, hash_path(&file.path))),
+            )?;
         }
         Ok(())
+    }
+
+    /// Fails with `read_error` if `delete` has no copy.
+    async fn load_copy(
+        &self,
+        delete: &DeleteFile,
+        read_error: TableError,
+    ) -> Result<Arc<PositionsByFile>, TableError> {
+        let (Some(copies), id) = (&self.position_copies, delete.to_id()) else {
+            return Err(read_error);
+        };
+        let load = async {
+            copies
+                .load_copy(id)
+                .await?
+                .map(pair_with_size)
+                .ok_or(read_error)
+        };
+        self.copy_cache.get_or_load(id, load).await
+    }
+
+    /// Like [`Self::load_known_positions`], for the position deletes of a file whose entry has expired.
+    pub(crate) async fn load_positions_by_hash(
+        &self,
+        path_hash: u128,
+        deletes: &[Arc<DeleteFile>],
+    ) -> Result<KnownPositions, TableError> {
+        let mut known = KnownPositions::default();
+        for delete in deletes {
+            let all = match self.load_all_positions(delete).await {
+                Err(error) if error.get_unreadable_file().is_some() => {
+                    self.load_copy(delete, error).await
+                }
+                result => result,
+            };
+            known.add_result(delete, all.map(|all| select_positions(&all, path_hash)))?;
+        }
+        Ok(known)
     }
 
     /// Returns the rows of `file` that the position deletes and deletion vectors in `deletes` remove.
@@ -162,10 +198,8 @@ impl TableReader {
         file: &DataFile,
         delete: &DeleteFile,
     ) -> Result<RoaringTreemap, TableError> {
-        Ok(select_positions(
-            &*self.load_all_positions(delete).await?,
-            file,
-        ))
+        let all = self.load_all_positions(delete).await?;
+        Ok(select_positions(&all, hash_path(&file.path)))
     }
 
     /// Returns no position for an equality delete.

@@ -1,6 +1,6 @@
 //! Finds the deletes that a commit has dropped although they still remove rows of live data files.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use futures::TryStreamExt;
@@ -143,7 +143,14 @@ impl FileTracker {
             // The snapshot of `next` has expired. A file that has left the table since then has
             // no manifest entry any more, so only the tracked deletes show what applied to it.
             search.search_snapshot(table, false).await?;
-            is_proven = !(next_files.iter()).any(|file| search.identities.contains(&file.identity));
+            let open =
+                (next_files.iter()).filter(|file| search.identities.contains(&file.identity));
+            let paths = HashSet::from_iter(open.map(|file| file.identity.path_hash));
+            is_proven = paths.is_empty()
+                || removed
+                    .iter()
+                    .all(|delete| !delete.target_hashes.is_empty())
+                    && Box::pin(self.keeps_deleted_positions(reader, next, &paths)).await?;
         }
         // Only a commit that is not an append ends the life of a file.
         for commit in earlier_commits {
@@ -160,6 +167,46 @@ impl FileTracker {
             (search.hashes).extend(removed.iter().map(|delete| hash_delete(&delete.file)));
         }
         Ok(search.hashes)
+    }
+
+    /// Returns whether `next` is known to delete every position of the files with `paths` that this
+    /// tracker deletes.
+    async fn keeps_deleted_positions(
+        &self,
+        reader: &TableReader,
+        next: &Self,
+        paths: &HashSet<PathHash>,
+    ) -> Result<bool, TableError> {
+        let [before, mut after] = [self, next].map(|tracker| {
+            let mut deletes_by_target = HashMap::<_, Vec<_>>::new();
+            for delete in tracker.iter_deletes() {
+                for hash in &delete.target_hashes {
+                    if paths.contains(&(*hash as PathHash)) {
+                        (deletes_by_target.entry(*hash).or_default()).push(delete.file.clone());
+                    }
+                }
+            }
+            deletes_by_target
+        });
+        for (hash, mut dropped) in before {
+            let mut remaining = after.remove(&hash).unwrap_or_default();
+            remaining.retain(|delete| !delete.is_deferred());
+            if remaining.iter().any(|delete| is_vector(delete)) {
+                remaining.retain(|delete| is_vector(delete));
+            }
+            dropped.retain(|delete| !remaining.contains(delete));
+            // The data file's sequence number is unknown, so an older delete may not apply to it.
+            let oldest_number = dropped.iter().map(|delete| delete.sequence_number).min();
+            remaining.retain(|delete| Some(delete.sequence_number) >= oldest_number);
+            let (dropped, remaining) = futures::try_join!(
+                reader.load_positions_by_hash(hash, &dropped),
+                reader.load_positions_by_hash(hash, &remaining),
+            )?;
+            if !dropped.failures.is_empty() || !dropped.positions.is_subset(&remaining.positions) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Finds out whether `file.dropped_deletes` remove a row that the deletes of `file.scan` do not.

@@ -2,7 +2,12 @@
 
 use std::sync::Arc;
 
-use lakeseek_table::{Descent, DroppedDeleteOptions, TableError, TableSource};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use lakeseek_table::{
+    DeleteId, Descent, DroppedDeleteOptions, PositionSource, PositionsByFile, TableError,
+    TableSource,
+};
 use lakeseek_types::Key;
 use serde_json::json;
 
@@ -283,6 +288,53 @@ async fn a_deletion_vector_restores_rows_only_if_it_lacks_a_replaced_position() 
                 !dropped.await.unwrap().is_empty(),
                 expected,
                 "{positions:?}"
+            );
+        }
+    }
+}
+
+struct PositionCopies(Vec<(DeleteId, PositionsByFile)>);
+
+impl PositionSource for PositionCopies {
+    fn load_copy(
+        &self,
+        id: DeleteId,
+    ) -> BoxFuture<'_, Result<Option<PositionsByFile>, TableError>> {
+        let copy = self.0.iter().find(|(other, _)| *other == id);
+        std::future::ready(Ok(copy.map(|(_, positions)| positions.clone()))).boxed()
+    }
+}
+
+#[tokio::test]
+async fn copies_decide_whether_an_expired_delete_was_replaced() {
+    for (positions, expected) in [(vec![0, 1], false), (vec![1, 2], true)] {
+        for (erasure, is_removed) in [(0, false), (0, true), (1, false), (1, true)] {
+            let mut table = TestTable::new();
+            let file = table.append_rows(&[(1, 1), (2, 2), (3, 3)]).await;
+            let (mut copies, mut trackers, mut replaced) = (Vec::new(), Vec::new(), None);
+            let vector = Content::Vector(file.path.clone(), positions.clone());
+            for content in [ERASURES[erasure](&file.path), vector] {
+                replaced = Some(table.commit_file(content, &Vec::from_iter(&replaced)).await);
+                table.expire_snapshots().await;
+                table.index_and_check().await;
+                for delete in table.index.tracker.iter_position_deletes() {
+                    let all = table.index.create_reader().load_all_positions(delete).await;
+                    copies.push((delete.to_id(), Arc::unwrap_or_clone(all.unwrap())));
+                }
+                trackers.push(table.index.tracker.clone());
+            }
+            if is_removed {
+                table.commit_change(&[], &[&file, &replaced.unwrap()]).await;
+                table.expire_snapshots().await;
+            }
+            let reader = table.index.create_reader();
+            let reader = reader.with_position_copies(Arc::new(PositionCopies(copies)));
+            let (state, options) = (table.build_state(), DroppedDeleteOptions::default());
+            let dropped = trackers[0].find_dropped_deletes(&reader, &state, &trackers[1], &options);
+            assert_eq!(
+                !dropped.await.unwrap().is_empty(),
+                expected,
+                "{erasure} {is_removed}"
             );
         }
     }
