@@ -14,4 +14,4 @@ A worker probes the parent version for the key of each key delete, and of each r
 
 **Tests.** `test_a_later_commit_does_not_store_an_erased_key`.
 
-**Cost.** One probe for each such key. After the removal of a file with deletes, the next purge rewrites every value object.
+**Cost.** One probe for each such key. In one run of a debug build on a loaded machine, a delete of 100,000 keys was served after 3.8 s instead of 3.3 s, and after 11.5 s instead of 3.5 s from an indexer without shards. After the removal of a file with deletes, the next purge rewrites every value object.

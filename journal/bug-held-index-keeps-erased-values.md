@@ -8,6 +8,6 @@
 
 **Fix.** A hold discards the steps that are not part of a repair, so their deltas are collected. A held first build is discarded after half of the deadline, as a rebuild is. Withholding rows counts as a repair.
 
-**Tests.** `test_a_held_index_does_not_keep_erased_values`, `test_a_held_index_purges_behind_an_unreadable_delete`.
+**Tests.** `test_a_held_index_does_not_keep_erased_values`, `test_a_held_index_purges_behind_an_unreadable_delete`, `test_a_held_first_build_does_not_keep_erased_values`.
 
 **Cost.** The step runs again once the hold is accepted.

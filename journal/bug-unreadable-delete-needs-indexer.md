@@ -6,7 +6,7 @@
 
 **Cause.** Only the leader withheld rows. It skipped files without a fingerprint, because indexing changed bytes would serve them.
 
-**Fix.** The worker compares such a file with the entries of its previous id. If they differ, the file loses its entries and stays refused until a commit replaces it, because nothing is left that could prove its restoration. Without an indexer, each shard drops the keys within the delete's bounds after half of the deadline, and records them as a gap. Withholding rows before the snapshot is published was rejected: it can read the whole table, which would delay all other deletes.
+**Fix.** The worker compares such a file with the entries of its previous id. If they differ, the file loses its entries and stays refused until a commit replaces it, because nothing is left that could prove its restoration. Without an indexer, each shard drops the keys within the delete's bounds after half of the deadline, and records them as a gap. With a blocked indexer, it waits another eighth, and at least 30 s. Withholding rows before the snapshot is published was rejected: it can read the whole table, which would delay all other deletes.
 
 **Tests.** `test_an_unreadable_delete_is_purged_without_an_indexer`, `test_files_without_a_fingerprint_are_purged`.
 

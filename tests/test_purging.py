@@ -22,6 +22,7 @@ from harness.processes import wait_until
 from harness.table_files import (
     add_field_ids,
     commit_files,
+    expire_old_snapshots,
     read_object,
     write_equality_deletes,
     write_file,
@@ -622,18 +623,21 @@ def test_a_held_index_does_not_keep_erased_values(tmp_path, lake, start_cluster)
     wait_for_purge(lambda: list_holders(b"first-of-7.", store))
 
 
-def test_a_held_index_purges_behind_an_unreadable_delete(tmp_path, lake, start_cluster):
+@pytest.mark.parametrize("is_expired", [False, True])
+def test_a_held_index_purges_behind_an_unreadable_delete(tmp_path, lake, start_cluster, is_expired):
+    """The leader cannot index an expired snapshot again, so the replicas take over after 30 s."""
     table = create_table(lake)
-    cluster = start_cluster(build_config(lake) | {"purge_deadline": "1h"})
+    cluster = start_cluster(build_config(lake) | {"purge_deadline": "24s"})
     [node] = cluster.nodes
     commit_unreadable_deletes(table, cluster, [{"key": 7}])
-    node.stop(signal.SIGTERM)
     previous_id = table.current_snapshot().parent_snapshot_id
     table.manage_snapshots().set_current_snapshot(previous_id).commit()
-    cluster.write_config(cluster.config | {"purge_deadline": "8s"})
-    node.start()
-    wait_for_purge(lambda: list_holders(b"first-of-7.", tmp_path / "s3/index"))
+    if is_expired:
+        expire_old_snapshots(table)
+    wait_until(lambda: not list_holders(b"first-of-7.", tmp_path / "s3/index"), "the purge")
     wait_until_blocked(node, "rollback")
+    assert get_lookup_status(cluster, 8) == 200
+    assert get_lookup_status(cluster, 7) in (422, 503)
 
 
 def test_a_merge_of_readable_position_deletes_causes_no_hold(local_lake, start_cluster):

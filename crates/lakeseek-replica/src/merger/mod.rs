@@ -64,6 +64,8 @@ pub(crate) struct Merger<'a> {
     next_verification: Instant,
     verifier: SegmentVerifier,
     merge_due_since: Option<Instant>,
+    /// Since when the shard has held the rows of an overdue unreadable delete.
+    unpurged_since: Option<Instant>,
     /// Since when the attempts to load the stored manifest and its segments have failed, with no
     /// other evidence that the copy is current.
     unconfirmed_since: Option<Instant>,
@@ -109,6 +111,7 @@ impl<'a> Merger<'a> {
             next_verification: Instant::now() + timings.manifest_poll_interval,
             verifier: SegmentVerifier::new(),
             merge_due_since: None,
+            unpurged_since: None,
             unconfirmed_since: None,
             confirmed_at: None,
             flush_interval: timings.flush_interval.mul_f64(jitter),
@@ -325,6 +328,7 @@ impl<'a> Merger<'a> {
             .state
             .load_full()
             .filter(|state| Some(&state.base.resolved) == self.attempted.as_ref())?;
+        self.track_unpurged_deletes(&state);
         let kind = self.select_merge_kind(&state)?;
         let due_since = self.merge_due_since.get_or_insert_with(Instant::now);
         (due_since.elapsed() >= self.shard.resources.timings.flush_interval * rank as u32)

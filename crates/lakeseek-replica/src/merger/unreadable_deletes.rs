@@ -1,4 +1,4 @@
-//! Purges the keys that an unreadable delete file may remove, if no indexer runs to do so.
+//! Purges the keys that an unreadable delete file may remove, if no indexer does so in time.
 //!
 //! A full merge drops every key within the delete's bounds, and records a gap of exactly those keys.
 //! The next leader closes it as any other gap, and then withholds the rows itself.
@@ -6,10 +6,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use lakeseek_cluster::FormatLevel;
 use lakeseek_index::{Segment, SegmentBuilder};
 use lakeseek_metadata::Gap;
 use lakeseek_types::{KeyDelete, Shard};
 use tokio::task::spawn_blocking;
+use tokio::time::Instant;
 
 use super::Merger;
 use crate::error::Result;
@@ -17,16 +19,31 @@ use crate::local_shard::ShardState;
 
 /// Bounds the memory of a `SegmentBuilder`.
 const MAX_SEGMENT_KEY_COUNT: usize = 1 << 17;
+/// A running indexer gets at least this much more time, or an eighth of `purge_deadline`.
+const MIN_INDEXER_TIMEOUT: Duration = Duration::from_secs(30);
 
 impl Merger<'_> {
+    pub(super) fn track_unpurged_deletes(&mut self, state: &ShardState) {
+        let since = self.unpurged_since.unwrap_or_else(Instant::now);
+        self.unpurged_since = self.find_unpurged_gap(state).map(|_| since);
+    }
+
     /// Returns the gap that a purge of `state` has to add now.
     pub(super) fn find_overdue_gap(&self, state: &ShardState) -> Option<Gap> {
+        let (resources, elapsed) = (&self.shard.resources, self.unpurged_since?.elapsed());
+        let cluster = &resources.context.cluster;
+        let members = cluster.subscribe_members().borrow().clone();
+        let has_indexer = (members.iter().chain([cluster.node()])).any(|node| node.roles.index);
+        let timeout = (resources.timings.purge_interval / 2).max(MIN_INDEXER_TIMEOUT);
+        self.find_unpurged_gap(state)
+            .filter(|_| !has_indexer || elapsed >= timeout)
+    }
+
+    fn find_unpurged_gap(&self, state: &ShardState) -> Option<Gap> {
         let resources = &self.shard.resources;
         let (first_failure_unix_ms, extents) = state.version.manifest.find_unpurged_deletes()?;
         let now_unix_ms = lakeseek_runtime::get_wall_time().timestamp_millis() as u64;
         let age = Duration::from_millis(now_unix_ms.saturating_sub(first_failure_unix_ms));
-        let members = resources.context.cluster.subscribe_members();
-        let has_indexer = members.borrow().iter().any(|node| node.roles.index);
         let gap = Gap {
             positions: self.shard.shard.into(),
             file_id_limit: state.version.live_files.get_id_limit(),
@@ -34,7 +51,7 @@ impl Merger<'_> {
             extents: Some(extents),
         };
         let is_due = age >= resources.timings.abandonment_delay
-            && !(has_indexer || resources.context.cluster.node().roles.index)
+            && resources.context.cluster.get_format_level() >= FormatLevel::V0_3
             && gap.file_id_limit > 0
             && !state.version.manifest.reindexing.has_closed_gap(&gap)
             && !state.base.resolved.manifest.gaps.contains(&gap);
