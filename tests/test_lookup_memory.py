@@ -218,3 +218,33 @@ def test_the_plans_of_many_selections_are_bounded(serve_files):
     for index in range(700):
         assert post_lookup(node, key=1, columns=f"column{index}")["row_count"] == 1
     assert node.read_peak_memory_mib() < MAX_MEMORY_MIB
+
+
+def test_an_idle_node_refuses_no_included_page_as_overloaded(local_lake, start_cluster):
+    rows = build_rows([7] * 300_000, amount=np.arange(300_000) % 50_000)
+    table = local_lake.create_table(schema=rows.schema)
+    files = [write_file(table, add_field_ids(table, rows)) for _ in range(4)]
+    commit_files(table, files)
+    config = local_lake.build_config(included_columns=["amount"], max_included_percent=1_000)
+    cluster = start_cluster(config | {"limits": {"max_memory": "256MiB"}})
+    [node], parameters = cluster.nodes, {"timeout_ms": 60_000}
+
+    def is_merged():
+        reads = node.get_rows(7, limit=1, explain="true", **parameters)["explain"]["reads"]
+        return all("/shards/" in read["path"] for read in reads)
+
+    wait_until(is_merged, "the merge")
+    response = node.send_get(f"{INDEX_PATH}/rows", key=7, limit=1_000_000, **parameters)
+    assert response.json()["error"]["code"] == "response_too_large"
+    parameters |= {"limit": 4, "filter": "amount = 9"}
+    for order, expected in {"asc": [9, 50_009], "desc": [250_009, 200_009]}.items():
+        cursor = None
+        for played_at in expected:
+            page = node.get_rows(7, order=order, cursor=cursor, **parameters)
+            assert [int(row["played_at"]) for row in page["rows"]] == [played_at] * 4
+            cursor = page["next_cursor"]
+        # A removed file makes the node digest the earlier pages again.
+        table.append(build_rows([8], amount=[0]))
+        table.delete("listener_id = 8")
+        cluster.wait_for_snapshot(table)
+        assert node.get_rows(7, order=order, cursor=cursor, **parameters)["row_count"] == 4

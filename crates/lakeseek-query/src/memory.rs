@@ -50,7 +50,7 @@ struct SharedMemory {
     transient_bytes: AtomicU64,
 }
 
-/// The memory of the reads and buffers of admitted rounds.
+/// The memory of the reads and buffers of admitted rounds, or of what a scan keeps between them.
 pub(crate) struct RoundMemory {
     reservation: Reservation,
     shared: Arc<SharedMemory>,
@@ -193,8 +193,31 @@ impl LookupMemory {
         if reservation.try_resize(byte_count) {
             return Ok(());
         }
-        self.check_size(byte_count)?;
+        self.check_size(byte_count + self.shared.rows.lock().get_byte_count())?;
         Err(build_shortage_error())
+    }
+
+    /// Like [`Self::hold_bytes`], for memory that is not recorded as the lookup's entries.
+    pub fn hold_working_bytes(
+        &self,
+        held: &mut Option<RoundMemory>,
+        byte_count: u64,
+    ) -> Result<()> {
+        if held.is_none() && byte_count <= MAX_UNRESERVED_BYTES {
+            return Ok(());
+        }
+        let held = held.get_or_insert_with(|| RoundMemory {
+            reservation: self.budget.create_empty_reservation(),
+            shared: self.shared.clone(),
+        });
+        // The addition wraps, so that it can subtract.
+        let added_bytes = byte_count.wrapping_sub(held.reservation.get_byte_count());
+        if !held.reservation.try_resize(byte_count) {
+            self.check_size(added_bytes + self.shared.rows.lock().get_byte_count())?;
+            return Err(build_shortage_error());
+        }
+        (self.shared.working_bytes).fetch_add(added_bytes, Ordering::Relaxed);
+        Ok(())
     }
 
     pub async fn reserve_bytes(&self, byte_count: u64, max_wait: Duration) -> Result<Reservation> {

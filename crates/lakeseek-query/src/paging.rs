@@ -68,6 +68,26 @@ impl PageRequest {
         }
     }
 
+    /// Returns the request whose range has only this page, which ends at `last_value`.
+    pub fn to_page_range(self, last_value: i64) -> Self {
+        let mut page = Self {
+            after: Some(last_value),
+            ..self
+        }
+        .to_earlier_pages();
+        page.range = page.range.intersect(match self.order {
+            Order::Asc => OrderRange {
+                from: self.after.map(|after| after.saturating_add(1)),
+                to: None,
+            },
+            Order::Desc => OrderRange {
+                from: None,
+                to: self.after,
+            },
+        });
+        page
+    }
+
     fn follows_previous_page(&self, value: i64) -> bool {
         self.after
             .is_none_or(|after| self.to_rank(value) > self.to_rank(after))

@@ -52,12 +52,12 @@ impl KeyHistory {
         }
     }
 
-    pub fn build_cursor(&self, lookup: &PreparedLookup, last_value: i64) -> String {
+    pub fn build_cursor(&self, lookup: &PreparedLookup, last_value: i64, page_sum: u64) -> String {
         Cursor {
             query_hash: self.hash_query(&lookup.page, lookup.filter_hash),
             schema_hash: self.hash_schema(&lookup.plan),
             history_hash: self.digest.get().map_or(self.hash, |digest| {
-                digest.build_history_hash(lookup.page.to_rank(last_value))
+                digest.build_history_hash(lookup.page.to_rank(last_value), page_sum)
             }),
             last_value,
         }

@@ -70,14 +70,25 @@ pub(crate) async fn execute_rows(
     let mut report = reader.read_rows(lookup, hits, collect).await?;
 
     let schema = lookup.get_output_schema();
-    let lookup = lookup.clone();
+    let shared_lookup = lookup.clone();
     let cut_pages = move || {
-        let histories = lookup.histories.iter().zip(key_rows);
-        histories
-            .map(|(history, rows)| rows.into_key_page(&lookup, history))
-            .collect()
+        (key_rows
+            .into_iter()
+            .map(|rows| rows.into_output_page(&shared_lookup)))
+        .collect()
     };
-    let mut pages: Vec<KeyPage> = fetcher.run_at_priority(query, report, cut_pages).await?;
+    let output_pages: Vec<Page> = fetcher.run_at_priority(query, report, cut_pages).await?;
+    let mut pages = Vec::with_capacity(output_pages.len());
+    for (history, page) in lookup.histories.iter().zip(output_pages) {
+        let next_cursor = match page.continues_after {
+            Some(value) => Some(build_next_cursor(reader, lookup, history, value).await?),
+            None => None,
+        };
+        pages.push(KeyPage {
+            rows: page.rows,
+            next_cursor,
+        });
+    }
     if let Some(indexes) = &query.key_indexes {
         pages = Vec::from_iter(indexes.iter().map(|&index| pages[index].clone()));
         let sizes = pages.iter().map(|page| count_used_bytes(&page.rows));
@@ -90,6 +101,22 @@ pub(crate) async fn execute_rows(
         content: Content::Rows { schema, pages },
         report,
     })
+}
+
+async fn build_next_cursor(
+    reader: IndexReader<'_>,
+    lookup: &PreparedLookup,
+    history: &KeyHistory,
+    last_value: i64,
+) -> Result<String> {
+    let mut page_sum = 0;
+    if history.values.is_some()
+        && (history.digest.get()).is_some_and(|digest| digest.needs_page_sum)
+    {
+        let page = lookup.page.to_page_range(last_value);
+        page_sum = Box::pin(reader.digest_values(&lookup.plan, history, page)).await?;
+    }
+    Ok(history.build_cursor(lookup, last_value, page_sum))
 }
 
 impl KeyRows {
@@ -129,14 +156,14 @@ impl KeyRows {
         Ok(rows)
     }
 
-    fn into_key_page(self, lookup: &PreparedLookup, history: &KeyHistory) -> Result<KeyPage> {
+    fn into_output_page(self, lookup: &PreparedLookup) -> Result<Page> {
         let Page {
             rows,
             continues_after,
         } = self.cut_page(lookup)?;
-        Ok(KeyPage {
+        Ok(Page {
             rows: select_output(lookup, rows)?,
-            next_cursor: continues_after.map(|value| history.build_cursor(lookup, value)),
+            continues_after,
         })
     }
 }

@@ -10,13 +10,15 @@
 use lakeseek_types::Version;
 
 use crate::history::CursorState;
-use crate::memory::HeldMemory;
+use crate::memory::RoundMemory;
 use crate::paging::PageRequest;
 
 /// Up to this many stored rows, reading the whole range takes no more requests than a page does.
 pub(super) const MAX_WHOLE_RANGE_ROW_COUNT: u64 = 4_096;
 /// A cursor's header has this many bits of its version, above the identity and a flag.
 const VERSION_BITS: u32 = 16;
+/// Bounds `later_rows` if the end of the page is unknown until the whole range is read.
+const MAX_LATER_ROW_COUNT: usize = 1 << 16;
 
 /// Digests the rows of one page of one key.
 pub(crate) struct PageDigest {
@@ -32,8 +34,10 @@ pub(crate) struct PageDigest {
     pub(super) earlier_sum: u64,
     /// The rank and hash of each other row.
     pub(super) later_rows: Vec<(i64, u64)>,
+    /// Whether `later_rows` was discarded, so that the page's rows must be digested again.
+    pub needs_page_sum: bool,
     /// Holds `later_rows`.
-    pub(super) memory: HeldMemory,
+    pub(super) memory: Option<RoundMemory>,
 }
 
 impl PageDigest {
@@ -59,7 +63,8 @@ impl PageDigest {
                 || header.is_none_or(|header| !header.has_identity(history_hash)),
             earlier_sum: 0,
             later_rows: Vec::new(),
-            memory: HeldMemory::default(),
+            memory: None,
+            needs_page_sum: false,
         }
     }
 
@@ -71,8 +76,11 @@ impl PageDigest {
     pub fn add_row(&mut self, page: &PageRequest, order_value: Option<i64>, hash: u64) {
         if self.covers_whole_range || !page.contains(order_value) {
             self.earlier_sum = self.earlier_sum.wrapping_add(hash);
-        } else if let Some(value) = order_value {
+        } else if let Some(value) = order_value.filter(|_| !self.needs_page_sum) {
             self.later_rows.push((page.to_rank(value), hash));
+            if self.later_rows.len() > MAX_LATER_ROW_COUNT && page.get_countable_limit().is_none() {
+                (self.later_rows, self.needs_page_sum) = (Vec::new(), true);
+            }
         }
     }
 
@@ -80,15 +88,18 @@ impl PageDigest {
         (self.expected).is_none_or(|sum| !self.checks_earlier_rows || sum == self.earlier_sum)
     }
 
-    /// Returns the `history_hash` of the cursor of a page that ends at `last_rank`.
-    pub fn build_history_hash(&self, last_rank: i64) -> u128 {
+    /// Returns the `history_hash` of the cursor of a page that ends at `last_rank`. `page_sum` is 0
+    /// unless `needs_page_sum`.
+    pub fn build_history_hash(&self, last_rank: i64, page_sum: u64) -> u128 {
         let page_rows = self
             .later_rows
             .iter()
             .filter(|(rank, _)| *rank <= last_rank);
         let earlier_sum =
             (self.expected.filter(|_| !self.checks_earlier_rows)).unwrap_or(self.earlier_sum);
-        let sum = page_rows.fold(earlier_sum, |sum, (_, hash)| sum.wrapping_add(*hash));
+        let sum = page_rows.fold(earlier_sum.wrapping_add(page_sum), |sum, (_, hash)| {
+            sum.wrapping_add(*hash)
+        });
         let header = self.version << (u64::BITS - VERSION_BITS)
             | self.identity << 1
             | u64::from(self.covers_whole_range);

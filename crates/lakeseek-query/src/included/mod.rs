@@ -203,13 +203,14 @@ impl IndexReader<'_> {
             ScanTarget::Values(plan.clone()),
             PageDigest::new(None, 0, 0, 0),
         );
-        let scan = KeyScan::new(
+        let mut scan = KeyScan::new(
             0,
             history.get_values(),
             page.to_whole_range(),
             target,
             Some(digest),
         );
+        scan.omit_rows(RowRuns::new(), |bounds| page.range.overlaps(bounds));
         let (scans, _) = self
             .scan_keys([scan].into(), |_, _, _| Ok(()), |_, ()| Ok(()))
             .await?;

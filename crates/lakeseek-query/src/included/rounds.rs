@@ -169,7 +169,7 @@ impl<'a> IndexReader<'a> {
         let (output, mut scan) = self.run_computation(report.is_large, select).await?;
         let state_bytes = scan.count_state_bytes();
         if let Some(digest) = &mut scan.digest {
-            (self.query.memory).hold_bytes(&mut digest.memory, state_bytes)?;
+            (self.query.memory).hold_working_bytes(&mut digest.memory, state_bytes)?;
         }
         Ok((scan, output))
     }
