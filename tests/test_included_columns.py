@@ -523,3 +523,21 @@ def test_a_change_after_the_cursor_of_a_long_history_ends_it(local_lake, start_c
     deletes = write_position_deletes(table, [(file.file_path, 5_999)])
     assert get_status_after(lambda: commit_files(table, [deletes])) == 409
     assert get_status_after(lambda: compact_table(table)) == 200
+
+
+def test_a_merge_ends_no_cursor_of_an_entry_that_became_small(lake, emulator, start_cluster):
+    rows = pa.table({"listener_id": [7] * 8, **dict.fromkeys(["played_at", "a", "b"], range(8))})
+    table = lake.create_table(schema=rows.schema)
+    file = write_file(table, add_field_ids(table, rows))
+    commit_files(table, [file])
+    emulator.add_fault({"type": "hold_reply"}, method="PUT", suffix=".values")
+    cluster = start_cluster(lake.build_config(**ALL_COLUMNS | {"included_columns": ["a"]}))
+    [node] = cluster.nodes
+    wait_until(lambda: emulator.send_control("GET", "held")["count"], "the start of a merge")
+    commit_files(table, [write_position_deletes(table, [(file.file_path, 0)])])
+    cluster.wait_for_snapshot(table)
+    cursor = node.get_rows(7, limit=1, to=5)["next_cursor"]
+    emulator.clear_faults()
+    wait_until(lambda: list_read_paths(node, 7, columns="a"), "the merge")
+    assert [row["b"] for row in node.get_rows(7, to=5, cursor=cursor)["rows"]] == ["2", "3", "4"]
+    assert [int(row["a"]) for row in node.get_rows(7, columns="a")["rows"]] == [*range(1, 8)]

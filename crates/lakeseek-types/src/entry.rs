@@ -11,6 +11,8 @@ use crate::{Location, OrderBounds, RowSet};
 /// The first byte of covering rows that hold the included columns. Those that hold every column
 /// start with another.
 const INCLUDED_ROWS_FORMAT: u8 = 3;
+/// An entry that was indexed with this many included rows stays in its segment.
+const MIN_LISTED_ROW_COUNT: usize = 8;
 
 /// Names one table snapshot and schema. Only increases, and is never reused.
 pub type Version = u64;
@@ -81,6 +83,13 @@ impl Entry {
         self.covering_rows.first() == Some(&INCLUDED_ROWS_FORMAT)
     }
 
+    /// Returns whether the entry stays in its segment when its included values move to blocks.
+    /// Deletes do not change that, so probes and merges of different versions agree.
+    pub fn is_listed(&self) -> bool {
+        !self.has_included_values()
+            || (iter_included_rows(&self.covering_rows).nth(MIN_LISTED_ROW_COUNT - 1)).is_some()
+    }
+
     /// Drops `covering_rows` if the file's id is below `first_covered_file_id`.
     pub fn evict_covering_rows(&mut self, first_covered_file_id: FileId) {
         if self.file_id < first_covered_file_id {
@@ -93,10 +102,15 @@ impl Entry {
     pub fn remove_rows(&mut self, deleted: &RowSet) {
         let rows = self.rows.difference(deleted);
         if rows != self.rows {
+            let padding_count = match self.is_listed() {
+                true => MIN_LISTED_ROW_COUNT.saturating_sub(rows.row_count() as usize),
+                false => 0,
+            };
             self.covering_rows = match self.has_included_values() {
                 true => encode_included_rows(
                     std::iter::zip(self.rows.iter(), iter_included_rows(&self.covering_rows))
-                        .filter_map(|(position, row)| rows.contains(position).then_some(row)),
+                        .filter_map(|(position, row)| rows.contains(position).then_some(row))
+                        .chain(std::iter::repeat_n(&[][..], padding_count)),
                 ),
                 false => Bytes::new(),
             };

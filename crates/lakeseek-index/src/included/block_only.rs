@@ -12,9 +12,6 @@ use crate::codec::{Decoder, Encoder};
 use crate::entry_codec::{StoredEntry, read_range_content, write_range_content};
 use crate::error::Result;
 
-/// An entry with at least this many rows stays in its segment.
-const MIN_LISTED_ROW_COUNT: u64 = 8;
-
 /// A row that was found among the included values.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FoundRow {
@@ -38,15 +35,10 @@ impl FoundRow {
 }
 
 impl StoredEntry {
-    /// Returns whether a rewrite keeps the entry.
-    pub fn is_listed(&self) -> bool {
-        !self.entry.has_included_values() || self.entry.rows.row_count() >= MIN_LISTED_ROW_COUNT
-    }
-
     /// Leaves the entry that a probe of `range` finds after a rewrite, so that the rewrite ends no
     /// cursor.
     pub fn drop_included_values(&mut self, range: OrderRange) -> Result<()> {
-        let is_listed = self.is_listed();
+        let is_listed = self.entry.is_listed();
         let values = std::mem::take(&mut self.entry.covering_rows);
         if is_listed {
             return Ok(());
@@ -86,7 +78,10 @@ impl RowBuffer {
     /// Adds the inline rows of `stored`.
     pub(super) fn add_stored_entry(&mut self, stored: &StoredEntry) -> Result<()> {
         let location = (!stored.is_paged).then_some(&stored.entry.location);
-        self.add_entry(&stored.entry, (!stored.is_listed()).then_some(location))
+        self.add_entry(
+            &stored.entry,
+            (!stored.entry.is_listed()).then_some(location),
+        )
     }
 }
 

@@ -446,7 +446,9 @@ impl<W: Write> ValueRewriter<W> {
                 }
             }
         }
-        records.entries.retain(|(_, stored)| stored.is_listed());
+        records
+            .entries
+            .retain(|(_, stored)| stored.entry.is_listed());
         for (_, stored) in &mut records.entries {
             stored.entry.covering_rows = Bytes::new();
             self.referenced_files.insert(stored.entry.file_id);
