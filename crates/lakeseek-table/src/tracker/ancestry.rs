@@ -266,6 +266,10 @@ impl<'a> AncestrySearch<'a> {
         let mut root_id = self.recover_parent_id().await?;
         // Whether the successor of the next file was read, and listed the oldest of `snapshots`.
         let mut is_contiguous = true;
+        let list_ids = |state: &TableState| {
+            HashSet::<_>::from_iter(state.iter_snapshots().map(|it| it.snapshot_id))
+        };
+        let mut successor_ids = list_ids(self.state);
         for _ in 0..max_file_count {
             let Some(path) = paths.pop().filter(|_| self.is_undecided()) else {
                 break;
@@ -274,13 +278,19 @@ impl<'a> AncestrySearch<'a> {
                 is_contiguous = false;
                 continue;
             };
+            let earlier_ids = list_ids(&earlier);
+            // Only the expiry of a parent clears its id.
+            let keeps_parent_ids = !earlier_ids.is_empty() && earlier_ids.is_subset(&successor_ids);
+            successor_ids = earlier_ids;
             let known_count = self.snapshots.len();
             let oldest = &mut self.snapshots[known_count - 1];
             if oldest.parent_snapshot_id.is_none() {
                 match earlier.find_snapshot(oldest.snapshot_id) {
                     Some(listed) => oldest.parent_snapshot_id = listed.parent_snapshot_id,
                     // `REPLACE TABLE` starts a new history. It acts as an overwrite of the old one.
-                    None if is_contiguous && root_id == Some(oldest.snapshot_id) => {
+                    None if is_contiguous
+                        && (keeps_parent_ids || root_id == Some(oldest.snapshot_id)) =>
+                    {
                         let replaced = earlier.snapshot.as_ref();
                         oldest.parent_snapshot_id = replaced.map(|snapshot| snapshot.snapshot_id);
                         oldest.is_append &= replaced.is_none();

@@ -170,6 +170,24 @@ async fn a_replaced_table_descends_from_the_snapshot_that_it_replaced() {
 }
 
 #[tokio::test]
+async fn an_expired_replacement_is_proven_by_a_commit_that_expired_nothing() {
+    for (is_separate_commit, expected) in [(true, Descent::Descends), (false, Descent::Unknown)] {
+        let (mut table, _) = create_table_with_erasure(ERASURES[0]).await;
+        table.keeps_metadata_files = true;
+        table.expire_snapshots().await;
+        if is_separate_commit {
+            table.log_metadata().await;
+        }
+        table.current = Default::default();
+        table.append_rows(&[(3, 3)]).await;
+        table.log_metadata().await;
+        table.append_rows(&[(4, 4)]).await;
+        table.expire_snapshots().await;
+        assert_eq!(compare_with_served(&table).await.0, expected);
+    }
+}
+
+#[tokio::test]
 async fn catching_up_after_expiry_keeps_the_ids_of_unchanged_files() {
     let mut table = TestTable::new();
     let removed = table.append_rows(&[(1, 1)]).await;

@@ -219,14 +219,19 @@ impl TestTable {
             .clone();
     }
 
-    /// Expires every snapshot but the current one, and deletes all objects that it does not use.
-    pub async fn expire_snapshots(&mut self) {
+    /// Adds the current state to the metadata log.
+    pub async fn log_metadata(&mut self) {
         let path = format!("s3://bucket/metadata/{}.json", self.metadata_log.len());
         if self.keeps_metadata_files {
             let metadata = self.build_metadata().to_string();
             self.storage.put(&path, metadata.into()).await.unwrap();
         }
         self.metadata_log.push(json!({"metadata-file": path}));
+    }
+
+    /// Expires every snapshot but the current one, and deletes all objects that it does not use.
+    pub async fn expire_snapshots(&mut self) {
+        self.log_metadata().await;
         self.snapshots
             .retain(|snapshot| snapshot.id == self.current.id);
         let mut live_paths: HashSet<_> = self
