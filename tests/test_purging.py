@@ -640,6 +640,21 @@ def test_a_held_index_purges_behind_an_unreadable_delete(tmp_path, lake, start_c
     assert get_lookup_status(cluster, 7) in (422, 503)
 
 
+def test_a_held_first_build_does_not_keep_erased_values(tmp_path, local_lake, start_cluster):
+    table, store = create_table(local_lake), tmp_path / "index"
+    delete_file = write_equality_deletes(table, [{"key": 7}])
+    commit_files(table, [delete_file])
+    cluster = start_cluster(build_config(local_lake))
+    cluster.expect_error("head")
+    [node] = cluster.nodes
+    node.stop(signal.SIGTERM)
+    shutil.rmtree(store / "store")
+    commit_files(table, [], [delete_file.file_path])
+    node.start()
+    wait_until_blocked(node, "rollback")
+    wait_for_purge(lambda: list_holders(b"first-of-7.", store))
+
+
 def test_a_merge_of_readable_position_deletes_causes_no_hold(local_lake, start_cluster):
     table = create_table(local_lake)
     [path] = [task.file.file_path for task in table.scan("key = 7").plan_files()]

@@ -312,12 +312,15 @@ impl Session {
         Ok(RetryPolicy::BACKGROUND.get_delay(self.report.consecutive_failure_count))
     }
 
-    /// A rebuild that is blocked cannot purge the rows that the served generation has removed.
+    /// A rebuild that is blocked cannot purge the rows that the served generation has removed, or
+    /// that a held snapshot restores.
     async fn discard_overdue_replacement(&mut self) {
         let writer = &self.writer;
         let is_overdue =
             |build: &Build| (build.purge_schedule).is_overdue(writer.context.purge_deadline);
-        if writer.served.is_some() && self.replacement.as_ref().is_some_and(is_overdue) {
+        let has_removed_rows =
+            writer.served.is_some() || writer.rollback_guard.get_hold().is_some();
+        if has_removed_rows && self.replacement.as_ref().is_some_and(is_overdue) {
             writer.delete_build(&writer.paths.build_url()).await;
             let index = &writer.index.config.name;
             tracing::warn!(
