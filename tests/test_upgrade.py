@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+from harness.cluster import Node
 from harness.processes import BINARY, run_command, wait_until
 from history.checker import check_history
 from history.deployment import INCLUDED_COLUMNS, Deployment
@@ -67,3 +68,21 @@ def test_upgrade_of_a_stopped_cluster_accepts_no_second_address_by_itself(tmp_pa
         assert list_generations(deployment) == generations
     report = check_history(tmp_path)
     assert not report["first_violations"], report
+
+
+def test_earlier_release_serves_no_predecessor_after_the_format_level_has_risen(
+    emulator, lake, history_table, start_cluster
+):
+    cluster = start_cluster(lake.build_config())
+    cluster.expect_error("format level")
+    [leader], arguments = cluster.nodes, ["serve", "--config", cluster.config_path]
+    log_path, program = cluster.directory / "earlier.log", [RELEASE_BINARIES["0.3.0"]]
+    arguments += ["--roles", "serve", "--data-dir", cluster.directory / "earlier"]
+    cluster.nodes.append(earlier := Node(arguments, log_path, program=program))
+    cluster.wait_until_ready()
+    emulator.add_fault({"type": "delay_request", "delay_ms": 1000}, suffix="/head", method="PUT")
+    for key in (1, 2):
+        history_table.delete(f"listener_id = {key}")
+        cluster.wait_for_snapshot(history_table, node=leader)
+        response = earlier.send_get("/v1/indexes/history/rows", key=key)
+        assert response.status_code == 503 or response.json()["row_count"] == 0

@@ -10,7 +10,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use lakeseek_storage::{ETag, Storage};
-use lakeseek_types::StoredFormat;
+use lakeseek_types::{BodyError, StoredFormat, decode_named_fields};
 use prometheus::{IntCounterVec, register_int_counter_vec};
 
 use super::protocol::{Activator, Head, LEASE_PERIOD, Observation};
@@ -40,7 +40,15 @@ static HEAD_REPLACEMENTS: LazyLock<IntCounterVec> = LazyLock::new(|| {
 
 impl StoredFormat for Head {
     const MAGIC: [u8; 4] = *b"LSHD";
-    const FORMAT_VERSION: u8 = 2;
+    const FORMAT_VERSION: u8 = 3;
+
+    fn choose_format_version(&self) -> u8 {
+        2 + u8::from(self.allows_activation_by_read())
+    }
+
+    fn upgrade_body(version: u8, body: &[u8]) -> Option<Result<Self, BodyError>> {
+        (version == 2).then(|| decode_named_fields(body))
+    }
 
     fn find_violation(&self) -> Option<&'static str> {
         let versions = [self.active, self.pending].into_iter().flatten();
@@ -121,8 +129,8 @@ impl HeadTracker {
         if view.is_some_and(|view| view.is_activation_lost_in(&head)) {
             return self.reject_head(head);
         }
-        let activated = (view.filter(|_| self.can_activate_by_read()))
-            .and_then(|view| Observation::from_activating_read(&view, head, started_at));
+        let activated =
+            view.and_then(|view| Observation::from_activating_read(&view, head, started_at));
         let observation = activated.unwrap_or_else(|| Observation::from_read(head, started_at));
         self.merge_observation(observation, Some(started_at));
     }

@@ -30,6 +30,10 @@ pub const LEASE_PERIOD: Duration = Duration::from_secs(2);
 /// waits only for leases of L, so its own lease can last until the moment at which it activates.
 const PROPOSER_LEASE_PERIOD: Duration = Duration::from_millis(2200);
 
+/// Marks a proposal that a read may activate. The head's fields are positional in calls, so earlier
+/// releases could not receive one more.
+const READ_ACTIVATION_PERIOD_MS: u64 = PROPOSER_LEASE_PERIOD.as_millis() as u64 + 1;
+
 /// The rates of two nodes' monotonic clocks may differ by one part in this many.
 pub(super) const DRIFT_DIVISOR: u32 = 100;
 
@@ -211,6 +215,19 @@ impl Head {
         }
     }
 
+    /// Applies to the result of [`Self::propose_version`].
+    pub fn allow_activation_by_read(self) -> Self {
+        Self {
+            lease_period_ms: READ_ACTIVATION_PERIOD_MS,
+            ..self
+        }
+    }
+
+    /// Releases before 0.3.1 cannot read such a head. They would take it for a confirmation of `active`.
+    pub fn allows_activation_by_read(&self) -> bool {
+        self.pending.and(self.active).is_some() && self.lease_period_ms == READ_ACTIVATION_PERIOD_MS
+    }
+
     pub fn activate_pending(self) -> Self {
         Self {
             active: self.pending.or(self.active),
@@ -319,7 +336,7 @@ impl Observation {
     pub fn from_activating_read(view: &HeadView, head: Head, started_at: BootTime) -> Option<Self> {
         let known = view.observation;
         let is_due = known.is_activated || known.due_at? <= started_at;
-        (is_due && known.head == head && head.active.is_some()).then(|| Self {
+        (is_due && known.head == head && head.allows_activation_by_read()).then(|| Self {
             is_activated: true,
             ..Self::from_write(head, started_at)
         })

@@ -41,7 +41,7 @@ impl FormatLevel {
     pub const COLUMN_BOUNDARIES: Self = Self(3);
     /// Stored state and RPC methods that release 0.2.0 would ignore or misread.
     pub const V0_3: Self = Self(4);
-    /// No node takes a read of a pending version for a confirmation of its predecessor.
+    /// Heads of format version 3, whose pending version a read activates.
     pub const ACTIVATION_BY_READ: Self = Self(5);
     /// What this release reads.
     pub const CURRENT: Self = Self::ACTIVATION_BY_READ;

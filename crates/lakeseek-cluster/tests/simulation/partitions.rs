@@ -120,19 +120,54 @@ fn long_store_outage_needs_no_catalog() {
     run_scenario(async |simulation, _| {
         set_catalog_outage(simulation, true);
         sleep(Duration::from_secs(10)).await;
-        simulation.world.conditions.lock().nodes_without_store = (0..=SERVING_NODE).collect();
-        sleep(Duration::from_secs(50)).await;
-        simulation
-            .world
-            .conditions
-            .lock()
-            .nodes_without_store
-            .clear();
-        let head = simulation.get_cluster(SERVING_NODE).open_head(INDEX);
-        let has_lease = |_: &Simulation| head.get_lease().is_some();
-        simulation
-            .wait_until("end of the hold", 30, has_lease)
-            .await;
+        wait_for_lease_after_outage(simulation, Duration::from_secs(50)).await;
+    });
+}
+
+async fn wait_for_lease_after_outage(simulation: &Simulation, duration: Duration) {
+    simulation.world.conditions.lock().nodes_without_store = (0..=SERVING_NODE).collect();
+    sleep(duration).await;
+    simulation
+        .world
+        .conditions
+        .lock()
+        .nodes_without_store
+        .clear();
+    let head = simulation.get_cluster(SERVING_NODE).open_head(INDEX);
+    let has_lease = |_: &Simulation| head.get_lease().is_some();
+    simulation
+        .wait_until("end of the hold", 30, has_lease)
+        .await;
+}
+
+/// A known issue: a write that fails may have taken effect, and have been lost in a restore.
+#[test]
+#[should_panic(expected = "no end of the hold")]
+fn store_outage_after_a_failed_proposal_needs_no_write() {
+    run_scenario(async |simulation, leader| {
+        set_catalog_outage(simulation, true);
+        sleep(Duration::from_secs(10)).await;
+        let cluster = simulation.get_cluster(leader);
+        let epoch = cluster.get_leader().unwrap().epoch;
+        let mut publisher = cluster.open_publisher(INDEX, epoch).await.unwrap();
+        let (version, _) = publisher.allocate(0).await.unwrap();
+        simulation.world.conditions.lock().refuses_writes = true;
+        publisher.publish(version, 0).await.unwrap_err();
+        wait_for_lease_after_outage(simulation, Duration::from_secs(5)).await;
+    });
+}
+
+/// A known issue: its predecessor could still run in the other namespace.
+#[test]
+#[should_panic(expected = "no publication")]
+fn only_node_publishes_soon_after_a_crash_without_its_disk_and_namespace() {
+    Simulation::run(0, async |simulation| {
+        simulation.world.conditions.lock().forwarded_node = Some(0);
+        simulation.add_nodes(1, Roles::ALL);
+        simulation.wait_until_stable().await;
+        simulation.kill_node(0);
+        simulation.add_nodes(1, Roles::ALL);
+        simulation.wait_for_publication(20).await;
     });
 }
 

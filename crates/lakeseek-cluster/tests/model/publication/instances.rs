@@ -23,6 +23,7 @@ const LEASES: PublicationModel = PublicationModel {
     has_relays: true,
     can_lose_head: false,
     earlier_nodes: &[],
+    has_format_level: true,
     defect: None,
 };
 
@@ -162,17 +163,26 @@ fn activation_by_read_is_safe() {
 /// Release 0.2.0 confirms the active version by any read, and so does 0.3.0 without a restore.
 #[test]
 fn protocol_is_safe_beside_earlier_releases() {
-    for (model, earlier_nodes) in [
+    let cases = [
         (LEASES, &[0][..]),
         (FAILOVER, &[0]),
         (FAILOVER, &[2]),
         (LOST_HEAD, &[0, 2]),
-    ] {
-        run_checker(PublicationModel {
-            earlier_nodes,
-            ..model
-        })
-        .assert_properties();
+    ];
+    let late_cases = [
+        (ACTIVATING_FAILOVER, &[0, 2][..]),
+        (ACTIVATING_FAILOVER, &[2]),
+        (ACTIVATING_LOSS, &[0, 2]),
+    ];
+    for (cases, has_format_level) in [(&cases[..], false), (&late_cases[..], true)] {
+        for &(model, earlier_nodes) in cases {
+            run_checker(PublicationModel {
+                earlier_nodes,
+                has_format_level,
+                ..model
+            })
+            .assert_properties();
+        }
     }
 }
 
@@ -196,6 +206,7 @@ fn every_defect_has_a_counterexample() {
         (
             PublicationModel {
                 earlier_nodes: &[2],
+                has_format_level: false,
                 ..FAILOVER
             },
             Defect::WriteDoesNotRestartWait,

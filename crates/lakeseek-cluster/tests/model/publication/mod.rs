@@ -56,8 +56,10 @@ struct PublicationModel {
     lost_reply_count: u8,
     has_relays: bool,
     can_lose_head: bool,
-    /// The nodes of a release before 0.3.1. Without any, reads activate versions.
+    /// The nodes of a release before 0.3.1.
     earlier_nodes: &'static [usize],
+    /// Whether the other nodes have `FormatLevel::ACTIVATION_BY_READ`.
+    has_format_level: bool,
     defect: Option<Defect>,
 }
 
@@ -180,9 +182,7 @@ impl PublicationModel {
     }
 
     fn can_activate_by_read(&self, index: usize) -> bool {
-        self.earlier_nodes.is_empty()
-            || !self.earlier_nodes.contains(&index)
-                && self.has_defect(Defect::ReadActivatesBesideEarlierRelease)
+        self.has_format_level && !self.earlier_nodes.contains(&index)
     }
 
     /// Mirrors `record_read`.
@@ -264,10 +264,16 @@ impl PublicationModel {
                 last_version: head.last_version + 1,
                 ..base
             },
-            Phase::Publishing(version) => head.propose_version(Publication {
-                version,
-                synced_at_unix_ms: 0,
-            }),
+            Phase::Publishing(version) => {
+                let proposal = head.propose_version(Publication {
+                    version,
+                    synced_at_unix_ms: 0,
+                });
+                match self.can_activate_by_read(index) {
+                    true => proposal.allow_activation_by_read(),
+                    false => proposal,
+                }
+            }
             _ if is_due => head.activate_pending(),
             _ => return None,
         };
@@ -287,7 +293,14 @@ impl PublicationModel {
     fn deliver_message(&self, state: &mut State, index: usize) -> Option<()> {
         let (message, sent_at) = state.nodes[index].message.take()?;
         let reply = match message {
-            Message::Read => Some(Message::ReadReply(state.stored)),
+            Message::Read => {
+                let is_unreadable = self.earlier_nodes.contains(&index)
+                    && state
+                        .stored
+                        .is_some_and(|head| head.allows_activation_by_read())
+                    && !self.has_defect(Defect::ReadActivatesBesideEarlierRelease);
+                (!is_unreadable).then_some(Message::ReadReply(state.stored))
+            }
             Message::Write(write) => self
                 .apply_write(state, write)
                 .then_some(Message::WriteReply(write)),
