@@ -401,6 +401,20 @@ def test_open_segments_count_after_their_files_are_deleted(local_lake, table, st
     assert node["copies"]["record_count"] > 0
 
 
+def test_the_intent_of_a_killed_job_is_searched(local_lake, table, start_cluster):
+    directory = f"{table.location()}/data"
+    upload_url = f"{directory}/name=erased+key/a-deletes.parquet"
+    intent_url = f"{directory}/_lakeseek-jobs/job/{1:032x}"
+    # As in MessagePack, the path lies between other bytes.
+    write_object(
+        table, intent_url, b"LSJI\x02\x81\xa5paths\x91\xd9\xff" + upload_url.encode() + b"\xfe"
+    )
+    cluster = start_cluster(build_config(local_lake))
+    wait_for_result(cluster, "in_table_files")
+    table.io.delete(intent_url)
+    wait_for_result(cluster, "erased")
+
+
 def test_a_node_without_a_record_is_asked_for_stopped_nodes(
     local_lake, table, start_cluster, tmp_path
 ):

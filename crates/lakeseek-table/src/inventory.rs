@@ -11,7 +11,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::files::hash_path;
 use crate::manifest::{ManifestFile, load_manifest_list, stream_manifests};
 use crate::metadata::ManifestSource;
-use crate::metadata_search::{MetadataContent, MetadataSearcher};
+use crate::metadata_search::{MetadataContent, MetadataSearcher, has_path_text};
 use crate::reader::run_concurrently;
 use crate::{
     DataFile, DeleteKind, Field, KeySet, Partition, Scalar, TableError, TableReader, TableState,
@@ -253,7 +253,7 @@ impl Inventory {
                 let is_metadata = url.rsplit('/').nth(1) == Some("metadata")
                     || (metadata_prefixes.iter())
                         .any(|prefix| strip_scheme(&url).starts_with(prefix));
-                if url.ends_with(".puffin") {
+                if has_path_text(&url) {
                     metadata_urls.push(url);
                 } else if size_bytes == 0
                     || holds_no_values(&url)
@@ -322,11 +322,10 @@ fn build_orphan(url: String, size_bytes: u64) -> InventoryFile {
     }
 }
 
-/// Matches checksums, sketches of hashes, markers, and the leases of lakeseek's jobs.
+/// Matches checksums, sketches of hashes, and markers.
 fn holds_no_values(url: &str) -> bool {
     let suffixes = [".crc", ".stats", "/_SUCCESS", "/version-hint.text"];
-    url.contains("/_lakeseek-jobs/") && !url.ends_with(".parquet")
-        || suffixes.iter().any(|suffix| url.ends_with(suffix))
+    suffixes.iter().any(|suffix| url.ends_with(suffix))
 }
 
 fn get_parent_url(url: &str) -> Option<String> {

@@ -23,6 +23,12 @@ pub(crate) struct MetadataContent {
     pub previous_metadata_urls: Vec<String>,
 }
 
+/// The footer of a deletion vector's file has the path of its data file, and the intent of one of
+/// lakeseek's jobs those of its uploads.
+pub(crate) fn has_path_text(url: &str) -> bool {
+    url.ends_with(".puffin") || url.contains("/_lakeseek-jobs/") && !url.ends_with(".parquet")
+}
+
 pub(crate) struct MetadataSearcher {
     storage: Storage,
     table_uuid: String,
@@ -54,7 +60,8 @@ impl MetadataSearcher {
         }
     }
 
-    /// Searches table metadata, a Puffin file, a manifest or a manifest list. Fails for other files.
+    /// Searches table metadata, a Puffin file, a job's record, a manifest or a manifest list.
+    /// Fails for other files.
     pub async fn search_file(&self, url: &str) -> Result<MetadataContent, TableError> {
         let mut content = MetadataContent::default();
         let is_json = url.ends_with(".json") || url.ends_with(".json.gz");
@@ -74,8 +81,7 @@ impl MetadataSearcher {
             content.locations = state.locations;
             content.previous_metadata_urls = state.previous_metadata_locations;
         }
-        // The footer of a deletion vector's file has the path of its data file.
-        if is_json || url.ends_with(".puffin") {
+        if is_json || has_path_text(url) {
             let keys = self.find_partition_keys(&String::from_utf8_lossy(&bytes));
             content.keys.extend(keys.into_iter().map(|key| (key, None)));
             return Ok(content);
