@@ -130,19 +130,51 @@ def test_statistics_of_many_row_groups_are_read_in_sections(local_lake, start_cl
     assert {cluster.nodes[0].get_rows(key)["row_count"] for key in deleted // 10} == {9}
 
 
-@mark_known_issue("indexing decompresses a page of a scanned column whole, and does not count it")
-def test_a_huge_page_stays_within_max_memory(local_lake, start_cluster):
-    numbers = np.arange(3_000)
+def create_page_table(lake, megabytes, file_count=1, **options):
+    """Each key has 1 MB of text in each file. By default, a file has it in one page."""
+    numbers = np.arange(10 * megabytes)
     text = pa.repeat("x" * 100_000, len(numbers))
     rows = pa.table({"listener_id": numbers // 10, "played_at": numbers, "text": text})
-    table = local_lake.create_table(schema=rows.schema)
-    options = {"use_dictionary": False, "data_page_size": 1 << 30, "compression": "zstd"}
-    options["write_batch_size"] = len(numbers)
-    commit_files(table, [write_file(table, add_field_ids(table, rows), writer_options=options)])
-    config = local_lake.build_config(included_columns=["text"], max_included_percent=1_000)
-    [node] = start_cluster(config | LIMITS).nodes
+    table = lake.create_table(schema=rows.schema)
+    defaults = {"use_dictionary": False, "data_page_size": 1 << 30, "write_batch_size": 10}
+    rows, options = add_field_ids(table, rows), defaults | options
+    commit_files(
+        table, [write_file(table, rows, writer_options=options) for _ in range(file_count)]
+    )
+    return lake.build_config(included_columns=["text"], max_included_percent=1_000) | LIMITS
+
+
+@pytest.mark.parametrize(
+    ("compression", "page_bytes"), [("zstd", 1 << 30), ("none", 1 << 30), ("none", 1 << 20)]
+)
+def test_a_huge_page_stays_within_max_memory(local_lake, start_cluster, compression, page_bytes):
+    config = create_page_table(local_lake, 250, compression=compression, data_page_size=page_bytes)
+    cluster = start_cluster(config)
+    cluster.expect_error("max_memory")
+    [node] = cluster.nodes
+    assert node.read_peak_memory_mib() < MAX_MEMORY_MIB
+    wait_until(lambda: node.get_index_status()["unreadable_files"], "the unreadable file")
+    error = node.send_get("/v1/indexes/history/rows", key=0, timeout_ms=60_000).json()["error"]
+    assert error["code"] == "unreadable_file" and "limits.max_memory" in error["message"]
+
+
+def test_large_pages_of_several_files_stay_within_max_memory(local_lake, start_cluster):
+    config = create_page_table(local_lake, 58, 3, compression="none", data_page_size=1 << 20)
+    [node] = start_cluster(config).nodes
+    assert node.read_peak_memory_mib() < MAX_MEMORY_MIB
+    answer = node.get_rows(57, columns="text", timeout_ms=60_000)
+    assert answer["rows"] == [{"text": "x" * 100_000}] * 30
+
+
+@mark_known_issue("resolving a delete decompresses a page whole, and does not count it")
+def test_a_delete_on_a_huge_page_stays_within_max_memory(local_lake, start_cluster):
+    create_page_table(local_lake, 250, compression="zstd")
+    cluster = start_cluster(local_lake.build_config() | LIMITS)
+    table = local_lake.catalog.load_table("ravel.history")
+    commit_files(table, [write_equality_deletes(table, [{"text": "x" * 100_000}])])
+    cluster.wait_for_snapshot(table)
     with expect_known_issue():
-        assert node.read_peak_memory_mib() < MAX_MEMORY_MIB
+        assert cluster.nodes[0].read_peak_memory_mib() < MAX_MEMORY_MIB
 
 
 def test_shards_that_exceed_max_memory_are_refused(local_lake, start_cluster, tmp_path):

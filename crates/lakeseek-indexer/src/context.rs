@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use lakeseek_cluster::Cluster;
+use lakeseek_parquet::PageBudget;
 use lakeseek_replica::IndexingPriority;
 use lakeseek_runtime::MemoryBudget;
 use lakeseek_storage::Storage;
@@ -14,6 +15,8 @@ use tokio_util::sync::CancellationToken;
 pub const SLOT_MEMORY_BYTES: u64 = 384 << 20;
 /// A row exists as decoded, as encoded, in its entry, in the builder, and twice while it is written.
 const ROW_COPY_COUNT: u64 = 6;
+/// The lowest `limits.max_memory` has room for this many bytes of pages, beyond its indexing part.
+const MIN_ROW_GROUP_LIMIT_BYTES: u64 = 64 << 20;
 
 pub struct IndexerContext {
     pub index_store: String,
@@ -46,6 +49,8 @@ pub struct Thresholds {
     pub max_builder_bytes: usize,
     /// A file is unreadable if decoding the scanned columns of one row takes more memory.
     pub max_row_bytes: usize,
+    /// Set from the memory budget. A file is unreadable if the pages of one row group exceed it.
+    pub page_budget: Option<PageBudget>,
     /// A step with more bytes of deltas moves its included values to value objects.
     pub max_inline_step_bytes: u64,
     /// How much a step indexes again, for each slot. Commits wait for it.
@@ -65,6 +70,11 @@ impl Thresholds {
             max_builder_bytes: scale(self.max_builder_bytes),
             max_row_bytes: (self.max_row_bytes)
                 .min((memory.get_max_reservation() / ROW_COPY_COUNT) as usize),
+            page_budget: Some(PageBudget {
+                shared_bytes: memory.get_max_reservation() / 4,
+                max_row_group_bytes: (memory.get_max_reservation() / 4 * 3)
+                    .max(MIN_ROW_GROUP_LIMIT_BYTES),
+            }),
             ..self
         }
     }
@@ -80,6 +90,7 @@ impl Default for Thresholds {
             max_run_buffer_bytes: 96 << 20,
             max_builder_bytes: 64 << 20,
             max_row_bytes: usize::MAX,
+            page_budget: None,
             max_inline_step_bytes: 32 << 20,
             reindexed_bytes_per_slot: 512 << 20,
         }

@@ -32,6 +32,14 @@ pub enum DecodeError {
         max_bytes >> 20
     )]
     RowTooLarge { position: u64, max_bytes: usize },
+    /// See [`PageBudget`](crate::PageBudget).
+    #[error(
+        "indexing a row group takes at least {} MiB for its pages, and limits.max_memory allows {} MiB; \
+         raise it, or write smaller pages and row groups",
+        byte_count.div_ceil(1 << 20),
+        max_bytes >> 20
+    )]
+    PagesTooLarge { byte_count: u64, max_bytes: u64 },
 }
 
 /// Another format that tables use.

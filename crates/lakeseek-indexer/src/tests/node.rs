@@ -85,6 +85,7 @@ impl TestNode {
                 max_run_buffer_bytes: 1 << 20,
                 max_builder_bytes: 16 << 10,
                 max_row_bytes: usize::MAX,
+                page_budget: None,
                 max_inline_step_bytes: 2 << 10,
                 reindexed_bytes_per_slot: 128 << 10,
             },

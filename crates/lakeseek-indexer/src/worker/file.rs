@@ -67,6 +67,7 @@ pub(super) async fn write_entries(
     let mut scan = scanner
         .scan(indexer.plan.projection.source_columns())?
         .with_max_row_bytes(sink.thresholds.max_row_bytes)
+        .with_page_budget(sink.thresholds.page_budget)
         .with_boundaries(sink.finds_boundaries)
         .with_deferred_decoding(indexer.included_rows.is_some());
     let mut hasher = ContentHasher::new(scanner);

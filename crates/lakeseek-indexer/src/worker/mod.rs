@@ -258,7 +258,9 @@ impl Worker {
         // Blocks of included values repeat a row group's location for each row.
         sink.finds_boundaries =
             format_level >= FormatLevel::COLUMN_BOUNDARIES && !has_included_columns;
-        let budget = Semaphore::new(MAX_CONCURRENT_MIB as usize);
+        let concurrent_mib = (self.memory.get_max_reservation() >> 20)
+            .clamp(MAX_TASK_MIB, MAX_CONCURRENT_MIB.into());
+        let budget = Semaphore::new(concurrent_mib as usize);
         let usage = find_read_usage(request.context.paths.url(), ReadPurpose::Indexing);
         let file_storage = &self.storage.with_usage(usage);
         let slot_count = usize::from(self.slots.lock().count);

@@ -36,6 +36,7 @@ pub(super) async fn write_removed_rows(
     let mut scan = scanner
         .scan(projection.source_columns())?
         .with_max_row_bytes(sink.thresholds.max_row_bytes)
+        .with_page_budget(sink.thresholds.page_budget)
         .with_deferred_decoding(true);
     while let Some(row_group) = scan.next_row_group().await? {
         let _lock = sink.run_buffer.lock().await;

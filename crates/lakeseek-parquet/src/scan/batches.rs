@@ -6,6 +6,7 @@ use arrow::array::RecordBatch;
 
 use super::FileScanner;
 use super::chunk::RetainedChunk;
+use super::memory::PageReservation;
 use crate::decode::{LeafReader, RowDecoder, Selection};
 use crate::error::{DecodeError, Result, ScanError, WithPath};
 use crate::format::page::{Page, parse_pages};
@@ -19,7 +20,11 @@ const TARGET_BATCH_BYTES: u64 = 4 << 20;
 pub const MAX_BATCH_BYTES: usize = 16 << 20;
 
 /// All rows of a row group, in order. The iteration ends after an error.
-pub struct Batches(State);
+pub struct Batches {
+    state: State,
+    /// Covers the pages in `state`.
+    reservation: Option<PageReservation>,
+}
 
 enum State {
     Decoded(Option<RecordBatch>),
@@ -42,7 +47,14 @@ struct StoredRowGroup {
 
 impl Batches {
     pub(super) fn from_batch(batch: RecordBatch) -> Self {
-        Self(State::Decoded(Some(batch)))
+        Self {
+            state: State::Decoded(Some(batch)),
+            reservation: None,
+        }
+    }
+
+    pub(super) fn hold_reservation(&mut self, reservation: PageReservation) {
+        self.reservation = Some(reservation);
     }
 
     /// `decoded_bytes` estimates the size of all rows.
@@ -61,7 +73,7 @@ impl Batches {
             .sum();
         let row_bytes = (stored_bytes.max(decoded_bytes) / (rows.end - rows.start)).max(1);
         let batch_row_count = (TARGET_BATCH_BYTES / row_bytes).clamp(1, MAX_BATCH_ROWS);
-        Self(State::Stored(Box::new(StoredRowGroup {
+        let state = State::Stored(Box::new(StoredRowGroup {
             file: file.clone(),
             decoder: decoder.clone(),
             readers: Vec::new(),
@@ -70,7 +82,11 @@ impl Batches {
             batch_row_count,
             max_batch_row_count: batch_row_count,
             max_row_bytes: max_row_bytes.max(MAX_BATCH_BYTES),
-        })))
+        }));
+        Self {
+            state,
+            reservation: None,
+        }
     }
 }
 
@@ -78,12 +94,12 @@ impl Iterator for Batches {
     type Item = Result<RecordBatch, ScanError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        match &mut self.0 {
+        match &mut self.state {
             State::Decoded(batch) => batch.take().map(Ok),
             State::Stored(group) => {
                 let result = group.decode_batch().with_path(group.file.path());
                 if result.is_err() || group.remaining_rows.is_empty() {
-                    self.0 = State::Decoded(None);
+                    (self.state, self.reservation) = (State::Decoded(None), None);
                 }
                 Some(result)
             }

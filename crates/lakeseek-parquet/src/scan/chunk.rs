@@ -6,6 +6,7 @@ use bytes::Bytes;
 use lakeseek_types::{ByteRange, ColumnPages, PageRun};
 
 use super::location_cost::estimate_decoded_bytes;
+use super::memory::PageReservation;
 use super::prefetch::PrefetchReader;
 use super::slicing::PageSlicer;
 use crate::checkpoints::{PageCheckpoints, unite_entries};
@@ -25,6 +26,8 @@ const MAX_HEADER_BYTES: u64 = 64 << 20;
 /// A larger page that need not be decoded is only hashed, in parts, and gets no checkpoints.
 const MAX_LOADED_PAGE_BYTES: u32 = 32 << 20;
 const HASHED_PART_BYTES: u64 = 1 << 20;
+/// A larger decompression buffer is freed after its page, because no reservation covers it then.
+const MAX_REUSED_BUFFER_BYTES: usize = 16 << 20;
 
 /// The header and body of a page.
 enum StoredPage {
@@ -54,6 +57,9 @@ pub struct ChunkScanner<'a> {
     pub retained: Option<&'a mut RetainedChunk>,
     pub slicer: &'a mut PageSlicer,
     pub finds_checkpoints: bool,
+    pub reservation: &'a mut PageReservation,
+    /// The decompression buffer of the largest data page so far.
+    pub max_buffer_bytes: u64,
 }
 
 /// The page directory so far.
@@ -121,15 +127,57 @@ impl ChunkScanner<'_> {
         let mut next_row = self.rows.start;
         while !chunk.is_empty() {
             let needs_body = self.retained.is_some() || self.leaf.max_repetition_level > 0;
-            let stored = read_page(reader, chunk.clone(), needs_body).await?;
+            let (header, header_bytes) = read_header(reader, chunk.clone()).await?;
+            let length = header_bytes.len() as u64 + u64::from(header.compressed_bytes);
+            if length > chunk.end - chunk.start {
+                return Err(DecodeError::Truncated).with_path(reader.path());
+            }
+            let range = chunk.start..chunk.start + length;
+            let stored = if needs_body || !is_large_page(&header) {
+                self.reserve_page(&header).await.with_path(reader.path())?;
+                StoredPage::Loaded(reader.read(range).await?)
+            } else {
+                hash_page(reader, range, header, &header_bytes).await?
+            };
             next_row += self
                 .add_page(&mut directory, chunk.start, &stored, next_row)
                 .with_path(reader.path())?;
-            chunk.start += stored.get_length() as u64;
+            chunk.start += length;
+            if self.slicer.buffer.capacity_bytes() > MAX_REUSED_BUFFER_BYTES {
+                *self.slicer = PageSlicer::default();
+            }
         }
         check_row_count(next_row - self.rows.start, self.rows.end - self.rows.start)
             .with_path(reader.path())?;
         Ok(directory.finish())
+    }
+
+    /// Reserves the memory for loading a page, and for decoding it if the column is retained.
+    async fn reserve_page(&mut self, header: &PageHeader) -> Result<()> {
+        let stored_bytes = u64::from(header.compressed_bytes);
+        let buffer_bytes = match self.codec {
+            Codec::Uncompressed => 0,
+            Codec::Zstd | Codec::Gzip if self.reads_only_levels(header) => 0,
+            _ => header.uncompressed_bytes.into(),
+        };
+        // The reader's blocks hold a second copy of the stored page.
+        if self.retained.is_none() {
+            return (self
+                .reservation
+                .reserve_bytes(2 * stored_bytes + buffer_bytes))
+            .await;
+        }
+        let mut added_bytes = buffer_bytes;
+        if header.kind != PageKind::Dictionary {
+            added_bytes = buffer_bytes.saturating_sub(self.max_buffer_bytes);
+            self.max_buffer_bytes += added_bytes;
+        }
+        self.reservation.retained_bytes += stored_bytes + added_bytes;
+        self.reservation.reserve_bytes(stored_bytes).await
+    }
+
+    fn reads_only_levels(&self, header: &PageHeader) -> bool {
+        self.retained.is_none() && is_large_page(header)
     }
 
     /// Returns the number of rows that start in the page.
@@ -222,7 +270,7 @@ impl ChunkScanner<'_> {
         lists_entries: bool,
     ) -> Option<PageCheckpoints> {
         let has_values = page.header.has_data() || page.header.kind == PageKind::Dictionary;
-        if !self.finds_checkpoints || !has_values {
+        if !self.finds_checkpoints || !has_values || self.reads_only_levels(&page.header) {
             return None;
         }
         self.slicer
@@ -276,53 +324,56 @@ fn extend_range(range: &mut ByteRange, stored: &StoredPage) -> Result<()> {
     Ok(())
 }
 
-/// Reads the first page in `remaining`.
-async fn read_page(
+fn is_large_page(header: &PageHeader) -> bool {
+    header.compressed_bytes.max(header.uncompressed_bytes) > MAX_LOADED_PAGE_BYTES
+}
+
+/// Returns the header of the first page in `remaining`, and the header's bytes.
+async fn read_header(
     reader: &mut PrefetchReader,
     remaining: Range<u64>,
-    needs_body: bool,
-) -> Result<StoredPage, ScanError> {
+) -> Result<(PageHeader, Bytes), ScanError> {
     let available_bytes = remaining.end - remaining.start;
-    let get_prefix = |length: u64| remaining.start..remaining.start + length.min(available_bytes);
     let mut header_limit = INITIAL_HEADER_BYTES;
     loop {
-        let prefix = reader.read(get_prefix(header_limit)).await?;
+        let end = remaining.start + header_limit.min(available_bytes);
+        let prefix = reader.read(remaining.start..end).await?;
         let mut header_reader = ByteReader::new(&prefix);
         match PageHeader::parse(&mut header_reader) {
             Err(DecodeError::Truncated) if header_limit < available_bytes.min(MAX_HEADER_BYTES) => {
                 header_limit *= 8
             }
             result => {
-                let header = result.with_path(reader.path())?;
                 let header_length = prefix.len() - header_reader.remaining.len();
-                let length = header_length as u64 + u64::from(header.compressed_bytes);
-                let is_large =
-                    header.compressed_bytes.max(header.uncompressed_bytes) > MAX_LOADED_PAGE_BYTES;
-                if needs_body || !is_large {
-                    return reader
-                        .read(get_prefix(length))
-                        .await
-                        .map(StoredPage::Loaded);
-                }
-                if length > available_bytes {
-                    return Err(DecodeError::Truncated).with_path(reader.path());
-                }
-                let body = remaining.start + header_length as u64..remaining.start + length;
-                let body_hasher = hash_range(reader, body).await?;
-                header
-                    .verify_checksum(|| body_hasher.clone().finalize())
-                    .with_path(reader.path())?;
-                let mut hasher = crc32fast::Hasher::new();
-                hasher.update(&prefix[..header_length]);
-                hasher.combine(&body_hasher);
-                return Ok(StoredPage::Hashed {
-                    header,
-                    length: length as usize,
-                    hasher,
-                });
+                return Ok((
+                    result.with_path(reader.path())?,
+                    prefix.slice(..header_length),
+                ));
             }
         }
     }
+}
+
+/// `range` starts with `header_bytes`.
+async fn hash_page(
+    reader: &mut PrefetchReader,
+    range: Range<u64>,
+    header: PageHeader,
+    header_bytes: &[u8],
+) -> Result<StoredPage, ScanError> {
+    let body_hasher =
+        hash_range(reader, range.start + header_bytes.len() as u64..range.end).await?;
+    header
+        .verify_checksum(|| body_hasher.clone().finalize())
+        .with_path(reader.path())?;
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(header_bytes);
+    hasher.combine(&body_hasher);
+    Ok(StoredPage::Hashed {
+        header,
+        length: (range.end - range.start) as usize,
+        hasher,
+    })
 }
 
 async fn hash_range(

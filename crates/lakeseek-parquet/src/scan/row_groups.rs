@@ -14,6 +14,7 @@ use super::location_cost::{
     MAX_COMPARED_BYTES, MAX_SMALL_ROW_GROUP_BYTES, MAX_UNRECORDED_DECODED_BYTES,
     estimate_group_bytes, needs_directory,
 };
+use super::memory::{PageBudget, PageReservation};
 use super::prefetch::PrefetchReader;
 use super::slicing::PageSlicer;
 use crate::column_span::{ColumnSpan, encode_boundaries};
@@ -39,6 +40,7 @@ pub struct RowGroupScan {
     finds_boundaries: bool,
     defers_decoding: bool,
     max_row_bytes: usize,
+    page_budget: Option<PageBudget>,
     group_indexes: std::vec::IntoIter<usize>,
     reader: PrefetchReader,
     slicer: PageSlicer,
@@ -72,6 +74,7 @@ impl RowGroupScan {
             finds_boundaries: false,
             defers_decoding: false,
             max_row_bytes: usize::MAX,
+            page_budget: None,
             group_indexes: group_indexes.into_iter(),
             reader,
             slicer: PageSlicer::default(),
@@ -100,6 +103,15 @@ impl RowGroupScan {
     pub fn with_max_row_bytes(self, max_row_bytes: usize) -> Self {
         Self {
             max_row_bytes,
+            ..self
+        }
+    }
+
+    /// Makes a row group wait for `page_budget`, and fail the scan if its pages can never fit. Its
+    /// [`Batches`] must end or be dropped before the next row group is read.
+    pub fn with_page_budget(self, page_budget: Option<PageBudget>) -> Self {
+        Self {
+            page_budget,
             ..self
         }
     }
@@ -200,6 +212,7 @@ impl RowGroupScan {
             .get_codecs(group.rows.start)
             .with_path(self.file.path())?;
         let (mut columns, mut chunks, mut decoded_bytes) = (Vec::new(), Vec::new(), 0_u64);
+        let mut reservation = PageReservation::new(self.page_budget);
         for (leaf_index, chunk) in group.chunks.iter().enumerate() {
             let is_selected = self.decoder.is_leaf_selected(leaf_index);
             let mut retained = RetainedChunk::default();
@@ -210,6 +223,8 @@ impl RowGroupScan {
                     rows: group.rows.clone(),
                     retained: is_selected.then_some(&mut retained),
                     slicer: &mut self.slicer,
+                    reservation: &mut reservation,
+                    max_buffer_bytes: 0,
                     finds_checkpoints: self.reads_all_leaves,
                 };
                 let column = scanner.scan(&mut self.reader, chunk.clone()).await?;
@@ -221,7 +236,7 @@ impl RowGroupScan {
             chunks.push(retained);
         }
         let row_count = group.rows.end - group.rows.start;
-        Ok(ScannedRowGroup {
+        let mut scanned = ScannedRowGroup {
             location: Location::Pages(Arc::new(PagedRowGroup {
                 first_row: group.rows.start,
                 row_count,
@@ -235,7 +250,9 @@ impl RowGroupScan {
                 decoded_bytes,
                 self.max_row_bytes,
             ),
-        })
+        };
+        scanned.batches.hold_reservation(reservation);
+        Ok(scanned)
     }
 }
 
