@@ -10,8 +10,10 @@
 
 **Rejected.** Scanning the row group again during the lookup reads up to hundreds of megabytes, and has no indexed checksums to compare them with.
 
-**Limits.** Files that 0.2.0 indexed have one copy until they are rewritten or repaired. Simultaneous gaps in an even and an odd shard can still refuse other keys.
+**Second fix, in 0.3.1.** Gaps in an even and an odd shard still refused other keys. Each such file now also has an object with its directories, which belongs to no shard. A lookup reads it if both entries are absent. A copy in every shard would [grow with the square of the table](included-columns.md#page-directories).
 
-**Test.** `test_a_lost_shard_refuses_only_its_own_keys`. As an expected failure it deleted three of four shards, which only a copy in every shard survives. That [grows with the square of the table](included-columns.md#page-directories). It now deletes two, and checks several keys' rows and refusals.
+**Still open.** Files that an earlier release indexed lack the object until they are rewritten or indexed again. A lost object is not restored either.
 
-**Cost.** Twice the bytes of shared directories, which took about 5 KB a file. Release 0.2.0 recognizes the second key by its prefix, so it needs no format level.
+**Tests.** `test_a_lost_shard_refuses_only_its_own_keys`, `test_three_lost_shards_refuse_only_their_own_keys`, `test_only_the_directories_of_removed_files_are_collected`, and the expected failure `test_lost_shards_of_an_earlier_release_refuse_only_their_own_keys`.
+
+**Cost.** Twice the bytes of shared directories, which took about 5 KB a file. Release 0.2.0 recognizes the second key by its prefix, so it needs no format level. The object takes a third copy, one PUT and one item in each listing. Earlier releases delete it only with its generation.

@@ -66,7 +66,7 @@ of the table, and would have outgrown the nodes at about 160 TB (extrapolated).
 
 | Option | Result |
 |---|---|
-| One object for each file in the index store | Not built. It needs its own garbage collection and repair, and one more GET for each file |
+| One object for each file in the index store | Only a [fallback for lost shards](bug-lost-shard-refuses-other-keys.md). It needs its own garbage collection and repair, and one more GET for each file |
 | **An entry under a synthetic key, in one shard** | Merges, purges, repair and replication apply unchanged. A lookup of other columns takes one more round of probes |
 
 In a test table, 64 shards took 3.9 times the bytes of 16 shards before, and take 1.15 times now

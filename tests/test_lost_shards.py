@@ -3,14 +3,17 @@
 import random
 
 import pyarrow as pa
+import pytest
+from harness.cluster import Node
 from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import generate_history
-from harness.processes import wait_until
+from harness.processes import BINARY, wait_until
+from history.previous_release import RELEASE_BINARIES
 from lakeseek._keys import hash_key
 
 
-def lose_shards(local_lake, start_cluster, tmp_path, shard_pattern):
-    """Return the key of each row, and a function that looks one up on a node without copies."""
+def create_unsorted_table(local_lake):
+    """Return a table whose files have shared page directories, and its configuration."""
     table = local_lake.create_table()
     table.update_schema().union_by_name(pa.schema({"payload": pa.binary()})).commit()
     for seed in range(12):
@@ -21,7 +24,16 @@ def lose_shards(local_lake, start_cluster, tmp_path, shard_pattern):
     config = local_lake.build_config(
         min_shard_count=4, included_columns=["track_id", "ms_played"], max_included_percent=1_000
     )
-    cluster = start_cluster(config | {"purge_deadline": "8s"})
+    return table, config | {"purge_deadline": "8s"}
+
+
+def lose_shards(local_lake, start_cluster, tmp_path, shard_pattern, indexer_binary=BINARY):
+    """Return the key of each row, and a function that looks one up on a node without copies."""
+    table, config = create_unsorted_table(local_lake)
+    cluster = start_cluster(config, node_count=0)
+    directory = cluster.directory / "node-0"
+    arguments = ["serve", "--config", cluster.config_path, "--data-dir", directory]
+    cluster.nodes.append(Node(arguments, directory.with_suffix(".log"), program=[indexer_binary]))
     store = tmp_path / "index"
     wait_until(
         lambda: len({path.parent for path in store.rglob("shards/*/*.seg")}) == 4, "the merges"
@@ -50,10 +62,32 @@ def test_a_lost_shard_refuses_only_its_own_keys(local_lake, start_cluster, tmp_p
             assert send_lookup(key).status_code == 503
 
 
-@mark_known_issue("a page directory is stored only in one even and one odd shard")
 def test_three_lost_shards_refuse_only_their_own_keys(local_lake, start_cluster, tmp_path):
     keys, send_lookup = lose_shards(local_lake, start_cluster, tmp_path, "[123]")
+    for key in set(keys):
+        if hash_key({"type": "long"}, str(key)) % 4 == 0:
+            response = wait_until(lambda key=key: send_lookup(key), "an answer of the intact shard")
+            assert len(response.json()["rows"]) == keys.count(key)
+
+
+@pytest.mark.other_build
+@pytest.mark.skipif(not RELEASE_BINARIES["0.3.0"].exists(), reason="release 0.3.0 is not built")
+@mark_known_issue("0.3.0 stored a page directory only in one even and one odd shard")
+def test_lost_shards_of_an_earlier_release_refuse_only_their_own_keys(
+    local_lake, start_cluster, tmp_path
+):
+    binary = RELEASE_BINARIES["0.3.0"]
+    keys, send_lookup = lose_shards(local_lake, start_cluster, tmp_path, "[123]", binary)
     keys = [key for key in sorted(set(keys)) if hash_key({"type": "long"}, str(key)) % 4 == 0]
     wait_until(lambda: send_lookup(keys[0], columns="ms_played").ok, "the intact shard")
     with expect_known_issue():
         assert all(send_lookup(key).ok for key in keys)
+
+
+def test_only_the_directories_of_removed_files_are_collected(local_lake, start_cluster, tmp_path):
+    table, config = create_unsorted_table(local_lake)
+    start_cluster(config)
+    assert len(list(tmp_path.glob("index/**/directories/*"))) == 12
+    with table.transaction() as transaction, transaction.update_snapshot().overwrite() as overwrite:
+        overwrite.delete_data_file(next(iter(table.scan().plan_files())).file)
+    wait_until(lambda: len(list(tmp_path.glob("index/**/directories/*"))) == 11, "the collection")

@@ -200,7 +200,7 @@ pub(crate) fn limit_directory(item: Item, shard_count: u64) -> Item {
 }
 
 /// Encodes a page directory. Each offset is relative to the end of the previous range.
-pub(crate) fn encode_pages(group: &PagedRowGroup) -> Bytes {
+pub fn encode_pages(group: &PagedRowGroup) -> Bytes {
     let mut previous_end = 0;
     let mut write_range = |output: &mut Vec<u8>, range: &ByteRange| {
         output.write_difference(range.offset, previous_end);
@@ -230,7 +230,7 @@ pub(crate) fn encode_pages(group: &PagedRowGroup) -> Bytes {
     output.into()
 }
 
-pub(crate) fn decode_directory(bytes: &[u8], first_row: u64) -> Result<Location> {
+pub fn decode_directory(bytes: &[u8], first_row: u64) -> Result<Location> {
     let mut previous_end = 0;
     let mut read_range = |input: &mut Decoder| -> Result<ByteRange> {
         let offset = input.read_difference(previous_end)?;

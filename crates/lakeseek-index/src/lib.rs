@@ -34,6 +34,7 @@ mod writer;
 pub use builder::SegmentBuilder;
 pub use error::{IndexError, Result};
 pub use file_cache::FileCache;
+pub use file_table::{decode_directory, encode_pages};
 pub use live_columns::{LiveColumns, LiveLayout};
 pub use merge::{
     Floor, MergeOptions, combine_segments, merge_in_memory, merge_segments, select_merge_start,

@@ -17,6 +17,7 @@ mod log;
 mod manifest;
 mod node_records;
 mod nonces;
+mod page_directories;
 mod paths;
 pub mod permissions;
 mod reindexing;
@@ -43,6 +44,7 @@ pub use node_records::{
     CountRequest, NodeCopies, NodeRecord, forget_node, list_forgotten_nodes, list_nodes,
 };
 pub use nonces::VersionNonce;
+pub use page_directories::PageDirectories;
 pub use paths::{
     GenerationPaths, IndexPaths, ObjectKind, build_indexes_url, find_read_usage, is_index_object,
 };

@@ -19,7 +19,7 @@
 //! ```
 
 use lakeseek_storage::{ReadPurpose, ReadUsage, join_url};
-use lakeseek_types::{Shard, Version};
+use lakeseek_types::{FileId, Shard, Version};
 use serde::{Deserialize, Serialize};
 
 /// Returns the parent of every index's directory.
@@ -86,6 +86,10 @@ pub enum ObjectKind {
     Shard {
         generation: Version,
         shard_count: u32,
+    },
+    PageDirectories {
+        generation: Version,
+        file_id: FileId,
     },
     /// Any other object of a generation.
     Unversioned {
@@ -156,6 +160,10 @@ impl IndexPaths {
             (generation, "shards") => ObjectKind::Shard {
                 generation: generation.parse().ok()?,
                 shard_count: parts.next()?.rsplit('-').next()?.parse().ok()?,
+            },
+            (generation, "directories") => ObjectKind::PageDirectories {
+                generation: generation.parse().ok()?,
+                file_id: parts.next()?.parse().ok()?,
             },
             (_, "") => return None,
             (generation, _) => ObjectKind::Unversioned {
@@ -236,6 +244,10 @@ impl GenerationPaths {
         let directory = Self::build_shard_directory_name(shard);
         let suffix = lakeseek_runtime::random::<u64>();
         format!("{directory}/{sequence}-{suffix:016x}.seg")
+    }
+
+    pub fn page_directories_url(&self, file_id: FileId) -> String {
+        self.object_url(&format!("directories/{file_id}"))
     }
 
     pub fn suspect_files_url(&self) -> String {

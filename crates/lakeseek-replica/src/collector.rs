@@ -14,8 +14,9 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lakeseek_cluster::read_head;
+use lakeseek_index::LiveFileSet;
 use lakeseek_index::included::get_segment_name;
-use lakeseek_metadata::{IndexPaths, ObjectKind, VersionLog, VersionState};
+use lakeseek_metadata::{IndexPaths, LiveFiles, ObjectKind, VersionLog, VersionState};
 use lakeseek_storage::{ObjectInfo, Storage, StorageError};
 use lakeseek_types::Version;
 use tokio::time::{Instant, sleep};
@@ -40,6 +41,8 @@ pub struct Roots {
     /// that no split is being published.
     pub max_shard_count: Option<u32>,
     urls: HashSet<String>,
+    /// The generation and the files of the active version.
+    active_files: Option<(Version, LiveFiles)>,
 }
 
 /// The outcome of [`Roots::collect_garbage`].
@@ -88,6 +91,7 @@ impl Roots {
         let unmerged = log.list_manifests(state, merged_version).await?;
         let (generation, tracker_log) = (&state.paths, &state.manifest.tracker_log);
         self.generations.insert(state.manifest.generation);
+        self.active_files = Some((state.manifest.generation, state.live_files.clone()));
         let urls = &mut self.urls;
         urls.insert(paths.manifest_url(merged_version));
         let deltas = unmerged.iter().flat_map(|manifest| &manifest.deltas);
@@ -137,7 +141,19 @@ impl Roots {
             } if self.generations.contains(&generation) => self
                 .max_shard_count
                 .is_some_and(|max_count| shard_count > max_count),
+            // Higher file ids can belong to an unpublished step.
+            ObjectKind::PageDirectories {
+                generation,
+                file_id,
+            } if self.generations.contains(&generation) => {
+                self.active_files.as_ref().is_some_and(|(active, files)| {
+                    *active == generation
+                        && file_id < files.get_id_limit()
+                        && !files.contains(file_id)
+                })
+            }
             ObjectKind::Shard { generation, .. }
+            | ObjectKind::PageDirectories { generation, .. }
             | ObjectKind::Versioned { generation, .. }
             | ObjectKind::Unversioned { generation }
                 if self.last_generation.is_some_and(|last| generation > last) =>
@@ -149,7 +165,9 @@ impl Roots {
                     && !self.step_versions.contains(&version)
                     && !self.urls.contains(get_segment_name(url).unwrap_or(url))
             }
-            ObjectKind::Shard { generation, .. } | ObjectKind::Unversioned { generation } => {
+            ObjectKind::Shard { generation, .. }
+            | ObjectKind::PageDirectories { generation, .. }
+            | ObjectKind::Unversioned { generation } => {
                 generation <= self.last_version && !self.generations.contains(&generation)
             }
         }

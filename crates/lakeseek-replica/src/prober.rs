@@ -56,6 +56,10 @@ pub struct Prober {
 }
 
 impl Prober {
+    pub fn get_version_log(&self) -> &VersionLog {
+        &self.log
+    }
+
     pub(crate) fn new(
         resources: Arc<NodeResources>,
         index_name: &str,

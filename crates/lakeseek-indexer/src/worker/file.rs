@@ -7,7 +7,7 @@ use arrow::error::ArrowError;
 use bytes::Bytes;
 use lakeseek_index::SegmentBuilder;
 use lakeseek_index::included::EncodedRows;
-use lakeseek_metadata::IndexDefinition;
+use lakeseek_metadata::{IndexDefinition, PageDirectories};
 use lakeseek_parquet::{Batches, FileScanner, ScannedRowGroup};
 use lakeseek_table::{DataFile, Projection, SchemaError};
 use lakeseek_types::{Entry, FileId, FileRecord, KeyColumn, Location, Shard};
@@ -54,6 +54,7 @@ pub(super) async fn write_entries(
         key_shard: None,
         covering_writer: CoveringWriter::open(sink.context, &record, file.size_bytes, scanner)
             .await,
+        shared_directories: PageDirectories::new(&record),
         record,
         included_rows: definition
             .included_columns
@@ -94,6 +95,10 @@ pub(super) async fn write_entries(
             location => indexer.add_entries(location, batches).await?,
         }
     }
+    if !indexer.shared_directories.is_empty() {
+        sink.store_directories(file_id, &indexer.shared_directories)
+            .await?;
+    }
     if definition.included_columns.is_some() {
         let added_bytes = estimate_value_bytes(scanner, &sink.context.schema, definition);
         *sink.included.lock() += IncludedOutput {
@@ -119,6 +124,7 @@ struct FileIndexer<'a> {
     key_order: Option<KeyOrderSample>,
     key_shard: Option<Shard>,
     covering_writer: CoveringWriter,
+    shared_directories: PageDirectories,
     /// The included values of the rows that have not been drained.
     included_rows: Option<EncodedRows>,
     sink: &'a RecordSink<'a>,
@@ -170,6 +176,7 @@ impl FileIndexer<'_> {
                 && let Location::Pages(group) = entry.location.clone()
                 && has_keys_of_all_shards(&keys)
             {
+                self.shared_directories.add_row_group(&group);
                 let add_directory = |builder: &mut SegmentBuilder| {
                     builder.add_file(self.record.clone());
                     entry.location = builder.add_shared_directory(entry.file_id, &group);

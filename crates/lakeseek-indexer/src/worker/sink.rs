@@ -7,7 +7,7 @@ use lakeseek_index::included::{FinishedObject, RewriteOptions, ValueRewriter};
 use lakeseek_index::{
     IndexError, Segment, SegmentBuilder, SegmentInfo, SegmentRef, combine_segments,
 };
-use lakeseek_metadata::{CoveredFiles, FileIdSet, GenerationPaths};
+use lakeseek_metadata::{CoveredFiles, FileIdSet, GenerationPaths, PageDirectories, write_object};
 use lakeseek_replica::VALUE_OBJECT_BYTES;
 use lakeseek_storage::{Storage, StorageError};
 use lakeseek_types::{FileId, Shard};
@@ -171,6 +171,15 @@ impl<'a> RecordSink<'a> {
             self.deltas.lock().push(SegmentRef { name, info });
         }
         Ok(())
+    }
+
+    pub async fn store_directories(
+        &self,
+        file_id: FileId,
+        directories: &PageDirectories,
+    ) -> Result<(), TaskError> {
+        let url = self.context.paths.page_directories_url(file_id);
+        (write_object(self.storage, &url, directories).await).map_err(TaskError::transient)
     }
 
     pub fn record_covering_bytes(&self, file_id: FileId, byte_count: u64) {

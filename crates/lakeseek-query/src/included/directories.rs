@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::future::try_join_all;
 use lakeseek_index::{ProbeTarget, build_backup_key, build_directory_key};
-use lakeseek_types::{OrderRange, ProbeHit};
+use lakeseek_types::{Location, OrderRange, ProbeHit};
 
 use crate::error::{ErrorCode, Result};
 use crate::fetch::HitIndex;
@@ -12,6 +13,8 @@ use crate::history::KeyHistory;
 use crate::memory::HeldMemory;
 use crate::prepare::PreparedLookup;
 use crate::probing::{IndexReader, ProbeScope};
+
+const MAX_CONCURRENT_READS: usize = 16;
 
 impl IndexReader<'_> {
     /// Returns a copy of `lookup` that has only `hits`, without stubs, and their indexes in it.
@@ -59,9 +62,36 @@ impl IndexReader<'_> {
                 }
             }
         }
-        if locations.values().any(|location| location.is_stub()) {
-            return Err(ErrorCode::IndexUnavailable
-                .with_message("the index lacks the page directory of a data file"));
+        let mut files = BTreeMap::new();
+        for hit in hits.iter().map(|index| index.get_hit(lookup)) {
+            if locations
+                .get(&get_group(hit))
+                .is_some_and(Location::is_stub)
+            {
+                files.insert(hit.entry.file_id, &*hit.file);
+            }
+        }
+        for files in Vec::from_iter(files.into_values()).chunks(MAX_CONCURRENT_READS) {
+            let (log, paths) = (self.prober.get_version_log(), &lookup.state.paths);
+            let reads = try_join_all(
+                files
+                    .iter()
+                    .map(|file| log.read_page_directories(paths, file)),
+            );
+            let copies =
+                (reads.await).map_err(|error| ErrorCode::IndexUnavailable.with_message(error))?;
+            for (file, copy) in files.iter().zip(copies) {
+                let groups = locations.range_mut((file.file_id, 0)..=(file.file_id, u64::MAX));
+                for (&(_, first_row), stub) in groups.filter(|(_, location)| location.is_stub()) {
+                    *stub = (copy.as_ref().and_then(|copy| copy.find_location(first_row)))
+                        .ok_or_else(|| {
+                            ErrorCode::IndexUnavailable
+                                .with_message("the index lacks the page directory of a data file")
+                        })?;
+                    held_bytes += stub.count_heap_bytes() as u64;
+                    self.query.memory.hold_bytes(&mut memory, held_bytes)?;
+                }
+            }
         }
         let mut histories = Vec::from_iter(
             lookup
