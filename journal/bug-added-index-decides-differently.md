@@ -17,9 +17,9 @@ A hold that began during the first build was missed too, because the record was 
 
 **Fix.** An added index becomes the successor of one other index. It stores that one's last record under a version number of its own, whatever the table's UUID, and copies its file tracker and removals. The checks then treat it like an index whose objects are lost, with no rule of its own. The table is polled again after the copy, so the runs need no early listing.
 
-The predecessor is a configured index that holds, or else the one that has served or abandoned the latest commit. The choice is repeated before the first publication and during a hold. It is not repeated for ordinary commits, because each inheritance outdates the running step.
+The predecessor is a configured index that holds, or else the one that has served or abandoned the latest commit. The choice is repeated by each leader, before the first publication and during a hold. It is not repeated for every commit, because each inheritance outdates the running step.
 
-Each publication, and each copy of its files on a disk, records the configured indexes. That shows a returning index that it has missed versions. An index that merely lags never inherits, so another's acceptance does not end its hold.
+Each publication records the configured indexes. That shows a returning index that it has missed versions. After a loss of its objects or under an earlier release, an index without a hold of its own assumes that. An index that merely lags never inherits, so another's acceptance does not end its hold.
 
 **Rejected.** Asking the live index for its verdict fails after a rename. Copying the tracker as it is would keep partition values beyond the removal of the index.
 

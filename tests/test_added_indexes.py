@@ -6,10 +6,12 @@ import signal
 import pytest
 from harness.cluster import wait_until_blocked
 from harness.known_issues import expect_known_issue, mark_known_issue
-from harness.lake import HISTORY_INDEX, generate_history
-from harness.processes import wait_until
+from harness.lake import HISTORY_INDEX, HISTORY_SCHEMA, generate_history
+from harness.processes import BINARY, wait_until
 from harness.rollbacks import (
     ERASED_KEY,
+    add_node_of_binary,
+    assert_key_is_not_returned,
     delete_old_metadata_files,
     drop_served_delete,
     erase_history,
@@ -19,6 +21,7 @@ from harness.rollbacks import (
     roll_back_table,
     run_accept_rollback,
     serve_erasure,
+    wait_for_copied_files,
     write_input,
 )
 from harness.table_files import (
@@ -28,6 +31,9 @@ from harness.table_files import (
     get_snapshot_id,
     write_equality_deletes,
 )
+from history.previous_release import RELEASE_BINARIES
+
+PREVIOUS_BINARY = RELEASE_BINARIES["0.3.0"]
 
 
 @pytest.fixture
@@ -47,11 +53,18 @@ def cluster(local_lake, table, start_cluster):
     return start_cluster(local_lake.build_config())
 
 
-def restart_with_indexes(cluster, *names):
+def restart_with_indexes(cluster, *names, **settings):
     cluster.nodes[0].stop(signal.SIGTERM)
-    indexes = [HISTORY_INDEX | {"name": name} for name in names]
+    indexes = [
+        HISTORY_INDEX | {"name": name} | settings.get(name, {}) for name in [*names, *settings]
+    ]
     cluster.write_config(cluster.config | {"indexes": indexes})
     cluster.nodes[0].start()
+
+
+def wait_for_collection(tmp_path, name):
+    path = tmp_path / f"index/store/indexes/{name}/source"
+    wait_until(lambda: not path.exists(), "the collection")
 
 
 def get_decision(cluster, table, index):
@@ -115,7 +128,16 @@ def test_an_index_with_a_reused_name_decides_as_the_other_index(
         lose_index_store(cluster, tmp_path)
     restart_with_indexes(cluster, "next", "history")
     if expected == "hold":
-        wait_until_blocked(cluster.nodes[0], "rollback")
+
+        def is_held():
+            assert_key_is_not_returned(cluster.nodes[0])
+            return get_decision(cluster, table, "history") == "hold"
+
+        wait_until(is_held, "the hold")
+        assert_key_is_not_returned(cluster.nodes[0])
+        run_accept_rollback(cluster, "history")
+        path = "/v1/indexes/history/rows"
+        wait_until(lambda: cluster.nodes[0].send_get(path, key=ERASED_KEY).ok, "an answer")
     else:
         assert wait_for_index_decision(cluster, table, "history") == "follow"
 
@@ -210,7 +232,8 @@ def test_an_index_that_has_served_needs_its_own_acceptance(table, cluster):
         cluster.wait_for_snapshot(table, name)
 
 
-def test_a_hold_that_starts_during_the_first_build_stops_it(lake, emulator, start_cluster):
+def start_blocked_build(lake, emulator, start_cluster):
+    """Add the index `next`, whose first build lasts until the faults are cleared."""
     table = lake.create_table()
     table.append(generate_history(1))
     cluster, [task] = start_cluster(lake.build_config()), table.scan().plan_files()
@@ -219,6 +242,11 @@ def test_a_hold_that_starts_during_the_first_build_stops_it(lake, emulator, star
     restart_with_indexes(cluster, "history", "next")
     log = cluster.nodes[0].read_log
     wait_until(lambda: re.search("building the index.*next", log()), "the build")
+    return cluster, table
+
+
+def test_a_hold_that_starts_during_the_first_build_stops_it(lake, emulator, start_cluster):
+    cluster, table = start_blocked_build(lake, emulator, start_cluster)
     first_id = erase_key(table)
     cluster.wait_for_snapshot(table)
     roll_back_table(table, first_id)
@@ -256,3 +284,101 @@ def test_the_record_of_a_removed_index_causes_no_hold_without_a_rollback(
     decision = wait_for_index_decision(cluster, table, "next")
     with expect_known_issue():
         assert decision == "follow"
+
+
+def test_an_aborted_first_build_does_not_hide_a_rollback(lake, emulator, start_cluster):
+    cluster, table = start_blocked_build(lake, emulator, start_cluster)
+    restart_with_indexes(cluster, "history")
+    emulator.clear_faults()
+    first_id = erase_key(table)
+    cluster.wait_for_snapshot(table)
+    cluster.nodes[0].stop(signal.SIGTERM)
+    roll_back_table(table, first_id)
+    expire_old_snapshots(table)
+    restart_with_indexes(cluster, "next")
+    assert wait_for_index_decision(cluster, table, "next") == "hold"
+
+
+def test_a_collected_index_of_another_table_causes_no_hold(tmp_path, local_lake, cluster):
+    cluster.nodes[0].stop(signal.SIGTERM)
+    catalog, settings = local_lake.catalog, {"table": "ravel.archive"}
+    archive = catalog.rename_table("ravel.history", "ravel.archive")
+    table = catalog.create_table("ravel.history", HISTORY_SCHEMA, f"{local_lake.root}/lake/new")
+    table.append(generate_history(2))
+    cluster.config["purge_deadline"] = "12s"
+    restart_with_indexes(cluster, "history")
+    cluster.wait_for_snapshot(table)
+    restart_with_indexes(cluster, "history", archive=settings)
+    cluster.wait_for_snapshot(archive, "archive")
+    restart_with_indexes(cluster, archive=settings)
+    wait_for_collection(tmp_path, "history")
+    restart_with_indexes(cluster, archive=settings)
+    erase_key(archive)
+    assert wait_for_index_decision(cluster, archive, "archive") == "follow"
+
+
+def test_a_renamed_index_holds_beside_one_that_follows(table, cluster, input_url):
+    settings = {"rollback_policy": "follow"}
+    restart_with_indexes(cluster, "history", debug=settings)
+    for seed in (2, 3):
+        table.append(generate_history(seed))
+    expire_old_snapshots(table)
+    serve_erasure(cluster, table)
+    cluster.wait_for_snapshot(table, "debug")
+    cluster.nodes[0].stop(signal.SIGTERM)
+    table.add_files([input_url])
+    restart_with_indexes(cluster, debug=settings)
+    cluster.wait_for_snapshot(table, "debug")
+    restart_with_indexes(cluster, "next", debug=settings)
+    assert wait_for_index_decision(cluster, table, "next") == "hold"
+
+
+def test_a_new_index_holds_for_an_unchecked_record(tmp_path, table, cluster):
+    first_id = erase_key(table)
+    wait_for_copied_files(cluster, table)
+    cluster.nodes[0].stop(signal.SIGTERM)
+    roll_back_table(table, first_id)
+    expire_old_snapshots(table)
+    lose_index_store(cluster, tmp_path)
+    leader = cluster.add_node()
+    cluster.wait_for_snapshot(table, node=leader)
+    cluster.nodes[0].start()
+    wait_until_blocked(leader, "rollback")
+    leader.stop(signal.SIGTERM)
+    restart_with_indexes(cluster, "history", "next")
+    assert wait_for_index_decision(cluster, table, "next") == "hold"
+
+
+def test_a_hold_outlasts_a_lost_store_and_a_rename(tmp_path, table, cluster, input_url):
+    serve_erasure(cluster, table)
+    wait_for_copied_files(cluster, table)
+    path = cluster.directory / "node-0/served-files/history/header"
+    table.add_files([input_url])
+    wait_until_blocked(cluster.nodes[0], "rollback")
+    # In MessagePack, 0x91 starts an array with one element.
+    wait_until(lambda: b"readded_paths\x91" in path.read_bytes(), "the copy of the hold")
+    compact_table(table)
+    table.append(generate_history(3))
+    expire_old_snapshots(table)
+    cluster.nodes[0].stop(signal.SIGTERM)
+    lose_index_store(cluster, tmp_path)
+    restart_with_indexes(cluster, "next")
+    assert wait_for_index_decision(cluster, table, "next") == "hold"
+
+
+@pytest.mark.other_build
+@pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason=f"{PREVIOUS_BINARY} is not built")
+def test_an_index_that_returns_during_an_upgrade_holds(tmp_path, local_lake, table, start_cluster):
+    cluster = start_cluster(local_lake.build_config() | {"purge_deadline": "12s"}, node_count=0)
+    node = add_node_of_binary(cluster, PREVIOUS_BINARY)
+    restart_with_indexes(cluster, "next")
+    wait_for_collection(tmp_path, "history")
+    first_id = erase_key(table)
+    cluster.wait_for_snapshot(table, "next")
+    roll_back_table(table, first_id)
+    expire_old_snapshots(table)
+    assert wait_for_index_decision(cluster, table, "next") == "hold"
+    node.program = [BINARY]
+    cluster.expect_error("the index is damaged")
+    restart_with_indexes(cluster, "next", "history")
+    assert wait_for_index_decision(cluster, table, "history") == "hold"

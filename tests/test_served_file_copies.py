@@ -5,6 +5,7 @@ import signal
 
 import pyarrow as pa
 import pytest
+from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.processes import wait_until
 from harness.rollbacks import (
     assert_acceptance_is_required,
@@ -112,3 +113,19 @@ def test_a_copy_has_the_scope_of_a_delete_but_not_its_partition_value(
     lose_index_store(cluster, tmp_path)
     node.start()
     assert wait_for_decision(node, table) == keeps_data_file
+
+
+@mark_known_issue("a record that the leader knew never becomes unchecked")
+def test_a_late_copy_is_compared_if_the_leader_had_only_the_record(
+    tmp_path, local_lake, local_table, start_cluster
+):
+    cluster = start_cluster(local_lake.build_config())
+    leader, late_node = cluster.nodes[0], cluster.add_node()
+    drop_served_delete(cluster, local_table)
+    lose_index_store(cluster, tmp_path)
+    shutil.rmtree(cluster.directory / "node-0/served-files")
+    leader.start()
+    cluster.wait_for_snapshot(local_table)
+    late_node.start()
+    with expect_known_issue():
+        wait_until(lambda: "accept-rollback" in leader.read_log(), "the hold", 10)

@@ -12,7 +12,7 @@ use crate::agreement::{Agreement, Departures, build_status_key};
 use crate::dispatch::Dispatcher;
 use crate::reindexing::run_local_audit;
 use crate::removed_indexes::collect_removed_indexes;
-use crate::rollback::EvidenceStore;
+use crate::rollback::{EvidenceStore, refuse_outdated_versions};
 use crate::session::lead_index;
 use crate::worker::Worker;
 use crate::{IndexHandle, IndexerContext, RollbackPolicy, leadership_transfer, source_comparison};
@@ -85,6 +85,12 @@ impl Indexing {
         self.indexes
             .lock()
             .insert(name.clone(), (context.clone(), index.clone()));
+        if index.config.rollback_policy == RollbackPolicy::Hold {
+            let check = refuse_outdated_versions(EvidenceStore::for_node(&context), index.clone());
+            tokio::spawn(exit_on_panic(
+                context.shutdown.clone().run_until_cancelled_owned(check),
+            ));
+        }
         let records = maintain_local_records(
             context.cluster.clone(),
             context.data_directory.clone(),
@@ -113,7 +119,6 @@ impl Indexing {
                 name.clone(),
                 index.versions.clone(),
                 cluster.open_head(name),
-                self.indexes.clone(),
             ));
             context
                 .spawn_task(directories.maintain_copies(cluster.clone(), cluster.open_head(name)));

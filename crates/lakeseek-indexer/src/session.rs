@@ -575,6 +575,7 @@ impl Session {
             compute_budget_bytes(&self.writer.index.config, served.totals.table_bytes);
         let needs_version = !is_synced
             || self.writer.has_replacement_head()
+            || self.writer.rollback_guard.is_new()
             || build.needs_checkpoint
             || served.covering.sum_bytes() > covering_budget_bytes
             || build.state.definition.included_columns.is_some()

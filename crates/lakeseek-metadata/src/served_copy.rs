@@ -32,6 +32,10 @@ pub struct RecordGate {
     state: watch::Sender<Option<GateState>>,
     /// The version of `GateState::Open`, or else 0, for lookups to read without a lock.
     max_version: AtomicU64,
+    /// Earlier versions lack deletes that another index has served. `Version::MAX` while that is unknown.
+    min_version: watch::Sender<Version>,
+    /// The same, for lookups to read without a lock.
+    cached_min_version: AtomicU64,
 }
 
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
@@ -50,11 +54,25 @@ pub enum RecordError {
          not ruled out; if this lasts, review `lakeseek accept-rollback --dry-run`"
     )]
     Unchecked,
+    #[error(
+        "another index of the table has served later commits while this one was not configured, and \
+         this one has not caught up; if this lasts, see `lakeseek status`"
+    )]
+    Outdated,
 }
 
 impl RecordGate {
     /// Fails if `version` may have rows that were removed in a version that a node has served.
     pub async fn check_version(&self, version: Version) -> Result<(), RecordError> {
+        if version < self.cached_min_version.load(Ordering::Acquire) {
+            let mut versions = self.min_version.subscribe();
+            let known = versions.wait_for(|min_version| *min_version < Version::MAX);
+            match Box::pin(timeout(MERGE_TIMEOUT, known)).await {
+                Ok(Ok(min_version)) if *min_version <= version => {}
+                Ok(_) => return Err(RecordError::Outdated),
+                Err(_) => return Err(RecordError::Unmerged),
+            }
+        }
         if version <= self.max_version.load(Ordering::Acquire) {
             return Ok(());
         }
@@ -68,6 +86,12 @@ impl RecordGate {
     /// Returns the error of every version while a record is unchecked, which is so on all nodes.
     pub fn get_unchecked_error(&self) -> Option<RecordError> {
         (*self.state.borrow() == Some(GateState::Unchecked)).then_some(RecordError::Unchecked)
+    }
+
+    /// Refuses earlier versions. With `Version::MAX`, lookups wait for the next call.
+    pub fn set_min_version(&self, version: Version) {
+        self.min_version.send_replace(version);
+        self.cached_min_version.store(version, Ordering::Release);
     }
 
     /// Waits until [`load_local_records`] has everything on this node's disk.

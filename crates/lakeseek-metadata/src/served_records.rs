@@ -17,7 +17,7 @@ use lakeseek_types::Version;
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::update_object;
-use crate::{SnapshotRef, StoredFormat, VersionError, VersionManifest};
+use crate::{SnapshotRef, SourceAddress, StoredFormat, VersionError, VersionManifest};
 
 /// Bounds the object for a table that is dropped and created again on a schedule.
 const MAX_RECORD_COUNT: usize = 1024;
@@ -196,6 +196,9 @@ pub struct ServedRecords {
     /// and releases before 0.3.1 drop them.
     #[serde(default)]
     pub follows_rollbacks: Option<bool>,
+    /// Of the table at the last publication. It outlasts the source record of a removed index.
+    #[serde(default)]
+    pub address: Option<SourceAddress>,
     /// For each index that was configured at the last publication, the last version before that.
     #[serde(default)]
     configured_after: Option<BTreeMap<String, Version>>,

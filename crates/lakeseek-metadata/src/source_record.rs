@@ -20,7 +20,7 @@ use crate::{
 const MAX_ADDRESS_COUNT: usize = 4096;
 
 /// Where a node loads its table.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SourceAddress {
     /// As in [`ConfiguredDefinition`].
     pub catalog: Option<String>,

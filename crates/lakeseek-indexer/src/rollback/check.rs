@@ -14,6 +14,7 @@ use lakeseek_table::{
     TableReader, TableState,
 };
 use lakeseek_types::Version;
+use tokio::time::{Instant, sleep_until};
 
 use super::evidence_store::EvidenceStore;
 use super::file_check::{FileCheck, NextFiles};
@@ -75,6 +76,8 @@ pub(super) struct RollbackCheck {
     pub paths: IndexPaths,
     pub reference: String,
     pub requires_proof_of_descent: bool,
+    /// Until then, an indexer that has the lost served files may still be starting.
+    pub evidence_deadline: Instant,
     temporary_directory: PathBuf,
     /// Kept during a hold, in which every commit repeats the comparison.
     served_files: Option<ServedFiles>,
@@ -99,6 +102,7 @@ impl RollbackCheck {
             paths,
             reference: config.get_reference().into(),
             requires_proof_of_descent: config.require_proof_of_descent,
+            evidence_deadline: Instant::now(),
             temporary_directory,
             served_files: None,
         }
@@ -301,7 +305,12 @@ impl RollbackCheck {
         if active.as_ref().is_some_and(is_current) {
             return Ok(active);
         }
-        let recorded = self.load_recorded_files(record).await?;
+        let may_be_early = Instant::now() < self.evidence_deadline;
+        let mut recorded = self.load_recorded_files(record).await?;
+        if may_be_early && !recorded.as_ref().is_some_and(is_current) {
+            sleep_until(self.evidence_deadline).await;
+            recorded = self.load_recorded_files(record).await?;
+        }
         // `FileCheck` derives the files of such a snapshot, and the removals since `active`.
         let has_snapshot = !record.is_incomplete
             && (record.snapshot).is_some_and(|snapshot| table.has_ancestor(snapshot.id));

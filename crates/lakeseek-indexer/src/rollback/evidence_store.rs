@@ -20,17 +20,18 @@ use lakeseek_storage::Storage;
 use lakeseek_table::{CommitBound, SnapshotPosition};
 use lakeseek_types::{NodeInfo, Version};
 use tokio::task::JoinError;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::check::ServedFiles;
 use super::run_directories::{RunDirectories, log_disk_error};
 use super::tracker_copy::{CopyDirectory, CopyHeader};
 use crate::IndexerContext;
 use crate::error::{Result, TaskError};
-use crate::node::StartedIndexes;
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(3);
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(120);
+/// A hold changes the record, but starts no version.
+const HOLD_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Failed copies take at most about the inverse of this as their share of the time.
 const RETRY_DELAY_RATIO: u32 = 10;
@@ -91,7 +92,6 @@ impl EvidenceStore {
         name: String,
         versions: Arc<VersionLog>,
         head: HeadWatcher,
-        indexes: StartedIndexes,
     ) {
         let Some(directory) = self.open_local_copy(&name) else {
             return;
@@ -101,22 +101,27 @@ impl EvidenceStore {
             log_disk_error(directory.read_header().await).flatten(),
         );
         listed.mark_changed();
-        while listed.changed().await.is_ok() {
+        while !matches!(
+            timeout(HOLD_POLL_INTERVAL, listed.changed()).await,
+            Ok(Err(_))
+        ) {
             let newest = listed.borrow_and_update().clone();
             let Some(state) = newest.pending.or(newest.active) else {
                 continue;
             };
             let (mut header, paths) = (CopyHeader::from(&*state.manifest), state.paths.clone());
             drop(state);
-            // The names stay those of the time at which the version was new.
-            header.configured_names = match &copied_header {
-                Some(copied) if copied.record == header.record => copied.configured_names.clone(),
-                _ => indexes.lock().keys().cloned().collect(),
-            };
+            let records = load_local_records(&head).await;
+            let record = &mut header.record;
+            if let Some(known) =
+                (records.find(&record.table)).filter(|it| it.version == record.version)
+            {
+                (record.was_held, record.abandoned) = (known.was_held, known.abandoned);
+                record.readded_paths.clone_from(&known.readded_paths);
+            }
             // The version of a restored backup must not replace a later one.
-            let recorded_version = load_local_records(&head).await.get_newest_version();
             if copied_header.as_ref() == Some(&header)
-                || recorded_version > Some(header.record.version)
+                || records.get_newest_version() > Some(header.record.version)
             {
                 continue;
             }
@@ -234,12 +239,18 @@ impl EvidenceStore {
             let mut copies = self.list_disk_copies(Some(name)).await;
             copies.retain(|copy| copy.index_name == name && rank(&copy.header) > stored_rank);
             copies.sort_by_key(|copy| rank(&copy.header));
+            let mut result = Ok(());
             while let Some(copy) = copies.pop() {
-                if self.request_restore(cluster, copy).await? {
-                    stored = directory.read_header().await?;
-                    break;
+                match self.request_restore(cluster, copy).await {
+                    Ok(true) => {
+                        (stored, result) = (directory.read_header().await?, Ok(()));
+                        break;
+                    }
+                    Ok(false) => {}
+                    Err(error) => result = Err(error),
                 }
             }
+            result?;
         }
         Ok(stored.filter(|header| rank(header).is_some()))
     }

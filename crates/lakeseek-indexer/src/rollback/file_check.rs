@@ -62,6 +62,9 @@ pub(super) struct FileCheck<'a> {
     is_same_generation: bool,
     /// The files that it lacks, although an older version in a restored index store has them.
     earlier_removals: BTreeSet<PathHash>,
+    /// Removals that may be later than its snapshot. They are stored after the comparison, which
+    /// would otherwise take their only addition for a second one.
+    undated_removals: BTreeSet<PathHash>,
 }
 
 impl<'a> FileCheck<'a> {
@@ -103,6 +106,7 @@ impl<'a> FileCheck<'a> {
                 && snapshot.is_some(),
             is_same_generation: served.is_some() && generation == Some(next.generation),
             earlier_removals: BTreeSet::new(),
+            undated_removals: BTreeSet::new(),
         };
         let recorded =
             newer_record.filter(|record| !record.is_incomplete && record.snapshot != snapshot);
@@ -129,20 +133,28 @@ impl<'a> FileCheck<'a> {
 
     /// Lists what the leaders up to the served snapshot would have stored, as far as the table's
     /// metadata shows it.
-    pub async fn list_earlier_removals(&self) -> Result<BTreeSet<PathHash>> {
+    pub async fn list_earlier_removals(&mut self) -> Result<BTreeSet<PathHash>> {
         let (reader, empty) = (&self.check.reader, FileTracker::default());
         let mut hashes = self.earlier_removals.clone();
         if !self.is_same_table || self.tracker.is_reconstructed() {
             return Ok(hashes);
         }
         let table = reader.restore_expired_ancestors(self.table, None).await?;
-        let recent = (empty.stream_untracked_removals(reader, &table, &self.tracker)).await?;
-        let mut batches = recent.chain(
-            self.tracker
-                .stream_expired_removals(reader, self.table, None)
-                .await?,
-        );
+        let mut batches = (empty.stream_untracked_removals(reader, &table, &self.tracker)).await?;
         while let Some(paths) = batches.try_next().await? {
+            hashes.extend(self.hash_removals(&paths));
+        }
+        let mut batches = (self
+            .tracker
+            .stream_expired_removals(reader, self.table, None))
+        .await?;
+        while let Some(mut paths) = batches.try_next().await? {
+            if self.find_expired_snapshot().is_some() {
+                self.undated_removals.extend(self.hash_removals(&paths));
+                let live =
+                    (self.next.tracker).select_tracked_paths(&paths.keys().copied().collect());
+                paths.retain(|hash, _| live.contains(hash));
+            }
             hashes.extend(self.hash_removals(&paths));
         }
         let live = empty.compare_paths(&self.tracker).added;
@@ -198,6 +210,7 @@ impl<'a> FileCheck<'a> {
             removed_paths: &tracked.removed - &next.select_tracked_paths(&tracked.removed),
             ..FileChanges::default()
         };
+        changes.removed_paths.extend(&self.undated_removals);
         // A rewrite may have copied the rows of an untracked file.
         let counts_untracked = (self.is_last_served || self.is_new_table) && !added.is_empty();
         let known_paths = &self.next.known_paths;

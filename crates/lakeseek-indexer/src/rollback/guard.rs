@@ -32,6 +32,8 @@ use crate::{IndexHandle, IndexerContext, RollbackPolicy};
 
 /// Running nodes notice a lost index store and merge their records into it within this time.
 const RECORD_REPAIR_TIMEOUT: Duration = Duration::from_secs(3);
+/// Indexers that start together with the leader have joined it within this time.
+const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(5);
 /// While nothing is published, the approval is stored this often, so that the next leader needs only
 /// the table's history since then.
 const APPROVAL_SAVE_INTERVAL: Duration = Duration::from_secs(5);
@@ -48,6 +50,7 @@ pub(crate) struct RollbackGuard {
     address: SourceAddress,
     indexes: StartedIndexes,
     has_read_other_indexes: bool,
+    has_completed_build: bool,
     /// A version that some record must reach; see [`RollbackCheck::load_records`].
     served_version: Option<Version>,
     /// The table of the last check, and its [`ServedRecords::list_checked_versions`].
@@ -92,7 +95,8 @@ impl RollbackGuard {
         let (config, evidence) = (&index.config, EvidenceStore::for_node(context));
         let head = context.cluster.open_head(&config.name);
         let directory = temporary_directory.into();
-        let check = RollbackCheck::new(config, evidence, paths.clone(), directory);
+        let mut check = RollbackCheck::new(config, evidence, paths.clone(), directory);
+        check.evidence_deadline += EVIDENCE_TIMEOUT;
         let local_records = load_local_records(&head).await;
         let now = Instant::now();
         let (records, served_version) = check.load_records(local_records, head_version).await?;
@@ -101,6 +105,7 @@ impl RollbackGuard {
             address: (&index.definition).into(),
             indexes,
             has_read_other_indexes: false,
+            has_completed_build: false,
             served_version,
             check,
             head,
@@ -390,7 +395,7 @@ impl RollbackGuard {
             .select_served_files(&table, &self.records, served))
         .await?;
         let record = self.records.find(&self.check.build_table_ref(&table));
-        let files = FileCheck::open(&self.check, &table, record, served, next).await?;
+        let mut files = FileCheck::open(&self.check, &table, record, served, next).await?;
         let removed = match &mut self.removed_paths {
             Some(removed) => {
                 self.has_new_runs |= match removed.load_new_runs().await {
@@ -494,6 +499,7 @@ impl RollbackGuard {
         }
         let (checked, has_published) = (self.checked.clone(), self.has_published);
         let last_version = self.records.find_last_served().map(|last| last.version);
+        let address = Some(self.address.clone());
         let configured_names = self.list_configured_names();
         let follows_rollbacks = self.policy == RollbackPolicy::Follow;
         let run_names = self.removed_paths.as_ref().map(RemovedPaths::list_names);
@@ -507,6 +513,7 @@ impl RollbackGuard {
                     }
                     records.set_configured_indexes(&configured_names);
                     records.follows_rollbacks = Some(follows_rollbacks);
+                    records.address.clone_from(&address);
                     records.run_names.clone_from(&run_names);
                     records.insert(record.clone());
                     return Some(records.list_checked_versions(table));

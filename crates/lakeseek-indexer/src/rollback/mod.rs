@@ -18,6 +18,7 @@ mod other_indexes;
 mod position_copies;
 mod removed_paths;
 mod restored_keys;
+mod returning_index;
 mod run_directories;
 mod tracker_copy;
 
@@ -29,5 +30,6 @@ pub(crate) use guard::{RollbackGuard, inherit_evidence};
 pub(crate) use held_repair::repair_held_index;
 #[cfg(test)]
 pub(crate) use removed_paths::RemovedPaths;
+pub(crate) use returning_index::refuse_outdated_versions;
 #[cfg(test)]
 pub(crate) use run_directories::RunDirectories;

@@ -19,15 +19,21 @@ const READ_CONCURRENCY: usize = 16;
 pub(super) struct OtherIndex {
     pub name: String,
     pub records: ServedRecords,
-    /// See [`ServedRecords::find_last_served`].
+    /// The last served record, or the unchecked one for which it holds.
     pub last: ServedRecord,
     /// Whether it is configured, and has published a version.
     pub is_serving: bool,
-    /// The last version on a disk, if its node did not have the own index then.
-    missed_record: Option<ServedRecord>,
+    /// False once its objects are collected or lost.
+    has_source: bool,
+    /// If false, its table has the same UUID, but may be a copy.
+    has_address: bool,
 }
 
 impl OtherIndex {
+    pub fn may_hold(&self) -> bool {
+        self.records.follows_rollbacks != Some(true)
+    }
+
     /// The hold of an inherited record only repeats that of another index.
     pub fn is_held(&self) -> bool {
         self.records.get_hold_message().is_some() && !self.last.is_inherited
@@ -81,7 +87,6 @@ impl OtherIndexSearch<'_> {
         let mut records: ServedRecords =
             read_intact_object(storage, &url).await?.unwrap_or_default();
         let copied = header.map(|header| &header.record);
-        let missed = header.filter(|header| !header.configured_names.contains(self.own_name));
         if let Some(copied) = copied {
             // It is newer if the index store was lost or restored, and no node has the index.
             let known = records.find(&copied.table);
@@ -89,58 +94,87 @@ impl OtherIndexSearch<'_> {
                 records.insert(copied.clone());
             }
         }
-        let last = records.find_last_served().cloned().filter(|last| {
-            source.is_some()
-                || records.find(self.table).is_some()
-                || copied.is_some_and(|copied| copied.table == last.table)
-        });
-        Ok(last.map(|last| OtherIndex {
-            is_serving: self.configured_names.contains(&name) && !last.is_inherited,
-            missed_record: missed.map(|header| header.record.clone()),
-            name,
-            records,
-            last,
-        }))
+        let unchecked = records
+            .get_hold_message()
+            .and(records.list_unchecked().first());
+        let Some(last) = unchecked.or(records.find_last_served()).cloned() else {
+            return Ok(None);
+        };
+        let has_address = source.is_some()
+            || records.address.as_ref() == Some(self.address)
+            || copied.is_some_and(|copied| copied.table == last.table);
+        Ok(
+            (has_address || last.table == *self.table).then(|| OtherIndex {
+                is_serving: self.configured_names.contains(&name) && !last.is_inherited,
+                has_source: source.is_some(),
+                has_address,
+                name,
+                records,
+                last,
+            }),
+        )
     }
 }
 
-/// Returns the index from which the index `own_name` with the records `own` inherits now, if any.
-pub(super) fn select_predecessor<'a>(
-    others: &'a [OtherIndex],
-    own_name: &str,
-    own: &ServedRecords,
-    table: &TableRef,
-) -> Option<&'a OtherIndex> {
-    let may_hold = |other: &&OtherIndex| other.records.follows_rollbacks != Some(true);
-    let held = select_newest(others.iter().filter(may_hold)).filter(|other| other.is_held());
-    let best = held.or_else(|| select_newest(others.iter()))?;
-    let is_later = |record: &ServedRecord| {
-        (own.find(&record.table)).is_none_or(|known| bound_commits(known) < bound_commits(record))
-    };
-    let has_missed_version = |other: &OtherIndex| {
-        let inherited = own.inherited_versions.get(&other.name).copied();
-        other.records.find_last_version_without(own_name) > inherited.unwrap_or(0)
-            || other.missed_record.as_ref().is_some_and(is_later)
-    };
-    let inherits = match own.find_last_served() {
-        None => true,
-        // The index store has lost the inherited files.
-        Some(last) if last.is_inherited && own.inherited_versions.is_empty() => true,
-        // Each inheritance outdates the build's step, so only a hold repeats it.
-        Some(last) if last.is_inherited => {
-            if last.table == best.last.table && last.snapshot == best.last.snapshot {
-                let mut records = own.find(table).into_iter().chain([last]);
-                best.is_held() && !records.any(|record| record.was_held)
-            } else {
-                let is_checked = best.records.follows_rollbacks == Some(false);
-                best.is_held() || is_checked && own.get_hold_message().is_some()
-            }
-        }
-        // Its source was replaced.
-        Some(_) if own.find(table).is_none() && !own.shares_table(&best.records) => true,
-        Some(_) => others.iter().any(has_missed_version) && may_hold(&best) && is_later(&best.last),
-    };
-    inherits.then_some(best)
+/// The index that may inherit.
+pub(super) struct OwnIndex<'a> {
+    pub name: &'a str,
+    pub records: &'a ServedRecords,
+    pub table: &'a TableRef,
+    /// As after its collection, or a loss of the index store.
+    pub has_lost_objects: bool,
+    /// Whether later commits are reason enough to outdate the step of its first build.
+    pub may_replan: bool,
+}
+
+impl OwnIndex<'_> {
+    /// Returns the index from which this one inherits now, if any.
+    pub fn select_predecessor<'a>(&self, others: &'a [OtherIndex]) -> Option<&'a OtherIndex> {
+        let (own, best) = (self.records, select_best(others)?);
+        let Some(last) = own.find_last_served() else {
+            return Some(best);
+        };
+        let is_later = (own.find(&best.last.table))
+            .is_none_or(|known| bound_commits(known) < bound_commits(&best.last));
+        let was_held = last.was_held || own.find(self.table).is_some_and(|it| it.was_held);
+        let has_missed_version = |other: &OtherIndex| {
+            let inherited = own.inherited_versions.get(&other.name).copied();
+            other.has_address
+                && other.records.find_last_version_without(self.name) > inherited.unwrap_or(0)
+        };
+        let inherits = if !last.is_inherited {
+            let has_new_source = own.find(self.table).is_none() && !own.shares_table(&best.records);
+            // Neither a lost store nor a release before 0.3.1 shows which indexes were configured.
+            let may_have_missed =
+                self.has_lost_objects || best.is_held() && best.records.follows_rollbacks.is_none();
+            let has_returned =
+                others.iter().any(has_missed_version) || may_have_missed && !was_held;
+            best.has_address && (has_new_source || has_returned && best.may_hold() && is_later)
+        } else if own.inherited_versions.is_empty() {
+            // The index store has lost the inherited files.
+            true
+        } else if last.table == best.last.table && last.snapshot == best.last.snapshot {
+            best.is_held() && !was_held
+        } else if own.get_hold_message().is_some() {
+            best.is_held() || best.records.follows_rollbacks == Some(false)
+        } else {
+            best.is_held() || self.may_replan && best.may_hold() && is_later
+        };
+        inherits.then_some(best)
+    }
+}
+
+fn select_best(others: &[OtherIndex]) -> Option<&OtherIndex> {
+    let has_address = others.iter().any(|other| other.has_address);
+    let others = others
+        .iter()
+        .filter(|other| other.has_address == has_address);
+    let guarded = others.clone().filter(|other| other.may_hold());
+    let newest = select_newest(others)?;
+    // An index that follows rollbacks is ahead of the others exactly when they would hold.
+    let guarded = select_newest(guarded)
+        .filter(|other| other.is_held() || other.has_source && !newest.may_hold());
+    guarded.or(Some(newest))
 }
 
 /// Prefers a serving index that holds, and then the one that knows the latest commits.

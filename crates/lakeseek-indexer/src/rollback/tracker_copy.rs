@@ -29,8 +29,6 @@ const COPY_CONCURRENCY: usize = 8;
 pub(super) struct CopyHeader {
     pub address: SourceAddress,
     pub record: ServedRecord,
-    /// The indexes that the node had when it made the copy.
-    pub configured_names: BTreeSet<String>,
     key_field_id: i32,
     generation: Version,
     tracker_log: TrackerLog,
@@ -46,7 +44,6 @@ impl From<&VersionManifest> for CopyHeader {
         Self {
             address: (&manifest.definition.configured).into(),
             record: manifest.into(),
-            configured_names: BTreeSet::new(),
             key_field_id: manifest.definition.key_field_id,
             generation: manifest.generation,
             tracker_log: manifest.tracker_log.clone(),

@@ -136,3 +136,42 @@ async fn a_record_with_a_higher_version_but_an_older_snapshot_causes_no_hold() {
     let node = TestNode::start(&table, 2, "serve,index").await;
     node.check_snapshot(&table.model).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_compaction_of_unserved_files_before_an_expiry_and_a_lost_store_causes_no_hold() {
+    let mut table = TestTable::create().await;
+    table.append_files(1, 0..3).await;
+    let node = TestNode::start(&table, 1, "serve,index").await;
+    node.check_snapshot(&table.model).await;
+    drop(node);
+    let paths = table.append_files(1, 0..3).await;
+    table.compact_files(&paths).await;
+    table.expire_snapshots().await;
+    table.world.objects.lock().clear();
+    let node = TestNode::start(&table, 1, "serve,index").await;
+    node.check_snapshot(&table.model).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_with_only_the_record_waits_for_an_indexer_with_its_disk() {
+    let mut table = TestTable::create().await;
+    let file = table.write_data_file(vec![(3, -1)]).await;
+    let paths = table.commit_files(&[], vec![file.clone()]).await;
+    let indexer = TestNode::start(&table, 1, "index").await;
+    let server = TestNode::start(&table, 2, "serve").await;
+    server.check_snapshot(&table.model).await;
+    let paths = table.replace_files(&paths, 1, 0..3).await;
+    table.compact_files(&paths).await;
+    server.check_snapshot(&table.model).await;
+    drop((indexer, server));
+    table.expire_snapshots().await;
+    table.delete_old_metadata_files().await;
+    table.commit_files(&[], vec![file]).await;
+    table.world.objects.lock().clear();
+
+    let leader = TestNode::start(&table, 3, "index").await;
+    let _server = TestNode::start(&table, 2, "serve").await;
+    sleep(Duration::from_secs(4)).await;
+    let _indexer = TestNode::start(&table, 1, "index").await;
+    leader.wait_until_blocked("rollback").await;
+}

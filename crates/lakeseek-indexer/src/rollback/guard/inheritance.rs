@@ -12,12 +12,13 @@ use crate::RollbackPolicy;
 use crate::error::{IndexingError, Result};
 use crate::publication::IndexWriter;
 use crate::rollback::check::find_logged_rollback;
-use crate::rollback::other_indexes::{OtherIndex, OtherIndexSearch, select_predecessor};
+use crate::rollback::other_indexes::{OtherIndex, OtherIndexSearch, OwnIndex};
 use crate::rollback::removed_paths::{RemovedPaths, is_denial};
 
 /// Returns whether the index has inherited evidence. That can be newer than `table`, so the caller
 /// must poll again.
 pub(crate) async fn inherit_evidence(writer: &mut IndexWriter, table: &TableState) -> Result<bool> {
+    let has_lost_objects = writer.served.is_none() || writer.has_replacement_head();
     let guard = &mut writer.rollback_guard;
     let is_due = !guard.has_read_other_indexes || guard.is_new() && guard.get_hold().is_some();
     if !is_due || guard.policy != RollbackPolicy::Hold {
@@ -28,10 +29,13 @@ pub(crate) async fn inherit_evidence(writer: &mut IndexWriter, table: &TableStat
         guard.merge_peer_records().await;
         guard.refresh_records(&table_ref).await?;
     }
-    // Without `follows_rollbacks`, the stored records may have been lost.
-    let reads_disks = guard.is_new() || guard.records.follows_rollbacks.is_none();
+    let reads_disks = guard.is_new() || has_lost_objects;
     let others = guard.list_other_indexes(&table_ref, reads_disks).await?;
-    let predecessor = select_predecessor(&others, &guard.check.name, &guard.records, &table_ref);
+    let own = OwnIndex {
+        has_lost_objects,
+        ..guard.describe_index(&table_ref, true)
+    };
+    let predecessor = own.select_predecessor(&others);
     let mut inherited = Vec::new();
     if let Some(predecessor) = predecessor {
         let (earlier_version, _) = writer.allocate_version(0).await?;
@@ -46,7 +50,7 @@ pub(crate) async fn inherit_evidence(writer: &mut IndexWriter, table: &TableStat
         }
         let mut removed = RemovedPaths::load(evidence.open_runs(&check.name), None).await?;
         for other in &others {
-            if other.is_serving || other.name == predecessor.name {
+            if other.is_serving && other.may_hold() || other.name == predecessor.name {
                 (removed.import_runs(&evidence.open_runs(&other.name), version)).await?;
             }
         }
@@ -60,8 +64,10 @@ pub(crate) async fn inherit_evidence(writer: &mut IndexWriter, table: &TableStat
             {
                 return;
             }
-            if let Some(first) = inherited.iter().find(|record| record.version > 0) {
-                records.skip_to_version(first.version);
+            if let Some(last) = inherited.last() {
+                // An earlier record of the same table gets a skipped number, and so is unchecked.
+                let other = (inherited.iter()).find(|it| it.version > 0 && it.table != last.table);
+                records.skip_to_version(other.unwrap_or(last).version);
                 records.clear_holds();
             } else if predecessor.is_some() {
                 // An object without a record is not stored.
@@ -75,10 +81,16 @@ pub(crate) async fn inherit_evidence(writer: &mut IndexWriter, table: &TableStat
                     {
                         *records.find_or_insert(&record.table) = record.clone();
                     }
-                    _ => records.insert(record.clone()),
+                    _ => {
+                        let mut copy = ServedRecords::default();
+                        copy.insert(record.clone());
+                        records.insert(record.clone());
+                        records.merge_copy(&copy);
+                    }
                 }
             }
-            let versions = others.iter().map(|it| (it.name.clone(), it.last.version));
+            let versions = (others.iter())
+                .filter_map(|it| Some((it.name.clone(), it.records.get_newest_version()?)));
             records.inherited_versions.extend(versions);
         };
         guard.update_records(insert_records).await?;
@@ -88,15 +100,17 @@ pub(crate) async fn inherit_evidence(writer: &mut IndexWriter, table: &TableStat
 }
 
 impl RollbackGuard {
-    /// Fails if another index has started a hold since this new one inherited its evidence.
+    /// Fails if another index has started a hold since this new one inherited its evidence. The first
+    /// call also fails if one has served later commits.
     pub(super) async fn check_other_indexes(&mut self, table: &TableState) -> Result<()> {
         if !self.is_new() || self.policy != RollbackPolicy::Hold {
             return Ok(());
         }
         let table_ref = self.check.build_table_ref(table);
         let others = self.list_other_indexes(&table_ref, false).await?;
-        let predecessor = select_predecessor(&others, &self.check.name, &self.records, &table_ref);
-        if predecessor.is_some_and(OtherIndex::is_held) {
+        let may_replan = !std::mem::replace(&mut self.has_completed_build, true);
+        let predecessor = (self.describe_index(&table_ref, may_replan)).select_predecessor(&others);
+        if predecessor.is_some_and(|other| may_replan || other.is_held()) {
             self.has_read_other_indexes = false;
             return Err(IndexingError::ServedRecordChanged);
         }
@@ -104,8 +118,18 @@ impl RollbackGuard {
     }
 
     /// Returns whether the index has published no version since it was added.
-    fn is_new(&self) -> bool {
+    pub fn is_new(&self) -> bool {
         (self.records.find_last_served()).is_none_or(|last| last.is_inherited)
+    }
+
+    fn describe_index<'a>(&'a self, table: &'a TableRef, may_replan: bool) -> OwnIndex<'a> {
+        OwnIndex {
+            name: &self.check.name,
+            records: &self.records,
+            table,
+            has_lost_objects: false,
+            may_replan,
+        }
     }
 
     async fn list_other_indexes(
@@ -158,7 +182,7 @@ fn convert_records(
         is_inherited: true,
         ..record.clone()
     };
-    let earlier = (other.records.find(table)).filter(|record| record.table != last.table);
+    let earlier = (other.records.find(table)).filter(|record| record.version != last.version);
     let earlier = earlier.map(|record| match record.version {
         0 => convert_record(record, 0),
         _ => convert_record(record, earlier_version),
