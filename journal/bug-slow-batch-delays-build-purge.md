@@ -6,7 +6,7 @@
 
 **Cause.** A purge waited for all deletes. Any new snapshot interrupted the step, and the next one planned equally large batches.
 
-**Fix.** A purge waits an eighth of the deadline for deletes, and at least 5 s. It then drops their data files, which are indexed again. The leader interrupts a step only if a diff shows a removal. Batches shrink to a sixteenth after each interval in which none was completed.
+**Fix.** A purge waits an eighth of the deadline for deletes, and at least 5 s. It then drops their data files, which are indexed again. The leader interrupts a step only if a diff shows a removal. Batches shrink to a sixteenth after each interval in which none was completed, and double after any other.
 
 **Tests.** `test_a_hanging_delete_does_not_postpone_the_purge_of_a_build`, `test_appends_do_not_interrupt_a_batch_that_outlasts_the_purge_deadline`.
 

@@ -299,6 +299,10 @@ def test_an_index_by_another_key_is_searched(local_lake, start_cluster, keys):
 
     wait_until(lists_all_copies, "the copies of every index")
     wait_until(lambda: build_report(absent_key)["result"] == "purged", "the absent key's result")
+    wait_until(
+        lambda: verify_key(cluster, str(absent_key), "history")["result"] == "erased",
+        "the result of a full scan",
+    )
     commit_files(table, [write_equality_deletes(table, [{"note": "a"}])])
     wait_until(lambda: build_report(erased_key)["result"] == "purged", "the purge")
 

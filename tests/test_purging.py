@@ -613,6 +613,34 @@ def test_files_without_a_fingerprint_are_purged(tmp_path, lake, emulator, start_
     assert "changed since it was indexed" in node.send_get("/v1/indexes/history/rows", key=50).text
 
 
+def test_an_applied_unreadable_delete_does_not_make_a_file_look_changed(
+    tmp_path, lake, emulator, start_cluster
+):
+    table, store = create_table(lake), tmp_path / "s3/index"
+    [path] = [task.file.file_path for task in table.scan("key = 7").plan_files()]
+    earlier = write_position_deletes(table, [(path, row) for row in range(35)])
+    later = write_equality_deletes(table, [{"key": 39}])
+    commit_files(table, [earlier])
+    cluster = start_cluster(build_config(lake))
+    cluster.expect_error("tracker")
+    [node] = cluster.nodes
+    node.stop(signal.SIGTERM)
+    for change_path in list(store.rglob("*.change")):
+        delete_object(emulator, store, change_path)
+    contents = {file.file_path: read_object(table, file.file_path) for file in (earlier, later)}
+    for url, content in contents.items():
+        write_object(table, url, bytes(len(content)))
+    node.start()
+    wait_until(lambda: "reconstructed the file tracker" in node.read_log(), "the new tracker")
+    commit_files(table, [later])
+    wait_until(lambda: not list_holders(b"first-of-39.", store), "the purge")
+    for url, content in contents.items():
+        write_object(table, url, content)
+    wait_until(lambda: all(get_lookup_status(cluster, key) == 200 for key in (36, 39)), "the rows")
+    rows = build_rows(range(KEY_COUNT), "first").to_pylist()[35:39]
+    assert_rows_are_served(node, "history", "key", rows, range(KEY_COUNT))
+
+
 def test_a_held_index_does_not_keep_erased_values(tmp_path, lake, start_cluster):
     table, store = create_table(lake), tmp_path / "s3/index"
     delete_file = write_equality_deletes(table, [{"key": 7}])

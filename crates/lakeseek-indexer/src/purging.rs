@@ -28,8 +28,11 @@ use crate::step::StepPlan;
 /// As for the replicas, this leaves time for the merge and for garbage collection.
 const PURGES_PER_DEADLINE: u32 = 4;
 const MIN_DELETE_TIMEOUT: Duration = Duration::from_secs(5);
-/// Batches shrink by this factor after each purge interval in which none was completed.
+/// Batches shrink by this factor after each purge interval in which none was completed, and double
+/// after any other.
 const BATCH_COST_RATIO: u64 = 16;
+/// With it, every batch has one task.
+const MAX_BATCH_COST_DIVISOR: u64 = 4096;
 
 /// Returns how long a purge waits for the deletes of an interrupted step.
 pub(crate) fn compute_delete_timeout(purge_deadline: Duration) -> Duration {
@@ -208,9 +211,10 @@ impl PurgeSchedule {
     }
 
     pub fn record_purge(&mut self, remaining_file_count: u64) {
-        if !self.has_indexed_files {
-            self.batch_cost_divisor = self.batch_cost_divisor.saturating_mul(BATCH_COST_RATIO);
-        }
+        self.batch_cost_divisor = match self.has_indexed_files {
+            true => self.batch_cost_divisor.div_ceil(2),
+            false => (self.batch_cost_divisor * BATCH_COST_RATIO).min(MAX_BATCH_COST_DIVISOR),
+        };
         self.is_behind |= remaining_file_count >= self.remaining_file_count;
         self.remaining_file_count = remaining_file_count;
         (self.has_indexed_files, self.progressed_at) = (false, Instant::now());
@@ -226,6 +230,18 @@ impl PurgeSchedule {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn batches_shrink_only_while_none_is_completed() {
+        let mut schedule = PurgeSchedule::new(false);
+        for (has_progress, expected) in [(true, 1), (false, 16), (false, 256), (true, 128)] {
+            if has_progress {
+                schedule.record_indexed_files();
+            }
+            schedule.record_purge(1);
+            assert_eq!(schedule.batch_cost_divisor, expected);
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn purges_get_rarer_only_while_the_build_falls_behind() {

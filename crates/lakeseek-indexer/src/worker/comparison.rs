@@ -21,6 +21,8 @@ use crate::error::TaskError;
 
 /// Bounds the probes for one row group, and those for the deleted rows of one file.
 const MAX_PROBED_KEY_COUNT: usize = 32;
+/// Replaces it for a row group whose deleted rows are unknown.
+const MAX_SAMPLED_KEY_COUNT: usize = 4096;
 
 pub(super) enum Comparison {
     /// The deletes select the right entries. There is a fingerprint if the whole file was compared.
@@ -45,6 +47,8 @@ pub(super) struct FileComparer<'a> {
 pub(super) enum ComparisonScope {
     DeletedRows,
     AllRows,
+    /// All rows, of which an unreadable delete may have removed any from the index.
+    UnknownDeletes,
 }
 
 impl FileComparer<'_> {
@@ -72,9 +76,19 @@ impl FileComparer<'_> {
         let mut row_groups =
             (scanner.scan(projection.source_columns())).map_err(TaskError::from)?;
         let (mut hasher, mut is_conclusive) = (ContentHasher::new(&scanner), true);
+        let (mut has_match, mut lacks_entries) = (false, false);
         while let Some(group) = row_groups.next_row_group().await.map_err(TaskError::from)? {
             hasher.add_location(&group.location);
             let (mut live_keys, mut position) = (BTreeSet::new(), group.location.first_row());
+            let (max_key_count, stride) = match scope {
+                ComparisonScope::UnknownDeletes => {
+                    let stride =
+                        (group.location.row_count()).div_ceil(MAX_SAMPLED_KEY_COUNT as u64);
+                    (MAX_SAMPLED_KEY_COUNT, stride)
+                }
+                _ => (MAX_PROBED_KEY_COUNT, 1),
+            };
+            let mut next_position = position;
             for batch in group.batches {
                 let batch = projection
                     .apply(
@@ -85,27 +99,38 @@ impl FileComparer<'_> {
                 let keys =
                     KeyColumn::new(batch.column(0)).map_err(|error| describe(error.into()))?;
                 for row in 0..batch.num_rows() {
-                    if live_keys.len() < MAX_PROBED_KEY_COUNT && !deleted.contains(position) {
-                        live_keys.extend(
-                            keys.get(row)
-                                .filter(|key| !is_withheld(self.withheld_extents, key)),
-                        );
+                    if live_keys.len() < max_key_count
+                        && position >= next_position
+                        && !deleted.contains(position)
+                        && let Some(key) = keys.get(row)
+                        && !is_withheld(self.withheld_extents, &key)
+                    {
+                        live_keys.insert(key);
+                        next_position = position + stride;
                     }
                     position += 1;
                 }
             }
             if live_keys.is_empty() {
                 is_conclusive = false;
-            } else if !self.has_indexed_bytes(&group.location, live_keys).await? {
-                return Ok(Comparison::Changed);
+            } else {
+                match self.compare_row_group(&group.location, live_keys).await? {
+                    Some(true) => has_match = true,
+                    None if scope == ComparisonScope::UnknownDeletes => lacks_entries = true,
+                    _ => return Ok(Comparison::Changed),
+                }
             }
             yield_now().await;
+        }
+        // A file with other keys has no entry in any row group.
+        if lacks_entries && !has_match {
+            return Ok(Comparison::Changed);
         }
         let fingerprint = FileFingerprint {
             content_checksum: hasher.into_checksum(),
             etag_checksum,
         };
-        Ok(match is_conclusive {
+        Ok(match is_conclusive && !lacks_entries {
             true => Comparison::Unchanged(Some(fingerprint)),
             false => Comparison::Inconclusive,
         })
@@ -138,12 +163,13 @@ impl FileComparer<'_> {
         Ok(positions.is_empty())
     }
 
-    /// Returns whether an entry of one of `keys` has the checksums of the row group at `location`.
-    async fn has_indexed_bytes(
+    /// Returns whether an entry of one of `keys` has the checksums of the row group at `location`, or
+    /// `None` if none of them has an entry in it.
+    async fn compare_row_group(
         &self,
         location: &Location,
         keys: BTreeSet<Key>,
-    ) -> anyhow::Result<bool> {
+    ) -> anyhow::Result<Option<bool>> {
         for key in keys {
             let mut entries = self.entries.list_entries(&key).await?.into_iter();
             let Some(entry) = entries.find(|it| it.location.first_row() == location.first_row())
@@ -152,18 +178,18 @@ impl FileComparer<'_> {
             };
             let ranges = list_ranges(&self.entries.resolve_location(entry.location).await?);
             if ranges == list_ranges(location) {
-                return Ok(true);
+                return Ok(Some(true));
             }
             // An earlier release may have divided the row group differently.
             for range in ranges {
                 let path = &self.deletes.scan.file.path;
                 let bytes = (self.storage.get_range(path, range.offset..range.end())).await?;
                 if ByteRange::from_bytes(range.offset, &bytes) != Some(range) {
-                    return Ok(false);
+                    return Ok(Some(false));
                 }
             }
-            return Ok(true);
+            return Ok(Some(true));
         }
-        Ok(false)
+        Ok(None)
     }
 }

@@ -49,7 +49,7 @@ use self::fingerprint::{
 };
 use self::sink::RecordSink;
 pub(crate) use self::sink::store_delta;
-use self::stored_entries::{OpenIndexes, StoredEntries};
+use self::stored_entries::{OpenIndexes, StoredEntries, is_index_outage};
 use self::withheld_rows::find_withheld_rows;
 use crate::batch::{
     BatchOutput, BatchRequest, Fingerprints, LegacyBatchRequest, SLOT_COUNT_STATUS,
@@ -455,13 +455,26 @@ impl Worker {
         let scanner = scanner?.with_raw_values();
         let (mut deleted, failure) = deleted?;
         if let Some(&previous_id) = batch.previous_ids.get(&file_id) {
-            let (deletes, scope) = (&readable_scan.into(), ComparisonScope::AllRows);
+            let scope = match readable_scan.deletes.len() == scan.deletes.len() {
+                true => ComparisonScope::AllRows,
+                false => ComparisonScope::UnknownDeletes,
+            };
+            let deletes = &readable_scan.into();
             let comparison = self.compare_file(previous_id, deletes, storage, sink, scope);
-            if let Ok(Comparison::Changed) = comparison.boxed().await? {
-                sink.fingerprints
-                    .lock()
-                    .insert(file_id, UNMATCHABLE_FINGERPRINT);
-                return Err(build_change_error(&scan.file));
+            match comparison.boxed().await? {
+                Ok(Comparison::Changed) => {
+                    sink.fingerprints
+                        .lock()
+                        .insert(file_id, UNMATCHABLE_FINGERPRINT);
+                    return Err(build_change_error(&scan.file));
+                }
+                Err(error) if is_index_outage(&error) => {
+                    let message =
+                        format!("cannot compare {} with the index: {error}", scan.file.path);
+                    return Err(TaskError::transient(message));
+                }
+                // The index has no checksums of the rows that were not compared, or has lost them.
+                _ => {}
             }
         }
         if let Some(extents) = sink.withheld_keys.get(&file_id) {

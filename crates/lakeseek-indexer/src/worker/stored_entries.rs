@@ -9,10 +9,11 @@ use lakeseek_cluster::Cluster;
 use lakeseek_index::included::RowBuffer;
 use lakeseek_index::{LiveFileSet, ProbeOutput, ProbeTarget, build_directory_key};
 use lakeseek_metadata::{GenerationPaths, VersionLog, VersionState};
-use lakeseek_replica::{ProbeAttempt, ProbeMemory, Prober};
-use lakeseek_storage::Storage;
+use lakeseek_replica::{ProbeAttempt, ProbeError, ProbeMemory, Prober};
+use lakeseek_storage::{Storage, StorageError};
 use lakeseek_types::{ByteRange, Entry, FileId, Key, Location, OrderRange};
 use parking_lot::Mutex;
+use tokio::time::error::Elapsed;
 use tokio::time::timeout;
 
 pub(crate) type OpenIndexes = Mutex<BTreeMap<String, (Arc<VersionLog>, Arc<Prober>)>>;
@@ -26,6 +27,13 @@ pub(super) fn find_open_index(
 ) -> anyhow::Result<(Arc<VersionLog>, Arc<Prober>)> {
     let index = indexes.lock().get(name).cloned();
     index.context("this node does not have the index")
+}
+
+/// Returns whether a read of the index failed because of an outage, and not because of damage.
+pub(super) fn is_index_outage(error: &anyhow::Error) -> bool {
+    error.is::<Elapsed>()
+        || (error.downcast_ref::<StorageError>()).is_some_and(|cause| !cause.is_not_found())
+        || matches!(error.downcast_ref(), Some(ProbeError::Unavailable(cause)) if cause.get_damaged_url().is_none())
 }
 
 pub(super) struct StoredEntries<'a> {
