@@ -16,8 +16,10 @@ Independent checks broke the first attempt, which hashed the converted rows and 
 
 The lease now has the key and every attempt too, and stays until the table proves that they failed. A repetition is refused if expired snapshots leave that undecided. The result is printed before the lease is deleted. No design can tie the confirmation to the exit status, because a process can be killed after its last action.
 
-**Open.** An orphan removal that deletes `_lakeseek-jobs/` makes the run look confirmed (`test_a_write_is_not_repeated_after_a_removal_of_its_snapshot_and_lease`). A table property would last, but needs a second commit for every `write` to remove it, with which other writers conflict.
+That check first refreshed the table before the confirmed snapshots were listed, so an independent check made two concurrent runs both append. A run now counts as confirmed only if its lease was gone when the repetition began.
 
-**Tests.** `test_repeating_a_write_of_unknown_outcome_appends_its_rows_once` and the seven tests after it.
+**Open.** A job of 0.3.0 drops the key when it revokes a lease. An orphan removal that deletes `_lakeseek-jobs/` makes the run look confirmed (`test_a_write_is_not_repeated_after_a_removal_of_its_snapshot_and_lease`). A table property would last, but needs a second commit for every `write` to remove it, with which other writers conflict.
+
+**Tests.** `test_repeating_a_write_of_unknown_outcome_appends_its_rows_once` and the eight tests after it.
 
 **Cost.** A deliberate repetition of an interrupted run needs `--allow-duplicates`. So does the repetition of a run that was killed just before its commit, if the commits of that time have expired. Each input row is hashed twice. The refusal comes only after the rows are sorted and uploaded.

@@ -242,6 +242,38 @@ def test_a_write_that_is_repeated_during_its_commit_appends_its_rows_once(optimi
     assert results[0].returncode == 0 and "has already appended" in stderr
 
 
+@pytest.mark.parametrize("is_applied", [False, True])
+def test_a_write_that_starts_during_the_commit_of_another_appends_nothing(
+    optimized_lake, is_applied
+):
+    """The first run ends while the second one reads the table after its upload."""
+    lake, table, processes = optimized_lake, optimized_lake.create_table(), []
+    command = [BINARY, "write", "history", lake.write_input(ROWS), "--config", lake.config_path]
+    has_uploaded, may_finish = threading.Event(), threading.Event()
+
+    def interleave_runs(request):
+        if is_commit(request) and not processes:
+            reply = forward_request(request, lake.emulator.url) if is_applied else None
+            processes.append(Popen(command, stderr=PIPE, text=True))
+            may_finish.wait(600)
+            return reply
+        if processes and request.command == "PUT" and request.path.endswith(".parquet"):
+            has_uploaded.set()
+        elif (
+            has_uploaded.is_set()
+            and request.path.startswith("/_catalog")
+            and not may_finish.is_set()
+        ):
+            may_finish.set()
+            first.wait(timeout=600)
+        return None
+
+    with lake.intercept_requests(interleave_runs), Popen(command) as first:
+        assert first.wait(timeout=600) == 0
+        _, error = processes[0].communicate(timeout=600)
+    assert len(table.refresh().scan().to_arrow()) == len(ROWS) and "has already appended" in error
+
+
 def test_a_successful_write_can_be_repeated(optimized_lake):
     lake, table = optimized_lake, optimized_lake.create_table()
     for _ in range(3):

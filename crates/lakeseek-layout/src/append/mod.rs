@@ -44,7 +44,7 @@ use crate::commit::{
 };
 use crate::error::{LayoutError, Result};
 use crate::job::{
-    Job, LEASE_PROPERTY, RunningJob, build_summary_properties, check_expired_appends,
+    Job, LEASE_PROPERTY, RunningJob, UnconfirmedJobs, build_summary_properties,
     recover_expired_jobs,
 };
 use crate::verification::{RowDigest, Verifier};
@@ -280,14 +280,19 @@ impl<'a> ClusteredAppend<'a> {
         mut self,
         cancellation: &CancellationToken,
     ) -> Result<CommittedAppend<'a>> {
+        let earlier_jobs = UnconfirmedJobs::load(self.table).await?;
         let select_fields = |state: &TableState| select_stored_fields(&state.schema);
         let verifier = Verifier::open(self.table, select_fields, &self.clusterer.memory).await?;
         let running = RunningJob::start(self.table, self.lease_duration).await?;
         let result = async {
             let writing = self.write_files(&running.job, &verifier);
             let files = cancellation.run_until_cancelled(writing).await;
-            self.commit_files(&running.job, files.ok_or(LayoutError::Cancelled)??)
-                .await
+            self.commit_files(
+                &running.job,
+                files.ok_or(LayoutError::Cancelled)??,
+                earlier_jobs,
+            )
+            .await
         };
         let (result, table) = (result.await, self.table);
         let result = match result {
@@ -320,14 +325,20 @@ impl<'a> ClusteredAppend<'a> {
         Ok(files)
     }
 
-    /// Lists the snapshots with the idempotency `key` whose jobs have deleted their lease.
-    async fn list_confirmed_snapshots(&mut self, key: Option<&String>) -> Result<Vec<i64>> {
+    /// Lists the snapshots with the idempotency `key` whose jobs had deleted their lease when this
+    /// run began. The table must not have been refreshed since.
+    async fn list_confirmed_snapshots(
+        &mut self,
+        key: Option<&String>,
+        earlier_jobs: &UnconfirmedJobs,
+    ) -> Result<Vec<i64>> {
         let mut snapshot_ids = Vec::new();
         for snapshot in self.table.metadata().snapshots() {
             let properties = &snapshot.summary().additional_properties;
             if key.is_some()
                 && properties.get(IDEMPOTENCY_KEY_PROPERTY) == key
                 && let Some(url) = properties.get(LEASE_PROPERTY)
+                && !earlier_jobs.has_lease(url)
                 && self.table.storage().get_tagged(url).await?.is_none()
             {
                 snapshot_ids.push(snapshot.snapshot_id());
@@ -336,20 +347,28 @@ impl<'a> ClusteredAppend<'a> {
         Ok(snapshot_ids)
     }
 
-    async fn commit_files(&mut self, job: &Job, files: Vec<NewFile>) -> Result<AppendReport> {
+    async fn commit_files(
+        &mut self,
+        job: &Job,
+        files: Vec<NewFile>,
+        earlier_jobs: UnconfirmedJobs,
+    ) -> Result<AppendReport> {
         if files.is_empty() {
             return Ok(AppendReport::default());
         }
         let digest = *self.source_digest.lock();
         let key = (self.input_name.as_ref()).map(|name| format!("{:016x}", digest.hash_with(name)));
+        let confirmed_snapshot_ids = self
+            .list_confirmed_snapshots(key.as_ref(), &earlier_jobs)
+            .await?;
         if let Some(key) = key.as_ref().filter(|_| !self.allows_repetition) {
-            check_expired_appends(self.table, key).await?;
+            earlier_jobs.check_expired_appends(self.table, key).await?;
         }
         let mut summary_properties = build_summary_properties();
         summary_properties.extend(job.find_lease_url().map(|url| (LEASE_PROPERTY.into(), url)));
         let change = SnapshotChange {
             allows_repetition: self.allows_repetition,
-            confirmed_snapshot_ids: self.list_confirmed_snapshots(key.as_ref()).await?,
+            confirmed_snapshot_ids,
             idempotency_key: key,
             summary_properties,
             ..SnapshotChange::from_added_files(files)

@@ -3,6 +3,8 @@
 //! Before each commit attempt, the job's lease gets the idempotency key. Only a run that has reported
 //! its outcome deletes such a lease, unless the table shows that all of its attempts have failed.
 
+use std::collections::BTreeMap;
+
 use lakeseek_types::StoredFormat;
 
 use super::lease::{is_unsupported, update_lease};
@@ -26,33 +28,52 @@ enum AppendState {
     Listed,
 }
 
-/// Fails if a run with `idempotency_key` may have committed a snapshot that is no longer listed.
-pub(crate) async fn check_expired_appends(
-    table: &mut TableWriter,
-    idempotency_key: &str,
-) -> Result<()> {
-    let jobs = match list_intent_urls(table.storage(), &get_jobs_directory(table)).await {
-        Err(LayoutError::Storage(error)) if is_unsupported(&error) => return Ok(()),
-        result => result?,
-    };
-    for directory in jobs.into_keys() {
-        let lease_url = format!("{directory}/{LEASE_NAME}");
-        let record = match read_record::<JobLease>(table.storage(), &lease_url).await {
-            Err(error @ LayoutError::Storage(_)) => return Err(error),
-            // A damaged lease must not stop every later `write`.
-            result => result.ok().flatten(),
+/// The leases of the jobs that had not ended at one time, by URL.
+pub(crate) struct UnconfirmedJobs(BTreeMap<String, JobLease>);
+
+impl UnconfirmedJobs {
+    pub async fn load(table: &TableWriter) -> Result<Self> {
+        let jobs = match list_intent_urls(table.storage(), &get_jobs_directory(table)).await {
+            Err(LayoutError::Storage(error)) if is_unsupported(&error) => BTreeMap::new(),
+            result => result?,
         };
-        if let Some((lease, _)) = record
-            && (lease.append.as_ref()).is_some_and(|it| it.idempotency_key == idempotency_key)
-            && (lease.table_uuid, &*lease.branch) == (table.metadata().uuid(), table.branch())
-        {
-            table.refresh().await?;
-            if classify_append(table, &lease_url, &lease) == AppendState::Unknown {
-                return Err(CommitError::PossiblyRepeated { lease_url }.into());
+        let mut leases = BTreeMap::new();
+        for directory in jobs.into_keys() {
+            let lease_url = format!("{directory}/{LEASE_NAME}");
+            let record = match read_record::<JobLease>(table.storage(), &lease_url).await {
+                Err(error @ LayoutError::Storage(_)) => return Err(error),
+                // A damaged lease must not stop every later `write`.
+                result => result.ok().flatten(),
+            };
+            leases.extend(record.map(|(lease, _)| (lease_url, lease)));
+        }
+        Ok(Self(leases))
+    }
+
+    pub fn has_lease(&self, url: &str) -> bool {
+        self.0.contains_key(url)
+    }
+
+    /// Fails if one of these jobs or a current one may have committed a snapshot with
+    /// `idempotency_key` that is no longer listed. It may refresh `table`.
+    pub async fn check_expired_appends(
+        mut self,
+        table: &mut TableWriter,
+        idempotency_key: &str,
+    ) -> Result<()> {
+        self.0.extend(Self::load(table).await?.0);
+        for (lease_url, lease) in self.0 {
+            if (lease.append.as_ref()).is_some_and(|it| it.idempotency_key == idempotency_key)
+                && (lease.table_uuid, &*lease.branch) == (table.metadata().uuid(), table.branch())
+            {
+                table.refresh().await?;
+                if classify_append(table, &lease_url, &lease) == AppendState::Unknown {
+                    return Err(CommitError::PossiblyRepeated { lease_url }.into());
+                }
             }
         }
+        Ok(())
     }
-    Ok(())
 }
 
 /// Removes `lease.append` while the table still proves its failure. Returns whether it remains.
