@@ -8,7 +8,7 @@
 
 **Fix.** Each indexer copies the objects of the file tracker's log to its disk when a version becomes pending. A leader that lacks the tracker asks all running indexers. They restore their runs of removals, and the one with the best copy stores it, where `accept-rollback` finds it too. If a disk returns after the rebuild, its record is unchecked, and the leader repeats the comparison of files with its copy.
 
-A delete file's path and partition values can name an erased key, so the copy has their hashes. The leader restores them from the table's manifests. A file that none lists has expired, and counts as unreadable. So the copy needs no purging.
+A delete file's path and partition values can name an erased key, so the copy has their hashes. The leader restores them from the table's manifests. A file that none lists has expired, and counts as unreadable. A hash can still reveal an integer partition value, so the copies of a removed index are deleted like its tracker.
 
 **Rejected.** Markers among the hashes of removed paths cannot list the deletes that are missing. A copy on the leader alone is lost with the leader.
 
@@ -16,6 +16,6 @@ A delete file's path and partition values can name an erased key, so the copy ha
 
 A leader that has the record but finds no copy waits until 5 s after its start, and asks again. A copy that arrives later is not compared, because the record never becomes unchecked. Waiting without a limit would stop every rebuild after a loss of the indexers' disks.
 
-**Cost.** One GET for each version on each indexer, and a disk copy of the tracker's log. It stays after the removal of its index. Earlier releases ignore `served-files/`.
+**Cost.** One GET for each version on each indexer, and a disk copy of the tracker's log. Earlier releases ignore `served-files/`.
 
 **Tests.** `tests/test_served_file_copies.py`, and `test_an_acceptance_outlasts_an_expiry_and_a_lost_store`.

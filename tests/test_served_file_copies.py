@@ -115,6 +115,31 @@ def test_a_copy_has_the_scope_of_a_delete_but_not_its_partition_value(
     assert wait_for_decision(node, table) == keeps_data_file
 
 
+def test_the_copies_of_a_removed_index_are_deleted(
+    tmp_path, local_lake, local_table, start_cluster
+):
+    settings = {"purge_deadline": "8s"}
+    cluster = start_cluster(local_lake.build_config() | settings)
+    [node] = cluster.nodes
+    drop_served_delete(cluster, local_table)
+    lose_index_store(cluster, tmp_path)
+    node.start()
+    assert wait_for_decision(node, local_table)
+    directories = [
+        tmp_path / "index/store/indexes/history/served-files",
+        cluster.directory / "node-0/served-files/history",
+    ]
+    assert all(any(directory.rglob("checkpoints/*")) for directory in directories)
+    node.stop(signal.SIGTERM)
+    local_lake.create_table("other")
+    cluster.write_config(local_lake.build_config(name="other", table="ravel.other") | settings)
+    node.start()
+    wait_until(
+        lambda: not any(any(directory.rglob("checkpoints/*")) for directory in directories),
+        "the deletion",
+    )
+
+
 @mark_known_issue("a record that the leader knew never becomes unchecked")
 def test_a_late_copy_is_compared_if_the_leader_had_only_the_record(
     tmp_path, local_lake, local_table, start_cluster

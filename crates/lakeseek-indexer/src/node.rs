@@ -39,6 +39,8 @@ impl Indexing {
             build_indexes_url(&context.index_store),
             context.purge_deadline,
         ));
+        let evidence = EvidenceStore::for_node(&context);
+        context.spawn_task(evidence.collect_local_copies(indexes.clone(), context.purge_deadline));
         source_comparison::register_handler(&context, indexes.clone());
         let is_indexer = context.cluster.node().roles.index;
         let worker = is_indexer.then(|| Worker::register(&context));

@@ -91,7 +91,7 @@ async fn group_objects(
         if let [name, incarnation, _] = parts[..] {
             let urls = urls_by_index.entry(name.into()).or_default();
             let is_own = incarnation.len() == 16 && u64::from_str_radix(incarnation, 16).is_ok();
-            urls.extend(is_own.then(|| object.url.clone()));
+            urls.extend((is_own || incarnation == "served-files").then(|| object.url.clone()));
         } else if let [name, "source"] = parts[..] {
             let bytes = storage.get(&object.url).await?;
             let urls = urls_by_index.entry(name.into()).or_default();

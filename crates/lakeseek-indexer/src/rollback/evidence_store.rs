@@ -27,6 +27,7 @@ use super::run_directories::{RunDirectories, log_disk_error};
 use super::tracker_copy::{CopyDirectory, CopyHeader};
 use crate::IndexerContext;
 use crate::error::{Result, TaskError};
+use crate::node::StartedIndexes;
 
 const LIST_TIMEOUT: Duration = Duration::from_secs(3);
 const RESTORE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -96,10 +97,7 @@ impl EvidenceStore {
         let Some(directory) = self.open_local_copy(&name) else {
             return;
         };
-        let (mut listed, mut copied_header) = (
-            versions.subscribe(),
-            log_disk_error(directory.read_header().await).flatten(),
-        );
+        let (mut listed, mut copied_header) = (versions.subscribe(), None);
         listed.mark_changed();
         while !matches!(
             timeout(HOLD_POLL_INTERVAL, listed.changed()).await,
@@ -137,6 +135,34 @@ impl EvidenceStore {
                 listed.mark_changed();
             }
         }
+    }
+
+    /// Deletes the local trackers that this node no longer updates. The hash of a partition value
+    /// can reveal a key that is erased later.
+    pub async fn collect_local_copies(self, indexes: StartedIndexes, purge_deadline: Duration) {
+        let is_indexer = (self.cluster.as_ref()).is_some_and(|it| it.node().roles.index);
+        loop {
+            // The node first starts its indexes.
+            sleep(MIN_RETRY_DELAY).await;
+            for (name, directory) in self.list_local_directories().await {
+                let is_used = is_indexer && indexes.lock().contains_key(&name);
+                log_disk_error(directory.expire_tracker(is_used, purge_deadline / 2).await);
+            }
+            sleep(purge_deadline / 16).await;
+        }
+    }
+
+    async fn list_local_directories(&self) -> Vec<(String, CopyDirectory)> {
+        let Some(root) = self.open_local_copy("") else {
+            return Vec::new();
+        };
+        let names = log_disk_error(self.storage.list_subdirectories(&root.url).await);
+        let open_directory = |name: String| Some((name.clone(), self.open_local_copy(&name)?));
+        names
+            .into_iter()
+            .flatten()
+            .filter_map(open_directory)
+            .collect()
     }
 
     pub fn open_runs(&self, name: &str) -> RunDirectories {
@@ -272,14 +298,9 @@ impl EvidenceStore {
         if let Some(name) = restored_name {
             log_disk_error(self.open_runs(&name).synchronize_runs().await);
         }
-        let (mut copies, Some(root)) = (Vec::new(), self.open_local_copy("")) else {
-            return Vec::new();
-        };
-        let names = log_disk_error(self.storage.list_subdirectories(&root.url).await);
-        for name in names.unwrap_or_default() {
-            if let Some(directory) = self.open_local_copy(&name)
-                && let Some(Some(header)) = log_disk_error(directory.read_header().await)
-            {
+        let mut copies = Vec::new();
+        for (name, directory) in self.list_local_directories().await {
+            if let Some(Some(header)) = log_disk_error(directory.read_header().await) {
                 copies.push((name, header.encode()));
             }
         }

@@ -5,13 +5,14 @@
 use std::collections::BTreeSet;
 use std::io::{self, BufReader, BufWriter};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lakeseek_metadata::{
     GenerationPaths, ServedRecord, SourceAddress, StoredFormat, TrackerLog, VersionManifest,
     read_intact_object, write_object,
 };
-use lakeseek_replica::delete_objects;
+use lakeseek_replica::{delete_objects, get_object_age};
 use lakeseek_storage::{Storage, join_url};
 use lakeseek_table::TrackerChange;
 use lakeseek_types::Version;
@@ -120,6 +121,21 @@ impl CopyDirectory {
         if let Err(error) = delete.await {
             tracing::debug!(%error, "cannot delete a copy of the file tracker");
         }
+    }
+
+    /// Deletes the tracker, but not the header, once the copy has been unused for `retention`.
+    pub async fn expire_tracker(&self, is_used: bool, retention: Duration) -> Result<()> {
+        let (storage, marker_url) = (&self.storage, join_url(&self.url, "unconfigured"));
+        let objects = storage.list_children(&self.url).await?;
+        match objects.iter().find(|object| object.url == marker_url) {
+            Some(_) if is_used => storage.delete(&marker_url).await?,
+            Some(marker) if get_object_age(marker) >= retention => {
+                delete_objects(storage, Vec::from_iter(self.list_log_urls().await?)).await?;
+            }
+            None if !is_used => storage.put(&marker_url, Default::default()).await?,
+            _ => {}
+        }
+        Ok(())
     }
 
     /// Omits other files, because a data directory can have a user's.
