@@ -18,13 +18,13 @@ Since 0.3.1, no read of a pending head confirms the previous version. Instead, a
 
 The format level alone did not exclude such a node: an independent check resumed one after the level had risen, and it served erased rows during a slow activation. As an indexer, it rewrote the pending head, which caused a rebuild. Now a head that a read may activate has format version 3, which those releases refuse.
 
-**A forwarded port** of the indexer's own machine could be bound while its node ran in another network namespace. Nodes now report their namespace, and the socket proves a stop only within one.
+**A forwarded port** of the indexer's own machine could be bound while its node ran in another network namespace. Now the socket proves a stop only for a node that has reported the same host name and an address of its own. The kernel's id of the namespace was tried first, but then a node without a data directory waited 46 s for itself after every reboot. Two running namespaces with one host name and IP address still pass for one.
 
 **Limits.** An indexer cannot wait for a node that `cluster/members` lacks, as after its loss or a first restore. It sees what it sees at any start of a stopped cluster, so the only fix would refuse lookups for 46 s at each such start. A wrong answer also needs a partition of under 45 s, within which that indexer publishes and stops, and the store is restored.
 
 A store outage of over 45 s ends in a hold that needs the catalog. The nodes get exactly the replies of a longer partition with such an indexer, which waits only 46 s. An unbounded wait would let one dead node stop all commits. A short outage also needs the catalog after 45 s of refused writes, which renew no membership, or after a failed proposal, which may have taken effect.
 
-A node without a data directory that crashes, and restarts in a new container or after a reboot, waits 46 s for its predecessor, which looks like a running node in another namespace.
+A node without a data directory that crashes, and restarts under another host name, waits 46 s for its predecessor, which looks like a running node in another namespace.
 
 **Tests.** `partitions.rs` in the cluster simulation, with an expected failure for each limit; `activation.rs`; the models of publication and of the start check; and `test_a_node_behind_a_rejecting_firewall_does_not_serve_a_backup`.
 

@@ -251,6 +251,11 @@ async fn run_replica_pass(
     let mut roots = Roots::new(version);
     roots.last_generation = keeps_builds.then_some(state.manifest.generation);
     let paths = IndexPaths::new(index_store, name, incarnation);
+    // It stays pending while the store refuses writes, and may start a generation.
+    if let Some(version) = head.and_then(|head| head.pending) {
+        let pending = prober.log.load(version).await?;
+        (roots.add_active_version(storage, &paths, &prober.log, &pending)).await?;
+    }
     roots
         .add_active_version(storage, &paths, &prober.log, &state)
         .await?;

@@ -38,8 +38,10 @@ pub struct Auditor {
     /// The same, since the last restore under a stopped cluster.
     stored_version: Option<Version>,
     activated_versions: BTreeSet<Version>,
-    /// When a stored head first listed each version as pending.
-    proposal_times: BTreeMap<Version, Instant>,
+    /// By its content, the pending version and the write time of each head that a read may activate.
+    proposals: BTreeMap<Vec<u8>, (Version, Instant)>,
+    /// The versions of those heads that the store still returned after a lease period.
+    due_versions: BTreeSet<Version>,
     /// The position of each version in the order of allocation.
     allocated_versions: BTreeMap<Version, u64>,
     /// Whether that order replaces the order of numbers, which a restore and a slow clock can lower.
@@ -71,8 +73,8 @@ impl Auditor {
 
     pub fn record_head_write(&mut self, bytes: &[u8]) {
         let head = decode_head(bytes);
-        if let Some(pending) = head.pending {
-            (self.proposal_times.entry(pending.version)).or_insert_with(Instant::now);
+        if let Some(pending) = head.pending.filter(|_| head.allows_activation_by_read()) {
+            (self.proposals).insert(bytes.to_vec(), (pending.version, Instant::now()));
         }
         let Some(version) = head.active_version() else {
             return;
@@ -85,6 +87,14 @@ impl Auditor {
         }
         self.stored_version = self.stored_version.max(Some(version));
         self.record_activation(version);
+    }
+
+    pub fn record_head_read(&mut self, bytes: &[u8]) {
+        if let Some((version, written_at)) = self.proposals.get(bytes)
+            && written_at.elapsed() >= LEASE_PERIOD
+        {
+            self.due_versions.insert(*version);
+        }
     }
 
     fn record_activation(&mut self, version: Version) {
@@ -103,7 +113,7 @@ impl Auditor {
         if self.activated_versions.contains(&version) {
             return;
         }
-        if (self.proposal_times.get(&version)).is_some_and(|time| time.elapsed() >= LEASE_PERIOD) {
+        if self.due_versions.contains(&version) {
             self.record_activation(version);
         } else {
             self.violations

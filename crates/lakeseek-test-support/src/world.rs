@@ -43,6 +43,7 @@ pub struct Conditions {
     pub is_catalog_down: bool,
     /// Whether the conditional writes of the cluster's objects fail.
     pub refuses_writes: bool,
+    pub refuses_head_writes: bool,
     /// Is added to the latency of each request to the store.
     pub store_delay: Duration,
     /// What the store asks of its clients. It is not enforced.
@@ -469,6 +470,9 @@ impl Store for Process {
             return Err("the store is unreachable".into());
         }
         let object = world.objects.lock().get(path).cloned();
+        if let Some(head) = object.as_ref().filter(|_| path == HEAD_PATH) {
+            world.auditor.lock().record_head_read(head);
+        }
         sleep(after).await;
         self.check_store_connection()?;
         Ok(object.map(|stored| {
@@ -487,7 +491,11 @@ impl Store for Process {
         expected: Option<ETag>,
     ) -> Result<Option<ETag>, String> {
         self.world.traffic.lock().write_count += 1;
-        if self.world.conditions.lock().refuses_writes {
+        let is_refused = {
+            let conditions = self.world.conditions.lock();
+            conditions.refuses_writes || conditions.refuses_head_writes && path == HEAD_PATH
+        };
+        if is_refused {
             sleep(self.world.sample_store_delays().0).await;
             return Err("the store refuses writes".into());
         }
@@ -498,8 +506,9 @@ impl Store for Process {
 }
 
 impl Transport for Process {
-    fn get_namespace_id(&self) -> Option<u64> {
-        Some((self.world.conditions.lock().forwarded_node == Some(self.node)).into())
+    fn read_namespace_id(&self, _own_address: &str) -> BoxFuture<'static, u64> {
+        let is_forwarded = self.world.conditions.lock().forwarded_node == Some(self.node);
+        Box::pin(std::future::ready(is_forwarded.into()))
     }
 
     /// Within a namespace, only a killed process refuses connections.

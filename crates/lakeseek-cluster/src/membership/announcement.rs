@@ -35,6 +35,11 @@ pub(super) const NAMESPACE_KEY: &str = "/namespace";
 /// For each node, the hashes of the RPC addresses of indexers that it lists.
 pub(super) type ListedIndexers = BTreeMap<NodeId, Vec<u64>>;
 
+fn parse_namespace_id(status: &Status) -> Option<u64> {
+    let bytes = status.get(NAMESPACE_KEY)?[..].try_into().ok()?;
+    Some(u64::from_le_bytes(bytes))
+}
+
 fn hash_address(node: &NodeInfo) -> u64 {
     xxh3_64(node.rpc_address.as_bytes())
 }
@@ -68,8 +73,8 @@ impl MemberTable {
     }
 
     pub(super) fn record_namespace(&mut self, id: NodeId, status: &Status) {
-        if let Some(Ok(bytes)) = status.get(NAMESPACE_KEY).map(|value| value[..].try_into()) {
-            self.namespace_ids.insert(id, u64::from_le_bytes(bytes));
+        if let Some(namespace_id) = parse_namespace_id(status) {
+            self.namespace_ids.insert(id, namespace_id);
         }
     }
 
@@ -178,7 +183,7 @@ impl Membership {
         let namespace_id = self.table.lock().namespace_ids.get(&node.id).copied();
         // Release 0.3.0 reports none.
         let may_share_namespace =
-            namespace_id.is_none() || namespace_id == rpc.transport.get_namespace_id();
+            namespace_id.is_none() || namespace_id == parse_namespace_id(&self.status.borrow());
         let send_notice = || async {
             match (rpc.call_typed(address, NOTICE_METHOD, &notice, NOTICE_TIMEOUT)).await {
                 // A node without the handler is starting, or takes no proof from indexers.

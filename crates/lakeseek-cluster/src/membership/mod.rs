@@ -164,7 +164,7 @@ struct MemberTable {
     newly_lost: Vec<LostMember>,
     expired: BTreeMap<NodeId, (NodeInfo, BootTime)>,
     listed_indexers: ListedIndexers,
-    /// See [`crate::rpc::Transport::get_namespace_id`].
+    /// See [`crate::rpc::Transport::read_namespace_id`].
     namespace_ids: BTreeMap<NodeId, u64>,
     join: Option<Join>,
     /// The last renewal, while this node is the coordinator.
@@ -207,9 +207,10 @@ impl Membership {
             nodes.into_iter().for_each(|node| table.list.insert(node));
         }
         let mut status = FormatLevel::CURRENT.to_status();
-        if let Some(id) = context.rpc.transport.get_namespace_id() {
-            status.insert(NAMESPACE_KEY.into(), id.to_le_bytes().to_vec().into());
-        }
+        let id = (context.rpc.transport)
+            .read_namespace_id(&context.node.rpc_address)
+            .await;
+        status.insert(NAMESPACE_KEY.into(), id.to_le_bytes().to_vec().into());
         let membership = Arc::new(Self {
             table: Mutex::new(table),
             list_changed: Notify::new(),

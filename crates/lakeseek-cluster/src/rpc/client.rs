@@ -86,8 +86,8 @@ impl TcpTransport {
 }
 
 impl Transport for TcpTransport {
-    fn get_namespace_id(&self) -> Option<u64> {
-        read_namespace_id()
+    fn read_namespace_id(&self, own_address: &str) -> BoxFuture<'static, u64> {
+        Box::pin(read_namespace_id(own_address.into()))
     }
 
     fn has_stopped(&self, address: &str) -> BoxFuture<'static, bool> {

@@ -90,8 +90,8 @@ pub trait Transport: Send + Sync {
         request: Bytes,
     ) -> BoxFuture<'static, Result<Reply, String>>;
 
-    /// Identifies this machine's boot and this process's network namespace.
-    fn get_namespace_id(&self) -> Option<u64>;
+    /// Identifies this process's network namespace, and those that replace it after a restart.
+    fn read_namespace_id(&self, own_address: &str) -> BoxFuture<'static, u64>;
 
     /// Returns whether the process at `address`, which refuses connections, has provably stopped,
     /// provided that it had this namespace.

@@ -208,13 +208,16 @@ impl StartModel {
         let merge_at = |now| {
             let mut known = node.view;
             let mut observation = Observation::from_read(state.stored, now);
-            if let Some(CheckedView { view, .. }) = &mut known {
+            if let Some(CheckedView { view, .. }) = &mut known
+                && self.has_activating_reads
+            {
                 view.observation.valid_until = BootTime::default();
                 view.observation.due_at = is_due.then_some(now);
                 let activated = Observation::from_activating_read(view, state.stored, now);
                 observation = activated.unwrap_or(observation);
             }
-            if self.has_defect(Defect::PendingHeadConfirms) {
+            // Earlier releases confirm the active version by any read.
+            if !self.has_activating_reads || self.has_defect(Defect::PendingHeadConfirms) {
                 observation.valid_until = observation.valid_until.max(now);
             }
             CheckedView::merge(known.as_ref(), observation, Some(now), now)

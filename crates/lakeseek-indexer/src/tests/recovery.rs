@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lakeseek_metadata::{IndexPaths, VersionState, read_object};
+use lakeseek_metadata::{DamageReport, IndexPaths, VersionState, read_object};
 use lakeseek_test_support::wait_until;
 use lakeseek_test_support::world::HEAD_PATH;
 
@@ -274,4 +274,33 @@ async fn a_lost_head_that_no_node_knew_starts_a_new_incarnation() {
             .is_empty()
     })
     .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pending_generation_is_not_collected_while_the_store_refuses_its_activation() {
+    let mut table = TestTable::create().await;
+    table.append_files(2, 0..20).await;
+    let indexer = TestNode::start(&table, 1, "index").await;
+    let node = TestNode::start(&table, 2, "serve").await;
+    let first = node.check_snapshot(&table.model).await;
+    let (url, report) = (
+        first.paths.damage_report_url(),
+        DamageReport {
+            url: String::new(),
+            is_gap: false,
+        },
+    );
+    lakeseek_metadata::write_object(&table.storage, &url, &report)
+        .await
+        .unwrap();
+    let get_pending = || node.head.get_latest().unwrap().pending;
+    wait_until("the rebuild is pending", async || get_pending().is_some()).await;
+    table.world.conditions.lock().refuses_head_writes = true;
+    drop(indexer);
+    tokio::time::sleep(Duration::from_secs(300)).await;
+
+    let second = node.check_snapshot(&table.model).await;
+    assert_ne!(second.paths, first.paths);
+    let checkpoints = format!("{}/checkpoints/", second.manifest.generation);
+    assert!(!table.list_index_objects(&checkpoints).await.is_empty());
 }

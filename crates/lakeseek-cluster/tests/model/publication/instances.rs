@@ -133,6 +133,15 @@ fn separate_waits(model: PublicationModel) -> PublicationModel {
 
 #[test]
 fn protocol_is_safe() {
+    check_instances(true);
+}
+
+#[test]
+fn protocol_is_safe_below_format_level_5() {
+    check_instances(false);
+}
+
+fn check_instances(has_format_level: bool) {
     let proposer_models = [LEASES, FAILOVER, LOST_HEAD, KEPT_VERSION].map(separate_waits);
     for model in [
         LEASES,
@@ -145,7 +154,11 @@ fn protocol_is_safe() {
     .into_iter()
     .chain(proposer_models)
     {
-        run_checker(model).assert_properties();
+        run_checker(PublicationModel {
+            has_format_level,
+            ..model
+        })
+        .assert_properties();
     }
 }
 
