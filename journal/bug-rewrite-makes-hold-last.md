@@ -1,13 +1,15 @@
-# A rewrite made the hold for a dropped delete last
+# A rewrite made the hold for a dropped delete last (partly open)
 
 **Found by** independent checks of the fixes for removed files, and with Spark.
 
 **Symptom.** During a hold for a dropped delete file, a data file was rewritten. The hold then needed an acceptance, although the rows had been deleted again, before the rewrite or by it.
 
-**Cause.** Every file that a rewrite added during the hold counted as one with restored rows. So did every appended file, because the commit that dropped the delete looked like the first half of an overwrite.
+**Cause.** Every file that a rewrite added during the hold counted as one with restored rows.
 
-**Fix.** The deletes are compared again, in the last snapshot of each data file, which must be readable. If rows had returned there, the leader compares hashes of the rewritten rows with those of the served rows that they replace. A commit that keeps all data manifests no longer makes appends count, which also shortens the dry run's list.
+**Fix.** The deletes are compared again, in the last snapshot of each data file, which must be readable.
 
-**Cost.** The leader reads both sets of files once for each change of them during a hold, and does no other work for the index meanwhile. So it does that only for up to 8 million rows and 2 GiB, with about 64 MB of hashes. A larger copy-on-write delete needs an acceptance, whose dry run then lists no key. So does one whose replaced files have expired, since the served rows are then unknown.
+**Failed attempt.** To let a copy-on-write delete end the hold, the leader compared the rewritten rows with the served ones. An independent check got erased rows in two ways. The proof for a later snapshot approved a step of an earlier one. And PyIceberg's filtered overwrite moves rows into an append, which looks like a delete and new rows. The attempt was removed, so such a delete still needs an acceptance.
 
-**Tests.** `test_a_copy_on_write_delete_ends_the_hold_if_it_removes_the_rows`, `test_a_repeated_delete_ends_the_hold_after_a_compaction`. `test_a_copy_on_write_delete_ends_the_hold_after_an_expiry` is expected to fail.
+**Cost.** Each check of such a hold reads the manifests of those snapshots.
+
+**Tests.** `test_a_repeated_delete_ends_the_hold_after_a_compaction`, `test_a_repaired_replacement_is_compared_after_a_compaction`, and the case `overwrite` of `test_an_update_of_restored_rows_keeps_the_hold`. `test_a_copy_on_write_delete_ends_the_hold` is expected to fail.

@@ -5,7 +5,6 @@ import signal
 import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
-from harness.cluster import wait_until_blocked
 from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import HISTORY_INDEX, assert_table_is_served, generate_history
 from harness.processes import wait_until
@@ -165,57 +164,105 @@ def test_an_expired_delete_file_is_not_replaced_by_a_larger_one_of_other_rows(
     assert run_accept_rollback(cluster, "--dry-run").split() == [str(ERASED_KEY)]
 
 
-@pytest.mark.parametrize("is_compacted", [False, True])
-@pytest.mark.parametrize("restores_row", [False, True])
-def test_an_unreadable_replacement_is_compared_after_its_repair(
-    restores_row, is_compacted, local_lake, local_table, start_cluster
-):
-    table, positions = local_table, list_positions(local_table, ERASED_KEY)
+def start_held_cluster(lake, table, start_cluster):
+    delete_file = write_position_deletes(table, list_positions(table, ERASED_KEY))
+    commit_files(table, [delete_file])
+    cluster = start_cluster(lake.build_config())
+    commit_files(table, removed_paths=[delete_file.file_path])
+    assert wait_for_decision(cluster.nodes[0], table)
+    return cluster
+
+
+def commit_unreadable_replacement(lake, table, start_cluster, restores_row):
+    """Return the cluster, and a function that repairs the replacement."""
+    positions = list_positions(table, ERASED_KEY)
     replaced = write_position_deletes(table, positions[:1])
     merged = write_position_deletes(table, positions[restores_row:])
-    later_delete = write_position_deletes(table, list_positions(table, 7))
     commit_files(table, [replaced])
-    [node] = start_cluster(local_lake.build_config()).nodes
-    content = read_object(table, merged.file_path)
+    cluster, content = start_cluster(lake.build_config()), read_object(table, merged.file_path)
     write_object(table, merged.file_path, bytes(len(content)))
     commit_files(table, [merged], [replaced.file_path])
-    assert not wait_for_decision(node, table)
-    commit_files(table, [later_delete])
-    assert not wait_for_decision(node, table)
-    assert node.send_get("/v1/indexes/history/rows", key=ERASED_KEY).status_code == 422
+    return cluster, lambda: write_object(table, merged.file_path, content)
+
+
+@mark_known_issue("an unreadable delete file does not show that it replaces another")
+def test_an_unreadable_replacement_causes_no_hold(local_lake, local_table, start_cluster):
+    cluster, _ = commit_unreadable_replacement(local_lake, local_table, start_cluster, False)
+    is_held = wait_for_decision(cluster.nodes[0], local_table)
+    with expect_known_issue():
+        assert not is_held
+
+
+@pytest.mark.parametrize("case", ["complete", "incomplete", "incomplete_and_expired"])
+def test_a_repaired_replacement_is_compared_after_a_compaction(
+    case, local_lake, local_table, start_cluster
+):
+    table, restores_row = local_table, case != "complete"
+    cluster, repair_file = commit_unreadable_replacement(
+        local_lake, table, start_cluster, restores_row
+    )
+    [node] = cluster.nodes
+    assert wait_for_decision(node, table)
     node.stop(signal.SIGTERM)
-    expire_old_snapshots(table)
-    write_object(table, merged.file_path, content)
-    if is_compacted:
-        compact_table(table)
-    table.append(generate_history(2).filter(pc.field("listener_id") != ERASED_KEY))
+    repair_file()
+    compact_table(table)
+    if case == "incomplete_and_expired":
+        expire_old_snapshots(table)
     node.start()
-    assert wait_for_decision(node, table) == restores_row
-    assert_key_is_not_returned(node)
-    if not restores_row:
+    if restores_row:
+        assert str(ERASED_KEY) in run_accept_rollback(cluster, "--dry-run").split()
+        assert_acceptance_is_required(cluster, node, table)
+    else:
+        cluster.wait_for_snapshot(table)
         wait_until(node.is_ready, "readiness")
         assert_table_is_served([node], table)
 
 
-@pytest.mark.parametrize("deleted_key", [ERASED_KEY, 7])
-def test_a_copy_on_write_delete_ends_the_hold_if_it_removes_the_rows(
-    deleted_key, local_lake, local_table, start_cluster
-):
-    table = local_table
-    delete_file = write_equality_deletes(table, [{"listener_id": ERASED_KEY}])
-    commit_files(table, [delete_file])
-    cluster = start_cluster(local_lake.build_config())
-    [node] = cluster.nodes
-    commit_files(table, removed_paths=[delete_file.file_path])
-    assert wait_for_decision(node, table)
-    table.delete(f"listener_id = {deleted_key}")
-    table.append(generate_history(2))
-    if deleted_key == ERASED_KEY:
-        cluster.wait_for_snapshot(table)
-        assert_table_is_served([node], table)
+@mark_known_issue("a rewrite that removes the restored rows is not told from one that moves them")
+def test_a_copy_on_write_delete_ends_the_hold(local_lake, local_table, start_cluster):
+    cluster = start_held_cluster(local_lake, local_table, start_cluster)
+    local_table.delete(f"listener_id = {ERASED_KEY}")
+    with expect_known_issue():
+        wait_until(lambda: not wait_for_decision(cluster.nodes[0], local_table), "its end", 10)
+
+
+@pytest.mark.parametrize(
+    "mode",
+    [
+        "overwrite",
+        pytest.param("merge_on_read", marks=mark_known_issue("an update counts as a delete")),
+    ],
+)
+def test_an_update_of_restored_rows_keeps_the_hold(mode, local_lake, local_table, start_cluster):
+    table, cluster = local_table, start_held_cluster(local_lake, local_table, start_cluster)
+    [node], row_filter = cluster.nodes, f"listener_id = {ERASED_KEY}"
+    node.stop(signal.SIGTERM)
+    rows = table.scan(row_filter).to_arrow()
+    if mode == "overwrite":
+        table.overwrite(rows, row_filter)
     else:
-        assert run_accept_rollback(cluster, "--dry-run").split() == [str(ERASED_KEY)]
-        assert_acceptance_is_required(cluster, node, table)
+        deletes = write_position_deletes(table, list_positions(table, ERASED_KEY))
+        commit_files(table, [deletes, write_file(table, add_field_ids(table, rows))])
+    keys = run_accept_rollback(cluster, "--dry-run").split()
+    with expect_known_issue():
+        assert str(ERASED_KEY) in keys
+    node.start()
+    assert_acceptance_is_required(cluster, node, table)
+
+
+@mark_known_issue("an unreadable delete file without bounds may apply to every data file")
+def test_a_delete_with_unknown_targets_can_be_replaced(local_lake, local_table, start_cluster):
+    table, positions = local_table, list_positions(local_table, ERASED_KEY)
+    damaged, replacement = (write_position_deletes(table, positions) for _ in range(2))
+    table.append(generate_history(2))
+    [node] = start_cluster(local_lake.build_config()).nodes
+    write_object(table, damaged.file_path, bytes(damaged.file_size_in_bytes))
+    commit_files(table, [damaged])
+    assert not wait_for_decision(node, table)
+    commit_files(table, [replacement], [damaged.file_path])
+    is_held = wait_for_decision(node, table)
+    with expect_known_issue():
+        assert not is_held
 
 
 def test_a_repeated_delete_ends_the_hold_after_a_compaction(local_lake, local_table, start_cluster):
@@ -237,51 +284,6 @@ def test_a_repeated_delete_ends_the_hold_after_a_compaction(local_lake, local_ta
     cluster.wait_for_snapshot(table)
     wait_until(node.is_ready, "readiness")
     assert node.get_rows(ERASED_KEY)["rows"] == []
-
-
-@mark_known_issue("the served rows have expired, so the rewritten ones are not comparable")
-def test_a_copy_on_write_delete_ends_the_hold_after_an_expiry(
-    local_lake, local_table, start_cluster
-):
-    delete_file = write_equality_deletes(local_table, [{"listener_id": ERASED_KEY}])
-    commit_files(local_table, [delete_file])
-    cluster = start_cluster(local_lake.build_config())
-    commit_files(local_table, removed_paths=[delete_file.file_path])
-    assert wait_for_decision(cluster.nodes[0], local_table)
-    cluster.nodes[0].stop(signal.SIGTERM)
-    local_table.delete(f"listener_id = {ERASED_KEY}")
-    assert run_accept_rollback(cluster, "--dry-run").split() == []
-    expire_old_snapshots(local_table)
-    keys = run_accept_rollback(cluster, "--dry-run").split()
-    with expect_known_issue():
-        assert keys == []
-
-
-def test_a_rebuild_keeps_a_deferred_comparison(local_lake, local_table, start_cluster):
-    table, positions = local_table, list_positions(local_table, ERASED_KEY)
-    replaced, other = (write_position_deletes(table, [position]) for position in positions[:2])
-    commit_files(table, [replaced])
-    cluster = start_cluster(local_lake.build_config())
-    [node], content = cluster.nodes, read_object(table, other.file_path)
-    write_object(table, other.file_path, bytes(len(content)))
-    commit_files(table, [other], [replaced.file_path])
-    assert not wait_for_decision(node, table)
-    node.stop(signal.SIGTERM)
-    cluster.write_config(
-        local_lake.build_config(included_columns=["track_id"], max_included_percent=1_000)
-    )
-    node.start()
-
-    def get_final_status():
-        status = node.get_index_status()
-        return (
-            status.get("included_columns") or status.get("stale_reason") == "rollback"
-        ) and status
-
-    assert wait_until(get_final_status, "the rebuild or a hold")["included_columns"]
-    write_object(table, other.file_path, content)
-    wait_until_blocked(node, "rollback")
-    assert_key_is_not_returned(node)
 
 
 def test_a_renamed_index_follows_merged_position_deletes_after_an_expiry(

@@ -338,7 +338,7 @@ def test_denied_history_does_not_block_indexing(emulator, lake, start_cluster):
     emulator.add_fault({"type": "error", "status": 403}, prefix="old/")
     cluster = start_cluster(lake.build_config(), node_count=0)
     node = cluster.add_node()
-    wait_until(node.is_ready, "the end of the retries", 180)
+    wait_until(node.is_ready, "the end of the retries")
     table.delete("listener_id = 7")
     cluster.wait_for_snapshot(table)
     assert node.get_rows(7)["rows"] == []

@@ -247,7 +247,6 @@ impl Build {
                 generation: self.state.generation,
                 key_field_id: self.state.definition.key_field_id,
                 known_paths: plan.tasks.iter().map(|task| task.path().clone()).collect(),
-                unreadable_files: &self.state.unreadable_files,
                 served_unreadable_files: served.map_or(&[], |served| &served.unreadable_files),
             };
             let guard = &mut writer.rollback_guard;
@@ -366,10 +365,6 @@ impl Build {
         (retries.unindexed_files).extend(pending_files | &self.state.unverified_files.0);
         let withholding = WithholdingPlanner::new(&writer.context, &self.state.unreadable_files);
         withholding.select_files(&mut retries);
-        if let (Some(served), None) = (&writer.served, self.state.parent) {
-            retries.replaced_tracker =
-                (writer.tracker_copies.get(&served.tracker_log)).unwrap_or_default();
-        }
         let planner = ReindexingPlanner {
             writer,
             tracker: &self.tracker,

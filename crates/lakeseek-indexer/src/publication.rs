@@ -106,8 +106,7 @@ impl IndexWriter {
         .await?;
         Ok(Self {
             paths,
-            table_reader: TableReader::new(storage.clone())
-                .with_position_copies(rollback_guard.get_position_copies()),
+            table_reader: TableReader::new(storage.clone()),
             served: index.versions.get_last_active(),
             rollback_guard,
             tracker_copies,

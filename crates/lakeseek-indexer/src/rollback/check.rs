@@ -21,7 +21,6 @@ use super::file_check::{FileCheck, NextFiles};
 use super::hold::{Cause, Hold};
 use super::position_copies::PositionCopies;
 use super::removed_paths::RemovedPaths;
-use super::restored_keys::RewriteCheck;
 use super::tracker_copy::ignore_damage;
 use crate::IndexConfig;
 use crate::error::Result;
@@ -71,7 +70,6 @@ pub(super) struct RollbackCheck {
     pub evidence: EvidenceStore,
     pub reader: TableReader,
     pub position_copies: Arc<PositionCopies>,
-    rewrite_check: RewriteCheck,
     pub storage: Storage,
     pub paths: IndexPaths,
     pub reference: String,
@@ -96,7 +94,6 @@ impl RollbackCheck {
             reader: TableReader::new(evidence.storage.clone())
                 .with_position_copies(position_copies.clone()),
             position_copies,
-            rewrite_check: RewriteCheck::default(),
             storage: evidence.storage.clone(),
             evidence,
             paths,
@@ -373,7 +370,6 @@ impl RollbackCheck {
             generation: generation.unwrap_or(0),
             key_field_id,
             known_paths: Vec::new(),
-            unreadable_files: &[],
             served_unreadable_files: &[],
         };
         let removed = RemovedPaths::load(self.evidence.open_runs(&self.name), None).await?;
@@ -442,36 +438,7 @@ impl RollbackCheck {
         let restoration = served
             .tracker
             .find_restoration(&self.reader, table, ancestry, options);
-        let restoration = restoration.await?;
-        let proof = (self.rewrite_check).omits_restored_rows(&self.reader, table, &restoration);
-        Ok(!restoration.files.is_empty() && !Box::pin(proof).await?)
-    }
-
-    /// Returns whether `paths` are dropped deletes, whose rows a rewrite has removed again.
-    pub async fn has_repeated_deletes(
-        &mut self,
-        table: &TableState,
-        record: &ServedRecord,
-        paths: &BTreeSet<PathHash>,
-    ) -> Result<bool> {
-        let served = self.cache_served_files(table, record).await?;
-        let Some((served, snapshot)) = served.zip(record.snapshot) else {
-            return Ok(false);
-        };
-        let reader = &self.reader;
-        let ancestry = (reader.trace_ancestry(table, snapshot.into(), record.abandoned)).await?;
-        let options = RestorationOptions {
-            key_field_id: served.key_field_id,
-            assumes_rollback: true,
-            lists_every_file: false,
-            readded_paths: paths,
-        };
-        let restoration = (served.tracker).find_restoration(reader, table, &ancestry, options);
-        let restoration = restoration.await?;
-        (self
-            .rewrite_check
-            .omits_restored_rows(reader, table, &restoration))
-        .await
+        Ok(!restoration.await?.files.is_empty())
     }
 
     /// Returns `None` if the objects of `version` are lost.

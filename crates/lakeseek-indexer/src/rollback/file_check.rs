@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use lakeseek_metadata::{MissingWork, ServedRecord, SnapshotRef, UnreadableFile};
+use lakeseek_metadata::{ServedRecord, SnapshotRef, UnreadableFile};
 use lakeseek_storage::StorageError;
 use lakeseek_table::{
     DroppedDeleteOptions, FileTracker, PathHash, Snapshot, SnapshotPosition, TableReader,
@@ -17,7 +17,6 @@ use lakeseek_types::Version;
 use super::check::{RollbackCheck, ServedFiles};
 use super::removed_paths::RemovedPaths;
 use crate::error::Result;
-use crate::withholding::collect_unresolved_ids;
 
 /// Between a leader's clock and that of the table's store.
 const MAX_CLOCK_SKEW_MS: u64 = 60 * 60 * 1000;
@@ -30,8 +29,6 @@ pub(crate) struct NextFiles<'a> {
     pub key_field_id: i32,
     /// Some paths of its new files. They save reads of manifests.
     pub known_paths: Vec<Arc<str>>,
-    pub unreadable_files: &'a [UnreadableFile],
-    /// Those of the served version.
     pub served_unreadable_files: &'a [UnreadableFile],
 }
 
@@ -290,19 +287,12 @@ impl<'a> FileCheck<'a> {
     }
 
     fn build_delete_options(&self) -> DroppedDeleteOptions {
-        let mut refused_file_ids = collect_unresolved_ids(self.next.unreadable_files);
-        for file in self.next.unreadable_files {
-            if let MissingWork::Rows { file_id, .. } = file.missing_work {
-                refused_file_ids.insert(file_id);
-            }
-        }
         let unapplied = self.next.served_unreadable_files.iter();
         DroppedDeleteOptions {
             is_successor: self.is_same_generation,
             held_hashes: BTreeSet::new(),
             trusts_replacements: !self.check.requires_proof_of_descent,
             unapplied_paths: unapplied.map(|file| file.path.clone()).collect(),
-            refused_file_ids,
         }
     }
 

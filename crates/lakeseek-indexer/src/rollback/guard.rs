@@ -423,12 +423,6 @@ impl RollbackGuard {
         let changes = files.compare_files(removed).await?;
         let mut paths = changes.restoring_paths;
         paths.retain(|path| record.is_none_or(|record| !record.accepted_paths.contains(path)));
-        if let Some(record) = record.filter(|_| self.policy == RollbackPolicy::Hold)
-            && !paths.is_empty()
-            && Box::pin(self.check.has_repeated_deletes(&table, record, &paths)).await?
-        {
-            paths.clear();
-        }
         if self.policy == RollbackPolicy::Hold && !paths.is_empty() {
             // A replaced leader, or a version whose publication failed, may have stored the removals
             // of a later snapshot than this step's. The next poll then outdates all earlier steps.

@@ -83,11 +83,9 @@ impl<'a> DeleteIndex<'a> {
         );
         if deletes
             .iter()
-            .any(|delete| delete.file.kind != DeleteKind::Position && !delete.file.is_deferred())
+            .any(|delete| delete.file.kind != DeleteKind::Position)
         {
-            deletes.retain(|delete| {
-                delete.file.kind != DeleteKind::Position || delete.file.is_deferred()
-            });
+            deletes.retain(|delete| delete.file.kind != DeleteKind::Position);
         }
         for scope in [None, Some(hash_partition(&file.partition_values))] {
             deletes.extend(

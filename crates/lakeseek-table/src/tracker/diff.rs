@@ -9,7 +9,6 @@ use futures::{FutureExt, TryStreamExt};
 use lakeseek_types::FileId;
 
 use super::data_diff::{ChangedDeletes, DataDiff};
-use super::deferred_deletes::DeferredDeletes;
 use super::delete_diff::DeleteDiff;
 use super::delete_index::{DeleteIndex, EqualityColumns};
 use super::retained::{FileAction, RetainedFilePlanner};
@@ -54,8 +53,6 @@ pub struct Retries {
     pub overdue_deletes: HashMap<Arc<str>, FileExtent>,
     /// Those of `unindexed_files` that keep their fingerprints under their new ids.
     pub pinned_files: HashSet<FileId>,
-    /// In a rebuild, the served tracker. The change gets its deferred comparisons of deletes.
-    pub replaced_tracker: FileTracker,
 }
 
 impl Retries {
@@ -231,7 +228,7 @@ impl DiffContext<'_> {
     }
 
     async fn plan_change(&self, max_delete_count: usize) -> Result<TableChange, TableError> {
-        let mut deletes = DeleteDiff::compute(self).await?;
+        let deletes = DeleteDiff::compute(self).await?;
         let columns = EqualityColumns::resolve(
             &self.state.schema,
             deletes
@@ -275,8 +272,7 @@ impl DiffContext<'_> {
                 file_id_limit: self.options.next_file_id,
             });
         }
-        let mut deferred = self
-            .plan_affected_files(&planner, &mut data, &mut plan)
+        self.plan_affected_files(&planner, &mut data, &mut plan)
             .await?;
         let added = data
             .added_file_ids
@@ -293,8 +289,6 @@ impl DiffContext<'_> {
             delete_count += scan.deletes.len();
             plan.tasks.push(FileTask::IndexFile { file_id, scan });
         }
-        deferred.inherit_deletes(&self.retries.replaced_tracker);
-        deletes.new_manifests.extend(deferred.into_manifest());
         Ok(self.assemble_change(deletes, data, plan))
     }
 
@@ -334,7 +328,6 @@ impl DiffContext<'_> {
             ),
             columns,
             key_field_id: self.options.key_field_id,
-            defers_comparisons: self.divergence.is_none_or(|it| !it.has_dropped_deletes),
         }
     }
 
@@ -414,15 +407,11 @@ impl DiffContext<'_> {
         planner: &RetainedFilePlanner<'_>,
         data: &mut DataDiff,
         plan: &mut TaskPlan,
-    ) -> Result<DeferredDeletes, TableError> {
+    ) -> Result<(), TableError> {
         let entries = data.affected.iter().map(|file| &file.entry);
         let actions = run_concurrently(entries.map(|entry| planner.plan_action(entry)));
         let actions: Vec<_> = actions.try_collect().await?;
-        let mut deferred = DeferredDeletes::default();
-        let files = (data.affected.drain(..).zip(actions)).map(|(file, (action, deletes))| {
-            deferred.add_deletes(&file.entry.file, &deletes);
-            (file, action)
-        });
+        let files = data.affected.drain(..).zip(actions);
         let overdue = &self.retries.overdue_deletes;
         let has_overdue_delete = |entry: &ManifestEntry| {
             let extent = self.build_extent(&entry.bounds, &entry.file.partition_values);
@@ -484,7 +473,7 @@ impl DiffContext<'_> {
                 }
             }
         }
-        Ok(deferred)
+        Ok(())
     }
 
     fn assemble_change(

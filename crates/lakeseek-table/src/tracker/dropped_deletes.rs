@@ -4,10 +4,8 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use roaring::RoaringTreemap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::deferred_deletes::DEFERRED_MANIFEST_ID;
 use super::delete_diff::DeleteDiff;
 use super::delete_index::DeleteIndex;
 use super::retained::{list_files, subtract_deletes};
@@ -32,8 +30,6 @@ pub struct DroppedDeleteOptions {
     pub trusts_replacements: bool,
     /// The delete files that the served version could not read. The same holds for them.
     pub unapplied_paths: HashSet<Arc<str>>,
-    /// The files of the next tracker whose rows no lookup returns.
-    pub refused_file_ids: RoaringTreemap,
 }
 
 pub(super) struct DeleteComparison {
@@ -54,17 +50,14 @@ impl FileTracker {
     ) -> Result<BTreeSet<PathHash>, TableError> {
         let [own, other] = [(self, next), (next, self)].map(|(own, other)| {
             let manifests = own.manifests.iter();
-            let changed = manifests.filter(|(id, _)| {
-                **id == DEFERRED_MANIFEST_ID || !other.manifests.contains_key(id)
-            });
+            let changed = manifests.filter(|(id, _)| !other.manifests.contains_key(id));
             let manifests = changed.filter_map(|(_, manifest)| manifest.as_deletes());
             Vec::from_iter(manifests.flat_map(|manifest| &manifest.deletes))
         });
         let [own_files, other_files] = [&own, &other]
             .map(|deletes| HashSet::<_>::from_iter(deletes.iter().map(|delete| &delete.file)));
         let removed = Vec::from_iter(
-            (own.iter().copied())
-                .filter(|delete| delete.file.is_deferred() || !other_files.contains(&delete.file)),
+            (own.iter().copied()).filter(|delete| !other_files.contains(&delete.file)),
         );
         let is_held = !options.held_hashes.is_empty();
         let held = (self.iter_deletes().take_while(|_| is_held))
@@ -84,28 +77,14 @@ impl FileTracker {
             files.sort_unstable();
             files
         });
-        let deferred = [self, next]
-            .into_iter()
-            .flat_map(Self::get_deferred_deletes);
-        let targets = deferred.flat_map(|delete| &delete.target_hashes);
-        let deferred_paths = HashSet::<_>::from_iter(targets.map(|hash| *hash as PathHash));
-        let (mut identities, mut readable_identities) = (HashSet::new(), HashSet::new());
+        let mut identities = HashSet::new();
         let adds_files = !self.compare_paths(next).added.is_empty();
         for file in own_files {
             let found = next_files.binary_search_by_key(&file.identity, |other| other.identity);
             if found.map_or(adds_files, |index| {
-                !options.is_successor
-                    || next_files[index].id != file.id
-                    || deferred_paths.contains(&file.identity.path_hash)
+                !options.is_successor || next_files[index].id != file.id
             }) {
                 identities.insert(file.identity);
-            }
-        }
-        for file in &next_files {
-            if deferred_paths.contains(&file.identity.path_hash)
-                && !options.refused_file_ids.contains(file.id)
-            {
-                readable_identities.insert(file.identity);
             }
         }
         if identities.is_empty() {
@@ -116,15 +95,11 @@ impl FileTracker {
             reader,
             options,
             previous: DeleteIndex::new(self.iter_deletes()),
-            deferred: DeleteIndex::new(next.get_deferred_deletes()),
-            readable_identities,
             identities,
             hashes: BTreeSet::new(),
         };
         let [first_number, last_number] = [self, next].map(Self::get_sequence_number);
-        // The tracked snapshot has already dropped the deferred deletes.
-        let numbers = first_number + i64::from(!is_held && self.get_deferred_deletes().is_empty())
-            ..last_number;
+        let numbers = first_number + i64::from(!is_held)..last_number;
         let earlier_commits = Vec::from_iter(
             (table.iter_history()).filter(|commit| numbers.contains(&commit.sequence_number)),
         );
@@ -190,7 +165,6 @@ impl FileTracker {
         });
         for (hash, mut dropped) in before {
             let mut remaining = after.remove(&hash).unwrap_or_default();
-            remaining.retain(|delete| !delete.is_deferred());
             if remaining.iter().any(|delete| is_vector(delete)) {
                 remaining.retain(|delete| is_vector(delete));
             }
@@ -298,9 +272,6 @@ struct DroppedDeleteSearch<'a> {
     options: &'a DroppedDeleteOptions,
     /// The deletes of `tracker`.
     previous: DeleteIndex<'a>,
-    /// Those that the next tracker defers. They pass for all files but `readable_identities`.
-    deferred: DeleteIndex<'a>,
-    readable_identities: HashSet<FileIdentity>,
     /// The tracked files that may have lost a delete, and that no searched snapshot has.
     identities: HashSet<FileIdentity>,
     hashes: BTreeSet<PathHash>,
@@ -314,7 +285,7 @@ impl DroppedDeleteSearch<'_> {
         state: &TableState,
         is_earlier: bool,
     ) -> Result<bool, TableError> {
-        let result = Box::pin(self.search_manifests(state, is_earlier)).await;
+        let result = Box::pin(self.search_manifests(state)).await;
         let read_error = self.reader.ignore_unreadable(result.map(Some))?;
         // An expiry deletes the delete files of a snapshot before its manifests.
         let is_retried = is_earlier
@@ -330,7 +301,6 @@ impl DroppedDeleteSearch<'_> {
     async fn search_manifests(
         &mut self,
         state: &TableState,
-        is_earlier: bool,
     ) -> Result<Option<TableError>, TableError> {
         let (tracker, reader, options) = (self.tracker, self.reader, self.options);
         let context = (tracker.load_context(reader, state, build_diff_options(0, 0), None)).await?;
@@ -364,17 +334,8 @@ impl DroppedDeleteSearch<'_> {
             });
             let mut checks = Vec::new();
             for entry in entries {
-                let [mut before, after, deferred] = [&self.previous, &current, &self.deferred]
-                    .map(|index| index.find_deletes(&entry.file));
-                if !is_earlier
-                    && !(self.readable_identities).contains(&FileIdentity::from_entry(&entry))
-                {
-                    before.retain(|old| {
-                        deferred
-                            .iter()
-                            .all(|it| it.file.to_id() != old.file.to_id())
-                    });
-                }
+                let [before, after] =
+                    [&self.previous, &current].map(|index| index.find_deletes(&entry.file));
                 let file = RestoredFile {
                     dropped_deletes: list_files(&subtract_deletes(&before, &after)),
                     scan: FileScan {

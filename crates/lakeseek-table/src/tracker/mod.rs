@@ -10,7 +10,6 @@
 
 mod ancestry;
 mod data_diff;
-mod deferred_deletes;
 mod delete_diff;
 mod delete_index;
 mod descent;
@@ -128,7 +127,6 @@ impl FileTracker {
                 }
             }
         }
-        totals.delete_file_count -= self.get_deferred_deletes().len() as u64;
         totals
     }
 

@@ -28,15 +28,10 @@ pub(super) struct RetainedFilePlanner<'a> {
     pub current: DeleteIndex<'a>,
     pub columns: &'a EqualityColumns,
     pub key_field_id: i32,
-    pub defers_comparisons: bool,
 }
 
 impl RetainedFilePlanner<'_> {
-    /// Also returns the dropped deletes whose comparison is deferred, because a remaining one is unreadable.
-    pub async fn plan_action(
-        &self,
-        entry: &ManifestEntry,
-    ) -> Result<(FileAction, Vec<Arc<DeleteFile>>), TableError> {
+    pub async fn plan_action(&self, entry: &ManifestEntry) -> Result<FileAction, TableError> {
         let file = &entry.file;
         let (previous, current) = (
             self.previous.find_deletes(file),
@@ -48,59 +43,44 @@ impl RetainedFilePlanner<'_> {
         // Not pruned: a checkpoint has no bounds, and file ids must not depend on whether one was loaded.
         let dropped_deletes = list_files(&subtract_deletes(&previous, &current));
 
-        let (mut replaced_deletes, mut deferred) = (Vec::new(), Vec::new());
+        let mut replaced_deletes = Vec::new();
         if !dropped_deletes.is_empty() {
             let is_equality = |delete: &Arc<DeleteFile>| delete.equality_field_ids().is_some();
-            let drops_equality = dropped_deletes.iter().any(is_equality);
+            if dropped_deletes.iter().any(is_equality) {
+                return Ok(FileAction::Reindex {
+                    dropped_deletes,
+                    may_be_superseded: false,
+                });
+            }
             let current_deletes = list_files(&current);
-            let (mut dropped, remaining) = futures::try_join!(
+            let (dropped, remaining) = futures::try_join!(
                 self.reader.load_readable_positions(file, &dropped_deletes),
                 self.reader.load_readable_positions(file, &current_deletes),
             )?;
-            let is_superseded = !drops_equality
-                && dropped.failures.is_empty()
-                && dropped.positions.is_subset(&remaining.positions);
-            if !is_superseded && !remaining.failures.is_empty() && self.defers_comparisons {
-                self.reader.add_copied_positions(file, &mut dropped).await?;
-                deferred.clone_from(&dropped_deletes);
-                deferred.retain(|delete| {
-                    !is_equality(delete) && dropped.failures.iter().all(|(it, _)| it != delete)
-                });
-            }
-            // The file was indexed again without the deferred deletes.
-            let deferred_count = (dropped_deletes.iter())
-                .filter(|it| it.is_deferred())
-                .count();
-            let is_unchanged = deferred_count == dropped_deletes.len() && !deferred.is_empty();
-            if !is_superseded && !is_unchanged {
+            if !dropped.failures.is_empty() || !dropped.positions.is_subset(&remaining.positions) {
                 let has_failure = !dropped.failures.is_empty() || !remaining.failures.is_empty();
                 let action = FileAction::Reindex {
                     dropped_deletes,
-                    may_be_superseded: has_failure
-                        && !drops_equality
-                        && !deletes.iter().all(is_equality),
+                    may_be_superseded: has_failure && !deletes.iter().all(is_equality),
                 };
-                return Ok((action, deferred));
+                return Ok(action);
             }
-            if deferred_count == 0 {
-                if remaining.failures.is_empty()
-                    && dropped.positions.len() == remaining.positions.len()
-                {
-                    deletes.retain(is_equality);
-                } else {
-                    replaced_deletes = dropped_deletes;
-                }
+            if remaining.failures.is_empty() && dropped.positions.len() == remaining.positions.len()
+            {
+                deletes.retain(is_equality);
+            } else {
+                replaced_deletes = dropped_deletes;
             }
         }
         if deletes.is_empty() {
-            return Ok((FileAction::Keep, deferred));
+            return Ok(FileAction::Keep);
         }
         let file = file.clone();
         let action = FileAction::ResolveDeletes(NewDeletes {
             replaced_deletes,
             ..FileScan { file, deletes }.into()
         });
-        Ok((action, deferred))
+        Ok(action)
     }
 
     /// Returns every delete of an indexed file that `LoadKeyDeletes` tasks do not cover.

@@ -4,17 +4,11 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt};
-
-use super::delete_index::DeleteIndex;
 use super::dropped_deletes::{DroppedDeleteOptions, hash_delete};
-use super::path_search::list_replaced_manifests;
-use super::retained::list_files;
 use super::state::FileIdentity;
 use super::{Ancestry, Descent, DiffOptions, FileTracker, PathHash, TrackerChange};
 use crate::files::hash_path;
 use crate::manifest::ManifestEntry;
-use crate::reader::run_concurrently;
 use crate::{DeleteFile, FileScan, FileTask, Snapshot, TableError, TableReader, TableState};
 
 /// No task of these diffs runs, so their file ids need only exceed the tracked ones.
@@ -37,10 +31,8 @@ pub struct RestorationOptions<'a> {
 pub struct Restoration {
     /// Empty only if no removed row returns.
     pub files: Vec<RestoredFile>,
-    /// Whether the table descends from the served snapshot, and no data file was added again.
-    pub has_only_dropped_deletes: bool,
     served_snapshot_id: i64,
-    pub key_field_id: i32,
+    key_field_id: i32,
     served_tracker: FileTracker,
     tracker_change: TrackerChange,
 }
@@ -73,9 +65,6 @@ impl FileTracker {
         for delete in self.iter_deletes() {
             divergence.has_dropped_deletes |=
                 divergence.readded_paths.remove(&hash_delete(&delete.file));
-        }
-        if divergence.has_dropped_deletes {
-            divergence.retaining_ids = list_retaining_commits(reader, ancestry).await?;
         }
         let mut diff_options = build_diff_options(options.key_field_id, FIRST_UNUSED_FILE_ID);
         if divergence.assumes_rollback && !options.lists_every_file {
@@ -118,7 +107,6 @@ impl FileTracker {
         }
         Ok(Restoration {
             files,
-            has_only_dropped_deletes,
             served_snapshot_id: ancestry.served.snapshot_id,
             key_field_id: options.key_field_id,
             served_tracker: self.clone(),
@@ -152,40 +140,8 @@ impl Restoration {
         let hash_scan = |scan: &FileScan| hash_path(&scan.file.path) as PathHash;
         let kept_paths = tracker.select_tracked_paths(&scans.iter().map(hash_scan).collect());
         scans.retain(|scan| !kept_paths.contains(&hash_scan(scan)));
-        // The index has removed the rows of a deferred delete, and not those of its replacement.
-        let deferred = DeleteIndex::new(self.served_tracker.get_deferred_deletes());
-        for scan in &mut scans {
-            let deletes = list_files(&deferred.find_deletes(&scan.file));
-            if !deletes.is_empty() {
-                let mut known = (reader.load_readable_positions(&scan.file, &scan.deletes)).await?;
-                reader.add_copied_positions(&scan.file, &mut known).await?;
-                (scan.deletes).retain(|delete| known.failures.iter().all(|(it, _)| it != delete));
-                scan.deletes.extend(deletes);
-            }
-        }
         Ok(scans)
     }
-}
-
-/// Lists the new commits that are no appends, but have every data manifest of their parents.
-async fn list_retaining_commits(
-    reader: &TableReader,
-    ancestry: &Ancestry,
-) -> Result<HashSet<i64>, TableError> {
-    let parents = ancestry.new_commits.iter().skip(1).chain(&ancestry.base);
-    let commits = (ancestry.new_commits.iter().zip(parents)).filter(|(it, _)| !it.is_append);
-    let checks = Vec::from_iter(commits.map(|(commit, parent)| async move {
-        let replaced = list_replaced_manifests(reader, commit, parent).await?;
-        let is_retaining = replaced.iter().all(|manifest| manifest.holds_deletes);
-        Ok(HashSet::from_iter(
-            is_retaining.then_some(commit.snapshot_id),
-        ))
-    }));
-    let results = run_concurrently(checks.into_iter());
-    (results
-        .map(|result| reader.ignore_unreadable(result))
-        .try_concat())
-    .await
 }
 
 pub(super) fn build_diff_options(key_field_id: i32, next_file_id: u64) -> DiffOptions {
@@ -204,8 +160,6 @@ pub(super) struct Divergence<'a> {
     readded_paths: BTreeSet<PathHash>,
     /// Whether a new commit is known to have dropped deletes that removed rows.
     pub has_dropped_deletes: bool,
-    /// New commits that are known to have removed no data file.
-    retaining_ids: HashSet<i64>,
     /// Of the served snapshot, or of a later one that was abandoned.
     served_sequence_number: i64,
     /// The known commits since the served snapshot, by id.
@@ -229,7 +183,6 @@ impl<'a> Divergence<'a> {
             restoring_ids,
             readded_paths: options.readded_paths.clone(),
             has_dropped_deletes: false,
-            retaining_ids: HashSet::new(),
             served_sequence_number: (ancestry.served.sequence_number)
                 .max(ancestry.abandoned.map_or(0, |bound| bound.sequence_number)),
             new_commits: ancestry
@@ -275,9 +228,10 @@ impl<'a> Divergence<'a> {
     pub fn may_rewrite_by_append(&self, added: &[ManifestEntry]) -> bool {
         let adding_ids: HashSet<_> = added.iter().filter_map(|entry| entry.snapshot_id).collect();
         self.has_gap
-            || self.new_commits.iter().any(|(id, commit)| {
-                !commit.is_append && !adding_ids.contains(id) && !self.retaining_ids.contains(id)
-            })
+            || self
+                .new_commits
+                .iter()
+                .any(|(id, commit)| !commit.is_append && !adding_ids.contains(id))
     }
 
     /// Returns the target of the rollback, if a later commit may have rewritten its rows.
