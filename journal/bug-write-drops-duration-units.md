@@ -11,3 +11,5 @@
 **Tests.** `test_a_column_whose_unit_would_be_lost_is_refused` in `tests/test_write_inputs.py`.
 
 **Cost.** A job whose durations always had the intended unit must now convert them.
+
+**Follow-up.** An independent check of this fix found that fastparquet stores durations as `TIME`, and says so only in the `pandas` entry. Those are refused too (`test_a_duration_that_is_stored_as_a_time_is_refused`).

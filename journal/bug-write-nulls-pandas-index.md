@@ -11,3 +11,5 @@
 **Tests.** `test_a_column_that_is_only_a_pandas_index_is_refused` in `tests/test_write_inputs.py`.
 
 **Cost.** One more pass over each input's footer.
+
+**Follow-up.** An independent check of this fix found that it examined only the first of several range indexes.

@@ -255,7 +255,10 @@ def test_int96_is_appended_to_a_column_with_a_time_zone(optimized_lake, creates_
 def write_pandas_input(lake, index_name):
     """As `DataFrame.to_parquet` saves an index of evenly spaced integers."""
     index = {"kind": "range", "name": index_name, "start": 5, "stop": 5 + len(ROWS), "step": 1}
-    metadata = {"index_columns": [index], "attributes": {"mean": float("nan")}}
+    metadata = {
+        "index_columns": [index | {"name": None}, index],
+        "attributes": {"mean": float("nan")},
+    }
     rows = ROWS.drop_columns("listener_id").replace_schema_metadata(
         {"pandas": json.dumps(metadata)}
     )
@@ -289,6 +292,14 @@ def test_a_column_whose_unit_would_be_lost_is_refused(optimized_lake, field):
     arguments = ["write", "history", path, *CREATION, "--config", lake.config_path]
     assert '"played" holds durations' in run_command(*arguments, check=False).stderr
     lake.create_table(schema=ROWS.schema.append(pa.field("played", pa.int64())))
+    assert '"played" holds durations' in lake.run_failing("write", "history", path)
+
+
+def test_a_duration_that_is_stored_as_a_time_is_refused(optimized_lake):
+    lake, rows = optimized_lake, ROWS.append_column("played", pa.nulls(len(ROWS), pa.time64("us")))
+    lake.create_table(schema=rows.schema)
+    metadata = {"columns": [{"name": "played", "numpy_type": "timedelta64[ns]"}]}
+    path = lake.write_input(rows.replace_schema_metadata({"pandas": json.dumps(metadata)}))
     assert '"played" holds durations' in lake.run_failing("write", "history", path)
 
 

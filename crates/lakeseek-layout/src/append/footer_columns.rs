@@ -14,11 +14,13 @@ pub(super) async fn check_footer_columns(
     table_schema: Option<&Schema>,
 ) -> Result<()> {
     let [pandas, arrow_schema] = scanner.read_properties(["pandas", "ARROW:schema"]).await?;
-    let is_lost = |name: &String| {
-        scanner.arrow_schema().column_with_name(name).is_none()
+    let (pandas, file_schema) = (pandas.unwrap_or_default(), scanner.arrow_schema());
+    let is_lost = |name: &str, index: &Value| {
+        index["kind"] == "range"
+            && file_schema.column_with_name(name).is_none()
             && table_schema.is_none_or(|schema| schema.column_with_name(name).is_some())
     };
-    if let Some(column) = (pandas.as_deref().and_then(find_range_index)).filter(is_lost)
+    if let Some(column) = find_pandas_column(&pandas, "index_columns", is_lost)
         && scanner.row_count() > 0
     {
         let reason = "is only a RangeIndex in the metadata of pandas, so its values would be \
@@ -28,7 +30,13 @@ pub(super) async fn check_footer_columns(
             reason: reason.into(),
         });
     }
-    match arrow_schema.as_deref().and_then(find_column_with_unit) {
+    // fastparquet stores durations as times of day.
+    let is_duration = |name: &str, column: &Value| {
+        (column["numpy_type"].as_str()).is_some_and(|it| it.starts_with("timedelta"))
+            && (file_schema.field_with_name(name)).is_ok_and(|it| it.data_type().is_temporal())
+    };
+    let column = arrow_schema.as_deref().and_then(find_column_with_unit);
+    match column.or_else(|| find_pandas_column(&pandas, "columns", is_duration)) {
         Some(column) => Err(LayoutError::InvalidInput {
             column,
             reason: "holds durations or periods, whose unit Iceberg cannot store; convert them \
@@ -39,12 +47,18 @@ pub(super) async fn check_footer_columns(
     }
 }
 
-/// Returns the name of the index. Other members of `metadata` can hold `NaN`, which is not JSON.
-fn find_range_index(metadata: &str) -> Option<String> {
-    let (_, suffix) = metadata.split_once(r#""index_columns":"#)?;
-    let indexes: Vec<Value> = Deserializer::from_str(suffix).into_iter().next()?.ok()?;
-    let index = indexes.iter().find(|index| index["kind"] == "range")?;
-    index["name"].as_str().map(str::to_owned)
+/// Parses only the list `member` of `metadata`, because others can hold `NaN`, which is not JSON.
+fn find_pandas_column(
+    metadata: &str,
+    member: &str,
+    is_match: impl Fn(&str, &Value) -> bool,
+) -> Option<String> {
+    let (_, suffix) = metadata.split_once(&format!("{member:?}:"))?;
+    let columns: Vec<Value> = Deserializer::from_str(suffix).into_iter().next()?.ok()?;
+    columns.iter().find_map(|column| {
+        let name = column["name"].as_str()?;
+        is_match(name, column).then(|| name.to_owned())
+    })
 }
 
 /// Reads the flatbuffer, because its conversion to a `Schema` panics on unknown types.
