@@ -166,6 +166,23 @@ def test_large_pages_of_several_files_stay_within_max_memory(local_lake, start_c
     assert answer["rows"] == [{"text": "x" * 100_000}] * 30
 
 
+def test_pages_that_fit_make_no_file_unreadable(local_lake, start_cluster):
+    """The list exceeds a row group's bound, and the included page `max_indexing_memory`."""
+    numbers = np.arange(700)
+    text = pa.repeat("x" * 100_000, len(numbers))
+    samples = pa.ListArray.from_arrays(np.arange(701) * 2, pa.concat_arrays([text, text]))
+    rows = pa.table(
+        {"listener_id": numbers, "played_at": numbers, "text": text, "samples": samples}
+    )
+    table = local_lake.create_table(schema=rows.schema)
+    options = {"use_dictionary": False, "data_page_size": 1 << 30, "compression": "none"}
+    commit_files(table, [write_file(table, add_field_ids(table, rows), writer_options=options)])
+    config = local_lake.build_config(included_columns=["text"], max_included_percent=1_000)
+    limits = {"max_memory": "768MiB", "max_indexing_memory": "64MiB"}
+    [node] = start_cluster(config | {"limits": limits}).nodes
+    assert node.get_rows(7, columns="played_at", timeout_ms=60_000)["rows"] == [{"played_at": "7"}]
+
+
 @mark_known_issue("resolving a delete decompresses a page whole, and does not count it")
 def test_a_delete_on_a_huge_page_stays_within_max_memory(local_lake, start_cluster):
     create_page_table(local_lake, 250, compression="zstd")

@@ -72,8 +72,7 @@ impl Thresholds {
                 .min((memory.get_max_reservation() / ROW_COPY_COUNT) as usize),
             page_budget: Some(PageBudget {
                 shared_bytes: memory.get_max_reservation() / 4,
-                max_row_group_bytes: (memory.get_max_reservation() / 4 * 3)
-                    .max(MIN_ROW_GROUP_LIMIT_BYTES),
+                max_row_group_bytes: (memory.get_total_bytes() / 2).max(MIN_ROW_GROUP_LIMIT_BYTES),
             }),
             ..self
         }

@@ -115,6 +115,11 @@ impl MemoryBudget {
         byte_count - byte_count / HEADROOM_DIVISOR
     }
 
+    /// Returns the size of the budget of both consumers together.
+    pub fn get_total_bytes(&self) -> u64 {
+        self.pool.total_bytes.load(Relaxed)
+    }
+
     pub fn get_reserved_bytes(&self) -> u64 {
         self.pool.usages.lock()[self.consumer as usize].reserved_bytes
     }

@@ -152,7 +152,8 @@ impl ChunkScanner<'_> {
         Ok(directory.finish())
     }
 
-    /// Reserves the memory for loading a page, and for decoding it if the column is retained.
+    /// Reserves the memory for loading a page, and for decoding it if the column is retained. Only
+    /// then can it fail, because no other column may make a file unreadable.
     async fn reserve_page(&mut self, header: &PageHeader) -> Result<()> {
         let stored_bytes = u64::from(header.compressed_bytes);
         let buffer_bytes = match self.codec {
@@ -173,6 +174,7 @@ impl ChunkScanner<'_> {
             self.max_buffer_bytes += added_bytes;
         }
         self.reservation.retained_bytes += stored_bytes + added_bytes;
+        self.reservation.check_size(stored_bytes)?;
         self.reservation.reserve_bytes(stored_bytes).await
     }
 

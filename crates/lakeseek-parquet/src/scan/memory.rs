@@ -41,6 +41,18 @@ impl PageReservation {
         }
     }
 
+    /// Fails if `retained_bytes` and `temporary_bytes` exceed the limit of a row group.
+    pub fn check_size(&self, temporary_bytes: u64) -> Result<()> {
+        let byte_count = self.retained_bytes + temporary_bytes;
+        match self.budget.map(|budget| budget.max_row_group_bytes) {
+            Some(max_bytes) if byte_count > max_bytes => Err(DecodeError::PagesTooLarge {
+                byte_count,
+                max_bytes,
+            }),
+            _ => Ok(()),
+        }
+    }
+
     /// Waits until `retained_bytes` and `temporary_bytes` may be allocated.
     pub async fn reserve_bytes(&mut self, temporary_bytes: u64) -> Result<()> {
         let byte_count = self.retained_bytes + temporary_bytes;
@@ -48,12 +60,6 @@ impl PageReservation {
         let Some(budget) = self.budget.filter(|_| is_counted) else {
             return Ok(());
         };
-        if byte_count > budget.max_row_group_bytes {
-            return Err(DecodeError::PagesTooLarge {
-                byte_count,
-                max_bytes: budget.max_row_group_bytes,
-            });
-        }
         if self.excess_guard.is_none() {
             let add_bytes = |usage: u64| {
                 Some(usage + byte_count - self.shared_bytes)
