@@ -12,6 +12,8 @@
 
 **Second fix, in 0.3.1.** Gaps in an even and an odd shard still refused other keys. Each such file now also has an object with its directories, which belongs to no shard. A lookup reads it if both entries are absent. A copy in every shard would [grow with the square of the table](included-columns.md#page-directories).
 
+The object first held its file's path, which can contain a key. An independent check found it there beyond `purge_deadline`, because the newest file's object and those of a rebuild are collected late. It now holds a hash of the path.
+
 **Still open.** Files that an earlier release indexed lack the object until they are rewritten or indexed again. A lost object is not restored either.
 
 **Tests.** `test_a_lost_shard_refuses_only_its_own_keys`, `test_three_lost_shards_refuse_only_their_own_keys`, `test_only_the_directories_of_removed_files_are_collected`, and the expected failure `test_lost_shards_of_an_earlier_release_refuse_only_their_own_keys`.

@@ -87,7 +87,10 @@ def test_lost_shards_of_an_earlier_release_refuse_only_their_own_keys(
 def test_only_the_directories_of_removed_files_are_collected(local_lake, start_cluster, tmp_path):
     table, config = create_unsorted_table(local_lake)
     start_cluster(config)
-    assert len(list(tmp_path.glob("index/**/directories/*"))) == 12
+    objects = list(tmp_path.glob("index/**/directories/*"))
+    assert len(objects) == 12
+    # A path can hold an erased key.
+    assert not any(b".parquet" in path.read_bytes() for path in objects)
     with table.transaction() as transaction, transaction.update_snapshot().overwrite() as overwrite:
         overwrite.delete_data_file(next(iter(table.scan().plan_files())).file)
     wait_until(lambda: len(list(tmp_path.glob("index/**/directories/*"))) == 11, "the collection")

@@ -3,19 +3,20 @@
 //! It lets the keys of an intact shard be read however many other shards are lost.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use lakeseek_index::{decode_directory, encode_pages};
 use lakeseek_types::{FileRecord, Location, PagedRowGroup};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{GenerationPaths, StoredFormat, VersionError, VersionLog, read_intact_object};
 
 #[derive(Serialize, Deserialize)]
 pub struct PageDirectories {
-    /// An abandoned step or a restored index store can give a file id to another file.
-    path: Arc<str>,
+    /// An abandoned step or a restored index store can give a file id to another file. The path
+    /// itself can hold an erased key, and this object is not purged.
+    path_hash: u64,
     /// By the first row of their row group.
     directories: BTreeMap<u64, Bytes>,
 }
@@ -28,7 +29,7 @@ impl StoredFormat for PageDirectories {
 impl PageDirectories {
     pub fn new(file: &FileRecord) -> Self {
         Self {
-            path: file.path.clone(),
+            path_hash: xxh3_64(file.path.as_bytes()),
             directories: BTreeMap::new(),
         }
     }
@@ -56,6 +57,6 @@ impl VersionLog {
     ) -> Result<Option<PageDirectories>, VersionError> {
         let url = paths.page_directories_url(file.file_id);
         let stored = read_intact_object::<PageDirectories>(&self.storage, &url).await?;
-        Ok(stored.filter(|stored| stored.path == file.path))
+        Ok(stored.filter(|stored| stored.path_hash == xxh3_64(file.path.as_bytes())))
     }
 }
