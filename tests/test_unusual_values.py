@@ -4,8 +4,11 @@ import json
 
 import duckdb
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
+from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import generate_history
+from harness.processes import run_command
 from harness.table_files import add_field_ids, commit_files, read_object, write_file, write_object
 
 ROWS_PATH = "/v1/indexes/history/rows"
@@ -94,3 +97,20 @@ def test_readers_skip_no_written_nan(optimized_lake, value_type):
     copy_path.write_bytes(read_object(table, task.file.file_path))
     query = f"SELECT count(*) FROM '{copy_path}' WHERE score > 48"
     assert duckdb.connect().execute(query).fetchall() == [(1,)]
+
+
+@mark_known_issue("--create derives a column's type from its physical type alone")
+@pytest.mark.parametrize("type_name", ["timestamp", "variant"])
+def test_a_created_column_has_the_type_of_its_input(optimized_lake, type_name):
+    lake, path = optimized_lake, optimized_lake.directory / "input.parquet"
+    query = f"SELECT 7::BIGINT listener_id, 1::BIGINT played_at, DATE '2020-01-01'::{type_name} v"
+    with duckdb.connect() as connection:
+        if type_name == "variant":
+            connection.execute(f"COPY ({query}) TO '{path}'")
+        else:
+            pq.write_table(pa.table(connection.sql(query)), path, flavor="spark")
+    arguments = ["--create", "s3://lake/history", "--config", lake.config_path]
+    run_command("write", "history", path, *arguments)
+    field = lake.catalog.load_table("ravel.history").schema().find_field("v")
+    with expect_known_issue():
+        assert str(field.field_type) == type_name
