@@ -23,6 +23,8 @@ While the leader's table is unchanged, it asks one other node every 5 s whether 
 
 Moving leadership to the newer node was rejected: a staging copy with a commit of its own is newer too, and would replace production's table. Having every node poll was rejected for its load at 1,000 nodes.
 
-**What remains.** Answers are fresh until the next comparison with a node that reads the original. If no such node runs, or the copy has later commits of its own, the cluster sees exactly what it would see if the copy were the original. `test_copy_at_the_same_absolute_path_is_refused` remains an expected failure.
+**A copy with commits of its own** was still published, and its higher sequence numbers hid the original's later deletes. Since 0.3.1, the comparison also uses commit times, and other indexers vote on a new leader's snapshots (`snapshot_vote.rs`). A tie blocks indexing. Serving nodes do not vote, so one with an outdated copy cannot stop deletes. The vote costs up to four loads for each new leader, and delays each commit by 2 s while the other indexers' loads hang. A conflict now also ends when a node that replaces the reporting one agrees; it used to wait for the same node id. The tests are `test_commit_of_a_copy_is_not_published_beside_an_indexer_on_the_original` and `test_copy_with_more_commits_than_the_original_is_not_fresh`.
 
-The reproductions of the upgrade waited for format level 3, and were rerun with level 4.
+**What remains.** Answers are fresh until the next comparison with a node that reads the original. If no such node runs, or the copy has later commits of its own and only serving nodes read the original, the cluster sees exactly what it would see if the copy were the original. `test_copy_at_the_same_absolute_path_is_refused` remains an expected failure.
+
+The reproductions of the upgrade waited for format level 3, and were rerun with the current level.

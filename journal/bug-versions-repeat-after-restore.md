@@ -18,8 +18,8 @@ The same search found a stored build that outlives a restore of the head. It was
 
 **Limits.** Versions of earlier releases have no nonce. If the manifest of the repeated number is lost as well, a node uses its own copy.
 
-A publication by a 0.2.0 leader with a correct clock removes the sign from the head. The segments and manifests are consistent, so only a comparison of every key with the table finds the damage then, as `verify` does. Doing that in every upgrade would cost as much as a rebuild, and all lookups would have to be refused until it ends.
+A publication by a 0.2.0 leader with a correct clock removes the sign from the head, and only a comparison with the table finds the damage then. Since 0.3.1, the leader makes one in the background (`merge_audit.rs`), and rebuilds the index if it differs. On an index that 0.2.0 had damaged, wrong answers ended 10 s after the upgrade (measured, 40 keys). They remain possible until then: every index of 0.2.0 is a suspect, so refusing them would stop every upgraded cluster until its whole table is read. Indexing all files again instead would also serve files that have changed since 0.2.0 read them.
 
-**Tests.** `clocks.rs` in the cluster simulation, `tests/test_repeated_versions.py`, `a_build_that_is_newer_than_a_restored_head_is_not_resumed`, and `test_index_whose_versions_may_have_repeated_is_refused_and_then_corrected`. An expected failure beside the last shows the limit of the upgrade.
+**Tests.** `clocks.rs` in the cluster simulation, `tests/test_repeated_versions.py`, `a_build_that_is_newer_than_a_restored_head_is_not_resumed`, and `test_index_whose_versions_may_have_repeated_is_refused_and_then_corrected`. The three tests after the last cover the comparison, and one is an expected failure.
 
-**Cost.** Versions are no longer consecutive. If a head is lost within a poll of an allocation, and a node whose clock is over 1 s slow replaces it, the index is rebuilt. A version manifest grows by 330 bytes.
+**Cost.** Versions are no longer consecutive. If a head is lost within a poll of an allocation, and a node whose clock is over 1 s slow replaces it, the index is rebuilt. The leader reads the key column of each table that 0.2.0 indexed, once. A version manifest grows by 330 bytes.

@@ -9,7 +9,10 @@ from harness.gateways import FaultProxy
 from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import Lake, assert_table_is_served, generate_history
 from harness.processes import run_command, wait_until
+from pyiceberg.catalog.sql import SqlCatalog
 
+# As on two machines, this path leads to another file in each process.
+CATALOG_BY_DIRECTORY = {"type": "sql", "uri": "sqlite:////proc/self/cwd/catalog.db"}
 ROWS_PATH = "/v1/indexes/history/rows"
 
 
@@ -175,13 +178,7 @@ def test_leader_on_a_copy_at_the_same_absolute_path_is_not_fresh(
 ):
     table = local_lake.create_table()
     table.append(generate_history(1))
-    # As on two machines, this path leads to another file in each process.
-    catalog = {"type": "sql", "uri": "sqlite:////proc/self/cwd/catalog.db"}
-    (tmp_path / "copy").mkdir()
-    shutil.copy(tmp_path / "catalog.db", tmp_path / "copy")
-    monkeypatch.chdir(tmp_path / "copy")
-    cluster = start_cluster(local_lake.build_config() | {"catalogs": {"lake": catalog}})
-    monkeypatch.chdir(tmp_path)
+    cluster, _ = start_on_copy(local_lake, start_cluster, tmp_path, monkeypatch)
     leader, server = cluster.nodes[0], cluster.add_node("--roles", "serve")
     cluster.wait_until_ready()
     if change == "delete":
@@ -203,13 +200,60 @@ def test_leader_on_a_copy_at_the_same_absolute_path_is_not_fresh(
     wait_until(lambda: not server.get_rows(7)["stale"], "a fresh answer")
 
 
-@mark_known_issue("a copy at the same address is recognized only beside a newer catalog")
+def start_on_copy(lake, start_cluster, tmp_path, monkeypatch):
+    """Start a leader on a copy of the catalog. Return its cluster and the copy's table."""
+    (tmp_path / "copy").mkdir()
+    path = shutil.copy(tmp_path / "catalog.db", tmp_path / "copy")
+    monkeypatch.chdir(tmp_path / "copy")
+    cluster = start_cluster(lake.build_config() | {"catalogs": {"lake": CATALOG_BY_DIRECTORY}})
+    monkeypatch.chdir(tmp_path)
+    properties = lake.catalog.properties | {"uri": f"sqlite:///{path}"}
+    return cluster, SqlCatalog(lake.catalog.name, **properties).load_table("ravel.history")
+
+
+def test_commit_of_a_copy_is_not_published_beside_an_indexer_on_the_original(
+    local_lake, start_cluster, tmp_path, monkeypatch
+):
+    table = local_lake.create_table()
+    table.append(generate_history(1))
+    cluster, copy = start_on_copy(local_lake, start_cluster, tmp_path, monkeypatch)
+    leader, indexer = cluster.nodes[0], cluster.add_node()
+    cluster.wait_until_ready()
+    copy.append(generate_history(2))
+    wait_until_blocked(indexer, "source_conflict")
+    assert_table_is_served(cluster.nodes, table)
+
+    leader.stop(signal.SIGTERM)
+    table.delete("listener_id = 7")
+    cluster.wait_for_snapshot(table, node=indexer)
+
+
+def test_copy_with_more_commits_than_the_original_is_not_fresh(
+    local_lake, start_cluster, tmp_path, monkeypatch
+):
+    table = local_lake.create_table()
+    table.append(generate_history(1))
+    cluster, copy = start_on_copy(local_lake, start_cluster, tmp_path, monkeypatch)
+    for seed in (2, 3):
+        copy.append(generate_history(seed))
+    cluster.wait_for_snapshot(copy)
+    table.delete("listener_id = 7")
+    server = cluster.add_node("--roles", "serve")
+    wait_until_blocked(cluster.nodes[0], "source_conflict")
+
+    # The operator chooses the leader's catalog, and the corrected node has a new id.
+    server.stop(signal.SIGTERM)
+    monkeypatch.chdir(tmp_path / "copy")
+    cluster.add_node("--roles", "serve")
+    wait_until(lambda: not cluster.nodes[0].get_index_status()["blocked"], "the conflict's end")
+
+
+@mark_known_issue("a copy at the same address is recognized only once it differs from the original")
 def test_copy_at_the_same_absolute_path_is_refused(
     local_lake, start_cluster, tmp_path, monkeypatch
 ):
     local_lake.create_table().append(generate_history(1))
-    # As on two machines, this path leads to another file in each process.
-    catalog = {"type": "sql", "uri": "sqlite:////proc/self/cwd/catalog.db"}
+    catalog = CATALOG_BY_DIRECTORY
     (tmp_path / "copy").mkdir()
     shutil.copy(tmp_path / "catalog.db", tmp_path / "copy")
     monkeypatch.chdir(tmp_path)

@@ -183,15 +183,54 @@ def test_index_whose_versions_may_have_repeated_is_refused_and_then_corrected(
     assert node.get_rows(2)["row_count"] == 1
 
 
-@mark_known_issue("a later leader with a correct clock removes the only sign of repeated versions")
 def test_repeated_version_without_a_sign_in_the_head_is_corrected(local_lake, start_cluster):
     table = local_lake.create_table(schema=TAGGED_ROWS.schema)
     cluster = start_cluster(build_keyed_config(local_lake, "history"), node_count=0)
+    cluster.expect_error("differs from its table|the index is damaged")
     build_index_with_lost_delete(cluster, table)
     node = cluster.add_node()
-    response = wait_until(lambda: node.send_get("/v1/indexes/history/rows", key=1), "an answer")
+    wait_until(node.is_ready, "readiness")
+    wait_until(lambda: node.get_rows(1)["row_count"] == 0, "the rebuild")
+    assert node.get_rows(2)["row_count"] == 1
+
+
+@mark_known_issue("without a sign in the head, only a comparison with the table finds the damage")
+def test_repeated_version_without_a_sign_in_the_head_is_refused(local_lake, start_cluster):
+    table = local_lake.create_table(schema=TAGGED_ROWS.schema)
+    cluster = start_cluster(build_keyed_config(local_lake, "history"), node_count=0)
+    build_index_with_lost_delete(cluster, table)
+    node = cluster.add_node("--roles", "serve")
+    wait_until(node.is_ready, "readiness")
     with expect_known_issue():
-        assert response.json()["row_count"] == 0
+        assert (
+            node.send_get("/v1/indexes/history/rows", key=1, timeout_ms=60_000).status_code == 503
+        )
+
+
+@pytest.mark.parametrize("has_included_columns", [False, True])
+def test_intact_index_of_an_earlier_release_matches_its_table(
+    has_included_columns, tmp_path, local_lake, start_cluster
+):
+    table = local_lake.create_table(schema=TAGGED_ROWS.schema)
+    rows = pa.table({"id": [*range(9), None] * 30, "tag": ["a", "b", "c"] * 100})
+    files = [write_file(table, add_field_ids(table, rows)) for _ in range(2)]
+    commit_files(table, files)
+    config = build_keyed_config(local_lake, "history")
+    if has_included_columns:
+        config["indexes"][0] |= {"included_columns": ["tag"], "max_included_percent": 1_000}
+    cluster = start_cluster(config, node_count=0)
+    leader = add_previous_node(cluster)
+    wait_until(lambda: len(list(tmp_path.glob("index/**/shards/*/manifest"))) == 4, "merged shards")
+    by_position = write_position_deletes(table, [(files[0].file_path, row) for row in (0, 7, 9)])
+    by_value = [write_equality_deletes(table, [row]) for row in ({"id": 3}, {"tag": "b"})]
+    commit_files(table, [by_position, *by_value])
+    wait_for_table(leader, table)
+    leader.stop(signal.SIGTERM)
+    node = cluster.add_node()
+    wait_until(
+        lambda: re.search("(matches|differs from) its table", node.read_log()), "the comparison"
+    )
+    assert "index matches its table" in node.read_log()
 
 
 @pytest.mark.parametrize(

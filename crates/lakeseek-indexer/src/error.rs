@@ -32,7 +32,7 @@ pub enum IndexingError {
     #[error(transparent)]
     Source(#[from] SourceError),
     #[error(
-        "node {node_url} loads a newer state of the table than the leader {leader_url}, from the \
+        "node {node_url} loads another state of the table than the leader {leader_url}, from the \
          same address. One of them reads a copy of the catalog; correct or stop that node"
     )]
     SourceConflict {

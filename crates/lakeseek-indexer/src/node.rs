@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 
 use crate::agreement::{Agreement, Departures, build_status_key};
 use crate::dispatch::Dispatcher;
+use crate::merge_audit::run_merge_audit;
 use crate::reindexing::run_local_audit;
 use crate::removed_indexes::collect_removed_indexes;
 use crate::rollback::{EvidenceStore, refuse_outdated_versions};
@@ -82,7 +83,7 @@ impl Indexing {
     ) {
         let name = &index.config.name;
         if let Some(worker) = &self.worker {
-            (worker.indexes.lock()).insert(name.clone(), (index.versions.clone(), prober));
+            (worker.indexes.lock()).insert(name.clone(), (index.versions.clone(), prober.clone()));
         }
         self.indexes
             .lock()
@@ -124,6 +125,7 @@ impl Indexing {
             ));
             context
                 .spawn_task(directories.maintain_copies(cluster.clone(), cluster.open_head(name)));
+            context.spawn_task(run_merge_audit(context.clone(), index.clone(), prober));
             context.spawn_task(lead_index(
                 context.clone(),
                 index,

@@ -27,6 +27,7 @@ use crate::included::exclude_oversized_columns;
 use crate::node::StartedIndexes;
 use crate::publication::IndexWriter;
 use crate::rollback::{inherit_evidence, repair_held_index};
+use crate::snapshot_vote::SnapshotVotes;
 use crate::sort_columns::SortColumnResolver;
 use crate::source_comparison::SourceComparison;
 use crate::status::{StatusReport, get_unix_time_ms, report_failed_sessions};
@@ -151,6 +152,7 @@ struct Session {
     writer: IndexWriter,
     source: TableSource,
     comparison: SourceComparison,
+    votes: SnapshotVotes,
     agreement: Arc<Agreement>,
     /// Continues the active version. `None` if there is none, or if its metadata is lost.
     current: Option<Build>,
@@ -178,6 +180,7 @@ impl Session {
             writer,
             source,
             comparison: SourceComparison::default(),
+            votes: SnapshotVotes::default(),
             agreement,
             current: None,
             damaged_generation: None,
@@ -352,6 +355,7 @@ impl Session {
         let (source, served) = (&self.writer.index.source, self.writer.served.as_deref());
         source.claim_source(&poll.table, served).await?;
         self.report.record_load(&self.writer.index.config.name);
+        self.votes.check_table(&self.writer, &poll.table).await?;
         self.report.status.snapshot_retention_seconds =
             Some(poll.table.snapshot_retention.as_secs());
         let index_store = &self.writer.context.index_store;

@@ -4,20 +4,23 @@
 //! leader's table does not change, it asks the other nodes in turn whether theirs is newer. Nothing
 //! shows which catalog is the original, so leadership stays in place, and answers become stale.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
+use futures::{FutureExt, TryFutureExt};
 use lakeseek_cluster::Cluster;
-use lakeseek_cluster::rpc::methods::COMPARE_TABLE_METHOD;
+use lakeseek_cluster::rpc::methods::{COMPARE_TABLE_METHOD, FIND_SNAPSHOT_METHOD};
 use lakeseek_metadata::SourceAddress;
 use lakeseek_table::TableState;
 use lakeseek_types::NodeInfo;
 use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::error::{IndexingError, Result};
 use crate::node::StartedIndexes;
+use crate::snapshot_vote::has_snapshot;
 use crate::{IndexHandle, IndexerContext};
 
 /// Each comparison costs one load of the table, whatever the size of the cluster.
@@ -44,45 +47,70 @@ impl TablePosition {
 
     fn is_older_than(&self, table: &TableState) -> bool {
         let other = Self::new(table);
+        let get_time = |(_, timestamp_ms)| timestamp_ms;
+        let is_earlier = self.commit.map(get_time) < other.commit.map(get_time);
         if self.table_uuid != other.table_uuid {
-            let get_time = |(_, timestamp_ms)| timestamp_ms;
-            return self.commit.map(get_time) < other.commit.map(get_time);
+            return is_earlier;
         }
-        self.commit < other.commit
+        // A copy with commits of its own can have the higher sequence number.
+        is_earlier
+            || self.commit < other.commit
             || self.metadata_location != other.metadata_location
                 && (table.previous_metadata_locations).contains(&self.metadata_location)
     }
 }
 
+/// Asks a node to compare its table with `subject`.
 #[derive(Serialize, Deserialize)]
-struct ComparisonRequest {
+pub(crate) struct ComparisonRequest<T> {
     index_name: String,
     address: SourceAddress,
-    position: TablePosition,
+    subject: T,
+}
+
+impl<T> ComparisonRequest<T> {
+    pub fn new(index: &IndexHandle, subject: T) -> Self {
+        Self {
+            index_name: index.config.name.clone(),
+            address: (&index.definition).into(),
+            subject,
+        }
+    }
 }
 
 pub(crate) fn register_handler(context: &IndexerContext, indexes: StartedIndexes) {
-    let background = context.background.clone();
-    let handler = move |request: ComparisonRequest| {
-        let index = (indexes.lock().get(&request.index_name)).map(|(_, index)| index.clone());
-        let task = background.spawn(timeout(LOAD_TIMEOUT, has_newer_table(index, request)));
-        task.map(|result| match result {
-            Ok(Ok(Some(is_newer))) => Ok(is_newer),
-            _ => Err("cannot load the table".to_owned()),
-        })
-    };
-    (context.cluster.rpc()).register_typed(COMPARE_TABLE_METHOD, handler);
+    let (rpc, background) = (context.cluster.rpc(), context.background.clone());
+    let (vote_background, vote_indexes) = (background.clone(), indexes.clone());
+    rpc.register_typed(FIND_SNAPSHOT_METHOD, move |request| {
+        compare_own_table(&vote_background, &vote_indexes, request, has_snapshot)
+    });
+    rpc.register_typed(COMPARE_TABLE_METHOD, move |request| {
+        compare_own_table(&background, &indexes, request, TablePosition::is_older_than)
+            .map_ok(Option::unwrap_or_default)
+    });
 }
 
-/// Returns `None` if that is unknown. Whether another address is the index's source is up to the
+/// Returns `None` if this node has another address. Whether that is the index's source is up to the
 /// source record.
-async fn has_newer_table(index: Option<IndexHandle>, request: ComparisonRequest) -> Option<bool> {
-    let index = index?;
-    if SourceAddress::from(&index.definition) != request.address {
-        return Some(false);
-    }
-    let table = index.source.table_source.load().await.ok()?;
-    Some(index.source.check_loaded_table().is_ok() && request.position.is_older_than(&table))
+fn compare_own_table<T: Send + 'static>(
+    background: &Handle,
+    indexes: &StartedIndexes,
+    request: ComparisonRequest<T>,
+    compare: fn(&T, &TableState) -> bool,
+) -> impl Future<Output = Result<Option<bool>, String>> + use<T> {
+    let index = (indexes.lock().get(&request.index_name)).map(|(_, index)| index.clone());
+    let task = background.spawn(timeout(LOAD_TIMEOUT, async move {
+        let index = index?;
+        if SourceAddress::from(&index.definition) != request.address {
+            return Some(None);
+        }
+        let table = index.source.table_source.load().await.ok()?;
+        Some((index.source.check_loaded_table().is_ok()).then(|| compare(&request.subject, &table)))
+    }));
+    task.map(|result| match result {
+        Ok(Ok(Some(outcome))) => Ok(outcome),
+        _ => Err("cannot load the table".to_owned()),
+    })
 }
 
 /// The comparisons of one state of the leader's table.
@@ -92,6 +120,8 @@ struct ComparedState {
     call: Option<AbortOnDropHandle<Option<(NodeInfo, bool)>>>,
     /// A node whose table is newer. Its silence or departure does not disprove that.
     newer_node: Option<NodeInfo>,
+    /// The members when it replied. One that joins later can be that node with a new id.
+    earlier_members: Arc<Vec<NodeInfo>>,
 }
 
 #[derive(Default)]
@@ -116,21 +146,27 @@ impl SourceComparison {
             next_call_at: Instant::now() + outdated.map_or(Duration::ZERO, |_| COMPARISON_INTERVAL),
             call: None,
             newer_node: None,
+            earlier_members: Arc::default(),
         });
+        let members = cluster.subscribe_members().borrow().clone();
         if let Some(result) = state.call.as_mut().and_then(FutureExt::now_or_never) {
             state.call = None;
             match result? {
-                Some((node, true)) => state.newer_node = Some(node),
-                Some((node, false)) => drop(state.newer_node.take_if(|it| it.id == node.id)),
-                None => {}
+                Some((node, true)) => {
+                    (state.newer_node, state.earlier_members) = (Some(node), members.clone())
+                }
+                Some((node, false)) if state.can_end_conflict(&node, &members) => {
+                    state.newer_node = None
+                }
+                _ => {}
             }
         }
         if state.call.is_none() && state.next_call_at <= Instant::now() {
-            let members = cluster.subscribe_members().borrow().clone();
             let peers = Vec::from_iter(members.iter().filter(|it| it.id != cluster.node().id));
-            let newer_id = state.newer_node.as_ref().map(|node| node.id);
-            let peer = (peers.iter().find(|node| Some(node.id) == newer_id))
-                .or_else(|| peers.get(self.call_count.checked_rem(peers.len())?));
+            let peer = (peers
+                .iter()
+                .find(|node| state.can_end_conflict(node, &members)))
+            .or_else(|| peers.get(self.call_count.checked_rem(peers.len())?));
             if let Some(&peer) = peer {
                 self.call_count += 1;
                 state.start_call(cluster.clone(), index, peer.clone());
@@ -147,12 +183,16 @@ impl SourceComparison {
 }
 
 impl ComparedState {
+    /// Returns whether `node` is the one with the newer table, or has replaced it.
+    fn can_end_conflict(&self, node: &NodeInfo, members: &[NodeInfo]) -> bool {
+        let lacks = |nodes: &[NodeInfo], id| nodes.iter().all(|other| other.id != id);
+        self.newer_node.as_ref().is_some_and(|newer| {
+            node.id == newer.id || lacks(members, newer.id) && lacks(&self.earlier_members, node.id)
+        })
+    }
+
     fn start_call(&mut self, cluster: Cluster, index: &IndexHandle, peer: NodeInfo) {
-        let request = ComparisonRequest {
-            index_name: index.config.name.clone(),
-            address: (&index.definition).into(),
-            position: self.position.clone(),
-        };
+        let request = ComparisonRequest::new(index, self.position.clone());
         self.next_call_at = Instant::now() + COMPARISON_INTERVAL;
         self.call = Some(AbortOnDropHandle::new(tokio::spawn(async move {
             let (rpc, address) = (cluster.rpc(), &peer.rpc_address);

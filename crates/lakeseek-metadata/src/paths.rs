@@ -16,6 +16,7 @@
 //! indexes/NAME/INCARNATION/GENERATION/build                 an unpublished large commit
 //! indexes/NAME/INCARNATION/GENERATION/damaged               a request to rebuild
 //! indexes/NAME/INCARNATION/GENERATION/suspect               files that an upgrade indexes again
+//! indexes/NAME/INCARNATION/GENERATION/compared              files that an upgrade has compared
 //! ```
 
 use lakeseek_storage::{ReadPurpose, ReadUsage, join_url};
@@ -252,6 +253,10 @@ impl GenerationPaths {
 
     pub fn suspect_files_url(&self) -> String {
         self.object_url("suspect")
+    }
+
+    pub fn compared_files_url(&self) -> String {
+        self.object_url("compared")
     }
 
     pub fn live_files_url(&self, version: Version) -> String {

@@ -10,10 +10,10 @@ use futures::TryStreamExt;
 use lakeseek_parquet::{FileScanner, StorageSource};
 use lakeseek_storage::Storage;
 use lakeseek_table::{FileExtent, FileFingerprint, NewDeletes, TableReader};
-use lakeseek_types::{ByteRange, Key, KeyColumn, Location};
+use lakeseek_types::{Key, KeyColumn, Location};
 use tokio::task::yield_now;
 
-use super::fingerprint::{ContentHasher, list_ranges, read_etag_checksum};
+use super::fingerprint::{ContentHasher, has_checksums, list_ranges, read_etag_checksum};
 use super::stored_entries::StoredEntries;
 use super::withheld_rows::is_withheld;
 use crate::batch::TaskContext;
@@ -181,14 +181,8 @@ impl FileComparer<'_> {
                 return Ok(Some(true));
             }
             // An earlier release may have divided the row group differently.
-            for range in ranges {
-                let path = &self.deletes.scan.file.path;
-                let bytes = (self.storage.get_range(path, range.offset..range.end())).await?;
-                if ByteRange::from_bytes(range.offset, &bytes) != Some(range) {
-                    return Ok(Some(false));
-                }
-            }
-            return Ok(Some(true));
+            let path = &self.deletes.scan.file.path;
+            return Ok(Some(has_checksums(self.storage, path, ranges).await?));
         }
         Ok(None)
     }

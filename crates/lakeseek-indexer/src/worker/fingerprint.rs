@@ -4,7 +4,7 @@
 
 use crc32fast::Hasher;
 use lakeseek_parquet::{FileScanner, StorageSource};
-use lakeseek_storage::Storage;
+use lakeseek_storage::{Storage, StorageError};
 use lakeseek_table::{DataFile, FileFingerprint};
 use lakeseek_types::{ByteRange, Location};
 
@@ -46,6 +46,21 @@ pub(super) fn list_ranges(location: &Location) -> Vec<ByteRange> {
             column.dictionary.into_iter().chain(pages)
         })),
     }
+}
+
+/// Returns whether the file at `path` still has the bytes of `ranges`.
+pub(super) async fn has_checksums(
+    storage: &Storage,
+    path: &str,
+    ranges: Vec<ByteRange>,
+) -> Result<bool, StorageError> {
+    for range in ranges {
+        let bytes = storage.get_range(path, range.offset..range.end()).await?;
+        if ByteRange::from_bytes(range.offset, &bytes) != Some(range) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
 }
 
 pub(super) fn build_change_error(file: &DataFile) -> TaskError {

@@ -15,6 +15,7 @@ mod removal;
 mod run_buffer;
 mod run_sorter;
 mod sink;
+mod spot_check;
 mod stored_entries;
 mod withheld_rows;
 
@@ -49,7 +50,9 @@ use self::fingerprint::{
 };
 use self::sink::RecordSink;
 pub(crate) use self::sink::store_delta;
-use self::stored_entries::{OpenIndexes, StoredEntries, is_index_outage};
+pub(crate) use self::spot_check::has_wrong_entries;
+pub(crate) use self::stored_entries::StoredEntries;
+use self::stored_entries::{OpenIndexes, is_index_outage};
 use self::withheld_rows::find_withheld_rows;
 use crate::batch::{
     BatchOutput, BatchRequest, Fingerprints, LegacyBatchRequest, SLOT_COUNT_STATUS,

@@ -11,7 +11,7 @@ use lakeseek_index::{LiveFileSet, ProbeOutput, ProbeTarget, build_directory_key}
 use lakeseek_metadata::{GenerationPaths, VersionLog, VersionState};
 use lakeseek_replica::{ProbeAttempt, ProbeError, ProbeMemory, Prober};
 use lakeseek_storage::{Storage, StorageError};
-use lakeseek_types::{ByteRange, Entry, FileId, Key, Location, OrderRange};
+use lakeseek_types::{ByteRange, Entry, FileId, Key, Location, OrderRange, ProbeHit};
 use parking_lot::Mutex;
 use tokio::time::error::Elapsed;
 use tokio::time::timeout;
@@ -36,11 +36,11 @@ pub(super) fn is_index_outage(error: &anyhow::Error) -> bool {
         || matches!(error.downcast_ref(), Some(ProbeError::Unavailable(cause)) if cause.get_damaged_url().is_none())
 }
 
-pub(super) struct StoredEntries<'a> {
-    storage: &'a Storage,
-    prober: Arc<Prober>,
-    state: Arc<VersionState>,
-    file_id: FileId,
+pub(crate) struct StoredEntries<'a> {
+    pub storage: &'a Storage,
+    pub prober: Arc<Prober>,
+    pub state: Arc<VersionState>,
+    pub file_id: FileId,
 }
 
 impl<'a> StoredEntries<'a> {
@@ -68,11 +68,21 @@ impl<'a> StoredEntries<'a> {
         }))
     }
 
-    /// Lists the entries of `key` in the file. Deleted rows may be among them.
+    /// Lists the entries of `key` in the file.
     pub async fn list_entries(&self, key: &Key) -> anyhow::Result<Vec<Entry>> {
+        let hits = self.list_hits(key).await?;
+        Ok(hits.into_iter().map(|hit| hit.entry).collect())
+    }
+
+    pub async fn list_hits(&self, key: &Key) -> anyhow::Result<Vec<ProbeHit>> {
         let ProbeOutput {
-            mut hits, blocks, ..
+            mut hits,
+            blocks,
+            mut row_deletes,
+            key_deletes,
+            ..
         } = self.probe_key(key, ProbeTarget::ENTRIES).await?;
+        row_deletes.retain(|delete| delete.file_id == self.file_id);
         let mut rows = Vec::new();
         for block in blocks {
             let (url, range) = (self.state.paths.object_url(&block.object_name), block.range);
@@ -89,15 +99,18 @@ impl<'a> StoredEntries<'a> {
                 }
             }
         }
+        rows.retain(|row| !row_deletes.iter().any(|it| it.rows.contains(row.position)));
         if !rows.is_empty() {
             rows.sort_unstable_by_key(|row| row.position);
+            rows.dedup_by_key(|row| row.position);
             let target = ProbeTarget::Rows(rows.into());
             hits.extend(self.probe_key(key, &target).await?.hits);
         }
-        let entries = hits.into_iter().map(|hit| hit.entry);
-        Ok(Vec::from_iter(
-            entries.filter(|entry| entry.file_id == self.file_id),
-        ))
+        hits.retain(|hit| {
+            hit.entry.file_id == self.file_id
+                && !key_deletes.iter().any(|it| it.applies_to(&hit.file))
+        });
+        Ok(hits)
     }
 
     /// Replaces a stub by its page directory.

@@ -63,6 +63,11 @@ impl Audit {
         }
     }
 
+    /// Once the audit is complete, this exceeds the ids of all files that an earlier release indexed.
+    pub fn get_id_limit(&self) -> FileId {
+        self.file_ids.as_ref().map_or(0, |ids| ids.end)
+    }
+
     pub fn is_complete(&self) -> bool {
         self.get_remaining_ids().is_some_and(Range::is_empty)
     }
