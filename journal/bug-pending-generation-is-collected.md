@@ -2,7 +2,7 @@
 
 **Found by** an independent check of activation by a read, from the code.
 
-**Symptom.** A rebuild was pending, the store refused writes of the head, and no indexer ran for half of `purge_deadline`. The replicas then deleted the new generation.
+**Symptom.** A rebuild was pending, the store refused writes of the head, and no indexer ran for half of `purge_deadline`. The replicas then deleted the objects of its steps that preceded the stored active version.
 
 **Cause.** Without an indexer, they kept only what the stored head's active version needs.
 

@@ -279,28 +279,40 @@ async fn a_lost_head_that_no_node_knew_starts_a_new_incarnation() {
 #[tokio::test(start_paused = true)]
 async fn a_pending_generation_is_not_collected_while_the_store_refuses_its_activation() {
     let mut table = TestTable::create().await;
-    table.append_files(2, 0..20).await;
+    table.append_files(10, 0..10).await;
+    let paths = table.append_files(10, 5..20).await;
+    table.append_files(10, 15..40).await;
     let indexer = TestNode::start(&table, 1, "index").await;
     let node = TestNode::start(&table, 2, "serve").await;
     let first = node.check_snapshot(&table.model).await;
-    let (url, report) = (
-        first.paths.damage_report_url(),
-        DamageReport {
-            url: String::new(),
-            is_gap: false,
-        },
-    );
+
+    // The first steps of the rebuild precede a commit of the served generation.
+    table.world.conditions.lock().failing_prefixes = vec![paths[4].clone()];
+    let report = DamageReport {
+        url: String::new(),
+        is_gap: false,
+    };
+    let url = first.paths.damage_report_url();
     lakeseek_metadata::write_object(&table.storage, &url, &report)
         .await
         .unwrap();
-    let get_pending = || node.head.get_latest().unwrap().pending;
-    wait_until("the rebuild is pending", async || get_pending().is_some()).await;
+    indexer.wait_until_blocked("indexing_failed").await;
+    table.append_files(1, 0..5).await;
+    node.check_snapshot(&table.model).await;
+    table.world.conditions.lock().failing_prefixes.clear();
+    let is_pending = async || node.head.get_latest().unwrap().pending.is_some();
+    wait_until("the rebuild is pending", is_pending).await;
+
     table.world.conditions.lock().refuses_head_writes = true;
     drop(indexer);
+    let is_rebuilt = |state: &VersionState| state.paths != first.paths;
+    let second = node.wait_for_state("a read activates it", is_rebuilt).await;
     tokio::time::sleep(Duration::from_secs(300)).await;
-
-    let second = node.check_snapshot(&table.model).await;
-    assert_ne!(second.paths, first.paths);
-    let checkpoints = format!("{}/checkpoints/", second.manifest.generation);
-    assert!(!table.list_index_objects(&checkpoints).await.is_empty());
+    for delta in &second.manifest.deltas {
+        table
+            .storage
+            .get(&second.paths.object_url(&delta.name))
+            .await
+            .unwrap();
+    }
 }
