@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use lakeseek_metadata::{IndexPaths, ServedRecord, ServedRecords};
 use lakeseek_table::{FileTracker, PathHash};
+use lakeseek_test_support::wait_until;
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -156,22 +157,28 @@ async fn a_compaction_of_unserved_files_before_an_expiry_and_a_lost_store_causes
 async fn a_leader_with_only_the_record_waits_for_an_indexer_with_its_disk() {
     let mut table = TestTable::create().await;
     let file = table.write_data_file(vec![(3, -1)]).await;
-    let paths = table.commit_files(&[], vec![file.clone()]).await;
+    table.commit_files(&[], vec![file.clone()]).await;
+    table.delete_equal(0, 3).await;
     let indexer = TestNode::start(&table, 1, "index").await;
     let server = TestNode::start(&table, 2, "serve").await;
     server.check_snapshot(&table.model).await;
-    let paths = table.replace_files(&paths, 1, 0..3).await;
-    table.compact_files(&paths).await;
-    server.check_snapshot(&table.model).await;
     drop((indexer, server));
-    table.expire_snapshots().await;
-    table.delete_old_metadata_files().await;
+    table.recreate().await;
     table.commit_files(&[], vec![file]).await;
     table.world.objects.lock().clear();
 
-    let leader = TestNode::start(&table, 3, "index").await;
     let _server = TestNode::start(&table, 2, "serve").await;
-    sleep(Duration::from_secs(4)).await;
+    let has_object = async |pattern| !table.list_index_objects(pattern).await.is_empty();
+    wait_until("the record is restored", async || {
+        has_object("/served").await
+    })
+    .await;
+    let leader = TestNode::start(&table, 3, "index").await;
+    wait_until("the files are indexed", async || {
+        has_object("/checkpoints/").await
+    })
+    .await;
+    sleep(Duration::from_secs(1)).await;
     let _indexer = TestNode::start(&table, 1, "index").await;
     leader.wait_until_blocked("rollback").await;
 }
