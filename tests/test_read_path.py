@@ -181,14 +181,18 @@ def test_confirmed_version_does_not_wait_for_an_abandoned_speculation(
             emulator.clear_faults()
         table.append(rows.filter(pc.field("listener_id") != LISTENER_ID))
 
-    def is_lease_expired():
+    def get_unleased_seconds():
         metrics = node.send_get("/metrics").text
-        return float(re.search(r"unleased_seconds_total\{.*\} (.*)", metrics)[1]) > 1
+        return float(re.search(r"unleased_seconds_total\{.*\} (.*)", metrics)[1])
 
+    unleased_seconds = get_unleased_seconds()
     wait_until(append_until_pending, "a pending version")
-    wait_until(is_lease_expired, "the end of the lease")
-    # The pending version starts the delta's download, during which the active one is confirmed.
-    emulator.add_fault({"type": "delay_reply", "delay_ms": 300}, suffix="/manifest", max_count=1)
     emulator.add_fault({"type": "delay_reply", "delay_ms": 800}, suffix="/head", method="GET")
-    emulator.add_fault({"type": "delay_reply", "delay_ms": 1500}, suffix=".seg")
-    assert_same_rows(node.get_rows(LISTENER_ID)["rows"], group_json_rows(rows)[LISTENER_ID])
+    wait_until(lambda: get_unleased_seconds() > unleased_seconds, "the end of the lease")
+    # The earlier version starts the delta's download, during which the pending one is confirmed.
+    for delay_ms in (1, 300):
+        fault = {"type": "delay_reply", "delay_ms": delay_ms}
+        emulator.add_fault(fault, suffix="/manifest", max_count=1)
+    emulator.add_fault({"type": "delay_reply", "delay_ms": 4_000}, suffix=".seg")
+    answer = node.get_rows(LISTENER_ID, timeout_ms=25_000)
+    assert_same_rows(answer["rows"], group_json_rows(rows)[LISTENER_ID])

@@ -14,6 +14,7 @@ from typing import Any
 KEY_COUNT = 48
 ORDER_LIMIT = 1_000
 COMMITS_FILE = "commits.jsonl"
+EXPIRY_PAUSE_FILE = "pause-expiry"
 FAULTS_FILE = "faults.jsonl"
 OPERATIONS_FILE = "operations.jsonl"
 SCANS_FILE = "scans.jsonl"

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from history.client import choose_operation, execute_operation
-from history.records import COMMITS_FILE, OPERATIONS_FILE, Operation, RecordLog
+from history.records import COMMITS_FILE, EXPIRY_PAUSE_FILE, OPERATIONS_FILE, Operation, RecordLog
 from history.writer import TableWriter
 
 # Requests to an unresponsive node must not use up the threads that the other nodes need.
@@ -55,7 +55,12 @@ def main() -> None:
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         signal.signal(signal_number, lambda *_: stop.set())
     commit_log = RecordLog(options.directory / COMMITS_FILE)
-    writer = TableWriter(options.endpoint, commit_log, random.Random(options.seed))
+    writer = TableWriter(
+        options.endpoint,
+        commit_log,
+        random.Random(options.seed),
+        options.directory / EXPIRY_PAUSE_FILE,
+    )
     print("table created", flush=True)
     options.urls = input().split()
     with ThreadPoolExecutor() as executor:

@@ -4,6 +4,7 @@ import random
 import time
 from collections import Counter
 from collections.abc import Callable
+from pathlib import Path
 
 from pyiceberg.manifest import DataFile, DataFileContent
 
@@ -20,7 +21,10 @@ FileChange = tuple[list[DataFile], list[str]]
 
 
 class TableWriter:
-    def __init__(self, endpoint: str, log: RecordLog, rng: random.Random) -> None:
+    def __init__(
+        self, endpoint: str, log: RecordLog, rng: random.Random, expiry_pause_path: Path
+    ) -> None:
+        self.expiry_pause_path = expiry_pause_path
         self.table = IcebergTable(endpoint)
         self.log = log
         self.rng = rng
@@ -51,7 +55,8 @@ class TableWriter:
                 self.table.has_notes,
             )
         )
-        self.table.expire_snapshots()
+        if not self.expiry_pause_path.exists():
+            self.table.expire_snapshots()
 
     def commit_random_change(self) -> None:
         if self.table.sequence_number == COMMITS_WITH_NOTES:

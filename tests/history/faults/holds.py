@@ -65,6 +65,6 @@ def accept_hold_after_long_outage(deployment: Deployment, start_time: float) -> 
         )
         return "current" if is_current else None
 
-    if wait_until(get_outcome, "the leader's check", RECOVERY_TIMEOUT_SECONDS) == "held":
-        assert time.monotonic() - min(stop_times) > RETENTION_SECONDS - APPROVAL_SAVE_SECONDS
+    if wait_until(get_outcome, "the leader's check", 60) == "held":
+        assert time.monotonic() - max(stop_times) > RETENTION_SECONDS - APPROVAL_SAVE_SECONDS
         accept_expected_hold(deployment)

@@ -6,6 +6,7 @@ from contextlib import contextmanager
 from typing import Any
 
 from history.deployment import Deployment
+from history.records import EXPIRY_PAUSE_FILE
 
 FAULT_SECONDS = 6
 SERVER_ERROR: dict[str, Any] = {"type": "error", "status": 500}
@@ -90,8 +91,14 @@ def flip_bits(deployment: Deployment) -> None:
 
 
 def lose_and_delay_writes(deployment: Deployment) -> None:
+    """These delays can add up to more than `RETENTION_SECONDS`. No node can answer from expired
+    files, so expiry pauses until indexing has caught up, and every refusal counts."""
+    pause_path = deployment.directory / EXPIRY_PAUSE_FILE
+    pause_path.touch()
     with inject_faults(deployment, WRITE_FAULTS, prefix="index/", method="PUT", probability=0.08):
         time.sleep(2 * FAULT_SECONDS)
+    deployment.wait_for_new_commit()
+    pause_path.unlink()
 
 
 def hang_indexing_requests(deployment: Deployment) -> None:
