@@ -2,6 +2,8 @@
 
 import shutil
 import signal
+import sqlite3
+from contextlib import closing
 
 import pytest
 from harness.cluster import wait_until_blocked
@@ -226,6 +228,22 @@ def test_commit_of_a_copy_is_not_published_beside_an_indexer_on_the_original(
     leader.stop(signal.SIGTERM)
     table.delete("listener_id = 7")
     cluster.wait_for_snapshot(table, node=indexer)
+
+
+def test_an_indexer_on_a_lagging_replica_does_not_block_a_changing_table(
+    local_lake, start_cluster, tmp_path, monkeypatch
+):
+    local_lake.create_table().append(generate_history(1))
+    cluster, primary = start_on_copy(local_lake, start_cluster, tmp_path, monkeypatch)
+    cluster.add_node()
+    cluster.wait_until_ready()
+    primary.delete("listener_id = 7")
+    replicated_location = primary.metadata_location
+    wait_until_blocked(cluster.nodes[0], "source_conflict")
+    primary.append(generate_history(2))
+    with closing(sqlite3.connect(tmp_path / "catalog.db", timeout=60)) as replica, replica:
+        replica.execute("UPDATE iceberg_tables SET metadata_location = ?", [replicated_location])
+    cluster.wait_for_snapshot(primary)
 
 
 def test_copy_with_more_commits_than_the_original_is_not_fresh(

@@ -1,0 +1,13 @@
+# An indexer on a lagging catalog replica blocked the leader
+
+**Found by** an independent check of the vote on snapshots.
+
+**Symptom.** With a replica 8 s behind and a commit every 2 s, the leader published nothing. Nor did it after a voter had rejected one vote and crashed.
+
+**Cause.** Each poll voted on the newest snapshot, which the replica never had. A single rejection counted until another indexer approved.
+
+**Fix.** Later polls repeat the vote on the rejected snapshot. A rejection outlasts its node only if that repeated it after 5 s.
+
+**Tests.** `test_an_indexer_on_a_lagging_replica_does_not_block_a_changing_table` in `tests/test_source_identity.py`. The crash must fall within those 5 s, so it has no test in the suite.
+
+**Cost.** A copy goes unnoticed if the only other indexer stops within 5 s of its first rejection.
