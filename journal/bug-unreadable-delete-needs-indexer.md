@@ -8,9 +8,9 @@
 
 **Fix.** The worker compares such a file with the entries of its previous id. If they differ, the file loses its entries and stays refused until a commit replaces it, because nothing is left that could prove its restoration. Without an indexer, each shard drops the keys within the delete's bounds after half of the deadline, and records them as a gap. With a blocked indexer, it waits another eighth, and at least 30 s. Withholding rows before the snapshot is published was rejected: it can read the whole table, which would delay all other deletes.
 
-An independent check of that comparison made an applied delete unreadable, so the first 32 keys had no entries, and an intact file counted as changed. With unreadable deletes, up to 4,096 keys of each row group are now sampled, and a row group without entries is accepted if another one matches. An outage of the index repeats the task.
+An independent check of that comparison made an applied delete unreadable, so the first 32 keys had no entries, and an intact file counted as changed. With unreadable deletes, up to 4,096 keys of each row group are now sampled. An outage of the index repeats the task.
 
-**Limits.** A file whose rows were all deleted cannot be told from one with other keys, and stays refused. No comparison is possible once the entries are gone: after damage to the index, after a purge while the data file was unreadable, or if the tracker is lost while all of the file's rows are withheld. The file is then indexed as it is, as in a repair.
+**Limits.** A row group whose sampled keys an unreadable delete removed is taken for one with other keys, so its file [stays refused](bug-sparse-row-group-stays-refused.md). No comparison is possible once the entries are gone: after damage to the index, after a purge while the data file was unreadable, or if the tracker is lost while all of the file's rows are withheld. The file is then indexed as it is, as in a repair.
 
 **Tests.** `test_an_applied_unreadable_delete_does_not_make_a_file_look_changed`, `test_an_unreadable_delete_is_purged_without_an_indexer`, `test_files_without_a_fingerprint_are_purged`.
 

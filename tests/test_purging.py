@@ -18,7 +18,7 @@ from harness.emulator import Emulator
 from harness.erasure import backdate_files, find_copies, list_holders, verify_key
 from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import Lake
-from harness.processes import wait_until
+from harness.processes import run_command, wait_until
 from harness.table_files import (
     add_field_ids,
     commit_files,
@@ -641,6 +641,67 @@ def test_an_applied_unreadable_delete_does_not_make_a_file_look_changed(
     assert_rows_are_served(node, "history", "key", rows, range(KEY_COUNT))
 
 
+def send_lookup_after_unreadable_deletes(store, lake, emulator, start_cluster, is_overwritten):
+    """The second row group gets other keys if `is_overwritten`, and otherwise has no live row."""
+
+    def write_keys(keys):
+        options = {"compression": "none", "use_dictionary": False, "row_group_size": 20}
+        file_rows = rows.set_column(0, "key", pa.array(keys)).cast(table.schema().as_arrow())
+        return write_file(table, file_rows, writer_options=options)
+
+    def send_lookup():
+        return node.send_get("/v1/indexes/history/rows", key=30)
+
+    rows = build_rows(range(KEY_COUNT), "first")
+    table = create_table_from_rows(lake, build_rows(range(100, 3_000), "filler"))
+    commit_files(table, [data_file := write_keys(range(KEY_COUNT))])
+    path = data_file.file_path
+    positions = [0] if is_overwritten else range(20, KEY_COUNT)
+    earlier = write_position_deletes(table, [(path, row) for row in positions])
+    later = write_equality_deletes(table, [{"key": 7}])
+    commit_files(table, [earlier])
+    cluster = start_cluster(build_config(lake))
+    cluster.expect_error("tracker")
+    [node] = cluster.nodes
+    node.stop(signal.SIGTERM)
+    for change_path in list(store.rglob("*.change")):
+        delete_object(emulator, store, change_path)
+    contents = {file.file_path: read_object(table, file.file_path) for file in (earlier, later)}
+    for url, content in contents.items():
+        write_object(table, url, bytes(len(content)))
+    if is_overwritten:
+        replacement = write_keys([*range(20), *range(60, 80)])
+        write_object(table, path, read_object(table, replacement.file_path))
+    node.start()
+    wait_until(lambda: "reconstructed the file tracker" in node.read_log(), "the new tracker")
+    commit_files(table, [later])
+    wait_until(lambda: not list_holders(b"first-of-7.", store), "the purge")
+    for url, content in contents.items():
+        write_object(table, url, content)
+    wait_until(lambda: send_lookup().ok or "changed since" in send_lookup().text, "the retry")
+    return send_lookup()
+
+
+def test_a_partly_overwritten_file_is_refused_after_unreadable_deletes(
+    tmp_path, lake, emulator, start_cluster
+):
+    response = send_lookup_after_unreadable_deletes(
+        tmp_path / "s3/index", lake, emulator, start_cluster, is_overwritten=True
+    )
+    assert response.status_code == 422, response.text
+
+
+@mark_known_issue("a row group whose sampled keys an unreadable delete removed counts as changed")
+def test_a_file_with_a_deleted_row_group_is_served_after_unreadable_deletes(
+    tmp_path, lake, emulator, start_cluster
+):
+    response = send_lookup_after_unreadable_deletes(
+        tmp_path / "s3/index", lake, emulator, start_cluster, is_overwritten=False
+    )
+    with expect_known_issue():
+        assert response.status_code == 200, response.text
+
+
 def test_a_held_index_does_not_keep_erased_values(tmp_path, lake, start_cluster):
     table, store = create_table(lake), tmp_path / "s3/index"
     delete_file = write_equality_deletes(table, [{"key": 7}])
@@ -651,8 +712,25 @@ def test_a_held_index_does_not_keep_erased_values(tmp_path, lake, start_cluster)
     wait_for_purge(lambda: list_holders(b"first-of-7.", store))
 
 
-@pytest.mark.parametrize("is_expired", [False, True])
-def test_a_held_index_purges_behind_an_unreadable_delete(tmp_path, lake, start_cluster, is_expired):
+def test_a_held_index_purges_behind_an_unreadable_delete(tmp_path, lake, start_cluster):
+    table = create_table(lake)
+    cluster = start_cluster(build_config(lake) | {"purge_deadline": "1h"})
+    [node] = cluster.nodes
+    commit_unreadable_deletes(table, cluster, [{"key": 7}])
+    node.stop(signal.SIGTERM)
+    previous_id = table.current_snapshot().parent_snapshot_id
+    table.manage_snapshots().set_current_snapshot(previous_id).commit()
+    cluster.write_config(cluster.config | {"purge_deadline": "8s"})
+    node.start()
+    wait_for_purge(lambda: list_holders(b"first-of-7.", tmp_path / "s3/index"))
+    wait_until_blocked(node, "rollback")
+    # A node that restarts during a rollback hold cannot verify its head, and answers 503.
+    run_command("accept-head", "history", "--url", node.url)
+    wait_until(lambda: get_lookup_status(cluster, 8) == 200, "the accepted head")
+    assert get_lookup_status(cluster, 7) == 422
+
+
+def test_replicas_purge_a_held_index_whose_snapshot_expired(tmp_path, lake, start_cluster):
     """The leader cannot index an expired snapshot again, so the replicas take over after 30 s."""
     table = create_table(lake)
     cluster = start_cluster(build_config(lake) | {"purge_deadline": "24s"})
@@ -660,8 +738,7 @@ def test_a_held_index_purges_behind_an_unreadable_delete(tmp_path, lake, start_c
     commit_unreadable_deletes(table, cluster, [{"key": 7}])
     previous_id = table.current_snapshot().parent_snapshot_id
     table.manage_snapshots().set_current_snapshot(previous_id).commit()
-    if is_expired:
-        expire_old_snapshots(table)
+    expire_old_snapshots(table)
     wait_until(lambda: not list_holders(b"first-of-7.", tmp_path / "s3/index"), "the purge")
     wait_until_blocked(node, "rollback")
     assert get_lookup_status(cluster, 8) == 200

@@ -76,7 +76,6 @@ impl FileComparer<'_> {
         let mut row_groups =
             (scanner.scan(projection.source_columns())).map_err(TaskError::from)?;
         let (mut hasher, mut is_conclusive) = (ContentHasher::new(&scanner), true);
-        let (mut has_match, mut lacks_entries) = (false, false);
         while let Some(group) = row_groups.next_row_group().await.map_err(TaskError::from)? {
             hasher.add_location(&group.location);
             let (mut live_keys, mut position) = (BTreeSet::new(), group.location.first_row());
@@ -113,24 +112,17 @@ impl FileComparer<'_> {
             }
             if live_keys.is_empty() {
                 is_conclusive = false;
-            } else {
-                match self.compare_row_group(&group.location, live_keys).await? {
-                    Some(true) => has_match = true,
-                    None if scope == ComparisonScope::UnknownDeletes => lacks_entries = true,
-                    _ => return Ok(Comparison::Changed),
-                }
+            } else if !self.has_indexed_bytes(&group.location, live_keys).await? {
+                // With `UnknownDeletes`, deleted keys are indistinguishable from overwritten ones.
+                return Ok(Comparison::Changed);
             }
             yield_now().await;
-        }
-        // A file with other keys has no entry in any row group.
-        if lacks_entries && !has_match {
-            return Ok(Comparison::Changed);
         }
         let fingerprint = FileFingerprint {
             content_checksum: hasher.into_checksum(),
             etag_checksum,
         };
-        Ok(match is_conclusive && !lacks_entries {
+        Ok(match is_conclusive {
             true => Comparison::Unchanged(Some(fingerprint)),
             false => Comparison::Inconclusive,
         })
@@ -163,13 +155,12 @@ impl FileComparer<'_> {
         Ok(positions.is_empty())
     }
 
-    /// Returns whether an entry of one of `keys` has the checksums of the row group at `location`, or
-    /// `None` if none of them has an entry in it.
-    async fn compare_row_group(
+    /// Returns whether an entry of one of `keys` has the checksums of the row group at `location`.
+    async fn has_indexed_bytes(
         &self,
         location: &Location,
         keys: BTreeSet<Key>,
-    ) -> anyhow::Result<Option<bool>> {
+    ) -> anyhow::Result<bool> {
         for key in keys {
             let mut entries = self.entries.list_entries(&key).await?.into_iter();
             let Some(entry) = entries.find(|it| it.location.first_row() == location.first_row())
@@ -178,12 +169,12 @@ impl FileComparer<'_> {
             };
             let ranges = list_ranges(&self.entries.resolve_location(entry.location).await?);
             if ranges == list_ranges(location) {
-                return Ok(Some(true));
+                return Ok(true);
             }
             // An earlier release may have divided the row group differently.
             let path = &self.deletes.scan.file.path;
-            return Ok(Some(has_checksums(self.storage, path, ranges).await?));
+            return Ok(has_checksums(self.storage, path, ranges).await?);
         }
-        Ok(None)
+        Ok(false)
     }
 }
