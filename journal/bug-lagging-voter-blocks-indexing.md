@@ -11,3 +11,5 @@
 **Tests.** `test_an_indexer_on_a_lagging_replica_does_not_block_a_changing_table` in `tests/test_source_identity.py`. The crash must fall within those 5 s, so it has no test in the suite.
 
 **Cost.** A copy goes unnoticed if the only other indexer stops within 5 s of its first rejection.
+
+**Related.** The same check found a false `source_conflict` while a node's replica was at an ancestor whose writer's clock was ahead. The comparison now uses the latest time of each history (`an_ancestor_with_a_later_time_is_no_conflict`).

@@ -127,19 +127,19 @@ def test_an_index_with_a_reused_name_decides_as_the_other_index(
         cluster.nodes[0].stop(signal.SIGTERM)
         lose_index_store(cluster, tmp_path)
     restart_with_indexes(cluster, "next", "history")
+
+    def get_checked_decision():
+        assert_key_is_not_returned(cluster.nodes[0])
+        return get_decision(cluster, table, "history")
+
     if expected == "hold":
-
-        def is_held():
-            assert_key_is_not_returned(cluster.nodes[0])
-            return get_decision(cluster, table, "history") == "hold"
-
-        wait_until(is_held, "the hold")
+        wait_until(lambda: get_checked_decision() == "hold", "the hold")
         assert_key_is_not_returned(cluster.nodes[0])
         run_accept_rollback(cluster, "history")
         path = "/v1/indexes/history/rows"
         wait_until(lambda: cluster.nodes[0].send_get(path, key=ERASED_KEY).ok, "an answer")
     else:
-        assert wait_for_index_decision(cluster, table, "history") == "follow"
+        assert wait_until(get_checked_decision, "the decision") == "follow"
 
 
 def test_a_repeated_removal_ends_the_hold_of_a_new_index(table, cluster, input_url):

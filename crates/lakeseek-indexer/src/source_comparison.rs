@@ -34,6 +34,9 @@ struct TablePosition {
     metadata_location: String,
     /// The current snapshot's sequence number and time.
     commit: Option<(i64, i64)>,
+    /// The latest time of that snapshot and its ancestors, whose writers' clocks can differ.
+    #[serde(default)]
+    max_timestamp_ms: Option<i64>,
 }
 
 impl TablePosition {
@@ -42,6 +45,7 @@ impl TablePosition {
             table_uuid: table.table_uuid.clone(),
             metadata_location: table.metadata_location.clone(),
             commit: (table.snapshot.as_ref()).map(|it| (it.sequence_number, it.timestamp_ms)),
+            max_timestamp_ms: table.iter_history().map(|it| it.timestamp_ms).max(),
         }
     }
 
@@ -53,7 +57,7 @@ impl TablePosition {
             return is_earlier;
         }
         // A copy with commits of its own can have the higher sequence number.
-        is_earlier
+        is_earlier && self.max_timestamp_ms < other.max_timestamp_ms
             || self.commit < other.commit
             || self.metadata_location != other.metadata_location
                 && (table.previous_metadata_locations).contains(&self.metadata_location)
@@ -200,5 +204,34 @@ impl ComparedState {
             let is_newer = call.await.ok()?;
             Some((peer, is_newer))
         })));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    fn build_table(timestamps_ms: &[i64]) -> TableState {
+        let snapshots = timestamps_ms.iter().zip(1..).map(|(timestamp_ms, id)| {
+            json!({"snapshot-id": id, "parent-snapshot-id": id - 1, "sequence-number": id,
+                   "timestamp-ms": timestamp_ms, "manifest-list": "list"})
+        });
+        let metadata = json!({
+            "format-version": 2, "table-uuid": "table", "location": "/table",
+            "schemas": [{"type": "struct", "schema-id": 0, "fields": []}], "current-schema-id": 0,
+            "partition-specs": [{"spec-id": 0, "fields": []}], "default-spec-id": 0,
+            "snapshots": Vec::from_iter(snapshots), "current-snapshot-id": timestamps_ms.len(),
+        });
+        let location = format!("{timestamps_ms:?}");
+        TableState::parse(&location, metadata.to_string().as_bytes(), None).unwrap()
+    }
+
+    #[test]
+    fn an_ancestor_with_a_later_time_is_no_conflict() {
+        let position = TablePosition::new(&build_table(&[20, 10]));
+        assert!(!position.is_older_than(&build_table(&[20])));
+        assert!(position.is_older_than(&build_table(&[30])));
     }
 }

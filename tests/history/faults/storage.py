@@ -6,6 +6,7 @@ from contextlib import contextmanager
 from typing import Any
 
 from history.deployment import Deployment
+from history.iceberg import RETENTION_SECONDS
 from history.records import EXPIRY_PAUSE_FILE
 
 FAULT_SECONDS = 6
@@ -97,7 +98,9 @@ def lose_and_delay_writes(deployment: Deployment) -> None:
     pause_path.touch()
     with inject_faults(deployment, WRITE_FAULTS, prefix="index/", method="PUT", probability=0.08):
         time.sleep(2 * FAULT_SECONDS)
+    deadline = time.monotonic() + 2 * RETENTION_SECONDS
     deployment.wait_for_new_commit()
+    assert time.monotonic() < deadline, "indexing stalled after the last delayed write"
     pause_path.unlink()
 
 
