@@ -27,8 +27,9 @@ async fn check_objects(storage: &Storage, root_url: &str) {
             .map(|span| build_request(&url, &content, span)),
     );
     assert!(storage.get(&url).await.unwrap_err().is_not_found());
+    // After the first failure, the other read can still run, and `reader` would share its result.
     assert!(
-        reader
+        RangeReader::new(storage.clone(), ReaderConfig::default())
             .read_all(requests.clone(), build_options())
             .await
             .unwrap_err()
