@@ -4,7 +4,7 @@
 
 **Symptom.** A delete file is dropped. A later commit deletes all of its rows by position, and writes them to a new file. The hold ends, and the rows are served.
 
-**Cause.** The positions count as deleted again, and the new file as one with new rows. A compaction in the same poll kept the hold in 0.3.0, and [no longer does](bug-rewrite-makes-hold-last.md).
+**Cause.** The positions count as deleted again, and the new file as one with new rows.
 
 **Fix.** None was attempted, for lack of time. One would also compare the deletes in the parent of each commit that adds both deletes and data files.
 

@@ -382,3 +382,28 @@ def test_an_index_that_returns_during_an_upgrade_holds(tmp_path, local_lake, tab
     cluster.expect_error("the index is damaged")
     restart_with_indexes(cluster, "next", "history")
     assert wait_for_index_decision(cluster, table, "history") == "hold"
+
+
+@mark_known_issue("the collection of a table's last index deletes the record of its deletes")
+def test_a_new_index_holds_for_a_delete_that_a_collected_index_served(
+    tmp_path, local_lake, table, start_cluster
+):
+    settings = {"purge_deadline": "12s"}
+    delete_file = write_equality_deletes(table, [{"listener_id": ERASED_KEY}])
+    commit_files(table, [delete_file])
+    cluster = start_cluster(local_lake.build_config() | settings)
+    local_lake.create_table("other").append(generate_history(1))
+    cluster.nodes[0].stop(signal.SIGTERM)
+    cluster.write_config(local_lake.build_config(name="other", table="ravel.other") | settings)
+    cluster.nodes[0].start()
+    wait_for_collection(tmp_path, "history")
+    wait_until(
+        lambda: not has_copied_files(cluster, get_snapshot_id(table), "history"),
+        "the copy's deletion",
+    )
+    commit_files(table, [], [delete_file.file_path])
+    expire_old_snapshots(table)
+    restart_with_indexes(cluster, "next")
+    decision = wait_for_index_decision(cluster, table, "next")
+    with expect_known_issue():
+        assert decision == "hold"

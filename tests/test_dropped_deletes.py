@@ -193,7 +193,12 @@ def test_an_unreadable_replacement_causes_no_hold(local_lake, local_table, start
         assert not is_held
 
 
-@pytest.mark.parametrize("case", ["complete", "incomplete", "incomplete_and_expired"])
+LASTING_HOLD = mark_known_issue("the deletes of a rewritten file are not told from an update's")
+
+
+@pytest.mark.parametrize(
+    "case", [pytest.param("complete", marks=LASTING_HOLD), "incomplete", "incomplete_and_expired"]
+)
 def test_a_repaired_replacement_is_compared_after_a_compaction(
     case, local_lake, local_table, start_cluster
 ):
@@ -213,8 +218,9 @@ def test_a_repaired_replacement_is_compared_after_a_compaction(
         assert str(ERASED_KEY) in run_accept_rollback(cluster, "--dry-run").split()
         assert_acceptance_is_required(cluster, node, table)
     else:
+        with expect_known_issue():
+            wait_until(node.is_ready, "readiness", 15)
         cluster.wait_for_snapshot(table)
-        wait_until(node.is_ready, "readiness")
         assert_table_is_served([node], table)
 
 
@@ -230,6 +236,7 @@ def test_a_copy_on_write_delete_ends_the_hold(local_lake, local_table, start_clu
     "mode",
     [
         "overwrite",
+        "compacted",
         pytest.param("merge_on_read", marks=mark_known_issue("an update counts as a delete")),
     ],
 )
@@ -243,6 +250,8 @@ def test_an_update_of_restored_rows_keeps_the_hold(mode, local_lake, local_table
     else:
         deletes = write_position_deletes(table, list_positions(table, ERASED_KEY))
         commit_files(table, [deletes, write_file(table, add_field_ids(table, rows))])
+    if mode == "compacted":
+        compact_table(table)
     keys = run_accept_rollback(cluster, "--dry-run").split()
     with expect_known_issue():
         assert str(ERASED_KEY) in keys
@@ -265,6 +274,7 @@ def test_a_delete_with_unknown_targets_can_be_replaced(local_lake, local_table, 
         assert not is_held
 
 
+@LASTING_HOLD
 def test_a_repeated_delete_ends_the_hold_after_a_compaction(local_lake, local_table, start_cluster):
     table = local_table
     delete_file = write_equality_deletes(table, [{"listener_id": ERASED_KEY}])
@@ -281,8 +291,9 @@ def test_a_repeated_delete_ends_the_hold_after_a_compaction(local_lake, local_ta
     paths = table.inspect.data_files()["file_path"].to_pylist()
     commit_files(table, [write_file(table, add_field_ids(table, compact_rows))], paths)
     node.start()
+    with expect_known_issue():
+        wait_until(node.is_ready, "readiness", 15)
     cluster.wait_for_snapshot(table)
-    wait_until(node.is_ready, "readiness")
     assert node.get_rows(ERASED_KEY)["rows"] == []
 
 

@@ -127,13 +127,15 @@ impl FileTracker {
                     .all(|delete| !delete.target_hashes.is_empty())
                     && Box::pin(self.keeps_deleted_positions(reader, next, &paths)).await?;
         }
+        // The deletes of a removed file may be those of an update, which copied the restored rows.
+        is_proven &= !is_held || search.identities.is_empty();
         // Only a commit that is not an append ends the life of a file.
         for commit in earlier_commits {
             if child.replace(commit).is_some_and(|child| !child.is_append)
                 && !search.identities.is_empty()
             {
                 let state = table.at_snapshot(commit);
-                is_proven &= search.search_snapshot(&state, true).await? || !is_held;
+                search.search_snapshot(&state, true).await?;
             }
         }
         if is_held && !(is_proven && search.identities.is_empty()) {
