@@ -392,15 +392,14 @@ def test_a_new_index_holds_for_a_delete_that_a_collected_index_served(
     delete_file = write_equality_deletes(table, [{"listener_id": ERASED_KEY}])
     commit_files(table, [delete_file])
     cluster = start_cluster(local_lake.build_config() | settings)
+    wait_for_copied_files(cluster, table)
     local_lake.create_table("other").append(generate_history(1))
     cluster.nodes[0].stop(signal.SIGTERM)
     cluster.write_config(local_lake.build_config(name="other", table="ravel.other") | settings)
     cluster.nodes[0].start()
     wait_for_collection(tmp_path, "history")
-    wait_until(
-        lambda: not has_copied_files(cluster, get_snapshot_id(table), "history"),
-        "the copy's deletion",
-    )
+    directory = cluster.directory / "node-0/served-files/history"
+    wait_until(lambda: not any(directory.rglob("checkpoints/*")), "the copy's deletion")
     commit_files(table, [], [delete_file.file_path])
     expire_old_snapshots(table)
     restart_with_indexes(cluster, "next")
