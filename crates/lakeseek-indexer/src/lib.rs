@@ -31,10 +31,12 @@ pub use config::{IndexConfig, MAX_SHARD_COUNT, RollbackPolicy};
 pub use context::{IndexerContext, SLOT_MEMORY_BYTES, Thresholds};
 pub use definition::open_table_source;
 pub use error::{IndexingError, ROLLBACK};
+pub use leader::publication::compute_shard_bits;
 pub use ledger::{IndexLedger, LedgerPresence, PendingRollback};
 pub use node::Indexing;
 pub use sort_columns::resolve_column_names;
 pub use status::IndexingStatus;
+pub use worker::SingleFileIndexer;
 
 use lakeseek_metadata::{ConfiguredDefinition, SourceWatcher, VersionLog};
 

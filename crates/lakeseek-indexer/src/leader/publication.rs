@@ -371,7 +371,8 @@ impl IndexWriter {
     }
 }
 
-fn compute_shard_bits(index_bytes: u64, serving_node_count: u64, min_shard_count: u64) -> u8 {
+/// Returns the base-2 logarithm of the shard count that a leader chooses.
+pub fn compute_shard_bits(index_bytes: u64, serving_node_count: u64, min_shard_count: u64) -> u8 {
     let shard_count = index_bytes
         .div_ceil(MAX_SHARD_BYTES)
         .max(serving_node_count * SHARDS_PER_SERVING_NODE);

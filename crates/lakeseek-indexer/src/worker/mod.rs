@@ -14,6 +14,7 @@ mod merge;
 mod removal;
 mod run_buffer;
 mod run_sorter;
+mod single_file;
 mod sink;
 mod stored_entries;
 mod withheld_rows;
@@ -48,6 +49,7 @@ use self::delete_filter::DeleteFilter;
 use self::fingerprint::{
     UNMATCHABLE_FINGERPRINT, build_change_error, check_fingerprint, read_etag_checksum,
 };
+pub use self::single_file::SingleFileIndexer;
 use self::sink::RecordSink;
 pub(crate) use self::sink::store_delta;
 use self::stored_entries::{OpenIndexes, StoredEntries, find_open_index, is_index_outage};
