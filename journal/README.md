@@ -84,6 +84,7 @@ writes this page.
 - [Ordinary use causes no hold](measurements/ordinary-use.md)
 - [Release 0.3.2 on `ravel`, at 2 TB](measurements/ravel.md)
 - [Serving CPU, a cold index and TLS](measurements/serving-cpu.md)
+- [Where the time goes on separate machines](measurements/where-the-time-goes.md)
 
 ## Bugs
 

@@ -159,9 +159,11 @@ def test_benchmark_parts_merge_into_one_report(
     assert result.returncode != 0 and "--start-at" in result.stderr
 
 
-def run_driver(directory: Path, action: str, *options: object) -> subprocess.CompletedProcess:
-    roles = ["primary", "replica", "replica", "index", "index", "serve", "serve", "serve", "load"]
-    lines = [f"127.0.0.{number} {role}" for number, role in enumerate([*roles, "load"], 1)]
+def run_driver(
+    directory: Path, action: str, *options: object, index_host_count: int = 2
+) -> subprocess.CompletedProcess:
+    roles = ["primary", *["replica"] * 2, *["index"] * index_host_count, *["serve"] * 3]
+    lines = [f"127.0.0.{number} {role}" for number, role in enumerate([*roles, "load", "load"], 1)]
     (directory / "hosts").write_text("\n".join(lines))
     command = [sys.executable, REPOSITORY / "scripts/cluster_benchmark.py", action, "hosts"]
     command += ["--binary", BINARY, *options]
@@ -196,6 +198,30 @@ def test_driver_runs_a_benchmark_with_faults_on_loopback_hosts(tmp_path: Path) -
     wait_until(lambda: not has_process_in(hosts_directory), "the end of all jobs")
     killed_hosts = sorted(path.parent.name for path in tmp_path.glob("results/*/killed"))
     assert killed_hosts in (["127.0.0.4", "127.0.0.6"], ["127.0.0.5", "127.0.0.6"])
+
+
+@pytest.mark.long
+@pytest.mark.skipif(sys.platform != "linux", reason="the hosts run Linux")
+def test_driver_runs_ravel_over_tls_through_a_zone_outage(tmp_path: Path) -> None:
+    options = ["--workload", "ravel --table-size 20MB --rows-per-listener 2000"]
+    options += ["--credentials", tmp_path / "credentials"]
+    assert run_driver(tmp_path, "credentials", *options, index_host_count=0).returncode == 0
+    with reserve_port() as store_port, reserve_port() as node_port:
+        options += ["--rate", 20, "--seconds", 16, "--settle-seconds", 1, "--sample-seconds", 2]
+        options += ["--zones", 3, "--zone-outage-at", 3, "--recovery-seconds", 4]
+        options += ["--restart-seconds", 1, "--remote-command", "sh"]
+        options += ["--store-port", store_port, "--node-port", node_port]
+        result = run_driver(tmp_path, "run", *options, index_host_count=0)
+    assert result.returncode == 0, result.stderr
+    report = json.loads(result.stdout)
+    assert report["wrong_answers"] == 0 < report["checked_answers"]
+    starts = [step["start_second"] for step in report["fault_steps"].values()]
+    assert starts == [0, 3, 7, 11, 13]
+    breakdown = report["time_breakdown"]
+    phases = {"node_ready", "empty_node_ready", "restarted_node_ready"}
+    assert phases <= set(breakdown["phase_seconds"])
+    assert set(breakdown["latest_nodes"]) == {"127.0.0.4", "127.0.0.5", "127.0.0.6"}
+    assert 0 < breakdown["peak_rss_bytes"] < 1 << 34
 
 
 def test_driver_plan_runs_nothing_and_its_scripts_run_alone(tmp_path: Path) -> None:

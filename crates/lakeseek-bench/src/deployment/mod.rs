@@ -23,8 +23,7 @@ use crate::table::TableEndpoints;
 pub use emulator::{EmulatorGroup, StoreTraffic};
 pub use node::Node;
 use node::NodeSpec;
-pub use tls::ListenerTokens;
-use tls::TlsCredentials;
+pub use tls::{ListenerTokens, TlsCredentials};
 
 pub const INDEX_NAME: &str = "history";
 /// An index that only competes with the measured one.
@@ -84,7 +83,7 @@ impl Deployment {
     pub async fn start(directory: &Path, spec: &DeploymentSpec) -> Result<Self> {
         let tls = spec
             .uses_tls
-            .then(|| TlsCredentials::generate(directory))
+            .then(|| TlsCredentials::generate(directory, &[Ipv4Addr::LOCALHOST.to_string()]))
             .transpose()?;
         let roots = tls
             .iter()

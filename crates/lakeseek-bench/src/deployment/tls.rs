@@ -6,11 +6,14 @@ use std::sync::Arc;
 use anyhow::Result;
 use jsonwebtoken::jwk::Jwk;
 use jsonwebtoken::{Algorithm, EncodingKey, Header};
+use lakeseek_client::ClientConfig;
 use rcgen::{CertificateParams, KeyPair};
 use serde_json::json;
 
 use super::{DeploymentSpec, INDEX_NAME, OTHER_INDEX_NAME};
 
+const CERTIFICATE_FILE: &str = "tls.crt";
+const TOKEN_FILE: &str = "token";
 const ISSUER: &str = "lakeseek-bench";
 const AUDIENCE: &str = "lakeseek";
 const LISTENER_AUDIENCE: &str = "lakeseek-listener";
@@ -53,15 +56,15 @@ fn sign_token(issuer_key: &EncodingKey, audience: &str, subject: &str) -> Result
 }
 
 impl TlsCredentials {
-    pub fn generate(directory: &Path) -> Result<Self> {
+    /// Writes the credentials to `directory`. The certificate is valid for each of `host_names`.
+    pub fn generate(directory: &Path, host_names: &[String]) -> Result<Self> {
         let generate_key = || KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256);
         let server_key = generate_key()?;
-        let certificate =
-            CertificateParams::new(["127.0.0.1".to_owned()])?.self_signed(&server_key)?;
+        let certificate = CertificateParams::new(host_names)?.self_signed(&server_key)?;
         let issuer_key = EncodingKey::from_ec_der(&generate_key()?.serialize_der());
         let credentials = Self {
             certificate_pem: certificate.pem(),
-            certificate_path: directory.join("tls.crt"),
+            certificate_path: directory.join(CERTIFICATE_FILE),
             private_key_path: directory.join("tls.key"),
             jwks_path: directory.join("jwks.json"),
             token: sign_token(&issuer_key, AUDIENCE, "load")?,
@@ -71,7 +74,17 @@ impl TlsCredentials {
         fs_err::write(&credentials.jwks_path, key_set.to_string())?;
         fs_err::write(&credentials.certificate_path, &credentials.certificate_pem)?;
         fs_err::write(&credentials.private_key_path, server_key.serialize_pem())?;
+        fs_err::write(directory.join(TOKEN_FILE), &credentials.token)?;
         Ok(credentials)
+    }
+
+    /// Adds the certificate and the token that [`Self::generate`] wrote to `directory`.
+    pub fn load_client_credentials(directory: &Path, config: ClientConfig) -> Result<ClientConfig> {
+        Ok(ClientConfig {
+            bearer_token: Some(fs_err::read_to_string(directory.join(TOKEN_FILE))?),
+            ca_certificates_pem: Some(fs_err::read(directory.join(CERTIFICATE_FILE))?),
+            ..config
+        })
     }
 
     pub fn create_listener_tokens(&self) -> ListenerTokens {

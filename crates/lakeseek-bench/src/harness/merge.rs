@@ -43,7 +43,9 @@ pub struct MergeReport {
     pub worst_generator_p99_ms: f64,
     /// Commits during the measured period. With none, the freshness is 0.
     pub commits: usize,
+    pub freshness_median_seconds: f64,
     pub freshness_p99_seconds: f64,
+    pub freshness_max_seconds: f64,
 }
 
 impl PartRecord {
@@ -118,6 +120,8 @@ pub fn merge_records(options: &BenchOptions, workload: &Workload) -> Result<Repo
     }
     let total = total.context("no --input file is from a load generator")?;
     let delays_ms = total.list_commit_delays_ms(&commit_times);
+    let find_delay_seconds =
+        |quantile| find_quantile(&delays_ms, quantile).unwrap_or(0) as f64 / 1e3;
     let load = LoadReport::new(
         &total.statistics,
         total.rate,
@@ -129,7 +133,9 @@ pub fn merge_records(options: &BenchOptions, workload: &Workload) -> Result<Repo
             generators: generator_p99s_ms.len(),
             worst_generator_p99_ms: generator_p99s_ms.into_iter().fold(0.0, f64::max),
             commits: delays_ms.len(),
-            freshness_p99_seconds: find_quantile(&delays_ms, 0.99).unwrap_or(0) as f64 / 1e3,
+            freshness_median_seconds: find_delay_seconds(0.5),
+            freshness_p99_seconds: find_delay_seconds(0.99),
+            freshness_max_seconds: find_delay_seconds(1.0),
         }),
         ..Report::new(options, workload, total.answers, load)
     })

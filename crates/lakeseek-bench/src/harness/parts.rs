@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::BenchOptions;
 use super::merge::{LoadRecord, PartRecord, merge_records};
 use super::report::{LoadReport, Report};
-use crate::deployment::{INDEX_BUCKET, STORE_DIRECTORY};
+use crate::deployment::{INDEX_BUCKET, STORE_DIRECTORY, TlsCredentials};
 use crate::load::LoadGenerator;
 use crate::model::ChangeSchedule;
 use crate::run_context::RunContext;
@@ -25,6 +25,8 @@ use crate::table::{LiveTable, TableEndpoints, generate_base_files};
 pub enum Part {
     /// Write the base files to DATA_DIR/store, which an emulator can then serve
     Generate,
+    /// Write a certificate for the hosts of --url, its key, a JWT and its key set to --credentials-dir
+    Credentials,
     /// Create the table from the base files in the store, then commit changes for --duration
     Write,
     /// Send --rate lookups per second to a running cluster, and check the answers
@@ -39,6 +41,8 @@ pub struct PartOptions {
     /// Run only this part, and start no other process
     #[arg(long, value_enum, requires_ifs = [
         ("generate", "data_directory"),
+        ("credentials", "credentials_directory"),
+        ("credentials", "urls"),
         ("write", "endpoint"),
         ("write", "catalog_uri"),
         ("load", "urls"),
@@ -52,7 +56,7 @@ pub struct PartOptions {
     /// A SQL or REST catalog, for `write`
     #[arg(long, requires = "part", value_name = "URI")]
     pub catalog_uri: Option<String>,
-    /// Node URLs, for `load`
+    /// Node URLs, for `load`; also those of the emulators, for `credentials`
     #[arg(
         long = "url",
         requires = "part",
@@ -60,6 +64,9 @@ pub struct PartOptions {
         value_name = "URL"
     )]
     pub urls: Vec<String>,
+    /// Where `credentials` writes its files. With it, `load` uses their certificate and JWT
+    #[arg(long = "credentials-dir", requires = "part", value_name = "DIRECTORY")]
+    pub credentials_directory: Option<PathBuf>,
     /// When the changes of `write` or the measured period of `load` begin, such as 2030-01-31T12:00:00Z
     #[arg(long = "start-at", requires = "part", value_name = "TIME", value_parser = humantime::parse_rfc3339)]
     pub start_time: Option<SystemTime>,
@@ -80,6 +87,7 @@ pub async fn run_part(
 ) -> Result<Option<Report>> {
     match part {
         Part::Generate => generate_store(options, workload).await.map(|()| None),
+        Part::Credentials => write_credentials(&options.parts).map(|()| None),
         Part::Write => write_table(context, options, workload).await.map(|()| None),
         Part::Load => send_load(options, workload).await.map(Some),
         Part::Merge => merge_records(options, workload).map(Some),
@@ -102,6 +110,19 @@ async fn generate_store(options: &BenchOptions, workload: &Workload) -> Result<(
         options.workload.list_emulator_arguments().join(" ")
     );
     Ok(())
+}
+
+fn write_credentials(options: &PartOptions) -> Result<()> {
+    let directory = options.credentials_directory.as_deref();
+    let directory = directory.context("--credentials-dir is required")?;
+    let parse_host = |text: &String| {
+        let host = reqwest::Url::parse(text).ok();
+        host.and_then(|url| url.host_str().map(str::to_owned))
+            .with_context(|| format!("--url {text} is not a URL with a host"))
+    };
+    let host_names: Result<Vec<_>> = options.urls.iter().map(parse_host).collect();
+    fs_err::create_dir_all(directory)?;
+    TlsCredentials::generate(directory, &host_names?).map(drop)
 }
 
 async fn write_table(
@@ -142,11 +163,11 @@ async fn write_table(
 
 async fn send_load(options: &BenchOptions, workload: &Workload) -> Result<Report> {
     let rate = options.rate.context("--rate is required")?;
-    let generator = LoadGenerator::connect(
-        options.build_transport_spec(ClientConfig::new(&options.parts.urls)),
-        workload,
-    )
-    .await?;
+    let mut config = ClientConfig::new(&options.parts.urls);
+    if let Some(directory) = &options.parts.credentials_directory {
+        config = TlsCredentials::load_client_credentials(directory, config)?;
+    }
+    let generator = LoadGenerator::connect(options.build_transport_spec(config), workload).await?;
     let start_time = options
         .parts
         .start_time

@@ -1,0 +1,132 @@
+"""Where the time went: by phase, by machine and by lookup, from each host's samples.
+
+Machines and lookups are measured until the first fault, because a restart resets a node's counters.
+"""
+
+import gzip
+import math
+import re
+from collections import defaultdict
+from collections.abc import Iterable
+from pathlib import Path
+from typing import Any
+
+from .hosts import ROLES
+from .plan import Plan
+
+# The columns of the first line of /proc/stat, in hundredths of a second.
+CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
+TICKS_PER_SECOND = 100
+PAGE_BYTES = 4_096
+LISTED_NODE_COUNT = 5
+Sample = defaultdict[str, float]
+
+
+def parse_samples(path: Path) -> list[Sample]:
+    samples: list[Sample] = []
+    for line in gzip.decompress(path.read_bytes()).decode().splitlines():
+        name, *fields = line.split()
+        if name == "time":
+            samples.append(defaultdict(float, time=float(fields[0])))
+        elif name == "cpu":
+            samples[-1].update(dict(zip(CPU_STATES, map(int, fields), strict=False)))
+        elif name == "network":
+            samples[-1][f"received:{fields[0]}"] = int(fields[1])
+            samples[-1][f"sent:{fields[0]}"] = int(fields[9])
+        elif name == "process":
+            samples[-1].update(process=int(fields[0]), resident_pages=int(fields[1]))
+        else:
+            samples[-1][name] = float(fields[-1])
+    return samples
+
+
+def summarize_values(values: Iterable[float]) -> dict[str, float]:
+    ordered = sorted(values)
+    quantiles = {"p50": 0.5, "p90": 0.9, "max": 1}
+    return {name: ordered[math.ceil(q * len(ordered)) - 1] for name, q in quantiles.items()}
+
+
+def summarize_phases(results: Path) -> dict[str, dict[str, float]]:
+    """Return the seconds after which half, 90% and all of the hosts had finished each phase."""
+    durations = defaultdict(list)
+    for path in results.glob("*/phases"):
+        for name, start, end in map(str.split, path.read_text().splitlines()):
+            durations[name].append(float(end) - float(start))
+    return {name: summarize_values(values) for name, values in durations.items()}
+
+
+def sum_matches(change: Sample, pattern: str) -> float:
+    return sum(value for name, value in change.items() if re.match(pattern, name))
+
+
+def describe_machine(change: Sample) -> dict[str, float]:
+    """The kernel, tunnels and other processes are the busy time outside the host's own job."""
+    total_ticks = max(1, sum(change[state] for state in CPU_STATES))
+    ticks = {
+        "process_percent": change["process"],
+        "idle_percent": change["idle"],
+        "disk_wait_percent": change["iowait"],
+        "stolen_percent": change["steal"],
+    }
+    ticks["outside_process_percent"] = total_ticks - sum(ticks.values())
+    description = {name: 100 * count / total_ticks for name, count in ticks.items()}
+    for direction in ("received", "sent"):
+        # A tunnel's bytes are counted on two interfaces, so the busiest one stands for the machine.
+        byte_count = max(count for name, count in change.items() if name.startswith(direction))
+        description[f"{direction}_megabytes_per_second"] = byte_count / 1e6 / change["time"]
+    return description
+
+
+def describe_node(change: Sample) -> dict[str, float]:
+    lookup_count = max(1, sum_matches(change, "lakeseek_lookup_duration_seconds_count"))
+    timely_count = sum_matches(change, r'lakeseek_lookup_duration_seconds_bucket.*le="0\.06"')
+    return {
+        "lookups_per_second": lookup_count / change["time"],
+        "late_percent": 100 - 100 * timely_count / lookup_count,
+        "cpu_microseconds_per_lookup": change["process"] * 1e6 / TICKS_PER_SECOND / lookup_count,
+        **describe_machine(change),
+    }
+
+
+def summarize_columns(rows: list[dict[str, float]]) -> dict[str, dict[str, float]]:
+    return {name: summarize_values(row[name] for row in rows) for name in rows[0]}
+
+
+def build_time_breakdown(plan: Plan) -> dict[str, Any]:
+    options, fleet = plan.options, plan.fleet
+    # A sample at the time of the first fault could already be affected by it.
+    has_fault = plan.faults.first_fault_time < options.seconds
+    last_index = (plan.faults.first_fault_time - 1) // options.sample_seconds if has_fault else -1
+    samples = {h: parse_samples(options.results / h.name / "samples.gz") for h in fleet.hosts}
+    breakdown: dict[str, Any] = {"phase_seconds": summarize_phases(options.results)}
+    breakdown["peak_rss_bytes"] = PAGE_BYTES * max(
+        sample["resident_pages"] for host in fleet.by_role["serve"] for sample in samples[host]
+    )
+    if last_index == 0:
+        return breakdown
+    changes = {}
+    for host, host_samples in samples.items():
+        # A generator has ended at the last sample.
+        is_last_load_sample = host.role == "load" and not has_fault and len(host_samples) > 2
+        last_sample = host_samples[-2 if is_last_load_sample else last_index]
+        changes[host] = defaultdict(
+            float, {name: value - host_samples[0][name] for name, value in last_sample.items()}
+        )
+    for role in ROLES:
+        describe_host = describe_node if role == "serve" else describe_machine
+        if rows := [describe_host(changes[host]) for host in fleet.by_role[role]]:
+            breakdown[role] = summarize_columns(rows)
+    nodes = {host.name: describe_node(changes[host]) for host in fleet.by_role["serve"]}
+    latest_names = sorted(nodes, key=lambda name: -nodes[name]["late_percent"])
+    breakdown["latest_nodes"] = {name: nodes[name] for name in latest_names[:LISTED_NODE_COUNT]}
+    totals: Sample = defaultdict(float)
+    for host in fleet.by_role["serve"]:
+        for name, value in changes[host].items():
+            totals[name] += value
+    lookup_count = max(1, sum_matches(totals, "lakeseek_lookup_duration_seconds_count"))
+    breakdown["counters_per_lookup"] = {
+        name: value / lookup_count
+        for name, value in sorted(totals.items())
+        if value and re.match(r"lakeseek_\w+_(total|sum|count)\b", name)
+    }
+    return breakdown
