@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use prometheus::{IntCounter, register_int_counter};
+use rustls::client::Resumption;
 use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout};
@@ -16,6 +17,7 @@ use tokio_util::either::Either;
 use url::Url;
 
 use super::read_ahead::ReadAhead;
+use super::session_store::SessionStore;
 use crate::{Result, StorageError};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(3100);
@@ -31,16 +33,15 @@ static OPENED_CONNECTIONS: LazyLock<IntCounter> = LazyLock::new(|| {
 });
 
 /// Trusts the system's roots, or those in `SSL_CERT_FILE` and `SSL_CERT_DIR`.
-static TLS_CONNECTOR: LazyLock<TlsConnector> = LazyLock::new(|| {
+static TLS_CONFIG: LazyLock<rustls::ClientConfig> = LazyLock::new(|| {
     let mut roots = rustls::RootCertStore::empty();
     roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    let config = rustls::ClientConfig::builder_with_provider(provider)
+    rustls::ClientConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()
         .expect("the default provider supports the default protocol versions")
         .with_root_certificates(roots)
-        .with_no_client_auth();
-    Arc::new(config).into()
+        .with_no_client_auth()
 });
 
 /// Measures the queues on the network between the node and a store.
@@ -92,7 +93,7 @@ pub(super) struct Connector {
     host: String,
     port: u16,
     /// `None` for plaintext.
-    server_name: Option<ServerName<'static>>,
+    tls: Option<(TlsConnector, ServerName<'static>)>,
     addresses: Mutex<Vec<Address>>,
     first_resolution: tokio::sync::OnceCell<()>,
     next_address_index: AtomicUsize,
@@ -106,10 +107,15 @@ impl Connector {
             .trim_matches(['[', ']'])
             .to_string();
         let server_name = (url.scheme() == "https").then(|| ServerName::try_from(host.clone()));
+        let server_name = server_name
+            .transpose()
+            .map_err(StorageError::invalid_config)?;
         Ok(Self {
-            server_name: server_name
-                .transpose()
-                .map_err(StorageError::invalid_config)?,
+            tls: server_name.map(|name| {
+                let mut config = TLS_CONFIG.clone();
+                config.resumption = Resumption::store(Arc::new(SessionStore::default()));
+                (Arc::new(config).into(), name)
+            }),
             host,
             port: url.port_or_known_default().unwrap_or(443),
             addresses: Mutex::default(),
@@ -149,10 +155,10 @@ impl Connector {
         let (socket, _) = self.open_socket().await?;
         socket.set_nodelay(true)?;
         OPENED_CONNECTIONS.inc();
-        Ok(match self.server_name.clone() {
+        Ok(match &self.tls {
             None => Either::Left(socket),
-            Some(name) => Either::Right(Box::new(
-                TLS_CONNECTOR.connect(name, ReadAhead::new(socket)).await?,
+            Some((tls, name)) => Either::Right(Box::new(
+                tls.connect(name.clone(), ReadAhead::new(socket)).await?,
             )),
         })
     }

@@ -8,6 +8,7 @@ mod download;
 mod pool;
 mod read_ahead;
 mod response;
+mod session_store;
 mod signer;
 
 use std::fmt::Write;
@@ -159,7 +160,6 @@ impl HttpObject {
             range.end - 1
         )
         .map_err(io::Error::other)?;
-        pool.keep_warm();
         if let Some(signer) = signer {
             signer
                 .append_headers(&mut request, authority, &self.path, &self.last_signature)

@@ -1,12 +1,14 @@
 //! A pool of open connections to one host.
 //!
 //! A TLS handshake takes as long as a read, so a hedge is useful only on an open connection. The
-//! pool therefore keeps a reserve: under traffic by giving each spare connection an occasional
-//! request, and without traffic by reopening connections, which the store does not bill. S3 closes
-//! a connection after 100 requests, so one that closes is replaced at once, in the background.
+//! pool therefore keeps a reserve, which covers the backlog after a stall: under traffic by giving
+//! each spare connection an occasional request, and without traffic by reopening connections, which
+//! the store does not bill. S3 closes a connection after 100 requests, so one that closes is
+//! replaced at once, in the background.
 //!
-//! Handshakes cost the CPU and the network that an overloaded node lacks, so those in progress are
-//! bounded, and slow connections are replaced only while they are few.
+//! Handshakes cost the CPU and the network that an overloaded node lacks. So the pool grows at a pace
+//! that follows the event loop's, and slow connections are replaced only while they are few. See
+//! `journal/design/connection-pool.md`.
 //!
 //! All pools of a process share a quarter of its open-file limit.
 //!
@@ -14,15 +16,17 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::pin::pin;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Weak};
 use std::time::Duration;
 
-use futures::future::BoxFuture;
 use lakeseek_runtime::exit_on_panic;
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
-use tokio::sync::{Notify, Semaphore, SemaphorePermit};
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, Semaphore, SemaphorePermit, oneshot};
+use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::connector::{Connector, Stream};
@@ -32,17 +36,26 @@ use crate::descriptors::get_descriptor_share;
 const MAX_ACTIVE_CONNECTIONS: usize = 8192;
 /// Further requests wait for a connection that opens or is released.
 const MAX_CONCURRENT_HANDSHAKES: usize = 64;
-/// Handshakes with an address that does not answer must not hold up those with the others.
-const MAX_HANDSHAKE_PERMIT_TIME: Duration = Duration::from_millis(200);
+/// The turns of the event loop between two handshakes of a thread. A turn takes microseconds on an idle
+/// thread, and over a millisecond on a saturated one, where handshakes then get about 5% of the time.
+const TURNS_PER_HANDSHAKE: usize = 4;
+/// A longer handshake no longer counts as in progress, so that an address that does not answer holds
+/// up no handshake with the others.
+const MAX_COUNTED_HANDSHAKE_TIME: Duration = Duration::from_millis(200);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The slow connections that are replaced in one maintenance interval, per request in flight.
 const MAX_REPLACED_SHARE: f64 = 0.02;
 const MIN_RESERVE_CONNECTIONS: usize = 32;
-/// Bounds the CPU time that periodic handshakes take from lookups at once.
-const MAX_OPENED_PER_INTERVAL: usize = 8;
+/// The reserve has a connection for each request that a stall of this length delays.
+const COVERED_STALL_TIME: Duration = Duration::from_millis(60);
+/// This many connections beyond the target are kept alive too, once they are open.
+const MAX_SURPLUS_CONNECTIONS: usize = 96;
+/// The weight of one maintenance interval in the average demand.
+const DEMAND_SAMPLE_WEIGHT: f64 = 0.2;
 /// S3 has been observed to close connections after about 6 s without a request.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(5);
 /// A reserve connection that has been idle for this long gets the next request.
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(1);
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
 /// Connections are replaced within this range of ages, so that they follow DNS changes.
 const LIFETIME_SECONDS: std::ops::Range<u64> = 300..600;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
@@ -63,44 +76,49 @@ struct Connection {
     idle_since: Instant,
     expires_at: Instant,
     /// Whether the server may have closed it unnoticed.
-    has_been_idle: bool,
+    may_be_stale: bool,
     was_last_response_slow: bool,
 }
 
-/// Boxed, because the TLS handshake would enlarge every request's future.
-type OpeningConnection = BoxFuture<'static, io::Result<Connection>>;
-
 pub(super) struct ConnectionPool {
     pub connector: Arc<Connector>,
-    /// The least recently used connection is at the front.
-    idle_connections: Mutex<VecDeque<Connection>>,
-    connection_added: Notify,
+    state: Mutex<PoolState>,
+    /// Wakes `run_opener`.
+    demand_changed: Arc<Notify>,
     permits: Semaphore,
-    handshake_permits: Arc<Semaphore>,
     /// The slow connections that may still be replaced in this maintenance interval.
     replacement_count: AtomicUsize,
-    is_reserve_requested: AtomicBool,
+}
+
+#[derive(Default)]
+struct PoolState {
+    /// The least recently used connection is at the front.
+    idle_connections: VecDeque<Connection>,
+    /// The requests without a connection, oldest first. Each failed handshake fails one.
+    waiters: VecDeque<oneshot::Sender<io::Result<Connection>>>,
+    handshake_count: usize,
+    /// The connections that the pool should have, in use or idle.
+    target_count: usize,
+    /// Since the last maintenance.
+    request_count: usize,
+    /// Whether a handshake has failed since the last maintenance, which suspends those for the reserve.
+    has_failed: bool,
 }
 
 impl ConnectionPool {
-    /// Creates a pool, with a maintenance task that ends when the pool is dropped.
+    /// Creates a pool, with background tasks that end when the pool is dropped.
     pub fn start(connector: Connector) -> Arc<Self> {
         let pool = Arc::new(Self {
             connector: Arc::new(connector),
-            idle_connections: Mutex::default(),
-            connection_added: Notify::new(),
+            state: Mutex::default(),
+            demand_changed: Arc::default(),
             permits: Semaphore::new(MAX_ACTIVE_CONNECTIONS),
-            handshake_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_HANDSHAKES)),
             replacement_count: AtomicUsize::new(1),
-            is_reserve_requested: AtomicBool::new(false),
         });
         tokio::spawn(exit_on_panic(maintain_pool(Arc::downgrade(&pool))));
+        let opener = run_opener(Arc::downgrade(&pool), pool.demand_changed.clone());
+        tokio::spawn(exit_on_panic(opener));
         pool
-    }
-
-    /// Keeps a reserve of open connections for the next [`WARM_PERIOD`].
-    pub fn keep_warm(&self) {
-        self.is_reserve_requested.store(true, Relaxed);
     }
 
     pub async fn send_request(
@@ -110,16 +128,16 @@ impl ConnectionPool {
         slow_threshold: Duration,
         mut on_first_byte: impl FnMut(),
     ) -> io::Result<Response> {
-        let _permit = self.permits.acquire().await.map_err(io::Error::other)?;
+        let permit = self.permits.acquire().await.map_err(io::Error::other)?;
         let _shared_permit = REQUEST_PERMITS.acquire().await;
         let started_at = Instant::now();
         let mut connection = match self.take_connection(started_at) {
-            Some(connection) => connection,
-            None => Box::pin(self.wait_for_connection()).await?,
+            Ok(connection) => connection,
+            Err(receiver) => receiver.await.map_err(io::Error::other)??,
         };
         connection.idle_permit = None;
         loop {
-            let mut may_be_stale = connection.has_been_idle;
+            let mut may_be_stale = connection.may_be_stale;
             let exchange = async {
                 connection.stream.write_all(request).await?;
                 connection.stream.flush().await?;
@@ -132,20 +150,26 @@ impl ConnectionPool {
             let response = match exchange.await {
                 // The server closed the connection while it was idle.
                 Err(_) if may_be_stale => {
-                    connection = self.open_connection().await?;
+                    // Boxed, because the TLS handshake would enlarge every request's future.
+                    connection = Box::pin(open_connection(&self.connector)).await?;
                     continue;
                 }
                 result => result?,
             };
+            drop(permit);
             let now = Instant::now();
             let is_slow = now - started_at > slow_threshold;
             let is_degraded =
                 is_slow && connection.was_last_response_slow && self.admit_replacement();
             if response.is_connection_reusable && !is_degraded && now < connection.expires_at {
                 connection.was_last_response_slow = is_slow;
+                connection.may_be_stale = true;
                 self.add_connection(connection, now);
-            } else if self.count_missing_connections() > 0 {
-                self.add_in_background(self.open_connection());
+            } else {
+                let state = &mut *self.state.lock();
+                if !state.waiters.is_empty() || self.is_below_target(state) {
+                    self.start_handshake(state);
+                }
             }
             return Ok(response);
         }
@@ -159,62 +183,41 @@ impl ConnectionPool {
         update.is_ok()
     }
 
-    /// Opens a connection, but takes another one if that is available first. Under load, a response
-    /// ends far sooner than a handshake.
-    async fn wait_for_connection(self: &Arc<Self>) -> io::Result<Connection> {
-        let permit = tokio::select! {
-            biased;
-            connection = self.wait_for_released_connection() => return Ok(connection),
-            permit = self.handshake_permits.clone().acquire_owned() => permit,
-        };
-        let mut inner = self.open_connection();
-        let mut opening: OpeningConnection = Box::pin(async move {
-            let result = timeout(MAX_HANDSHAKE_PERMIT_TIME, &mut inner).await;
-            drop(permit);
-            match result {
-                Ok(result) => result,
-                Err(_) => inner.await,
-            }
+    /// Prefers the most recently used connection, whose socket state is still in the CPU cache.
+    /// If none is idle, returns the receiver of the next that opens or is released.
+    fn take_connection(
+        &self,
+        now: Instant,
+    ) -> Result<Connection, oneshot::Receiver<io::Result<Connection>>> {
+        let state = &mut *self.state.lock();
+        state.request_count += 1;
+        let connections = &mut state.idle_connections;
+        let surplus_count = (connections.len() + self.count_active_requests())
+            .saturating_sub(state.target_count + MAX_SURPLUS_CONNECTIONS);
+        let needs_request = connections.get(surplus_count).is_some_and(|connection| {
+            (KEEP_ALIVE_INTERVAL..MAX_IDLE_TIME).contains(&(now - connection.idle_since))
         });
-        tokio::select! {
-            biased;
-            result = &mut opening => result,
-            connection = self.wait_for_released_connection() => {
-                self.add_in_background(opening);
-                Ok(connection)
-            }
-        }
-    }
-
-    async fn wait_for_released_connection(&self) -> Connection {
-        loop {
-            self.connection_added.notified().await;
-            if let Some(connection) = self.take_connection(Instant::now()) {
-                return connection;
-            }
-        }
-    }
-
-    fn add_connection(&self, mut connection: Connection, now: Instant) {
-        let Ok(permit) = IDLE_PERMITS.try_acquire() else {
-            return;
+        let connection = match needs_request {
+            true => connections.remove(surplus_count),
+            false => connections.pop_back(),
         };
-        connection.idle_permit = Some(permit);
-        connection.idle_since = now;
-        connection.has_been_idle = true;
-        self.idle_connections.lock().push_back(connection);
-        self.connection_added.notify_one();
+        connection.ok_or_else(|| {
+            let (sender, receiver) = oneshot::channel();
+            state.waiters.push_back(sender);
+            self.demand_changed.notify_one();
+            receiver
+        })
     }
 
-    fn add_in_background(self: &Arc<Self>, opening: OpeningConnection) {
-        let pool = self.clone();
-        tokio::spawn(async move { pool.add_when_open(opening).await });
-    }
-
-    /// A failure is reported by the request that next needs a connection.
-    async fn add_when_open(&self, opening: OpeningConnection) {
-        if let Ok(Ok(connection)) = timeout(MAX_IDLE_TIME, opening).await {
-            self.add_connection(connection, Instant::now());
+    fn add_connection(&self, connection: Connection, now: Instant) {
+        let mut state = self.state.lock();
+        if let Some(Ok(mut connection)) = state.send_to_waiter(Ok(connection))
+            && let Ok(permit) = IDLE_PERMITS.try_acquire()
+        {
+            connection.idle_permit = Some(permit);
+            connection.idle_since = now;
+            connection.may_be_stale = true;
+            state.idle_connections.push_back(connection);
         }
     }
 
@@ -222,80 +225,154 @@ impl ConnectionPool {
         MAX_ACTIVE_CONNECTIONS - self.permits.available_permits()
     }
 
-    /// Bursts grow with the traffic, so the reserve does too.
-    fn count_missing_connections(&self) -> usize {
-        (MIN_RESERVE_CONNECTIONS + self.count_active_requests() / 2)
-            .saturating_sub(self.idle_connections.lock().len())
-            .min(IDLE_PERMITS.available_permits() / 2)
+    fn is_below_target(&self, state: &PoolState) -> bool {
+        let count =
+            state.idle_connections.len() + state.handshake_count + self.count_active_requests();
+        count < state.target_count && IDLE_PERMITS.available_permits() / 2 > state.handshake_count
     }
 
-    /// Prefers the most recently used connection, whose socket state is still in the CPU cache.
-    fn take_connection(&self, now: Instant) -> Option<Connection> {
-        let active_count = self.count_active_requests();
-        let mut connections = self.idle_connections.lock();
-        let surplus_count = connections
-            .len()
-            .saturating_sub(active_count + 4 * MIN_RESERVE_CONNECTIONS);
-        let idle_time = now - connections.get(surplus_count)?.idle_since;
-        if (KEEP_ALIVE_INTERVAL..MAX_IDLE_TIME).contains(&idle_time) {
-            return connections.remove(surplus_count);
+    /// Starts up to one handshake for each of `thread_count` threads. Returns whether it started any.
+    fn start_needed_handshakes(self: &Arc<Self>, thread_count: usize) -> bool {
+        let state = &mut *self.state.lock();
+        while state.waiters.pop_front_if(|it| it.is_closed()).is_some() {}
+        for started_count in 0..thread_count {
+            let is_awaited =
+                state.handshake_count < state.waiters.len().min(MAX_CONCURRENT_HANDSHAKES);
+            // One after the other, so that the reserve delays no lookup by more than one handshake.
+            let is_for_reserve = state.handshake_count < thread_count
+                && !state.has_failed
+                && self.is_below_target(state);
+            if !is_awaited && !is_for_reserve {
+                return started_count > 0;
+            }
+            self.start_handshake(state);
         }
-        connections.pop_back()
+        true
     }
 
-    fn open_connection(&self) -> OpeningConnection {
-        let connector = self.connector.clone();
-        Box::pin(async move {
-            let stream = connector.open_stream().await?;
-            let now = Instant::now();
-            let lifetime = Duration::from_secs(lakeseek_runtime::random_range(LIFETIME_SECONDS));
-            Ok(Connection {
-                stream,
-                idle_permit: None,
-                idle_since: now,
-                expires_at: now + lifetime,
-                has_been_idle: false,
-                was_last_response_slow: false,
-            })
-        })
+    fn start_handshake(self: &Arc<Self>, state: &mut PoolState) {
+        state.handshake_count += 1;
+        let pool = self.clone();
+        tokio::spawn(async move {
+            let mut opening = pin!(async {
+                match open_connection(&pool.connector).await {
+                    Ok(connection) => pool.add_connection(connection, Instant::now()),
+                    Err(error) => {
+                        let mut state = pool.state.lock();
+                        state.has_failed = true;
+                        state.send_to_waiter(Err(error));
+                    }
+                }
+            });
+            let is_slow = timeout(MAX_COUNTED_HANDSHAKE_TIME, &mut opening)
+                .await
+                .is_err();
+            pool.state.lock().handshake_count -= 1;
+            pool.demand_changed.notify_one();
+            if is_slow {
+                opening.await;
+            }
+        });
     }
 
     /// Closes a bounded number, so that the thread is not blocked after a burst.
     fn close_idle_connections(&self, now: Instant) {
-        let mut connections = self.idle_connections.lock();
+        let mut state = self.state.lock();
+        let connections = &mut state.idle_connections;
         let is_expired = |connection: &&Connection| now - connection.idle_since >= MAX_IDLE_TIME;
         let expired_count = connections.iter().take(128).take_while(is_expired).count();
         let expired_connections: Vec<_> = connections.drain(..expired_count).collect();
-        drop(connections);
+        drop(state);
         drop(expired_connections);
-    }
-
-    async fn replenish_reserve(&self) {
-        let count = self
-            .count_missing_connections()
-            .min(MAX_OPENED_PER_INTERVAL);
-        let attempts = (0..count).map(|_| self.add_when_open(self.open_connection()));
-        futures::future::join_all(attempts).await;
     }
 }
 
+impl Drop for ConnectionPool {
+    fn drop(&mut self) {
+        self.demand_changed.notify_one();
+    }
+}
+
+impl PoolState {
+    /// Returns `result` if no request waits.
+    fn send_to_waiter(
+        &mut self,
+        mut result: io::Result<Connection>,
+    ) -> Option<io::Result<Connection>> {
+        while let Some(waiter) = self.waiters.pop_front() {
+            result = waiter.send(result).err()?;
+        }
+        Some(result)
+    }
+}
+
+async fn open_connection(connector: &Connector) -> io::Result<Connection> {
+    let stream = timeout(HANDSHAKE_TIMEOUT, connector.open_stream()).await??;
+    let now = Instant::now();
+    let lifetime = Duration::from_secs(lakeseek_runtime::random_range(LIFETIME_SECONDS));
+    Ok(Connection {
+        stream,
+        idle_permit: None,
+        idle_since: now,
+        expires_at: now + lifetime,
+        may_be_stale: false,
+        was_last_response_slow: false,
+    })
+}
+
+/// Opens connections for the requests that wait, and for the reserve.
+async fn run_opener(pool: Weak<ConnectionPool>, demand_changed: Arc<Notify>) {
+    let thread_count = Handle::current().metrics().num_workers();
+    while let Some(has_started) = pool
+        .upgrade()
+        .map(|pool| pool.start_needed_handshakes(thread_count))
+    {
+        if !has_started {
+            demand_changed.notified().await;
+            continue;
+        }
+        for _ in 0..TURNS_PER_HANDSHAKE {
+            yield_now().await;
+        }
+    }
+}
+
+/// Returns the connections, beyond `MIN_RESERVE_CONNECTIONS`, for `active_count` requests in flight
+/// and `request_count` in one maintenance interval. They cover a stall, or a load that jumps by half.
+fn compute_demand(active_count: usize, request_count: usize) -> f64 {
+    let delayed_count =
+        request_count as f64 * COVERED_STALL_TIME.div_duration_f64(MAINTENANCE_INTERVAL);
+    // A store that answers within a millisecond works off a backlog on few connections.
+    let active_count = active_count as f64;
+    active_count + delayed_count.clamp(active_count / 2.0, 2.0 * active_count)
+}
+
 async fn maintain_pool(pool: Weak<ConnectionPool>) {
-    let mut resolved_at = Instant::now();
-    let mut warm_until = Instant::now();
+    let (mut resolved_at, mut warm_until) = (Instant::now(), Instant::now());
+    let mut mean_demand = 0.0;
     loop {
         sleep(MAINTENANCE_INTERVAL).await;
         let Some(pool) = pool.upgrade() else { return };
-        let now = Instant::now();
+        let (now, active_count) = (Instant::now(), pool.count_active_requests());
         pool.close_idle_connections(now);
-        let replacement_count = MAX_REPLACED_SHARE * pool.count_active_requests() as f64;
+        let replacement_count = MAX_REPLACED_SHARE * active_count as f64;
         pool.replacement_count
             .store(1 + replacement_count as usize, Relaxed);
-        if pool.is_reserve_requested.swap(false, Relaxed) {
-            warm_until = now + WARM_PERIOD;
+        {
+            let mut state = pool.state.lock();
+            let request_count = std::mem::take(&mut state.request_count);
+            if request_count > 0 {
+                warm_until = now + WARM_PERIOD;
+            }
+            mean_demand +=
+                DEMAND_SAMPLE_WEIGHT * (compute_demand(active_count, request_count) - mean_demand);
+            state.target_count = match now < warm_until {
+                true => MIN_RESERVE_CONNECTIONS + mean_demand as usize,
+                false => 0,
+            };
+            state.has_failed = false;
         }
-        if now < warm_until {
-            pool.replenish_reserve().await;
-        }
+        pool.demand_changed.notify_one();
         if now - resolved_at >= DNS_REFRESH_INTERVAL {
             resolved_at = now;
             if let Err(error) = pool.connector.refresh_addresses().await {
@@ -342,16 +419,40 @@ mod tests {
     #[tokio::test]
     async fn a_closed_connection_is_replaced_before_the_next_request() {
         let (pool, listener) = start_pool("http").await;
+        pool.state.lock().target_count = 1;
         let serve =
             async { answer_request(&mut listener.accept().await.unwrap().0, "close").await };
         let (response, ()) = tokio::join!(send_one_byte(&pool), serve);
         assert!(!response.is_connection_reusable);
 
         let (mut replacement, _) = listener.accept().await.unwrap();
-        pool.connection_added.notified().await;
+        while pool.state.lock().idle_connections.is_empty() {
+            yield_now().await;
+        }
         let serve = answer_request(&mut replacement, "keep-alive");
         let (response, ()) = tokio::join!(send_one_byte(&pool), serve);
         assert_eq!(response.status, 206);
+    }
+
+    #[tokio::test]
+    async fn a_busy_event_loop_starts_one_handshake_in_several_turns() {
+        let (pool, _listener) = start_pool("https").await;
+        let _waiters = Vec::from_iter((0..100).map(|_| pool.take_connection(Instant::now())));
+        let count_handshakes = || Arc::strong_count(&pool) - 1;
+        for _ in 0..3 * TURNS_PER_HANDSHAKE {
+            yield_now().await;
+        }
+        assert!((1..=4).contains(&count_handshakes()));
+        while count_handshakes() < MAX_CONCURRENT_HANDSHAKES {
+            yield_now().await;
+        }
+    }
+
+    #[test]
+    fn the_demand_covers_a_stall_or_half_the_load_again() {
+        // 5,000 requests a second, which take 40 ms, 400 ms and 1 ms.
+        let demands = [200, 2_000, 5].map(|active_count| compute_demand(active_count, 1_250));
+        assert_eq!(demands.map(f64::round), [500.0, 3_000.0, 15.0]);
     }
 
     #[tokio::test]
@@ -366,7 +467,7 @@ mod tests {
                 idle_permit: None,
                 idle_since: now,
                 expires_at: now,
-                has_been_idle: false,
+                may_be_stale: false,
                 was_last_response_slow: false,
             };
             pool.add_connection(released, now);
