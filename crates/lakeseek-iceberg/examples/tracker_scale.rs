@@ -16,8 +16,7 @@ use std::io::{BufReader, BufWriter};
 use std::path::Path;
 use std::time::Instant;
 
-use lakeseek_iceberg::{DiffOptions, FileTracker, TableState};
-use lakeseek_source::TableReader;
+use lakeseek_source::{DiffOptions, FileTracker, TableReader, TableState};
 use lakeseek_storage::{Storage, StorageConfig};
 use serde_json::{Value, json};
 

@@ -2,16 +2,17 @@
 
 use std::sync::Arc;
 
-use lakeseek_source::TableError;
+use async_trait::async_trait;
+use lakeseek_source::{TableError, TableSource, TableState};
 use lakeseek_storage::Storage;
 use parking_lot::Mutex;
 
-use crate::TableState;
 use crate::catalog::{Catalog, CatalogError, LoadedTable, PathTable};
+use crate::parse_table_state;
 
 /// A branch or tag of a table. Clones share the last loaded state.
 #[derive(Clone)]
-pub struct TableSource {
+pub struct IcebergSource {
     locator: Locator,
     /// The table's name in the catalog, or its location.
     name: String,
@@ -30,7 +31,7 @@ struct ParsedTable {
     state: Arc<TableState>,
 }
 
-impl TableSource {
+impl IcebergSource {
     /// `table` is `NAMESPACE.TABLE`. `reference` is a branch or tag; the default is `main`.
     pub fn from_catalog(
         catalog: Catalog,
@@ -59,10 +60,11 @@ impl TableSource {
             last_loaded: Arc::default(),
         }
     }
+}
 
-    /// Returns where the last load found the table, or `None` before the first one. Equal settings
-    /// give different addresses in different working directories, regions or accounts.
-    pub fn get_resolved_address(&self, index_store: &str) -> Option<String> {
+#[async_trait]
+impl TableSource for IcebergSource {
+    fn get_resolved_address(&self, index_store: &str) -> Option<String> {
         let last_loaded = self.last_loaded.lock();
         let loaded = &last_loaded.as_ref()?.table;
         Some(match &self.locator {
@@ -71,46 +73,37 @@ impl TableSource {
         })
     }
 
-    /// Identifies the directories for which the catalog has vended credentials, if it has.
-    pub fn get_vended_hash(&self) -> Option<u64> {
+    fn get_vended_hash(&self) -> Option<u64> {
         match &self.locator {
             Locator::Catalog(catalog) => catalog.get_vended_hash(&self.name),
             Locator::Path(_) => None,
         }
     }
 
-    /// Renews any vended credentials. After a failure or cancellation, a task repeats that.
-    pub async fn renew_vended_credentials(&self) {
+    async fn renew_vended_credentials(&self) {
         if let Locator::Catalog(catalog) = &self.locator {
             catalog.renew_vended_credentials(&self.name).await;
         }
     }
 
-    /// Ends the use of this source's vended credentials, which otherwise outlast it.
-    pub fn stop_vending(&self) {
+    fn stop_vending(&self) {
         if let Locator::Catalog(catalog) = &self.locator {
             catalog.stop_vending();
         }
     }
 
-    /// Returns false if this source's catalog says that it has no table `name`.
-    pub async fn has_table(&self, name: &str) -> Result<bool, TableError> {
+    async fn has_table(&self, name: &str) -> Result<bool, TableError> {
         let Locator::Catalog(catalog) = &self.locator else {
             return Ok(false);
         };
         match catalog.fetch_table(name, None).await {
             Ok(_) => Ok(true),
             Err(CatalogError::TableNotFound { .. }) => Ok(false),
-            Err(error) => Err(TableError::Catalog {
-                table: name.into(),
-                source: error.into(),
-            }),
+            Err(error) => Err(error.into_table_error(name)),
         }
     }
 
-    /// Returns whether the catalog replies with other field ids than the metadata file has. Loads
-    /// the table only if it has never been loaded.
-    pub async fn has_renumbered_reply(&self) -> Result<bool, TableError> {
+    async fn has_renumbered_reply(&self) -> Result<bool, TableError> {
         let is_rest = matches!(&self.locator, Locator::Catalog(catalog) if catalog.is_rest());
         if is_rest && self.last_loaded.lock().is_none() {
             self.load().await?;
@@ -119,8 +112,7 @@ impl TableSource {
         Ok((last_loaded.as_ref()).is_some_and(|last| last.table.replaces_reply))
     }
 
-    /// Returns the current state: the same `Arc` as before if the metadata has not changed.
-    pub async fn load(&self) -> Result<Arc<TableState>, TableError> {
+    async fn load(&self) -> Result<Arc<TableState>, TableError> {
         let table = match &self.locator {
             Locator::Catalog(catalog) => catalog.load_table(&self.name).await,
             Locator::Path(table) => {
@@ -132,10 +124,7 @@ impl TableSource {
                 table.load_table(cached).await
             }
         };
-        let table = table.map_err(|error| TableError::Catalog {
-            table: self.name.clone(),
-            source: error.into(),
-        })?;
+        let table = table.map_err(|error| error.into_table_error(&self.name))?;
         if let Some(last) = &mut *self.last_loaded.lock()
             && last.table.metadata_location == table.metadata_location
             && last.table.has_same_bytes(&table)
@@ -143,7 +132,7 @@ impl TableSource {
             last.table = table;
             return Ok(last.state.clone());
         }
-        let state = Arc::new(TableState::parse(
+        let state = Arc::new(parse_table_state(
             &table.metadata_location,
             &table.metadata,
             self.reference.as_deref(),
@@ -155,8 +144,7 @@ impl TableSource {
         Ok(state)
     }
 
-    /// Returns the metadata JSON of the last successful load.
-    pub fn get_loaded_metadata(&self) -> Option<bytes::Bytes> {
+    fn get_loaded_metadata(&self) -> Option<bytes::Bytes> {
         Some(self.last_loaded.lock().as_ref()?.table.metadata.clone())
     }
 }

@@ -1,44 +1,13 @@
 //! Resolves an index's settings against its table.
 
-use std::collections::BTreeMap;
-
 use arrow::array::{ArrayRef, new_empty_array};
-use lakeseek_iceberg::catalog::{Catalog, CatalogConfig};
-use lakeseek_iceberg::{TableSource, TableState};
 use lakeseek_metadata::{ConfiguredDefinition, IncludedColumn, IndexDefinition};
+use lakeseek_source::TableState;
 use lakeseek_storage::{Location, Storage};
 use lakeseek_types::{KeyColumn, OrderType, Sums};
 
-use crate::IndexConfig;
 use crate::error::{IndexingError, Result};
 use crate::sort_columns::{SortColumnResolver, find_value_column, is_dropped_column};
-
-/// Returns the source of the table of `index`, without contacting its catalog.
-pub async fn open_table_source(
-    catalogs: &BTreeMap<String, CatalogConfig>,
-    index: &IndexConfig,
-    storage: Storage,
-) -> Result<TableSource> {
-    let reference = index.reference.clone();
-    let catalog = index
-        .catalog
-        .as_ref()
-        .and_then(|name| catalogs.get_key_value(name));
-    match (catalog.zip(index.table.as_ref()), &index.metadata_location) {
-        (Some(((name, catalog), table)), _) => Ok(TableSource::from_catalog(
-            Catalog::connect(name, catalog, storage).await?,
-            table,
-            reference,
-        )),
-        (None, Some(location)) => Ok(TableSource::from_metadata_file(
-            storage, location, reference,
-        )),
-        (None, None) => Err(IndexingError::InvalidDefinition(format!(
-            "index {:?} names no table",
-            index.name
-        ))),
-    }
-}
 
 /// Finds the field ids of the `configured` columns, and checks their types.
 ///

@@ -1,11 +1,10 @@
 //! Indexing errors.
 
 use lakeseek_cluster::ClusterError;
-use lakeseek_iceberg::catalog::CatalogError;
 use lakeseek_index::IndexError;
 use lakeseek_metadata::{SourceError, VersionError};
 use lakeseek_parquet::ScanError;
-use lakeseek_source::TableError;
+use lakeseek_source::{LoadFailure, TableError};
 use lakeseek_storage::StorageError;
 use lakeseek_types::wire::{BlockedStatus, READ_RESTRICTED};
 use serde::{Deserialize, Serialize};
@@ -55,8 +54,6 @@ pub enum IndexingError {
     #[error(transparent)]
     Table(#[from] TableError),
     #[error(transparent)]
-    Catalog(#[from] CatalogError),
-    #[error(transparent)]
     Version(#[from] VersionError),
     #[error(transparent)]
     Segment(#[from] IndexError),
@@ -97,12 +94,12 @@ impl IndexingError {
     }
 
     fn is_access_denied(&self) -> bool {
-        matches!(self, Self::Table(error) if CatalogError::find_in(error).is_some_and(CatalogError::is_access_denied))
+        matches!(self, Self::Table(error) if error.get_load_failure() == Some(LoadFailure::AccessDenied))
     }
 
     fn is_read_restricted(&self) -> bool {
         matches!(self, Self::Table(error)
-            if matches!(CatalogError::find_in(error), Some(CatalogError::ReadRestricted { .. })))
+            if error.get_load_failure() == Some(LoadFailure::ReadRestricted))
     }
 
     pub(crate) fn get_blocking_file(&self) -> Option<&str> {
@@ -128,7 +125,7 @@ impl IndexingError {
             _ if self.is_source_mismatch() => CONFIGURATION_MISMATCH,
             _ if self.is_access_denied() => ACCESS_DENIED,
             _ if self.is_read_restricted() => READ_RESTRICTED,
-            Self::Catalog(_) | Self::Table(TableError::Catalog { .. }) => CATALOG_UNAVAILABLE,
+            Self::Table(TableError::Catalog { .. }) => CATALOG_UNAVAILABLE,
             _ if file.is_some() => "unindexable_snapshot",
             _ => INDEXING_FAILED,
         };

@@ -7,9 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use lakeseek_cluster::read_head;
-use lakeseek_iceberg::TableState;
 use lakeseek_metadata::{IndexDefinition, IndexPaths, VersionManifest, read_object};
-use lakeseek_source::Field;
+use lakeseek_source::{Field, TableState};
 use lakeseek_storage::Storage;
 use tokio::time::timeout;
 

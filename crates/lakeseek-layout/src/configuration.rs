@@ -2,8 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use lakeseek_iceberg::TableState;
-use lakeseek_source::FieldType;
+use lakeseek_source::{FieldType, TableState};
 use serde::Serialize;
 
 use crate::Layout;

@@ -1,7 +1,7 @@
 //! The sizes of a table's data files that their manifest entries may omit.
 
-use lakeseek_iceberg::LiveFile;
 use lakeseek_parquet::{FileScanner, StorageSource};
+use lakeseek_source::LiveFile;
 use lakeseek_storage::Storage;
 
 use crate::clustering::parse_run_id;

@@ -11,8 +11,7 @@ use arrow::datatypes::DataType;
 use arrow::row::{RowConverter, SortField};
 use futures::TryStreamExt;
 use iceberg::metadata_columns::row_id_field;
-use lakeseek_iceberg::TableState;
-use lakeseek_source::{DataFile, FileScan, Partition, TableReader, TableSchema};
+use lakeseek_source::{DataFile, FileScan, Partition, TableReader, TableSchema, TableState};
 use tokio::task::JoinSet;
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use lakeseek_source::reader::run_concurrently;
-use lakeseek_source::{DeleteFile, PathHash, SnapshotPosition, TableError};
+use lakeseek_source::tracker::ListedDelete;
+use lakeseek_source::{PathHash, SnapshotPosition, TableError};
 
 use crate::Ledger;
 use crate::equality::{EqualityLosses, find_equality_losses};
@@ -41,9 +42,6 @@ pub(crate) struct AddedFile {
     /// Read only if the ledger has a watermark, and the file is not live at the cursor.
     pub modified_time_ms: Option<Result<i64, String>>,
 }
-
-/// A delete file with the path hash of its only target, if that is known.
-pub type ListedDelete = (Arc<DeleteFile>, Option<PathHash>);
 
 #[derive(Default)]
 pub(crate) struct FileChange {

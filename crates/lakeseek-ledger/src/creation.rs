@@ -9,10 +9,11 @@ use std::collections::{HashMap, HashSet};
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt};
 use lakeseek_source::reader::run_concurrently;
+use lakeseek_source::tracker::ServedFiles;
 use lakeseek_source::{PathHash, SnapshotPosition, TableError};
 
-use crate::commit::{ListedDelete, load_deletes};
-use crate::files::{FileEntry, FileSet, Group};
+use crate::commit::load_deletes;
+use crate::files::{FileSet, Group};
 use crate::history::{
     GroupId, Head, History, ListedKind, Origin, Parent, SnapshotFiles, SnapshotInfo, TableHistory,
     catch_unreadable,
@@ -37,13 +38,6 @@ pub struct ServedState {
     /// The time until which `removed_paths` may have been evicted, or zero.
     pub evicted_until_ms: u64,
     pub retired_table_ids: Vec<String>,
-}
-
-/// The files of the snapshot that release 0.3.2 served.
-#[derive(Default)]
-pub struct ServedFiles {
-    pub data_groups: Vec<(GroupId, Vec<FileEntry>)>,
-    pub delete_groups: Vec<(GroupId, Vec<ListedDelete>)>,
 }
 
 impl Ledger {

@@ -3,54 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use lakeseek_source::file_identity::hash_delete;
-use lakeseek_source::files::hash_path;
-use lakeseek_source::{DataFile, DeleteFile, DeleteId, DeleteKind, PathHash, TableError};
+pub use lakeseek_source::file_identity::FileEntry;
+use lakeseek_source::{DeleteFile, DeleteKind, PathHash, TableError};
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::history::{FileReader, GroupId, ListedFile, ListedKind, catch_unreadable};
-
-/// One addition of a data file or a delete. Equal entries are subject to the same deletes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct FileEntry {
-    #[serde(with = "postcard::fixint::le")]
-    pub path_hash: PathHash,
-    pub sequence_number: i64,
-    /// Seeded with a hash of the path that is not stored, so that it confirms no guess of a value.
-    #[serde(with = "postcard::fixint::le")]
-    pub partition_hash: u32,
-}
-
-impl FileEntry {
-    pub fn from_data(file: &DataFile) -> Self {
-        let hash = hash_path(&file.path);
-        Self {
-            path_hash: hash as PathHash,
-            sequence_number: file.sequence_number,
-            partition_hash: xxh3_64_with_seed(&file.partition_values, (hash >> 64) as u64) as u32,
-        }
-    }
-
-    pub(crate) fn from_delete(file: &DeleteFile) -> Self {
-        let has_partition_scope = file.equality_field_ids().is_some() && !file.is_global;
-        let seed = (hash_path(&file.path) >> 64) as u64;
-        Self {
-            path_hash: hash_delete(file),
-            sequence_number: file.sequence_number,
-            partition_hash: match has_partition_scope {
-                true => xxh3_64_with_seed(&file.partition_values, seed) as u32,
-                false => 0,
-            },
-        }
-    }
-
-    /// Omits the partition, whose encoding changes if the type of its source is promoted.
-    pub(crate) fn to_delete_id(self) -> DeleteId {
-        (self.path_hash, self.sequence_number)
-    }
-}
 
 impl ListedFile {
     pub(crate) fn to_entry(&self) -> FileEntry {

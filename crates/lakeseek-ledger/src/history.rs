@@ -1,18 +1,17 @@
 //! What a ledger reads of a table, whatever its format.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use futures::stream::BoxStream;
 use lakeseek_source::files::hash_path;
 use lakeseek_source::reader::VECTOR_PATH_HASH;
+pub use lakeseek_source::table::{History, LogEntry, Parent, SnapshotInfo, StatedCounts};
 use lakeseek_source::{
     DataFile, DeleteFile, FileScan, PathHash, PositionsByFile, SnapshotPosition, TableError,
     TableReader, TableSchema,
 };
 use roaring::RoaringTreemap;
-use serde::{Deserialize, Serialize};
 
 /// One loaded state of a table's ref, with access to its past.
 #[async_trait]
@@ -43,74 +42,6 @@ pub struct Head {
     pub last_sequence_number: i64,
     /// An object that was written after every committed file.
     pub metadata_path: String,
-}
-
-/// Records that a snapshot became the current one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct LogEntry {
-    pub snapshot_id: i64,
-    pub timestamp_ms: i64,
-}
-
-#[derive(Clone, Debug, Default)]
-pub struct History {
-    /// By id. They are of any ref, and may have expired.
-    pub snapshots: HashMap<i64, SnapshotInfo>,
-    /// The states of the ref, oldest first, or nothing if the ref has no log. Expiry can remove the
-    /// start of a log, or the entries of snapshots that `snapshots` lacks.
-    pub log: Vec<LogEntry>,
-    /// `snapshots` has every committed snapshot with a higher sequence number.
-    pub complete_after: i64,
-    /// Whether `log` starts with the first state of the ref.
-    pub has_first_log_entry: bool,
-    /// The number of earlier states of the table's metadata that were read.
-    pub earlier_state_count: usize,
-    /// A file of that metadata to which access was denied.
-    pub denied_path: Option<String>,
-}
-
-impl History {
-    /// Iterates over `snapshot_id` and its ancestors, as far as they are known.
-    pub fn iter_ancestors(&self, snapshot_id: i64) -> impl Iterator<Item = &SnapshotInfo> {
-        let find_parent = |child: &&SnapshotInfo| match child.parent {
-            Parent::Id(id) => self.snapshots.get(&id),
-            Parent::Root | Parent::Unknown => None,
-        };
-        // The limit ends a cycle of parent ids.
-        std::iter::successors(self.snapshots.get(&snapshot_id), find_parent)
-            .take(self.snapshots.len())
-    }
-}
-
-#[derive(Clone, Debug)]
-pub struct SnapshotInfo {
-    /// Its time is zero if unknown.
-    pub position: SnapshotPosition,
-    pub parent: Parent,
-    /// Whether the current metadata lacks it.
-    pub is_expired: bool,
-    pub stated_counts: Option<StatedCounts>,
-    /// An object that was written after the snapshot's files, and before its commit.
-    pub list_path: Option<String>,
-    /// The oldest known metadata file that has the snapshot.
-    pub metadata_path: String,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Parent {
-    /// The commit started from an empty table.
-    Root,
-    Id(i64),
-    Unknown,
-}
-
-/// What a writer says about its commit, summed over data files and delete files. These counts can
-/// contradict the files that remain of an expired commit, and never replace them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct StatedCounts {
-    pub added_file_count: u64,
-    pub removed_file_count: u64,
-    pub total_file_count: u64,
 }
 
 /// Equal ids imply equal live files.

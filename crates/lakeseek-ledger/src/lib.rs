@@ -6,7 +6,7 @@
 //! that could restore a removed row, or whose evidence is missing.
 //!
 //! `plan` orders the commits, `commit` and `equality` read them, and `check` decides without I/O.
-//! A table format implements [`TableHistory`].
+//! [`StateHistory`] implements [`TableHistory`] for a table of any format.
 
 mod check;
 mod commit;
@@ -21,9 +21,9 @@ mod ledger;
 mod plan;
 mod replay;
 mod restored_rows;
+mod state_history;
 
-pub use commit::ListedDelete;
-pub use creation::{ServedFiles, ServedState};
+pub use creation::ServedState;
 pub use files::FileEntry;
 pub use history::{
     FileReader, GroupId, GroupRef, Head, History, ListedFile, ListedKind, LogEntry, Origin, Parent,
@@ -32,3 +32,4 @@ pub use history::{
 pub use hold::Hold;
 pub use ledger::{Cursor, Ledger, LedgerChange, Policy};
 pub use restored_rows::RestoredRows;
+pub use state_history::StateHistory;

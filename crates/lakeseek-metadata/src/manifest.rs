@@ -2,10 +2,8 @@
 
 use std::sync::Arc;
 
-use lakeseek_iceberg::Snapshot;
 use lakeseek_index::SegmentRef;
-use lakeseek_source::SnapshotPosition;
-use lakeseek_source::TableSchema;
+use lakeseek_source::{Snapshot, SnapshotPosition, TableSchema};
 use lakeseek_types::{BodyError, Version};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 

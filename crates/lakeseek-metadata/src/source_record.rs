@@ -133,7 +133,7 @@ pub struct SourceRecord {
     /// While it is set, nodes of release 0.2.0 add their own addresses. This release clears it.
     pub is_upgrading: bool,
     /// By catalog or directory in `addresses`, the accepted results of
-    /// [`lakeseek_iceberg::TableSource::get_resolved_address`]. The first leader fills an absent entry.
+    /// [`lakeseek_source::TableSource::get_resolved_address`]. The first leader fills an absent entry.
     #[serde(default)]
     resolved: BTreeMap<String, BTreeSet<String>>,
     /// The addresses that a replacement has dropped, oldest first, each with its table's UUID.

@@ -10,9 +10,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use lakeseek_cluster::Cluster;
-use lakeseek_iceberg::{TableSource, TableState};
 use lakeseek_runtime::exit_on_panic;
-use lakeseek_source::TableError;
+use lakeseek_source::{TableError, TableSource, TableState};
 use lakeseek_types::Version;
 use tokio::sync::{Mutex, watch};
 use tokio::time::timeout;
@@ -58,7 +57,7 @@ struct KnownSource {
 pub struct SourceWatcher {
     own: SourceAddress,
     /// All of the node's loads use it, and so share its connections, tokens and `Retry-After`.
-    pub table_source: TableSource,
+    pub table_source: Arc<dyn TableSource>,
     versions: Arc<VersionLog>,
     cluster: Cluster,
     copy_path: String,
@@ -75,7 +74,7 @@ impl SourceWatcher {
     /// `table_source` is that of `own`.
     pub fn start(
         own: &ConfiguredDefinition,
-        table_source: TableSource,
+        table_source: Arc<dyn TableSource>,
         versions: Arc<VersionLog>,
         cluster: Cluster,
         data_directory: &Path,

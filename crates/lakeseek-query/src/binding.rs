@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use lakeseek_iceberg::catalog::CredentialCheck;
 use lakeseek_metadata::{ConfiguredDefinition, SourceWatcher, VersionLog, VersionManifest};
+use lakeseek_source::table::CredentialCheck;
 use lakeseek_types::OrderType;
 use tokio::sync::OnceCell;
 

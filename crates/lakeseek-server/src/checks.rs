@@ -29,22 +29,23 @@ const EXISTING_INDEX_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long the start reads the heads after a failed check of the index store.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(5);
 
-pub fn build_table_check(
+pub async fn build_table_check(
     config: &Config,
     index: &IndexConfig,
     storage: &Storage,
     data_directory: Option<&Path>,
-) -> TableCheck {
-    TableCheck {
+) -> anyhow::Result<TableCheck> {
+    let source = config.open_table_source(index, storage).await;
+    Ok(TableCheck {
         index: index.clone(),
         definition: config.build_configured_definition(index),
-        catalogs: config.catalogs.clone(),
+        source: source.with_context(|| format!("cannot use index {}", index.name))?,
         storage: storage.with_verified_reads(),
         index_store: config.index_store.clone(),
         data_directory: data_directory.map(Into::into),
         is_strict: false,
         allows_column_change: false,
-    }
+    })
 }
 
 /// Loads the certificate, the tokens and the key set files.
@@ -88,11 +89,12 @@ pub(crate) async fn run_startup_checks(
             .and_then(|result| Ok(result?))
             .context("cannot use the index store")?;
     }
-    let checks = config
-        .indexes
-        .iter()
-        .map(|index| build_table_check(config, index, &storage, Some(data_directory)));
-    run_table_checks(checks.zip(has_versions).collect(), background).await
+    let mut checks = Vec::new();
+    for (index, has_version) in config.indexes.iter().zip(has_versions) {
+        let check = build_table_check(config, index, &storage, Some(data_directory));
+        checks.push((check.await?, has_version));
+    }
+    run_table_checks(checks, background).await
 }
 
 /// Runs the table checks of a start for some of the indexes. One whose table or columns differ from
@@ -105,7 +107,7 @@ pub(crate) async fn check_tables(
 ) -> anyhow::Result<()> {
     let (storage, mut checks) = (Storage::new(config.storage.clone())?, Vec::new());
     for index in indexes {
-        let mut check = build_table_check(config, index, &storage, Some(data_directory));
+        let mut check = build_table_check(config, index, &storage, Some(data_directory)).await?;
         if previous.indexes.iter().any(|old| {
             old.name == index.name && previous.build_configured_definition(old) != check.definition
         }) {

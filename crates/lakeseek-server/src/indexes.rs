@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use lakeseek_iceberg::TableSource;
 use lakeseek_indexer::checks::run_catalog_checks;
-use lakeseek_indexer::{IndexConfig, IndexHandle, Indexing, open_table_source};
+use lakeseek_indexer::{IndexConfig, IndexHandle, Indexing};
 use lakeseek_metadata::{SourceWatcher, VersionLog};
 use lakeseek_query::{IndexBinding, IndexService, QueryEngine};
 use lakeseek_replica::{Prober, ReplicaService};
 use lakeseek_runtime::exit_on_panic;
+use lakeseek_source::TableSource;
 use tokio_util::sync::DropGuard;
 
 use crate::Config;
@@ -30,7 +30,7 @@ pub struct ServedIndex {
 /// The part of starting an index that can fail.
 pub struct PreparedIndex {
     config: IndexConfig,
-    source: TableSource,
+    source: Arc<dyn TableSource>,
     vends_credentials: bool,
 }
 
@@ -168,14 +168,13 @@ pub async fn prepare_index(
     config: &Config,
     index: &IndexConfig,
 ) -> anyhow::Result<PreparedIndex> {
-    let storage = context.storage.with_verified_reads();
     let catalog = index
         .catalog
         .as_ref()
         .and_then(|name| config.catalogs.get(name));
     Ok(PreparedIndex {
         config: index.clone(),
-        source: open_table_source(&config.catalogs, index, storage).await?,
+        source: config.open_table_source(index, &context.storage).await?,
         vends_credentials: catalog.is_some_and(|catalog| catalog.vends_credentials()),
     })
 }

@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use lakeseek_iceberg::TableSource;
 use lakeseek_indexer::IndexHandle;
 use lakeseek_metadata::ListedVersions;
 use lakeseek_runtime::{RetryPolicy, exit_on_panic};
+use lakeseek_source::TableSource;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
@@ -21,7 +21,7 @@ const RELOAD_INTERVAL: Duration = Duration::from_mins(1);
 
 /// The vended credentials of one index under one configuration. They end when it is dropped.
 pub struct VendedAccess {
-    source: TableSource,
+    source: Arc<dyn TableSource>,
     /// That of the configuration before a reload, which lasts until this one has credentials.
     previous: Mutex<Option<Arc<Self>>>,
     pub has_credentials: Arc<AtomicBool>,

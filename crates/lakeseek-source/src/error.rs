@@ -3,7 +3,7 @@
 use std::fmt::Display;
 
 use lakeseek_parquet::ScanError;
-use lakeseek_storage::StorageError;
+use lakeseek_storage::{RejectionKind, StorageError};
 
 /// A failure to read a table. Messages name files and columns, never row values.
 #[derive(Debug, thiserror::Error)]
@@ -18,6 +18,8 @@ pub enum TableError {
     #[error("cannot load table {table}: {source}")]
     Catalog {
         table: String,
+        kind: LoadFailure,
+        /// A `StorageError` if the store has failed.
         source: Box<dyn std::error::Error + Send + Sync>,
     },
     #[error("{path} has no branch or tag named {reference:?}")]
@@ -36,7 +38,42 @@ pub enum TableError {
     Interrupted(#[from] tokio::task::JoinError),
 }
 
+/// Why a table could not be loaded, by what the caller does next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LoadFailure {
+    /// A later load may succeed.
+    Transient,
+    /// As `Transient`, and the catalog has asked every client to wait.
+    Throttled,
+    /// This identity is unknown, or may not read the table.
+    AccessDenied,
+    /// The catalog hides rows or columns, which lakeseek cannot do.
+    ReadRestricted,
+    /// The settings name no readable table.
+    Misconfigured,
+}
+
 impl TableError {
+    /// Returns `None` for a failure that followed the load of the table.
+    pub fn get_load_failure(&self) -> Option<LoadFailure> {
+        match self {
+            Self::Catalog { kind, .. } => Some(*kind),
+            _ => None,
+        }
+    }
+
+    /// Reports that the store failed while `table` was being loaded.
+    pub fn from_failed_load(table: &str, source: StorageError) -> Self {
+        Self::Catalog {
+            table: table.into(),
+            kind: match source.get_rejection() {
+                Some(RejectionKind::Denied) => LoadFailure::AccessDenied,
+                _ => LoadFailure::Transient,
+            },
+            source: source.into(),
+        }
+    }
+
     /// Returns the file that is missing, archived, corrupt or unsupported, or `None` if the failure
     /// may not be caused by a file of the table (an unreachable catalog or store, for example).
     pub fn blocking_file(&self) -> Option<&str> {

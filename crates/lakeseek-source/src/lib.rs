@@ -1,4 +1,8 @@
-//! The parts of a table that every format shares: schemas, files, and readers of data and deletes.
+//! The parts of a table that every format shares: schemas, files, snapshot diffs, and readers of
+//! data and deletes.
+//!
+//! A format implements [`TableSource`], which loads a [`TableState`], and [`TableFormat`], which
+//! presents each snapshot as [`manifest`]s. All else works on those.
 
 pub mod avro;
 mod bucket;
@@ -8,14 +12,18 @@ pub mod file_identity;
 mod file_name;
 pub mod files;
 pub mod frames;
+pub mod inventory;
+pub mod manifest;
 mod partition;
 pub mod reader;
 pub mod schema;
 mod snapshot;
+pub mod table;
+pub mod tracker;
 mod value_range;
 
 pub use bucket::KeyBucket;
-pub use error::{SchemaError, TableError};
+pub use error::{LoadFailure, SchemaError, TableError};
 pub use extent::FileExtent;
 pub use file_identity::{DeleteId, FileFingerprint, PathHash};
 pub use file_name::{format_file_name, parse_file_name};
@@ -24,4 +32,10 @@ pub use partition::{Partition, PartitionValue, Scalar};
 pub use reader::{KeySet, PositionSource, PositionsByFile, TableReader, estimate_delete_memory};
 pub use schema::{Field, FieldIds, FieldType, Projection, TableSchema};
 pub use snapshot::SnapshotPosition;
+pub use table::{PartitionField, Snapshot, TableFormat, TableSource, TableState};
+pub use tracker::{
+    AuditedVersion, BoundColumns, DiffOptions, FileTracker, IndexedFiles, InspectedFile,
+    Inspection, InspectionCause, LiveFile, Retries, StatisticsAudit, TableChange, TableTotals,
+    TrackerChange, plan_scan, visit_files,
+};
 pub use value_range::ValueRange;

@@ -30,7 +30,7 @@ pub async fn search_rows(
         .collect();
     let state = table.parse_state()?;
     let mut searches = Vec::new();
-    for FileScan { file, .. } in lakeseek_iceberg::plan_scan(reader, &state).await? {
+    for FileScan { file, .. } in lakeseek_source::plan_scan(reader, &state).await? {
         if base_urls.contains(&*file.path) {
             rows_by_url.extend(base_rows.remove_entry(&*file.path));
             continue;

@@ -5,6 +5,7 @@ use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use lakeseek_source::{LoadFailure, TableError};
 use lakeseek_storage::{RejectionKind, StorageError};
 
 use super::unsupported::OtherFormat;
@@ -121,11 +122,20 @@ impl From<reqwest::Error> for CatalogError {
 }
 
 impl CatalogError {
-    /// Returns the cause of `error`, if that is a failure to load an Iceberg table.
-    pub fn find_in(error: &lakeseek_source::TableError) -> Option<&Self> {
-        match error {
-            lakeseek_source::TableError::Catalog { source, .. } => source.downcast_ref(),
-            _ => None,
+    /// Converts the failure to load `table`.
+    pub(crate) fn into_table_error(self, table: &str) -> TableError {
+        let kind = match self {
+            Self::Storage(source) => return TableError::from_failed_load(table, source),
+            Self::Throttled { .. } => LoadFailure::Throttled,
+            Self::ReadRestricted { .. } => LoadFailure::ReadRestricted,
+            _ if self.is_access_denied() => LoadFailure::AccessDenied,
+            _ if self.is_transient() => LoadFailure::Transient,
+            _ => LoadFailure::Misconfigured,
+        };
+        TableError::Catalog {
+            table: table.into(),
+            kind,
+            source: self.into(),
         }
     }
 

@@ -6,7 +6,6 @@
 //! once a second one equals it.
 
 mod config;
-mod credential_check;
 mod error;
 mod glue;
 mod http;
@@ -28,18 +27,16 @@ use std::collections::HashMap;
 use std::fmt;
 use std::sync::Arc;
 
+pub use config::{CatalogConfig, GlueCatalogConfig, RestCatalogConfig, SqlCatalogConfig};
+pub use error::CatalogError;
+use glue::GlueCatalog;
 use iceberg::spec::TableMetadata;
 use iceberg::{TableRequirement, TableUpdate};
 use lakeseek_storage::Storage;
-use parking_lot::Mutex;
-
-pub use config::{CatalogConfig, GlueCatalogConfig, RestCatalogConfig, SqlCatalogConfig};
-pub use credential_check::CredentialCheck;
-pub use error::CatalogError;
-use glue::GlueCatalog;
 pub use loaded_table::LoadedTable;
 use metadata_files::MetadataHeader;
 pub use metadata_files::{parse_metadata_version, read_metadata_file};
+use parking_lot::Mutex;
 pub(crate) use path_table::PathTable;
 use reply_check::ReplyChecks;
 use rest::RestCatalog;

@@ -6,14 +6,11 @@ use bytes::Bytes;
 use lakeseek_source::avro::container::{AvroFile, DecodeError, Decoder};
 use lakeseek_source::avro::schema::AvroType;
 use lakeseek_source::avro::values::{convert_value, normalize_value};
+use lakeseek_source::manifest::{FileBounds, ManifestEntry, ManifestFile, find_partition_type};
 use lakeseek_source::{
-    DataFile, DeleteFile, DeleteKind, FieldType, Partition, PartitionValue, Scalar, TableError,
+    DataFile, DeleteKind, FieldType, Partition, PartitionField, PartitionValue, Scalar, TableError,
     TableSchema,
 };
-
-use super::find_partition_type;
-use super::{FileBounds, ManifestFile};
-use crate::PartitionField;
 
 const STATUS_EXISTING: i64 = 0;
 const STATUS_ADDED: i64 = 1;
@@ -21,43 +18,6 @@ const STATUS_DELETED: i64 = 2;
 const CONTENT_DATA: i64 = 0;
 const CONTENT_POSITION_DELETES: i64 = 1;
 const CONTENT_EQUALITY_DELETES: i64 = 2;
-
-/// A live data or delete file.
-#[derive(Debug)]
-pub struct ManifestEntry {
-    pub file: DataFile,
-    /// The snapshot that added the file.
-    pub snapshot_id: Option<i64>,
-    /// The sequence number of that snapshot. Older writers omit it.
-    pub file_sequence_number: Option<i64>,
-    pub bounds: FileBounds,
-    pub is_unpartitioned: bool,
-    /// `None` for a data file.
-    pub delete_kind: Option<DeleteKind>,
-    /// The `referenced_data_file` of a position delete file or deletion vector. Equal bounds of
-    /// `file_path` are no substitute, because they can describe just one row group.
-    pub referenced_path: Option<String>,
-    pub first_row_id: Option<i64>,
-    /// The number of split offsets.
-    pub row_group_count: u32,
-    /// See `ManifestFile::includes_removed_entries`.
-    pub is_removed: bool,
-}
-
-impl ManifestEntry {
-    /// Returns `None` for a data file.
-    pub(crate) fn to_delete_file(&self) -> Option<DeleteFile> {
-        let kind = self.delete_kind.clone()?;
-        Some(DeleteFile {
-            path: self.file.path.clone(),
-            record_count: self.file.record_count,
-            sequence_number: self.file.sequence_number,
-            partition_values: self.file.partition_values.clone(),
-            is_global: self.is_unpartitioned && matches!(kind, DeleteKind::Equality { .. }),
-            kind,
-        })
-    }
-}
 
 /// The fields of an entry as they are stored.
 #[derive(Default)]

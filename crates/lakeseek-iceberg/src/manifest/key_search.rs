@@ -5,10 +5,10 @@ use std::collections::HashMap;
 use lakeseek_source::avro::container::{AvroFile, DecodeError, Decoder};
 use lakeseek_source::avro::schema::AvroType;
 use lakeseek_source::avro::values::convert_value;
-use lakeseek_source::{Field, Scalar};
+use lakeseek_source::manifest::{FileBounds, decode_value};
+use lakeseek_source::{Field, PartitionField, Scalar};
 
-use super::{FileBounds, parse_header_schema};
-use crate::PartitionField;
+use super::parse_header_schema;
 
 /// What one record stores about a file, whether or not that file is live.
 #[derive(Default)]
@@ -163,6 +163,6 @@ impl KeyReader<'_> {
     }
 
     fn decode_bound(&self, bytes: &[u8]) -> Option<Scalar> {
-        super::bounds::decode_value(bytes, &self.key_field.field_type)
+        decode_value(bytes, &self.key_field.field_type)
     }
 }

@@ -2,52 +2,18 @@
 
 use std::collections::HashSet;
 
-use lakeseek_ledger::Parent;
-use lakeseek_source::TableError;
 use lakeseek_source::avro::container::{AvroFile, DecodeError, Decoder};
 use lakeseek_source::avro::schema::AvroType;
+use lakeseek_source::manifest::ManifestFile;
+use lakeseek_source::table::{ManifestSource, Parent};
+use lakeseek_source::{Snapshot, TableError};
 use lakeseek_storage::Storage;
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::Snapshot;
-use crate::metadata::ManifestSource;
-
-/// One manifest of a snapshot.
-#[derive(Clone, Debug, Default)]
-pub struct ManifestFile {
-    /// A hash of the path and of the values that entries inherit. Unique within a snapshot.
-    pub id: u128,
-    pub path: String,
-    pub size_bytes: i64,
-    pub holds_deletes: bool,
-    /// Absent for inline manifests, whose Avro header has it.
-    pub spec_id: Option<i64>,
-    pub sequence_number: i64,
-    pub added_snapshot_id: Option<i64>,
-    pub added_file_count: Option<i64>,
-    pub existing_file_count: Option<i64>,
-    pub deleted_file_count: Option<i64>,
-    pub first_row_id: Option<i64>,
-    /// Whether a read of the manifest also returns the entries that record a removal.
-    pub includes_removed_entries: bool,
-}
-
-impl ManifestFile {
-    /// Returns a lower bound, because format version 1 can omit either count.
-    pub(super) fn count_live_entries(&self) -> i64 {
-        self.added_file_count
-            .unwrap_or(0)
-            .saturating_add(self.existing_file_count.unwrap_or(0))
-    }
-}
-
 pub(crate) async fn load_manifest_list(
     storage: &Storage,
-    snapshot: Option<&Snapshot>,
+    snapshot: &Snapshot,
 ) -> Result<Vec<ManifestFile>, TableError> {
-    let Some(snapshot) = snapshot else {
-        return Ok(Vec::new());
-    };
     let mut manifests = match &snapshot.manifests {
         ManifestSource::Inline(paths) => paths
             .iter()
@@ -56,6 +22,7 @@ pub(crate) async fn load_manifest_list(
                 ..ManifestFile::default()
             })
             .collect(),
+        ManifestSource::Derived => unreachable!("an Iceberg snapshot has stored manifests"),
         ManifestSource::List(path) if snapshot.is_encrypted => {
             return Err(TableError::unsupported(path, "encryption"));
         }

@@ -3,58 +3,50 @@
 //! Decoding follows the writer's schema and takes only the fields that lakeseek needs, so a missing
 //! or unusual field elsewhere does not make a table unreadable.
 
-mod bounds;
 mod entry;
 mod key_search;
 mod list;
-mod partition_type;
 
-use futures::stream::{self, BoxStream, StreamExt};
-use lakeseek_source::avro::AvroFile;
-use lakeseek_source::schema::SchemaJson;
-use lakeseek_source::{TableError, TableSchema};
-use lakeseek_storage::Storage;
-use tokio_util::task::AbortOnDropHandle;
-
-pub(crate) use bounds::FileBounds;
-pub(crate) use entry::ManifestEntry;
+use futures::stream::{self, StreamExt};
 pub(crate) use key_search::{RecordedKeys, visit_recorded_keys};
+use lakeseek_source::avro::AvroFile;
+pub use lakeseek_source::manifest::ManifestFile;
+use lakeseek_source::manifest::{MAX_CHECKED_FILE_COUNT, ManifestEntry, probe_file_access};
+use lakeseek_source::schema::SchemaJson;
+use lakeseek_source::table::ManifestStream;
+use lakeseek_source::{PartitionField, TableError, TableSchema, TableState};
+use lakeseek_storage::Storage;
+pub use list::parse_manifest_list;
 pub(crate) use list::{ListHeader, load_manifest_list, parse_list_header};
-pub use list::{ManifestFile, parse_manifest_list};
-pub(crate) use partition_type::find_partition_type;
-
-use crate::{PartitionField, TableState};
+use tokio_util::task::AbortOnDropHandle;
 
 /// Bounds the entries, of about 400 bytes each, that are decoded ahead of the consumer.
 const READ_AHEAD_ENTRY_COUNT: i64 = 100_000;
 /// Estimates the entry count of a manifest whose counts are not recorded.
 const COMPRESSED_ENTRY_BYTES: i64 = 100;
 const MAX_CONCURRENCY: i64 = 64;
-const MAX_CHECKED_FILE_COUNT: usize = 4;
 
 /// Tests permissions: reads the manifest list, then small manifests and one byte of their data
 /// files, until one of those proves access. So a few unreadable files do not fail the check.
-pub async fn check_file_access(storage: &Storage, state: &TableState) -> Result<(), TableError> {
-    let mut manifests = load_manifest_list(storage, state.snapshot.as_ref()).await?;
+pub(crate) async fn check_file_access(
+    storage: &Storage,
+    state: &TableState,
+) -> Result<(), TableError> {
+    let mut manifests = state
+        .list_manifests(storage, state.snapshot.as_ref())
+        .await?;
     manifests.retain(|manifest| !manifest.holds_deletes);
     manifests.sort_by_key(|manifest| (manifest.count_live_entries() == 0, manifest.size_bytes));
-    let mut result = Ok(());
+    let mut first_error = None;
     for manifest in manifests.into_iter().take(MAX_CHECKED_FILE_COUNT) {
         let mut loads = stream_manifests(storage, state, vec![manifest], Vec::new());
         let (_, entries) = loads.next().await.transpose()?.unwrap_or_default();
-        for ManifestEntry { file, .. } in entries.iter().take(MAX_CHECKED_FILE_COUNT) {
-            let error = match storage.get_range(&file.path, 0..1).await {
-                Err(error) if !error.is_archived() => TableError::storage(&file.path, error),
-                // The store reveals an object's storage class only to those who may read it.
-                _ => return Ok(()),
-            };
-            if error.get_unreadable_file().is_none() {
-                return Err(error);
-            }
-            result = result.and(Err(error));
+        let files = entries.into_iter().map(|entry| entry.file).collect();
+        if probe_file_access(storage, files, &mut first_error).await? {
+            return Ok(());
         }
     }
-    result
+    first_error.map_or(Ok(()), Err)
 }
 
 /// Returns the live entries of a manifest whose partition spec has `fields`. Their partition values
@@ -84,7 +76,7 @@ pub(crate) fn stream_manifests(
     state: &TableState,
     manifests: Vec<ManifestFile>,
     bounded_field_ids: Vec<i32>,
-) -> BoxStream<'static, Result<(ManifestFile, Vec<ManifestEntry>), TableError>> {
+) -> ManifestStream {
     let max_entry_count = manifests
         .iter()
         .map(|manifest| {

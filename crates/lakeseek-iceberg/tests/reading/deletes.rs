@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int32Array, Int64Array, StructArray};
-use lakeseek_iceberg::TableChange;
-use lakeseek_source::FileTask;
+use lakeseek_source::{FileTask, TableChange};
 use lakeseek_types::Key;
 use serde_json::json;
 

@@ -8,11 +8,11 @@ use arrow::array::RecordBatch;
 use arrow::compute::{cast, filter_record_batch, is_not_null};
 use arrow::datatypes::DataType;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
-use lakeseek_iceberg::{IcebergHistory, TableSource, TableState};
+use lakeseek_iceberg::IcebergSource;
 use lakeseek_ledger::{
-    FileReader, Head, History, Hold, Ledger, Policy, SnapshotFiles, TableHistory,
+    FileReader, Head, History, Hold, Ledger, Policy, SnapshotFiles, StateHistory, TableHistory,
 };
-use lakeseek_source::{TableError, TableReader};
+use lakeseek_source::{TableError, TableReader, TableSource, TableState};
 use lakeseek_storage::{PathMapping, Storage, StorageConfig};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReader;
 
@@ -59,7 +59,7 @@ async fn open_fixtures() -> Vec<Fixture> {
             ..StorageConfig::with_placeholder_keys("http://127.0.0.1:0")
         })
         .unwrap();
-        let source = TableSource::from_metadata_file(
+        let source = IcebergSource::from_metadata_file(
             storage.clone(),
             format!("{url}/metadata/{}", cells[6][0]),
             None,
@@ -215,7 +215,7 @@ async fn a_ledger_follows_each_commit_and_holds_after_a_rollback() {
             if scan_table(&storage, &state).await.is_err() {
                 break;
             }
-            histories.push(IcebergHistory::new(
+            histories.push(StateHistory::new(
                 TableReader::new(storage.clone()),
                 state.into(),
             ));
@@ -238,7 +238,7 @@ async fn a_ledger_follows_each_commit_and_holds_after_a_rollback() {
 }
 
 /// A table in which the snapshot of the second field is unreadable.
-struct ExpiredParent<'a>(&'a IcebergHistory, Head);
+struct ExpiredParent<'a>(&'a StateHistory, Head);
 
 #[async_trait::async_trait]
 impl TableHistory for ExpiredParent<'_> {

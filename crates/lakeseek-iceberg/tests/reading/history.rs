@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use lakeseek_iceberg::TableSource;
-use lakeseek_source::TableError;
+use lakeseek_iceberg::IcebergSource;
+use lakeseek_source::{TableError, TableSource};
 use serde_json::json;
 
 use crate::test_files::{Content, KEY};
@@ -78,7 +78,7 @@ async fn a_branch_uses_the_current_schema_and_a_tag_that_of_its_snapshot() {
     table.append_rows(&[(1, 1)]).await;
     table.append_rows(&[(2, 2)]).await;
     let mut metadata = table.build_metadata();
-    let source = TableSource::from_metadata_file(table.storage.clone(), METADATA_LOCATION, None);
+    let source = IcebergSource::from_metadata_file(table.storage.clone(), METADATA_LOCATION, None);
     table
         .storage
         .put(METADATA_LOCATION, metadata.to_string().into())

@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use arrow::array::RecordBatch;
 use futures::TryStreamExt;
-use lakeseek_iceberg::{DiffOptions, FileTracker, TableChange, TableState, TrackerChange};
-use lakeseek_source::{FieldIds, FileScan, FileTask, TableError, TableReader};
+use lakeseek_source::{
+    DiffOptions, FieldIds, FileScan, FileTask, FileTracker, TableChange, TableError, TableReader,
+    TableState, TrackerChange,
+};
 use lakeseek_storage::Storage;
 use lakeseek_types::{FileId, Key, KeyColumn, KeyDelete};
 use roaring::RoaringTreemap;
@@ -186,7 +188,7 @@ pub async fn scan_table(
     scan_files(
         &reader,
         state,
-        &lakeseek_iceberg::plan_scan(&reader, state).await?,
+        &lakeseek_source::plan_scan(&reader, state).await?,
     )
     .await
 }

@@ -2,16 +2,15 @@
 
 use std::sync::Arc;
 
+use Operation::*;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use lakeseek_iceberg::IcebergHistory;
-use lakeseek_ledger::{Cursor, Hold, Ledger, Policy, ServedState};
+use lakeseek_ledger::{Cursor, Hold, Ledger, Policy, ServedState, StateHistory};
 use lakeseek_source::{DeleteId, PositionSource, PositionsByFile, TableError};
 use lakeseek_types::Key;
 
 use crate::test_files::{Content, KEY, Row};
 use crate::test_table::{TestFile, TestTable, build_rows};
-use Operation::*;
 
 const ERASED_KEY: i64 = 0;
 const APPENDED_KEY: i64 = 9;
@@ -514,7 +513,7 @@ async fn a_converted_ledger_checks_the_commits_since_the_served_snapshot() {
         };
         scenario.run(operations).await;
         let reader = reader.with_position_copies(Arc::new(PositionCopies(copies)));
-        let history = IcebergHistory::new(reader, scenario.table.build_state().into());
+        let history = StateHistory::new(reader, scenario.table.build_state().into());
         let ledger =
             history.convert_ledger(Policy::Strict, served, has_tracker.then_some(&tracker));
         scenario.ledger = ledger.await.unwrap();

@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BinaryArray, Int64Array, Time64NanosecondArray};
 use futures::TryStreamExt;
-use lakeseek_iceberg::FileTracker;
-use lakeseek_source::{FieldIds, TableError, TableReader};
+use lakeseek_source::{FieldIds, FileTracker, TableError, TableReader};
 use rand::prelude::*;
 use serde_json::json;
 
@@ -83,7 +82,7 @@ async fn scan_column(
     (field["type"], field["required"]) = (json!(field_type), json!(true));
     let state = parse_metadata(&metadata, None).unwrap();
     let reader = TableReader::new(table.storage.clone());
-    let scans = lakeseek_iceberg::plan_scan(&reader, &state).await.unwrap();
+    let scans = lakeseek_source::plan_scan(&reader, &state).await.unwrap();
     let scan_file = async |purpose| {
         let batches = reader
             .scan_file(&state.schema, &scans[0], &[VALUE], purpose)

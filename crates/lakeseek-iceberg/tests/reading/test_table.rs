@@ -4,7 +4,8 @@ use std::collections::HashSet;
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::Int64Type;
-use lakeseek_iceberg::{IcebergHistory, TableChange, TableState};
+use lakeseek_ledger::StateHistory;
+use lakeseek_source::{TableChange, TableState};
 use lakeseek_storage::Storage;
 use serde_json::{Value, json};
 
@@ -330,8 +331,8 @@ impl TestTable {
     }
 
     /// A new reader has no cached delete files that could hide an expired one.
-    pub fn open_history(&self) -> IcebergHistory {
-        IcebergHistory::new(self.index.create_reader(), self.build_state().into())
+    pub fn open_history(&self) -> StateHistory {
+        StateHistory::new(self.index.create_reader(), self.build_state().into())
     }
 
     fn is_append(&self, snapshot: &TestSnapshot) -> bool {
@@ -420,7 +421,7 @@ pub fn parse_metadata(
     metadata: &Value,
     reference: Option<&str>,
 ) -> Result<TableState, lakeseek_source::TableError> {
-    TableState::parse(
+    lakeseek_iceberg::parse_table_state(
         METADATA_LOCATION,
         metadata.to_string().as_bytes(),
         reference,

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use lakeseek_cluster::{BootTime, HeadWatcher};
-use lakeseek_iceberg::TableState;
 use lakeseek_metadata::VersionManifest;
 use lakeseek_runtime::RetryPolicy;
+use lakeseek_source::TableState;
 use tokio::time::{sleep, timeout};
 
 use crate::{IndexHandle, IndexLedger};
@@ -74,7 +74,7 @@ async fn check_catalog(head: &HeadWatcher, index: &IndexHandle) -> anyhow::Resul
     index.source.check_version(&manifest).await?;
     index.source.check_loaded_table()?;
     // A backup also matches a table that was rolled back to it.
-    let (versions, source) = (&index.versions, &index.source.table_source);
+    let (versions, source) = (&index.versions, &*index.source.table_source);
     let (storage, index_store) = (&versions.storage, &versions.index_store_url);
     let ledger = IndexLedger::new(storage, index_store, &index.definition, &index.config);
     if Box::pin(ledger.is_table_passed(&table, source)).await? {

@@ -1,22 +1,17 @@
 //! Checks that an index's table loads, has the configured columns and readable files, and is the
 //! one that the index store has under the index's name.
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::{anyhow, bail};
-use lakeseek_iceberg::catalog::{CatalogConfig, CatalogError};
-use lakeseek_iceberg::{TableState, check_file_access};
 use lakeseek_metadata::{ConfiguredDefinition, IndexDefinition, SourceRecord, VersionManifest};
-use lakeseek_source::{TableError, TableReader};
+use lakeseek_source::{LoadFailure, TableError, TableReader, TableSource, TableState};
 use lakeseek_storage::{Location, RejectionKind, Storage, StorageError};
 
 use super::{CheckError, retry_check};
 use crate::config::IndexConfig;
-use crate::definition::{
-    check_index_location, describe_overlap, open_table_source, resolve_definition,
-};
+use crate::definition::{check_index_location, describe_overlap, resolve_definition};
 use crate::error::IndexingError;
 use crate::sort_columns::StoredColumns;
 use crate::step::included::{check_budget, exclude_oversized_columns, list_sample_tasks};
@@ -24,7 +19,7 @@ use crate::step::included::{check_budget, exclude_oversized_columns, list_sample
 pub struct TableCheck {
     pub index: IndexConfig,
     pub definition: ConfiguredDefinition,
-    pub catalogs: BTreeMap<String, CatalogConfig>,
+    pub source: Arc<dyn TableSource>,
     pub storage: Storage,
     pub index_store: String,
     pub data_directory: Option<PathBuf>,
@@ -41,10 +36,7 @@ impl TableCheck {
     }
 
     async fn run_once(&self) -> Result<Arc<TableState>, CheckError> {
-        let storage = &self.storage;
-        let source = open_table_source(&self.catalogs, &self.index, storage.clone())
-            .await
-            .map_err(|error| CheckError::Misconfigured(error.into()))?;
+        let (storage, source) = (&self.storage, &self.source);
         let table = source.load().await.map_err(classify_error)?;
         self.check_locations(&table)
             .map_err(CheckError::Overlapping)?;
@@ -73,7 +65,8 @@ impl TableCheck {
                 .check_settings(configured, &table.schema)
                 .map_err(|error| CheckError::Misconfigured(error.into()))?;
         }
-        check_file_access(storage, &table)
+        table
+            .check_file_access(storage)
             .await
             .map_err(classify_error)?;
         if let Some(definition) = definition.filter(|_| self.is_strict) {
@@ -133,10 +126,12 @@ impl TableCheck {
 
 fn classify_error(error: TableError) -> CheckError {
     let storage_error = match &error {
-        TableError::Storage { source, .. } => source,
-        TableError::Catalog { source, .. } => match source.downcast_ref() {
-            Some(CatalogError::Storage(source)) => source,
-            Some(source) if source.is_transient() => return CheckError::Unreachable(error.into()),
+        TableError::Storage { source, .. } => &**source,
+        TableError::Catalog { source, kind, .. } => match (source.downcast_ref(), kind) {
+            (Some(source), _) => source,
+            (_, LoadFailure::Transient | LoadFailure::Throttled) => {
+                return CheckError::Unreachable(error.into());
+            }
             _ => return CheckError::Misconfigured(error.into()),
         },
         TableError::UnknownReference { .. } => return CheckError::Misconfigured(error.into()),

@@ -8,10 +8,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
-use lakeseek_iceberg::{DiffOptions, FileTracker, Retries, TableChange, TrackerChange};
 use lakeseek_metadata::{FileIdSet, VersionManifest, read_intact_object};
 use lakeseek_replica::get_object_age;
-use lakeseek_source::FileTask;
+use lakeseek_source::{DiffOptions, FileTask, FileTracker, Retries, TableChange, TrackerChange};
 use lakeseek_types::Version;
 use lakeseek_types::wire::IndexingProgress;
 use tokio::time::{Instant, timeout};

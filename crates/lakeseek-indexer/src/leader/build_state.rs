@@ -4,14 +4,13 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use lakeseek_cluster::FormatLevel;
-use lakeseek_iceberg::{FileTracker, TableState};
 use lakeseek_index::SegmentRef;
 use lakeseek_metadata::{
     ConfiguredDefinition, CoveringUsage, FileIdSet, IndexDefinition, IndexTotals, MissingWork,
     Reindexing, StoredFormat, TrackerLog, UnclusteredFiles, UnreadableFile, VersionManifest,
     VersionNonce, v1, write_object,
 };
-use lakeseek_source::{FileTask, TableSchema};
+use lakeseek_source::{FileTask, FileTracker, TableSchema, TableState};
 use lakeseek_types::{BodyError, Version};
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};

@@ -3,8 +3,8 @@
 
 use std::sync::Arc;
 
-use lakeseek_iceberg::TableState;
 use lakeseek_metadata::{TrackerLog, VersionManifest};
+use lakeseek_source::TableState;
 
 use crate::error::Result;
 use crate::leader::build::Build;

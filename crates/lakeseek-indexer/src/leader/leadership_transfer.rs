@@ -11,8 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use lakeseek_cluster::FormatLevel;
 use lakeseek_cluster::rpc::methods::LIST_LOADABLE_METHOD;
-use lakeseek_iceberg::catalog::CatalogError;
-use lakeseek_iceberg::check_file_access;
+use lakeseek_source::LoadFailure;
 use lakeseek_types::NodeInfo;
 use lakeseek_types::wire::ACCESS_REVOKED;
 use rand::seq::IteratorRandom;
@@ -128,13 +127,11 @@ async fn list_loadable_indexes(
                 Ok(table) => {
                     handle.source.check_loaded_table().ok()?;
                     let storage = context.storage.with_verified_reads();
-                    check_file_access(&storage, &table).await.ok()?;
+                    table.check_file_access(&storage).await.ok()?;
                 }
                 Err(error)
-                    if matches!(
-                        CatalogError::find_in(&error),
-                        Some(CatalogError::Throttled { .. })
-                    ) && may_wait_for_catalog(context, handle) => {}
+                    if error.get_load_failure() == Some(LoadFailure::Throttled)
+                        && may_wait_for_catalog(context, handle) => {}
                 Err(_) => return None,
             }
             Some(index.name.clone())

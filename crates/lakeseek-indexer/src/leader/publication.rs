@@ -7,12 +7,11 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use lakeseek_cluster::{BootTime, Publisher};
-use lakeseek_iceberg::FileTracker;
 use lakeseek_metadata::{
     FileIdSet, IndexPaths, LiveFileChanges, TrackerLog, VersionManifest, write_object,
 };
 use lakeseek_replica::preload_version;
-use lakeseek_source::TableReader;
+use lakeseek_source::{FileTracker, TableReader};
 use lakeseek_storage::Storage;
 use lakeseek_types::{FileId, Version};
 use prometheus::{HistogramVec, exponential_buckets, register_histogram_vec};

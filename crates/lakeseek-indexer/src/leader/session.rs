@@ -7,9 +7,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lakeseek_iceberg::TableState;
 use lakeseek_metadata::{ConfiguredDefinition, IndexDefinition, Origin};
 use lakeseek_runtime::RetryPolicy;
+use lakeseek_source::TableState;
 use lakeseek_types::Version;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tokio_util::task::AbortOnDropHandle;

@@ -10,8 +10,8 @@ use std::time::Duration;
 use futures::{FutureExt, TryFutureExt};
 use lakeseek_cluster::Cluster;
 use lakeseek_cluster::rpc::methods::{COMPARE_TABLE_METHOD, FIND_SNAPSHOT_METHOD};
-use lakeseek_iceberg::TableState;
 use lakeseek_metadata::SourceAddress;
+use lakeseek_source::TableState;
 use lakeseek_types::NodeInfo;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
@@ -251,7 +251,8 @@ mod tests {
             "snapshots": Vec::from_iter(snapshots), "current-snapshot-id": timestamps_ms.last(),
         });
         let location = format!("{timestamps_ms:?}");
-        TableState::parse(&location, metadata.to_string().as_bytes(), None).unwrap()
+        lakeseek_iceberg::parse_table_state(&location, metadata.to_string().as_bytes(), None)
+            .unwrap()
     }
 
     #[test]

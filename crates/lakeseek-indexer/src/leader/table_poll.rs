@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lakeseek_cluster::BootTime;
-use lakeseek_iceberg::TableState;
 use lakeseek_metadata::{SnapshotRef, VersionManifest};
 use lakeseek_runtime::RetryPolicy;
+use lakeseek_source::TableState;
 use lakeseek_types::Version;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout_at};

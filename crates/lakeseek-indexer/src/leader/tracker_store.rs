@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use lakeseek_iceberg::{FileTracker, TrackerChange};
 use lakeseek_metadata::{GenerationPaths, TrackerLog};
+use lakeseek_source::{FileTracker, TrackerChange};
 use lakeseek_storage::Storage;
 use lakeseek_types::Version;
 use parking_lot::Mutex;

@@ -3,11 +3,11 @@
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use lakeseek_iceberg::{FileTracker, IndexedFiles, TableState};
 use lakeseek_metadata::{
     DamageReport, FileIdSet, MissingWork, StoredFormat, VersionError, VersionManifest, read_object,
 };
 use lakeseek_replica::{read_gaps, request_version_restore, visit_file_records};
+use lakeseek_source::{FileTracker, IndexedFiles, TableState};
 use lakeseek_types::Version;
 use tokio::time::{Instant, sleep};
 

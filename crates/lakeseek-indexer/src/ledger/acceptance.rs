@@ -1,20 +1,17 @@
 //! The operator's side of a hold: lists the keys whose rows may return, and stores an acceptance.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use lakeseek_iceberg::TableState;
-use lakeseek_iceberg::catalog::CatalogConfig;
 use lakeseek_ledger::Ledger;
 use lakeseek_metadata::{ConfiguredDefinition, SourceError, SourceRecord, write_object};
 use lakeseek_runtime::RetryPolicy;
+use lakeseek_source::{TableSource, TableState};
 use lakeseek_storage::Storage;
 use lakeseek_types::KeyType;
 
 use super::IndexLedger;
 use super::store::{LedgerState, LedgerStore};
 use crate::IndexConfig;
-use crate::definition::open_table_source;
 use crate::error::{IndexingError, Result};
 use crate::sort_columns::StoredColumns;
 
@@ -34,7 +31,7 @@ impl PendingRollback {
     pub async fn find(
         index_store: &str,
         configured: &ConfiguredDefinition,
-        catalogs: &BTreeMap<String, CatalogConfig>,
+        source: &dyn TableSource,
         index: &IndexConfig,
         storage: &Storage,
     ) -> Result<Option<Self>> {
@@ -43,7 +40,6 @@ impl PendingRollback {
             return Ok(None);
         };
         let storage = &ledger.storage;
-        let source = open_table_source(catalogs, index, storage.clone()).await?;
         // A table that is older than the ledger looks rolled back.
         let mut reviewed = store.load_state(store.read_root().await?).await?;
         let table = source.load().await?;

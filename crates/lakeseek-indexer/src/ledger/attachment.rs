@@ -3,9 +3,9 @@
 
 use std::sync::Arc;
 
-use lakeseek_iceberg::{Snapshot, TableState};
 use lakeseek_ledger::{Cursor, Ledger, Policy, ServedState};
 use lakeseek_metadata::{IndexPaths, LedgerId};
+use lakeseek_source::{Snapshot, TableState};
 
 use super::root::{HoldCause, LedgerHold, LedgerRoot};
 use super::store::{LedgerState, build_ledgers_url};

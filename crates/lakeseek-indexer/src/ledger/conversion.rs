@@ -7,12 +7,12 @@
 use std::sync::Arc;
 
 use lakeseek_cluster::read_head;
-use lakeseek_iceberg::{FileTracker, IcebergHistory, Snapshot, TableState};
-use lakeseek_ledger::{Cursor, ServedState};
+use lakeseek_ledger::{Cursor, ServedState, StateHistory};
 use lakeseek_metadata::{
     IndexPaths, SourceRecord, VersionManifest, build_indexes_url, read_intact_object, write_object,
 };
 use lakeseek_replica::delete_objects;
+use lakeseek_source::{FileTracker, Snapshot, TableState};
 use lakeseek_types::Version;
 
 use super::attachment::find_return_to_cursor;
@@ -182,7 +182,7 @@ impl IndexLedger {
         let copies = Arc::new(PositionCopies::new(&self.storage, &source.paths));
         let reader = self.reader.clone().with_position_copies(copies);
         let retired_table_ids = served.retired_table_ids.clone();
-        let history = IcebergHistory::new(reader, table.clone());
+        let history = StateHistory::new(reader, table.clone());
         let ledger = history.convert_ledger(self.get_policy(), served, tracker.as_ref());
         let ledger = ledger.await?;
         if !retired_table_ids.is_empty() {

@@ -8,8 +8,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use lakeseek_cluster::FormatLevel;
-use lakeseek_iceberg::TableState;
 use lakeseek_metadata::{LedgerId, LedgerPosition, VersionManifest, write_object};
+use lakeseek_source::TableState;
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 

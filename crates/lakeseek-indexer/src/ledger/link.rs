@@ -3,8 +3,8 @@
 
 use std::collections::BTreeMap;
 
-use lakeseek_iceberg::TableState;
 use lakeseek_metadata::{IndexPaths, LedgerId, StoredFormat, VersionError, read_intact_object};
+use lakeseek_source::TableState;
 use lakeseek_storage::Storage;
 use serde::{Deserialize, Serialize};
 

@@ -16,25 +16,22 @@ mod served_records;
 mod store;
 mod veto;
 
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 pub use acceptance::PendingRollback;
 pub(crate) use keeper::{LedgerKeepers, LedgerSession, Passage};
-use lakeseek_iceberg::catalog::CatalogConfig;
 use lakeseek_ledger::Policy;
 use lakeseek_metadata::{
     ConfiguredDefinition, IndexPaths, LedgerId, SourceAddress, SourceRecord, read_intact_object,
     write_object,
 };
-use lakeseek_source::TableReader;
+use lakeseek_source::{TableReader, TableSource};
 use lakeseek_storage::Storage;
 pub(crate) use link::LedgerLink;
 pub(crate) use served_records::{delete_local_copies, delete_served_files};
 use store::{LedgerState, LedgerStore};
 pub(crate) use veto::maintain_veto;
 
-use crate::definition::open_table_source;
 use crate::error::{IndexingError, Result};
 use crate::{IndexConfig, IndexHandle, IndexerContext, RollbackPolicy};
 
@@ -121,11 +118,10 @@ impl IndexLedger {
     }
 
     /// If the ledger is missing, stores one whose cursor is the current state of the table.
-    pub async fn create(&self, catalogs: &BTreeMap<String, CatalogConfig>) -> Result<()> {
+    pub async fn create(&self, source: &dyn TableSource) -> Result<()> {
         let Some((store, mut state)) = self.prepare_missing_ledger().await? else {
             return Ok(());
         };
-        let source = open_table_source(catalogs, &self.config, self.storage.clone()).await?;
         let table = source.load().await?;
         state.root.start_epoch();
         state.replace_ledger(self.create_ledger(&table).await?);

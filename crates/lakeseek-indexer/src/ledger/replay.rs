@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use lakeseek_iceberg::{IcebergHistory, TableSource, TableState};
+use lakeseek_ledger::StateHistory;
 use lakeseek_metadata::LedgerPosition;
+use lakeseek_source::{TableSource, TableState};
 
 use super::IndexLedger;
 use super::root::{HistoryEnd, HoldCause, LedgerHold};
@@ -68,7 +69,7 @@ impl IndexLedger {
     pub(crate) async fn is_table_passed(
         &self,
         table: &TableState,
-        source: &TableSource,
+        source: &dyn TableSource,
     ) -> Result<bool> {
         let Some(store) = self.find_id().map(|id| self.open_store(id)) else {
             return Ok(true);
@@ -90,8 +91,8 @@ impl IndexLedger {
         Ok(state.root.hold.is_none())
     }
 
-    pub(super) fn open_history(&self, table: &Arc<TableState>) -> IcebergHistory {
-        IcebergHistory::new(self.reader.clone(), table.clone())
+    pub(super) fn open_history(&self, table: &Arc<TableState>) -> StateHistory {
+        StateHistory::new(self.reader.clone(), table.clone())
     }
 }
 

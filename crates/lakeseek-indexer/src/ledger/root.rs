@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use lakeseek_iceberg::TableState;
 use lakeseek_ledger::Cursor;
 use lakeseek_metadata::{LedgerId, LedgerPosition, SnapshotRef, StoredFormat};
+use lakeseek_source::TableState;
 use lakeseek_types::Version;
 use serde::{Deserialize, Serialize};
 

@@ -9,9 +9,8 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use lakeseek_iceberg::{FileTracker, Retries};
 use lakeseek_metadata::{FileIdSet, MissingWork, UnreadableFile, v1};
-use lakeseek_source::{FileExtent, FileTask, TaskId};
+use lakeseek_source::{FileExtent, FileTask, FileTracker, Retries, TaskId};
 use lakeseek_types::BodyError;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

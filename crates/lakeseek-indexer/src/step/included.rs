@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use lakeseek_iceberg::{DiffOptions, FileTracker, TableChange, TableState};
 use lakeseek_metadata::{IndexDefinition, VersionManifest};
 use lakeseek_parquet::{FileScanner, StorageSource};
-use lakeseek_source::{DataFile, FileTask, SchemaError, TableError, TableReader, TableSchema};
+use lakeseek_source::{
+    DataFile, DiffOptions, FileTask, FileTracker, SchemaError, TableChange, TableError,
+    TableReader, TableSchema, TableState,
+};
 use lakeseek_storage::Storage;
 
 use crate::IndexConfig;

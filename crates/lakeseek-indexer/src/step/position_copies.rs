@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
-use lakeseek_iceberg::{FileTracker, TrackerChange};
 use lakeseek_metadata::{FileIdSet, IndexPaths, StoredFormat, read_intact_object, write_object};
 use lakeseek_replica::delete_objects;
 use lakeseek_source::{
-    DeleteFile, DeleteId, PositionSource, PositionsByFile, TableError, TableReader,
+    DeleteFile, DeleteId, FileTracker, PositionSource, PositionsByFile, TableError, TableReader,
+    TrackerChange,
 };
 use lakeseek_storage::Storage;
 use parking_lot::Mutex;

@@ -9,10 +9,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use lakeseek_cluster::rpc::methods::PURGE_DELTAS_METHOD;
-use lakeseek_iceberg::{DiffOptions, FileTracker, TrackerChange};
 use lakeseek_index::{LiveColumns, SegmentRef};
 use lakeseek_metadata::FileIdSet;
-use lakeseek_source::{FileTask, TableReader};
+use lakeseek_source::{DiffOptions, FileTask, FileTracker, TableReader, TrackerChange};
 use lakeseek_types::{FileId, Shard};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;

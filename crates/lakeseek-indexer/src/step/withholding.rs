@@ -6,9 +6,8 @@
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 
-use lakeseek_iceberg::{Retries, TableChange};
 use lakeseek_metadata::{FileIdSet, MissingWork, UnreadableFile};
-use lakeseek_source::{FileExtent, FileTask, TaskId};
+use lakeseek_source::{FileExtent, FileTask, Retries, TableChange, TaskId};
 use lakeseek_types::FileId;
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};

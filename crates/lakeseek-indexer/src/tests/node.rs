@@ -22,7 +22,7 @@ use lakeseek_types::wire::{BlockedStatus, KeyText, LookupRequest};
 use lakeseek_types::{Key, NodeInfo, OrderRange, Version};
 
 use super::table::{INDEX_NAME, KEY_COUNT, Row, SnapshotModel, TestConfig, TestTable};
-use crate::{IndexHandle, IndexerContext, Indexing, IndexingStatus, open_table_source};
+use crate::{IndexHandle, IndexerContext, Indexing, IndexingStatus};
 
 const LIMITS: RequestLimits = RequestLimits {
     max_key_size: ByteSize::kib(1),
@@ -122,9 +122,7 @@ impl TestNode {
         let prober = replicas.open_index(INDEX_NAME, versions.clone());
         let index = &config.indexes[0];
         let definition = config.build_definition();
-        let source = open_table_source(&config.catalogs, index, storage.clone())
-            .await
-            .unwrap();
+        let source = super::table::open_source(&storage);
         let source = SourceWatcher::start(
             &definition,
             source,

@@ -8,10 +8,12 @@ use std::time::Duration;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use arrow::datatypes::{DataType, Field, Schema};
+use lakeseek_iceberg::IcebergSource;
 use lakeseek_iceberg::catalog::{Catalog, CatalogConfig};
 use lakeseek_layout::commit::{EncodedFile, NewFile, SnapshotChange, TableDefinition, TableWriter};
 use lakeseek_layout::writer::WriterOptions;
 use lakeseek_metadata::ConfiguredDefinition;
+use lakeseek_source::TableSource;
 use lakeseek_storage::Storage;
 use lakeseek_test_support::determinism::run_outside_simulation;
 use lakeseek_test_support::wait_until;
@@ -82,6 +84,14 @@ impl TestConfig {
     }
 }
 
+pub fn open_source(storage: &Storage) -> Arc<dyn TableSource> {
+    Arc::new(IcebergSource::from_metadata_file(
+        storage.clone(),
+        CATALOG_URL,
+        None,
+    ))
+}
+
 pub struct TestTable {
     pub world: Arc<World>,
     directory: TempDir,
@@ -147,7 +157,7 @@ impl TestTable {
     pub async fn format_store(&self) {
         let ledger = self.open_ledger();
         wait_until("the store is formatted", async || {
-            ledger.create(&self.config.catalogs).await.is_ok()
+            ledger.create(&*open_source(&self.storage)).await.is_ok()
         })
         .await;
     }
@@ -288,7 +298,7 @@ impl TestTable {
         PendingRollback::find(
             &config.index_store,
             &config.build_definition(),
-            &config.catalogs,
+            &*open_source(&self.storage),
             &config.indexes[0],
             &self.storage,
         )

@@ -8,8 +8,9 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use bytes::Bytes;
-use lakeseek_iceberg::{BoundColumns, LiveFile, TableState, TableTotals};
-use lakeseek_source::{DataFile, Partition, Scalar, TableReader};
+use lakeseek_source::{
+    BoundColumns, DataFile, LiveFile, Partition, Scalar, TableReader, TableState, TableTotals,
+};
 use lakeseek_storage::Storage;
 use lakeseek_types::Key;
 use xxhash_rust::xxh3::xxh3_64;
@@ -99,7 +100,7 @@ pub(super) async fn choose_files(
                 visit(file);
             }
         };
-        lakeseek_iceberg::visit_files(&reader, table, columns, visit_included).await
+        lakeseek_source::visit_files(&reader, table, columns, visit_included).await
     };
     let bucket_count =
         find_bucket_field(table, table.default_spec_id, key_field_id).map(|(_, count)| count);

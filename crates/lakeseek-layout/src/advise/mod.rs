@@ -19,7 +19,7 @@ mod store_latency;
 
 use std::collections::BTreeMap;
 
-use lakeseek_iceberg::TableState;
+use lakeseek_source::TableState;
 use lakeseek_storage::{ReaderConfig, Storage};
 
 use self::layouts::LayoutModel;

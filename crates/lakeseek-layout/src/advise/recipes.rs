@@ -1,7 +1,6 @@
 //! Scripts with which Spark writes the shared layout.
 
-use lakeseek_iceberg::TableState;
-use lakeseek_source::FieldType;
+use lakeseek_source::{FieldType, TableState};
 use serde::Serialize;
 
 use super::AdviseOptions;

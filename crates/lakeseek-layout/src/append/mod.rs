@@ -29,13 +29,22 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
+use calendar::check_calendar;
+use conversion::{InputConverter, add_int96_zones, check_int96_precision};
+use footer_columns::{check_footer_columns, check_no_variant};
 use futures::{Stream, StreamExt, TryFutureExt, stream};
-use lakeseek_iceberg::TableState;
+pub use identity::AppendIdentity;
+use identity::SourceDigest;
 use lakeseek_parquet::{FileScanner, StorageSource};
+use lakeseek_source::TableState;
 use lakeseek_storage::Storage;
 use lakeseek_types::field_packing::has_packed_member;
 use parking_lot::Mutex;
+pub use partition_directories::check_new_table_columns;
+use partition_directories::{check_all_columns, check_directory_columns};
+pub use plain_files::check_plain_files;
 use serde::Serialize;
+pub use source_table::SourceTable;
 use tokio_util::sync::CancellationToken;
 
 use crate::clustering::{
@@ -48,15 +57,6 @@ use crate::job::{
     Job, RunningJob, build_summary_properties, check_legacy_appends, recover_expired_jobs,
 };
 use crate::verification::{RowDigest, Verifier};
-use calendar::check_calendar;
-use conversion::{InputConverter, add_int96_zones, check_int96_precision};
-use footer_columns::{check_footer_columns, check_no_variant};
-pub use identity::AppendIdentity;
-use identity::SourceDigest;
-pub use partition_directories::check_new_table_columns;
-use partition_directories::{check_all_columns, check_directory_columns};
-pub use plain_files::check_plain_files;
-pub use source_table::SourceTable;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct AppendReport {

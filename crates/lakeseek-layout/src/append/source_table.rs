@@ -6,8 +6,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use futures::{TryFutureExt, TryStreamExt};
 use lakeseek_iceberg::catalog::Catalog;
-use lakeseek_iceberg::{BoundColumns, LiveFile, TableState};
-use lakeseek_source::{FieldIds, TableReader};
+use lakeseek_source::{BoundColumns, FieldIds, LiveFile, TableReader, TableState};
 use lakeseek_storage::Storage;
 
 use super::ClusteredAppend;
@@ -30,7 +29,8 @@ impl SourceTable {
             .reload_table(name)
             .await
             .map_err(CommitError::from)?;
-        let state = TableState::parse(&loaded.metadata_location, &loaded.metadata, None)?;
+        let state =
+            lakeseek_iceberg::parse_table_state(&loaded.metadata_location, &loaded.metadata, None)?;
         Ok(Self {
             storage: catalog.storage().clone(),
             arrow_schema: select_stored_fields(&state.schema).build_writer_schema()?,
@@ -54,7 +54,7 @@ impl ClusteredAppend<'_> {
             .convert_batch(&RecordBatch::new_empty(source.arrow_schema()))?;
         let (reader, mut files) = (TableReader::new(source.storage.clone()), Vec::new());
         let add_file = |_: &str, file: LiveFile| files.push(file);
-        lakeseek_iceberg::visit_files(&reader, &source.state, BoundColumns::default(), add_file)
+        lakeseek_source::visit_files(&reader, &source.state, BoundColumns::default(), add_file)
             .await?;
         for mut file in files {
             let row_count = read_row_count(&source.storage, &file).await?;

@@ -12,10 +12,9 @@ use iceberg::spec::{
     DataContentType, Datum, Literal, Manifest, ManifestContentType, ManifestEntryRef, ManifestFile,
     ManifestMetadata, PrimitiveLiteral, PrimitiveType, Schema, Struct, StructType, Type,
 };
-use lakeseek_iceberg::PartitionField;
 use lakeseek_iceberg::manifest::{self, parse_manifest_with_spec};
 use lakeseek_source::avro::AvroFile;
-use lakeseek_source::{DataFile, Partition, Scalar};
+use lakeseek_source::{DataFile, Partition, PartitionField, Scalar};
 use serde_json::json;
 
 use super::row_lineage::copy_to_builder;

@@ -44,11 +44,10 @@ use iceberg::spec::{
 };
 pub use iceberg::{TableRequirement, TableUpdate};
 pub use idempotency::IdempotencyKey;
-use lakeseek_iceberg::TableState;
 use lakeseek_iceberg::catalog::{
     Catalog, CatalogError, CommitOutcome, LoadedTable, MetadataCommit,
 };
-use lakeseek_source::TableError;
+use lakeseek_source::{TableError, TableState};
 use lakeseek_storage::Storage;
 use manifest_store::{DEFAULT_CACHE_BYTES, ManifestStore};
 pub(crate) use metadata::decode_metadata;
@@ -186,7 +185,7 @@ impl TableWriter {
 
     /// Returns the writer's branch in [`Self::metadata`], for the read API.
     pub fn parse_state(&self) -> Result<TableState, TableError> {
-        TableState::parse(
+        lakeseek_iceberg::parse_table_state(
             self.metadata_location(),
             &self.loaded.metadata,
             Some(&self.branch),

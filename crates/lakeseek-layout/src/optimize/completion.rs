@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use iceberg::spec::{DataContentType, ManifestContentType};
-use lakeseek_iceberg::{BoundColumns, LiveFile};
+use lakeseek_source::{BoundColumns, LiveFile};
 
 use super::division::Divisions;
 use super::window::RunClassifier;
@@ -57,7 +57,7 @@ impl Optimizer {
                 }
             }
         };
-        lakeseek_iceberg::visit_files(&self.reader, &state, BoundColumns::default(), count_file)
+        lakeseek_source::visit_files(&self.reader, &state, BoundColumns::default(), count_file)
             .await?;
         let has_progress =
             file_count < std::mem::replace(&mut rewrite.remaining_file_count, file_count);
@@ -103,7 +103,7 @@ impl Optimizer {
             used_paths.extend(file.scan.deletes.iter().map(|delete| delete.path.clone()));
         };
         let data_manifests =
-            lakeseek_iceberg::visit_files(&self.reader, &state, BoundColumns::default(), add_file)
+            lakeseek_source::visit_files(&self.reader, &state, BoundColumns::default(), add_file)
                 .await?;
         let visit = self
             .table

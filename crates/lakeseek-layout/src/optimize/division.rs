@@ -12,7 +12,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lakeseek_iceberg::LiveFile;
+use lakeseek_source::LiveFile;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::clustering::{

@@ -9,9 +9,8 @@ use arrow::datatypes::Int32Type;
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::Transform;
 use iceberg::transform::create_transform_function;
-use lakeseek_iceberg::LiveFile;
 use lakeseek_parquet::{FileScanner, ScanError, StorageSource};
-use lakeseek_source::{Partition, Scalar, TableSchema};
+use lakeseek_source::{LiveFile, Partition, Scalar, TableSchema};
 use lakeseek_storage::Storage;
 
 use super::window::{Scope, Window};

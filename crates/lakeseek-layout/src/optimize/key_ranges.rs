@@ -5,8 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use lakeseek_iceberg::LiveFile;
-use lakeseek_source::Scalar;
+use lakeseek_source::{LiveFile, Scalar};
 
 use super::tiers::Run;
 use crate::clustering::parse_file_name;

@@ -32,20 +32,12 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use iceberg::spec::{PartitionSpec, TableMetadata, Transform};
-use lakeseek_iceberg::TableState;
-use lakeseek_source::TableReader;
-use tokio::time::Instant;
-use tokio_util::sync::CancellationToken;
-
-use crate::clustering::{Clusterer, ClusteringOptions, Partitioner, Progress};
-use crate::commit::TableWriter;
-use crate::error::{LayoutError, Result};
-use crate::job::{RunningJob, has_running_job, recover_expired_jobs};
 use completion::FullRewrite;
 use execution::COMMIT_DELAY;
 pub use execution::MIN_MEMORY_LIMIT_BYTES;
+use iceberg::spec::{PartitionSpec, TableMetadata, Transform};
 use inspection::{InspectionRules, Inspector, compute_max_row_group_bytes};
+use lakeseek_source::{TableReader, TableState};
 pub use options::{DEFAULT_DAILY_REWRITE_PERCENT, OptimizeOptions, WorkShard};
 pub(crate) use plan::DEFAULT_TIER_COUNT;
 use plan::{FileGroup, GroupKind, Plan, Planner};
@@ -59,10 +51,17 @@ use rewrite::Rewriter;
 use schedule::RewriteSchedule;
 use settings::TableSurvey;
 pub(crate) use tiers::{MAX_RUN_COUNT, TIER_RATIO};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 use upserts::EqualityDeletes;
 pub use upserts::describe_upsert_risk;
 use window::RunKey;
 pub use writers::describe_conflicting_writer;
+
+use crate::clustering::{Clusterer, ClusteringOptions, Partitioner, Progress};
+use crate::commit::TableWriter;
+use crate::error::{LayoutError, Result};
+use crate::job::{RunningJob, has_running_job, recover_expired_jobs};
 
 const MAX_CONFLICTING_PASSES: u32 = 10;
 /// Each round of splits divides a range of unevenly spread keys further.

@@ -6,8 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use iceberg::spec::PartitionSpec;
-use lakeseek_iceberg::{BoundColumns, LiveFile, TableState};
-use lakeseek_source::TableReader;
+use lakeseek_source::{BoundColumns, LiveFile, TableReader, TableState};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::OptimizeOptions;
@@ -132,7 +131,7 @@ impl Planner<'_> {
         };
         if !hashes.is_empty() {
             let columns = self.get_bound_columns();
-            lakeseek_iceberg::visit_files(self.reader, self.state, columns, add_file).await?;
+            lakeseek_source::visit_files(self.reader, self.state, columns, add_file).await?;
         }
         Ok(survey.divide_partitions(self.options.get_max_range_bytes(), self.options.shard.count))
     }
@@ -160,7 +159,7 @@ impl Planner<'_> {
             visit(classifier.compute_key(&file).filter(|_| !is_claimed), file)
         };
         let columns = self.get_bound_columns();
-        lakeseek_iceberg::visit_files(self.reader, self.state, columns, visit).await?;
+        lakeseek_source::visit_files(self.reader, self.state, columns, visit).await?;
         Ok(())
     }
 

@@ -7,8 +7,9 @@ use arrow::buffer::BooleanBuffer;
 use arrow::compute::filter_record_batch;
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::metadata_columns::{last_updated_sequence_number_field, row_id_field};
-use lakeseek_iceberg::{LiveFile, TableState};
-use lakeseek_source::{DataFile, Field, FieldIds, FieldType, FileScan, TableReader, TableSchema};
+use lakeseek_source::{
+    DataFile, Field, FieldIds, FieldType, FileScan, LiveFile, TableReader, TableSchema, TableState,
+};
 use lakeseek_storage::Storage;
 use roaring::RoaringTreemap;
 

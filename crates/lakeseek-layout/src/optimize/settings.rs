@@ -2,9 +2,8 @@
 
 use iceberg::TableUpdate;
 use iceberg::spec::{TableMetadata, TableMetadataBuildResult};
-use lakeseek_iceberg::{BoundColumns, LiveFile, TableState};
 use lakeseek_runtime::RetryPolicy;
-use lakeseek_source::TableReader;
+use lakeseek_source::{BoundColumns, LiveFile, TableReader, TableState};
 
 use super::review::Repartitioning;
 use super::{ChangeReview, Optimizer, choose_bucket_count, configure, repartition};
@@ -162,6 +161,6 @@ async fn survey_table(reader: &TableReader, state: &TableState) -> Result<TableS
     let add_file = |_: &str, file: LiveFile| {
         survey.size_bytes += file.scan.file.size_bytes;
     };
-    lakeseek_iceberg::visit_files(reader, state, BoundColumns::default(), add_file).await?;
+    lakeseek_source::visit_files(reader, state, BoundColumns::default(), add_file).await?;
     Ok(survey)
 }

@@ -4,8 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lakeseek_iceberg::{BoundColumns, LiveFile, TableState};
-use lakeseek_source::{DeleteKind, FileScan, TableReader};
+use lakeseek_source::{BoundColumns, DeleteKind, FileScan, LiveFile, TableReader, TableState};
 
 use crate::commit::TableWriter;
 use crate::error::{LayoutError, Result};
@@ -66,7 +65,7 @@ impl InputView {
             }
         };
         let manifests =
-            lakeseek_iceberg::visit_files(reader, &state, BoundColumns::default(), visit).await?;
+            lakeseek_source::visit_files(reader, &state, BoundColumns::default(), visit).await?;
         // A commit removes every entry of a path.
         if let Some(path) = duplicate {
             let feature = format!("a second manifest entry of data file {path}");

@@ -11,8 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use iceberg::spec::PartitionSpec;
-use lakeseek_iceberg::LiveFile;
-use lakeseek_source::{Partition, Scalar};
+use lakeseek_source::{LiveFile, Partition, Scalar};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::division::Divisions;

@@ -1,11 +1,12 @@
 //! Finding the newest metadata file of a table that has no catalog.
 
-use lakeseek_iceberg::TableSource;
+use lakeseek_iceberg::IcebergSource;
+use lakeseek_source::TableSource;
 use lakeseek_storage::Storage;
 
 use crate::support::*;
 
-async fn assert_newest_file(source: &TableSource, expected_name: &str) {
+async fn assert_newest_file(source: &IcebergSource, expected_name: &str) {
     let location = source.load().await.unwrap().metadata_location.clone();
     assert_eq!(location.rsplit('/').next(), Some(expected_name));
 }
@@ -25,7 +26,7 @@ async fn newest_version_is_found_whatever_the_hint_says() {
                 .unwrap();
         };
         let open_source = |location: &str| {
-            TableSource::from_metadata_file(Storage::clone(storage), location, None)
+            IcebergSource::from_metadata_file(Storage::clone(storage), location, None)
         };
 
         let source = open_source(root);

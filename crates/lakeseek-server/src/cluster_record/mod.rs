@@ -10,14 +10,14 @@ mod watcher;
 use std::collections::BTreeSet;
 
 use anyhow::Context;
+pub(crate) use disk_copy::DiskCopy;
 use futures::future::try_join_all;
 use lakeseek_indexer::{IndexConfig, IndexLedger, LedgerPresence};
 use lakeseek_metadata::ClusterRecord;
 use lakeseek_storage::Storage;
+pub(crate) use watcher::RecordWatcher;
 
 use crate::Config;
-pub(crate) use disk_copy::DiskCopy;
-pub(crate) use watcher::RecordWatcher;
 
 /// Why an index refuses lookups until `lakeseek format` has run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -127,7 +127,8 @@ pub async fn format_store(config: &Config, storage: &Storage) -> anyhow::Result<
     for found in &mut state.ledgers {
         if found.presence == LedgerPresence::Missing {
             let name = &found.index.name;
-            (found.ledger.create(&config.catalogs).await)
+            let source = config.open_table_source(found.index, storage).await?;
+            (found.ledger.create(&*source).await)
                 .with_context(|| format!("cannot create the ledger of index {name}"))?;
             found.presence = LedgerPresence::Present;
             index_names.push(name.clone());

@@ -8,6 +8,7 @@ mod limits;
 mod location;
 mod memory;
 mod ranges;
+mod source;
 
 use std::collections::{BTreeMap, HashSet};
 use std::path::Path;
@@ -15,19 +16,18 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, bail, ensure};
+pub use auth::{ALL_INDEXES, AuthConfig, JwtConfig, TlsConfig, TokenConfig};
 use bytesize::ByteSize;
 use lakeseek_iceberg::catalog::CatalogConfig;
 use lakeseek_indexer::IndexConfig;
 use lakeseek_storage::StorageConfig;
 use lakeseek_types::redaction::redact_serde_message;
-use regex::Regex;
-use serde::Deserialize;
-
-pub use auth::{ALL_INDEXES, AuthConfig, JwtConfig, TlsConfig, TokenConfig};
 pub use limits::Limits;
 pub use location::check_url_spelling;
 pub use memory::MemoryPlan;
 use ranges::{check_duration, check_size};
+use regex::Regex;
+use serde::Deserialize;
 
 /// The longest lag that an answer may have without saying that it is stale.
 const MAX_STALE_AFTER: &str = "180s";

@@ -30,8 +30,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let storage = Storage::new(config.storage.clone())?;
     let find_rollback = async |index: &IndexConfig| {
         let configured = config.build_configured_definition(index);
-        let (index_store, catalogs) = (&config.index_store, &config.catalogs);
-        PendingRollback::find(index_store, &configured, catalogs, index, &storage)
+        let source = config.open_table_source(index, &storage).await?;
+        PendingRollback::find(&config.index_store, &configured, &*source, index, &storage)
             .await
             .with_context(|| format!("cannot compare index {} with its table", index.name))
     };

@@ -3,7 +3,6 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
-use lakeseek_indexer::open_table_source;
 use lakeseek_metadata::SourceRecord;
 use lakeseek_server::Config;
 use lakeseek_storage::Storage;
@@ -53,7 +52,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 async fn load_source(config: &Config, index_name: &str) -> anyhow::Result<LoadedSource> {
     let index = &super::select_indexes(config, Some(index_name))?[0];
     let storage = Storage::new(config.storage.clone())?.with_verified_reads();
-    let source = open_table_source(&config.catalogs, index, storage.clone()).await?;
+    let source = config.open_table_source(index, &storage).await?;
     let table = source
         .load()
         .await

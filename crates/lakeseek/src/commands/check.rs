@@ -3,12 +3,12 @@
 use anstream::println;
 use anyhow::ensure;
 use bytesize::ByteSize;
-use lakeseek_iceberg::TableState;
 use lakeseek_indexer::checks::check_index_store;
 use lakeseek_indexer::{IndexConfig, resolve_column_names};
 use lakeseek_server::Config;
 use lakeseek_server::checks::{build_table_check, check_access_control, check_memory};
 use lakeseek_server::cluster_record::StoreState;
+use lakeseek_source::TableState;
 use lakeseek_storage::Storage;
 
 use super::config_file::ConfigFile;
@@ -61,9 +61,9 @@ pub(super) async fn run_checks(config: &Config, may_be_empty: bool) -> anyhow::R
         );
     }
     for index in &config.indexes {
-        let mut check = build_table_check(config, index, &storage, None);
-        check.is_strict = true;
         let describe_index = async {
+            let mut check = build_table_check(config, index, &storage, None).await?;
+            check.is_strict = true;
             let table = check.run().await?;
             let index = resolve_column_names(&storage, &config.index_store, index, &table).await?;
             Ok(describe_table(&index, &table))
@@ -111,7 +111,11 @@ fn describe_table(index: &IndexConfig, table: &TableState) -> String {
             .order_column
             .as_ref()
             .map(|name| format!("order {name}")),
-        Some(format!("Iceberg v{}", table.format_version)),
+        Some(format!(
+            "{} v{}",
+            table.format.get_name(),
+            table.format_version
+        )),
         Some(snapshot.map_or("no snapshot yet".into(), |snapshot| {
             format!("snapshot {}", snapshot.snapshot_id)
         })),

@@ -3,8 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use lakeseek_iceberg::TableState;
-use lakeseek_source::{Field, TableSchema};
+use lakeseek_source::{Field, TableSchema, TableState};
 use lakeseek_types::{Key, KeyType};
 
 use super::{NodeCounts, StoreSearch};

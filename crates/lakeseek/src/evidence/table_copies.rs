@@ -6,10 +6,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use lakeseek_iceberg::{BoundColumns, FileRole, InventoryFile, LiveFile, MetadataCopy, TableState};
 use lakeseek_metadata::VersionManifest;
+use lakeseek_source::inventory::{FileRole, InventoryFile, MetadataCopy};
 use lakeseek_source::{
-    DataFile, Field, FileScan, KeyBucket, KeySet, TableError, TableReader, TableSchema,
+    BoundColumns, DataFile, Field, FileScan, KeyBucket, KeySet, LiveFile, TableError, TableReader,
+    TableSchema, TableState,
 };
 use lakeseek_storage::Storage;
 use lakeseek_types::Key;
@@ -187,9 +188,14 @@ impl KeySearch {
                 .or_insert_with(|| file.path.clone());
             filter.may_hold_key(file)
         };
-        let inventory =
-            lakeseek_iceberg::list_inventory(reader, &table, key_field, keys.clone(), is_selected)
-                .await?;
+        let inventory = lakeseek_source::inventory::list_inventory(
+            reader,
+            &table,
+            key_field,
+            keys.clone(),
+            is_selected,
+        )
+        .await?;
         let mut search = Self {
             table: table.clone(),
             searched_file_count: inventory.files.len(),
@@ -290,7 +296,7 @@ async fn plan_live_scans(
                 scans.entry(scan.file.path.clone()).or_default().push(scan);
             }
         };
-        lakeseek_iceberg::visit_files(reader, &table, BoundColumns::default(), visit).await?;
+        lakeseek_source::visit_files(reader, &table, BoundColumns::default(), visit).await?;
     }
     Ok(scans)
 }
@@ -303,7 +309,8 @@ async fn count_rows(
     live_scans: &[FileScan],
     table: Arc<TableState>,
 ) -> Result<Vec<(Key, RowCounts)>, TableError> {
-    let found = lakeseek_iceberg::find_key_positions(reader, schema, file, keys, table).await?;
+    let found =
+        lakeseek_source::inventory::find_key_positions(reader, schema, file, keys, table).await?;
     let mut deleted_sets = Vec::new();
     for scan in live_scans.iter().filter(|_| !found.is_empty()) {
         deleted_sets.push(reader.load_deleted_positions(schema, scan).await?);

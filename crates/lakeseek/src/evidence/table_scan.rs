@@ -9,9 +9,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use lakeseek_iceberg::{BoundColumns, LiveFile, TableSource, TableState};
 use lakeseek_metadata::VersionManifest;
-use lakeseek_source::{FileScan, TableReader};
+use lakeseek_source::{BoundColumns, FileScan, LiveFile, TableReader, TableSource, TableState};
 use lakeseek_types::{Key, KeyColumn, RowDigest, Shard};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -21,7 +20,7 @@ type FileDigests = Vec<(Key, RowDigest)>;
 
 /// The digests of the rows of one shard's keys in one snapshot.
 pub struct TableScan {
-    source: TableSource,
+    source: Arc<dyn TableSource>,
     reader: TableReader,
     shard: Shard,
     version: Option<Arc<VersionManifest>>,
@@ -34,7 +33,7 @@ pub struct TableScan {
 }
 
 impl TableScan {
-    pub fn new(source: TableSource, reader: TableReader, shard: Shard) -> Self {
+    pub fn new(source: Arc<dyn TableSource>, reader: TableReader, shard: Shard) -> Self {
         Self {
             source,
             reader,
@@ -120,7 +119,7 @@ impl TableScan {
                 scans.push(scan);
             }
         };
-        lakeseek_iceberg::visit_files(&self.reader, &table, BoundColumns::default(), visit).await?;
+        lakeseek_source::visit_files(&self.reader, &table, BoundColumns::default(), visit).await?;
         Ok(scans)
     }
 }

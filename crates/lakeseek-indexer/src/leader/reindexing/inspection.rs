@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, HashMap};
 use std::ops::{ControlFlow, Range};
 use std::sync::Arc;
 
-use lakeseek_iceberg::{FileTracker, InspectedFile, Inspection, InspectionCause, TableState};
 use lakeseek_metadata::{CoveringUsage, IndexDefinition, VersionLog};
 use lakeseek_replica::visit_file_records;
-use lakeseek_source::{TableReader, TableSchema};
+use lakeseek_source::{
+    FileTracker, InspectedFile, Inspection, InspectionCause, TableReader, TableSchema, TableState,
+};
 use lakeseek_storage::Storage;
 use lakeseek_types::{FileId, Version};
 

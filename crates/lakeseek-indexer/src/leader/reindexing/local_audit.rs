@@ -7,10 +7,9 @@
 
 use std::sync::Arc;
 
-use lakeseek_iceberg::{AuditedVersion, FileTracker, StatisticsAudit};
 use lakeseek_metadata::{TrackerLog, VersionManifest, VersionState};
 use lakeseek_runtime::RetryPolicy;
-use lakeseek_source::TableReader;
+use lakeseek_source::{AuditedVersion, FileTracker, StatisticsAudit, TableReader};
 use lakeseek_types::FileId;
 use tokio::time::timeout;
 

@@ -9,9 +9,8 @@ mod local_audit;
 
 use std::ops::Range;
 
-use lakeseek_iceberg::{FileTracker, InspectedFile, InspectionCause, Retries, TableState};
 use lakeseek_metadata::{Audit, MissingWork, RepairPass, UnreadableFile};
-use lakeseek_source::DataFile;
+use lakeseek_source::{DataFile, FileTracker, InspectedFile, InspectionCause, Retries, TableState};
 use lakeseek_types::FileId;
 use serde::{Deserialize, Serialize};
 

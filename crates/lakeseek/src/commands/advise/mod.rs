@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use bytesize::ByteSize;
 use lakeseek_iceberg::catalog::CatalogConfig;
-use lakeseek_indexer::{IndexConfig, open_table_source, resolve_column_names};
+use lakeseek_indexer::{IndexConfig, resolve_column_names};
 use lakeseek_layout::advise::{Advice, AdviseOptions, advise_table};
 use lakeseek_layout::optimize::describe_upsert_risk;
 use lakeseek_layout::writer::WriterOptions;
@@ -150,7 +150,7 @@ async fn load_advice(
         0 => "sampling the table".to_owned(),
         byte_count => format!("sampling the table: read {}", format_size(byte_count)),
     });
-    let source = open_table_source(&config.catalogs, index, storage.clone()).await?;
+    let source = config.open_table_source(index, &storage).await?;
     let table = source.load().await?;
     let index = resolve_column_names(&storage, &config.index_store, index, &table).await?;
     (options.writer.key_column, options.writer.order_column) =

@@ -1,8 +1,7 @@
 //! Chooses the key and order columns that a table's layout suggests.
 
 use anyhow::bail;
-use lakeseek_iceberg::TableState;
-use lakeseek_source::{Field, FieldType};
+use lakeseek_source::{Field, FieldType, TableState};
 
 /// Returns the only column that the table is bucketed by. Anything else would be a guess.
 pub(super) fn choose_key_column(table: &TableState) -> anyhow::Result<String> {

@@ -8,13 +8,13 @@ use std::sync::Arc;
 
 use anstream::println;
 use anyhow::{Context, bail, ensure};
+use columns::{choose_key_column, choose_order_column};
+use lakeseek_iceberg::IcebergSource;
 use lakeseek_iceberg::catalog::{Catalog, CatalogConfig, CatalogError};
-use lakeseek_iceberg::{TableSource, TableState};
 use lakeseek_server::config::{Config, check_url_spelling};
+use lakeseek_source::{TableSource, TableState};
 use lakeseek_storage::{PathMapping, Storage, StorageConfig};
 use serde::Serialize;
-
-use columns::{choose_key_column, choose_order_column};
 
 const CATALOG_NAME: &str = "lake";
 
@@ -219,10 +219,10 @@ async fn load_table(
                 (*table, result) = (short_name.into(), Ok(catalog));
             }
             let catalog = result.with_context(|| format!("cannot load table {table}"))?;
-            TableSource::from_catalog(catalog, &*table, None)
+            IcebergSource::from_catalog(catalog, &*table, None)
         }
         (None, Some(location)) => {
-            TableSource::from_metadata_file(storage, resolve_url(location)?, None)
+            IcebergSource::from_metadata_file(storage, resolve_url(location)?, None)
         }
         (None, None) => bail!("pass --catalog and --table, or --metadata-location"),
     };

@@ -12,12 +12,11 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use lakeseek_client::{Client, LookupRequest};
-use lakeseek_iceberg::TableSource;
-use lakeseek_indexer::{IndexConfig, open_table_source};
+use lakeseek_indexer::IndexConfig;
 use lakeseek_metadata::{VersionManifest, forget_node};
 use lakeseek_runtime::{MemoryBudget, MemoryShares};
 use lakeseek_server::Config;
-use lakeseek_source::TableReader;
+use lakeseek_source::{TableReader, TableSource};
 use lakeseek_storage::Storage;
 use lakeseek_types::wire::{Columns, KeyText};
 use lakeseek_types::{Key, KeyType, NodeId};
@@ -213,8 +212,10 @@ impl<'a> Verifier<'a> {
         })
     }
 
-    async fn open_source(&self) -> anyhow::Result<TableSource> {
-        Ok(open_table_source(&self.config.catalogs, self.index, self.storage.clone()).await?)
+    async fn open_source(&self) -> anyhow::Result<Arc<dyn TableSource>> {
+        self.config
+            .open_table_source(self.index, self.storage)
+            .await
     }
 
     fn format_key(&self, key: &Key) -> anyhow::Result<KeyText> {

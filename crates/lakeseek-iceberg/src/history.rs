@@ -1,0 +1,267 @@
+//! Recovers the snapshots and the snapshot log that expiry has removed from a table's metadata.
+//!
+//! The sources are the headers of manifest lists, earlier metadata files, and the manifest lists
+//! that no metadata file names, as with a catalog that lists only the current snapshot.
+
+use std::collections::{HashMap, HashSet};
+
+use lakeseek_source::table::{History, LogEntry, Parent, SnapshotInfo};
+use lakeseek_source::{Snapshot, TableError, TableState};
+use lakeseek_storage::{Storage, StorageError};
+
+use crate::catalog::{CatalogError, read_metadata_file};
+use crate::manifest::{ListHeader, parse_list_header};
+use crate::parse_table_state;
+
+/// Bounds the reads of earlier metadata files and unnamed manifest lists.
+const MAX_EARLIER_STATE_COUNT: usize = 4096;
+
+pub(crate) struct HistorySearch<'a> {
+    storage: &'a Storage,
+    state: &'a TableState,
+    pub history: History,
+    pub snapshots: HashMap<i64, Snapshot>,
+    /// The snapshots without a parent id whose manifest lists have not been read.
+    orphan_ids: Vec<i64>,
+    /// The unread metadata files, oldest first.
+    earlier_paths: Vec<String>,
+    /// The snapshots of the last read metadata file, unless it or a later one was unreadable.
+    successor_ids: Option<HashSet<i64>>,
+    /// The unnamed manifest lists, sorted by snapshot id and attempt.
+    lists: Option<Vec<((i64, u16), String)>>,
+}
+
+fn list_snapshot_ids(state: &TableState) -> HashSet<i64> {
+    state.iter_snapshots().map(|it| it.snapshot_id).collect()
+}
+
+impl<'a> HistorySearch<'a> {
+    pub fn new(storage: &'a Storage, state: &'a TableState) -> Self {
+        let mut search = Self {
+            storage,
+            state,
+            history: History::default(),
+            snapshots: HashMap::new(),
+            orphan_ids: Vec::new(),
+            earlier_paths: Vec::new(),
+            successor_ids: Some(HashSet::new()),
+            lists: None,
+        };
+        search.add_state(state);
+        search
+    }
+
+    /// Reads the next evidence. Returns false if none is left.
+    pub async fn extend_history(&mut self) -> Result<bool, TableError> {
+        if self.orphan_ids.is_empty() {
+            if self.history.earlier_state_count >= MAX_EARLIER_STATE_COUNT {
+                return Ok(false);
+            }
+            self.history.earlier_state_count += 1;
+            let Some(path) = self.earlier_paths.pop() else {
+                return self.add_unnamed_ancestor().await;
+            };
+            match self.read_earlier_state(&path).await? {
+                Some(earlier) => self.add_state(&earlier),
+                None => self.successor_ids = None,
+            }
+        }
+        self.read_parent_ids().await?;
+        Ok(true)
+    }
+
+    /// `state` must precede all that were added.
+    fn add_state(&mut self, state: &TableState) {
+        let ids = list_snapshot_ids(state);
+        let history = &mut self.history;
+        let log = Vec::from_iter(state.snapshot_log.iter().map(LogEntry::from));
+        let overlaps = log.last().is_some_and(|last| history.log.contains(last));
+        if overlaps || self.successor_ids.is_some() {
+            let entries = HashSet::<_>::from_iter(log.iter().copied());
+            history.log.retain(|entry| !entries.contains(entry));
+            history.log.splice(0..0, log);
+        }
+        if let Some(successor_ids) = &self.successor_ids {
+            history.complete_after = state.get_last_sequence_number();
+            history.has_first_log_entry |= ids.is_empty() && history.complete_after == 0;
+            // Only an expiry clears a parent id, so a snapshot that arrived without one had none.
+            let added_ids = successor_ids.difference(&ids);
+            for id in added_ids.filter(|_| ids.is_subset(successor_ids)) {
+                set_parent(history, *id, Parent::Root);
+            }
+        }
+        for snapshot in state.iter_snapshots() {
+            self.add_snapshot(snapshot, &state.metadata_location);
+        }
+        let history = &mut self.history;
+        let first = history
+            .log
+            .first()
+            .and_then(|it| history.snapshots.get(&it.snapshot_id));
+        history.has_first_log_entry |= first.is_some_and(|it| it.position.sequence_number == 1);
+        self.successor_ids = self.successor_ids.take().map(|_| ids);
+        self.earlier_paths = state.previous_metadata_locations.clone();
+    }
+
+    fn add_snapshot(&mut self, snapshot: &Snapshot, metadata_path: &str) {
+        let id = snapshot.snapshot_id;
+        let parent = snapshot
+            .parent_snapshot_id
+            .map_or(Parent::Unknown, Parent::Id);
+        if let Some(known) = self.history.snapshots.get_mut(&id) {
+            known.metadata_path = metadata_path.into();
+            return set_parent(&mut self.history, id, parent);
+        }
+        let info = SnapshotInfo {
+            position: snapshot.to_position(),
+            parent,
+            is_expired: self.history.earlier_state_count > 0,
+            stated_counts: snapshot.stated_counts,
+            list_path: snapshot.get_list_path().map(String::from),
+            metadata_path: metadata_path.into(),
+        };
+        self.orphan_ids
+            .extend((parent == Parent::Unknown).then_some(id));
+        self.history.snapshots.insert(id, info);
+        self.snapshots.insert(id, snapshot.clone());
+    }
+
+    /// PyIceberg clears the id of an expired parent, but the header of the manifest list keeps it.
+    async fn read_parent_ids(&mut self) -> Result<(), TableError> {
+        while let Some(id) = self.orphan_ids.pop() {
+            let snapshot = self.history.snapshots[&id].clone();
+            let header = match &snapshot.list_path {
+                Some(path) => self.read_list_header(path, id).await?,
+                None => None,
+            };
+            let parent = match header.map_or(Parent::Unknown, |header| header.parent) {
+                Parent::Unknown if snapshot.position.sequence_number == 1 => Parent::Root,
+                parent => parent,
+            };
+            set_parent(&mut self.history, id, parent);
+        }
+        Ok(())
+    }
+
+    async fn read_list_header(
+        &mut self,
+        path: &str,
+        snapshot_id: i64,
+    ) -> Result<Option<ListHeader>, TableError> {
+        let bytes = self.storage.get(path).await;
+        let header = self
+            .accept_absence(path, bytes)?
+            .and_then(|it| parse_list_header(&it));
+        Ok(header.filter(|header| header.snapshot_id == Some(snapshot_id)))
+    }
+
+    /// Returns `None` if the file is unavailable, invalid, or of another table.
+    async fn read_earlier_state(&mut self, path: &str) -> Result<Option<TableState>, TableError> {
+        let file = match read_metadata_file(self.storage, path).await {
+            Err(CatalogError::Storage(error)) => self.accept_absence(path, Err(error))?,
+            file => file.ok(),
+        };
+        let parse = |metadata: &[u8]| match parse_table_state(
+            path,
+            metadata,
+            Some(&self.state.reference),
+        ) {
+            Err(TableError::UnknownReference { .. }) => parse_table_state(path, metadata, None)
+                .map(|state| TableState {
+                    snapshot_log: Vec::new(),
+                    ..state
+                }),
+            result => result,
+        };
+        let earlier = file.and_then(|file| parse(&file.metadata).ok());
+        Ok(earlier.filter(|earlier| earlier.table_uuid == self.state.table_uuid))
+    }
+
+    /// Adds the parent of the oldest known ancestor, if its manifest list exists.
+    async fn add_unnamed_ancestor(&mut self) -> Result<bool, TableError> {
+        let head = self.state.snapshot.as_ref();
+        let oldest = head.and_then(|it| self.history.iter_ancestors(it.snapshot_id).last());
+        let Some(SnapshotInfo {
+            parent: Parent::Id(id),
+            list_path: Some(child_path),
+            metadata_path,
+            ..
+        }) = oldest.cloned()
+        else {
+            return Ok(false);
+        };
+        let Some(path) = self.find_list_path(&child_path, id).await? else {
+            return Ok(false);
+        };
+        let Some(header) = self.read_list_header(&path, id).await? else {
+            return Ok(false);
+        };
+        let snapshot = Snapshot::from_list(id, header.sequence_number.unwrap_or(0), path);
+        self.add_snapshot(&snapshot, &metadata_path);
+        self.orphan_ids.clear();
+        set_parent(&mut self.history, id, header.parent);
+        Ok(true)
+    }
+
+    /// A commit writes a list for each attempt, and only the last attempt succeeds.
+    async fn find_list_path(
+        &mut self,
+        sibling_path: &str,
+        snapshot_id: i64,
+    ) -> Result<Option<String>, TableError> {
+        if let (None, Some((directory, _))) = (&self.lists, sibling_path.rsplit_once('/')) {
+            let objects = self.storage.list(directory).await;
+            let objects = self
+                .accept_absence(directory, objects)?
+                .into_iter()
+                .flatten();
+            let lists = objects.filter_map(|it| Some((parse_list_name(&it.url)?, it.url)));
+            self.lists.insert(lists.collect()).sort_unstable();
+        }
+        let lists = self.lists.as_deref().unwrap_or_default();
+        let end = lists.partition_point(|((id, _), _)| *id <= snapshot_id);
+        Ok(match &lists[..end] {
+            [.., (earlier, _), (last, _)] if earlier == last => None,
+            [.., ((id, _), path)] if *id == snapshot_id => Some(path.clone()),
+            _ => None,
+        })
+    }
+
+    /// Returns `None` for a file that is deleted, and for one to which access is denied. The latter
+    /// may exist, so it is recorded.
+    fn accept_absence<T>(
+        &mut self,
+        path: &str,
+        result: Result<T, StorageError>,
+    ) -> Result<Option<T>, TableError> {
+        match result {
+            Ok(value) => Ok(Some(value)),
+            Err(StorageError::NotFound { .. }) => Ok(None),
+            Err(StorageError::Rejected { .. } | StorageError::InvalidUrl { .. }) => {
+                self.history.denied_path.get_or_insert_with(|| path.into());
+                Ok(None)
+            }
+            Err(error) => Err(TableError::storage(path, error)),
+        }
+    }
+}
+
+/// A known parent id is never replaced.
+fn set_parent(history: &mut History, snapshot_id: i64, parent: Parent) {
+    if let Some(snapshot) = history.snapshots.get_mut(&snapshot_id)
+        && !matches!(snapshot.parent, Parent::Id(_))
+        && parent != Parent::Unknown
+    {
+        snapshot.parent = parent;
+    }
+}
+
+/// Parses `snap-SNAPSHOT_ID-ATTEMPT-*`, the usual name of a list. Some writers omit the attempt.
+fn parse_list_name(url: &str) -> Option<(i64, u16)> {
+    let name = url.rsplit('/').next()?.strip_prefix("snap-")?;
+    let mut parts = name.split(['-', '.']);
+    Some((
+        parts.next()?.parse().ok()?,
+        parts.next()?.parse().unwrap_or(0),
+    ))
+}

@@ -1,0 +1,160 @@
+//! Presents a loaded state of a table to a ledger. Its groups of files are the manifests.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use lakeseek_source::manifest::{ManifestEntry, ManifestFile};
+use lakeseek_source::{FileTracker, Snapshot, TableError, TableReader, TableState};
+use lakeseek_storage::{Storage, StorageError};
+use parking_lot::Mutex;
+
+use crate::{
+    FileReader, GroupId, GroupRef, Head, History, Ledger, ListedFile, ListedKind, LogEntry, Origin,
+    Policy, ServedState, SnapshotFiles, TableFiles, TableHistory,
+};
+
+pub struct StateHistory {
+    files: TableFiles,
+    state: Arc<TableState>,
+    /// The snapshots that `load_history` has found, by id.
+    snapshots: Mutex<HashMap<i64, Snapshot>>,
+}
+
+impl StateHistory {
+    pub fn new(reader: TableReader, state: Arc<TableState>) -> Self {
+        let schema = state.schema.clone();
+        Self {
+            files: TableFiles { reader, schema },
+            state,
+            snapshots: Mutex::default(),
+        }
+    }
+
+    /// Creates a ledger at the snapshot that release 0.3.2 served. If that has expired, the ledger
+    /// needs its `tracker`, and holds without one.
+    pub async fn convert_ledger(
+        &self,
+        policy: Policy,
+        served: ServedState,
+        tracker: Option<&FileTracker>,
+    ) -> Result<Ledger, TableError> {
+        let snapshot_id = served.cursor.snapshot.map(|it| it.snapshot_id);
+        let load_files = async {
+            let Some(tracker) = tracker else {
+                return Ok(None);
+            };
+            let reader = &self.files.reader;
+            tracker
+                .convert_to_served_files(reader, &self.state, snapshot_id)
+                .await
+        };
+        Ledger::convert(self, policy, served, load_files.boxed()).await
+    }
+}
+
+#[async_trait]
+impl TableHistory for StateHistory {
+    fn get_head(&self) -> Head {
+        let state = &self.state;
+        Head {
+            table_id: state.table_uuid.clone(),
+            snapshot: state.snapshot.as_ref().map(Snapshot::to_position),
+            log_entry: state.snapshot_log.last().map(LogEntry::from),
+            last_sequence_number: state.get_last_sequence_number(),
+            metadata_path: state.metadata_location.clone(),
+        }
+    }
+
+    async fn load_history(
+        &self,
+        is_sufficient: &(dyn for<'a> Fn(&'a History) -> bool + Sync),
+    ) -> Result<History, TableError> {
+        let (storage, state) = (&self.files.reader.storage, &self.state);
+        let load = state.format.load_history(storage, state, is_sufficient);
+        let (history, snapshots) = load.await?;
+        self.snapshots.lock().extend(snapshots);
+        Ok(history)
+    }
+
+    async fn open_snapshot(&self, snapshot_id: i64) -> Result<Box<dyn SnapshotFiles>, TableError> {
+        let found = self.snapshots.lock().get(&snapshot_id).cloned();
+        let Some(snapshot) = found.or_else(|| self.state.find_snapshot(snapshot_id).cloned())
+        else {
+            let url = format!("snapshot {snapshot_id}");
+            let path = &self.state.metadata_location;
+            return Err(TableError::storage(path, StorageError::NotFound { url }));
+        };
+        let storage = self.files.reader.storage.clone();
+        Ok(Box::new(SnapshotManifests {
+            manifests: self.state.list_manifests(&storage, Some(&snapshot)).await?,
+            storage,
+            state: self.state.clone(),
+            snapshot_id,
+        }))
+    }
+
+    fn get_file_reader(&self) -> &dyn FileReader {
+        &self.files
+    }
+}
+
+struct SnapshotManifests {
+    storage: Storage,
+    state: Arc<TableState>,
+    snapshot_id: i64,
+    manifests: Vec<ManifestFile>,
+}
+
+impl SnapshotFiles for SnapshotManifests {
+    fn list_groups(&self) -> Vec<GroupRef> {
+        Vec::from_iter(self.manifests.iter().map(|manifest| GroupRef {
+            id: manifest.id,
+            has_deletes: manifest.holds_deletes,
+            is_new: manifest.added_snapshot_id == Some(self.snapshot_id),
+        }))
+    }
+
+    fn read_groups(
+        &self,
+        ids: Vec<GroupId>,
+    ) -> BoxStream<'_, Result<(GroupId, Vec<ListedFile>), TableError>> {
+        let ids = HashSet::<_>::from_iter(ids);
+        let selected = self.manifests.iter().filter(|it| ids.contains(&it.id));
+        let manifests = Vec::from_iter(selected.map(|manifest| ManifestFile {
+            includes_removed_entries: true,
+            ..manifest.clone()
+        }));
+        self.state
+            .stream_manifests(&self.storage, manifests, Vec::new())
+            .map_ok(|(manifest, entries)| {
+                (
+                    manifest.id,
+                    entries.into_iter().map(convert_entry).collect(),
+                )
+            })
+            .boxed()
+    }
+}
+
+fn convert_entry(entry: ManifestEntry) -> ListedFile {
+    // The snapshot id of a removed entry is that of the removal.
+    let origin = match (entry.snapshot_id, entry.file_sequence_number) {
+        (Some(id), _) if !entry.is_removed => Origin::SnapshotId(id),
+        (_, Some(number)) if number > 0 => Origin::SequenceNumber(number),
+        _ => Origin::Unknown,
+    };
+    ListedFile {
+        origin,
+        is_removed: entry.is_removed,
+        kind: match entry.to_delete_file() {
+            Some(file) => ListedKind::Delete {
+                file: file.into(),
+                target_path: entry.referenced_path,
+            },
+            None => ListedKind::Data(entry.file),
+        },
+    }
+}

@@ -1,0 +1,418 @@
+//! The files in which a table keeps rows: those of every unexpired snapshot, and orphan files.
+
+mod key_positions;
+mod metadata_search;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt};
+pub use key_positions::find_key_positions;
+use lakeseek_storage::Storage;
+use lakeseek_types::Key;
+pub use metadata_search::{MetadataContent, MetadataSearcher, ObjectKind};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::files::hash_path;
+use crate::manifest::ManifestFile;
+use crate::reader::run_concurrently;
+use crate::schema::is_same_name;
+use crate::{
+    DataFile, DeleteKind, Field, KeySet, Partition, TableError, TableReader, TableSchema,
+    TableState,
+};
+
+/// Why a table's storage has a file that can hold column values.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FileRole {
+    Data,
+    EqualityDeletes,
+    /// Its optional column `row` holds the deleted rows.
+    PositionDeletes,
+    /// No snapshot lists the file. Some engines expire snapshots without deleting their files.
+    Orphan,
+}
+
+/// A Parquet file, whether or not deletes hide its rows.
+#[derive(Clone, Debug)]
+pub struct InventoryFile {
+    /// Of an orphan, only the path and the size are known.
+    pub file: DataFile,
+    pub role: FileRole,
+    /// The unexpired snapshots that list the file.
+    pub snapshot_ids: BTreeSet<i64>,
+}
+
+/// An object that has a key in its path, or as a bound or a partition value.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub struct MetadataCopy {
+    pub path: String,
+    /// Identifies the data or delete file that the value describes, if that file exists.
+    source_hash: Option<u128>,
+}
+
+impl MetadataCopy {
+    /// Returns false if the value describes a file that exists and is none of the key's `holders`.
+    /// It is then a truncated bound of another key.
+    pub fn is_confirmed<'a>(&self, mut holders: impl Iterator<Item = &'a InventoryFile>) -> bool {
+        self.source_hash
+            .is_none_or(|hash| holders.any(|item| hash_location(&item.file.path) == hash))
+    }
+}
+
+/// The result of [`TableReader::list_inventory`].
+#[derive(Default)]
+pub struct Inventory {
+    /// Sorted by path.
+    pub files: Vec<InventoryFile>,
+    pub metadata_copies: HashMap<Key, BTreeSet<MetadataCopy>>,
+    /// Why a directory could not be listed, or a metadata file searched.
+    pub errors: Vec<TableError>,
+}
+
+impl TableState {
+    /// Iterates over the names that the top-level column `field_id` has had.
+    pub(crate) fn iter_column_names(&self, field_id: i32) -> impl Iterator<Item = &String> {
+        self.field_ids_by_name
+            .iter()
+            .filter_map(move |(name, ids)| ids.contains(&field_id).then_some(name))
+    }
+
+    /// Returns whether column `field_id` has had `name`. Case is ignored, unless `name` is that of
+    /// another current column.
+    pub(crate) fn has_had_name(&self, field_id: i32, name: &str) -> bool {
+        let is_other_column = self
+            .schema
+            .fields
+            .iter()
+            .any(|field| field.name == name && field.id != field_id);
+        self.iter_column_names(field_id)
+            .any(|own| own == name || !is_other_column && is_same_name(own, name))
+    }
+
+    /// Returns the other top-level columns that have had one of the names of column `field_id`, as
+    /// after a change of its type. Each has a schema that reads it, unless it is a dropped list or map.
+    pub fn list_namesake_columns(&self, field_id: i32) -> BTreeMap<i32, TableSchema> {
+        let lists = self
+            .field_ids_by_name
+            .iter()
+            .filter_map(|(name, ids)| self.has_had_name(field_id, name).then_some(ids));
+        let build_schema = |&id: &i32| {
+            let mut schema = TableSchema::clone(&self.schema);
+            if schema.find_by_id(id).is_none() {
+                schema.fields.extend(self.schema.find_leaf_path(id));
+            }
+            (id, schema)
+        };
+        lists
+            .flatten()
+            .filter(|id| **id != field_id)
+            .map(build_schema)
+            .collect()
+    }
+
+    /// Returns a variant of `schema` for each other type in which files can store column `field_id`.
+    pub fn list_retyped_schemas(&self, schema: &TableSchema, field_id: i32) -> Vec<TableSchema> {
+        schema
+            .find_by_id(field_id)
+            .into_iter()
+            .flat_map(|field| self.iter_other_types(field))
+            .map(|field_type| schema.with_optional_column(field_id, field_type))
+            .collect()
+    }
+}
+
+/// Lists the data files that satisfy `is_selected` and the delete files of all
+/// snapshots, on any branch or none, and the orphans in the table's directories.
+/// Searches the metadata for `keys`.
+pub async fn list_inventory(
+    reader: &TableReader,
+    state: &TableState,
+    key_field: &Field,
+    keys: Arc<KeySet>,
+    mut is_selected: impl FnMut(&DataFile) -> bool,
+) -> Result<Inventory, TableError> {
+    let mut files = BTreeMap::<Arc<str>, InventoryFile>::new();
+    let mut listed_hashes = HashSet::new();
+    let (manifests, snapshot_ids) = list_all_manifests(reader, state).await?;
+    let mut loads = state.stream_manifests(&reader.storage, manifests, Vec::new());
+    while let Some(result) = loads.try_next().await.transpose() {
+        let (manifest, entries) = match result {
+            // The files of a deleted manifest are found as orphans.
+            Err(error) if error.is_deleted() => continue,
+            result => result?,
+        };
+        for entry in entries {
+            listed_hashes.insert(hash_location(&entry.file.path));
+            let role = match entry.delete_kind {
+                None if is_selected(&entry.file) => FileRole::Data,
+                Some(DeleteKind::Equality { .. }) => FileRole::EqualityDeletes,
+                Some(DeleteKind::Position) => FileRole::PositionDeletes,
+                None | Some(DeleteKind::Vector { .. }) => continue,
+            };
+            let item = files
+                .entry(entry.file.path.clone())
+                .or_insert(InventoryFile {
+                    file: entry.file,
+                    role,
+                    snapshot_ids: BTreeSet::new(),
+                });
+            item.snapshot_ids.extend(&snapshot_ids[&manifest.path]);
+        }
+    }
+    let mut inventory = Inventory {
+        files: files.into_values().collect(),
+        ..Inventory::default()
+    };
+    let list_urls = state
+        .iter_snapshots()
+        .filter_map(|snapshot| snapshot.get_list_path().map(String::from));
+    let urls = snapshot_ids.into_keys().chain(list_urls).collect();
+    let searcher = Arc::new(MetadataSearcher::new(
+        &reader.storage,
+        state,
+        key_field,
+        keys,
+    ));
+    inventory
+        .search_directories(&reader.storage, state, searcher, urls, &listed_hashes)
+        .await?;
+    inventory
+        .files
+        .sort_by(|left, right| left.file.path.cmp(&right.file.path));
+    Ok(inventory)
+}
+
+/// Returns the distinct manifests, and by path the ids of the snapshots that list each.
+async fn list_all_manifests(
+    reader: &TableReader,
+    state: &TableState,
+) -> Result<(Vec<ManifestFile>, HashMap<String, Vec<i64>>), TableError> {
+    let snapshots: Vec<_> = state.iter_history().chain(&state.other_snapshots).collect();
+    let mut lists = run_concurrently(snapshots.into_iter().map(|snapshot| async move {
+        match state.list_manifests(&reader.storage, Some(snapshot)).await {
+            Err(error) if error.is_deleted() => Ok((snapshot.snapshot_id, Vec::new())),
+            result => result.map(|list| (snapshot.snapshot_id, list)),
+        }
+    }));
+    let (mut manifests, mut snapshot_ids) = (Vec::new(), HashMap::<_, Vec<_>>::new());
+    while let Some((snapshot_id, list)) = lists.try_next().await? {
+        for manifest in list {
+            let ids = snapshot_ids.entry(manifest.path.clone()).or_default();
+            manifests.extend(ids.is_empty().then_some(manifest));
+            ids.push(snapshot_id);
+        }
+    }
+    Ok((manifests, snapshot_ids))
+}
+
+/// The objects of a table's directories.
+#[derive(Default)]
+struct Listing {
+    /// Without their schemes.
+    prefixes: Vec<String>,
+    hashes: HashSet<u128>,
+    /// The URLs and sizes of the objects that are not classified yet.
+    pending: Vec<(String, u64)>,
+    errors: Vec<TableError>,
+}
+
+impl Listing {
+    fn covers_url(&self, url: &str) -> bool {
+        self.prefixes
+            .iter()
+            .any(|prefix| strip_scheme(url).starts_with(prefix))
+    }
+
+    fn add_object(&mut self, url: String, size_bytes: u64) {
+        if self.hashes.insert(hash_location(&url)) {
+            self.pending.push((url, size_bytes));
+        }
+    }
+
+    async fn add_directory(&mut self, storage: &Storage, url: &str) {
+        let prefix = build_prefix(url);
+        if self.covers_url(&prefix) {
+            return;
+        }
+        self.prefixes.push(prefix);
+        match futures::try_join!(storage.list(url), storage.list_staged_files(url, |_| true)) {
+            Ok((objects, staged_paths)) => {
+                for object in objects {
+                    self.add_object(object.url, object.size);
+                }
+                let paths = staged_paths.iter().filter(|path| !holds_no_values(path));
+                self.errors.extend(
+                    paths.map(|path| TableError::corrupt(path, "it is an unfinished write")),
+                );
+            }
+            Err(error) => self.errors.push(TableError::storage(url, error)),
+        }
+    }
+
+    /// Adds the files of `recorded` that exist, and the Parquet files beside them.
+    async fn add_siblings(&mut self, storage: &Storage, recorded: &BTreeSet<String>) {
+        let directory_urls: BTreeSet<_> = recorded
+            .iter()
+            .filter(|url| !self.covers_url(url))
+            .filter_map(|url| get_parent_url(url))
+            .collect();
+        let list_directory = |url: String| async move { (storage.list_children(&url).await, url) };
+        let mut listings = run_concurrently(directory_urls.into_iter().map(list_directory));
+        while let Some((result, url)) = listings.next().await {
+            let result = result.map_err(|error| self.errors.push(TableError::storage(&url, error)));
+            for object in result.unwrap_or_default() {
+                if object.url.ends_with(".parquet")
+                    || recorded.contains(&object.url)
+                    || object.size >= 4
+                        && storage
+                            .get_range(&object.url, 0..4)
+                            .await
+                            .map_or(true, |magic| magic == "PAR1")
+                {
+                    self.add_object(object.url, object.size);
+                }
+            }
+        }
+    }
+}
+
+impl Inventory {
+    /// Adds the orphans, and searches the metadata files: `metadata_urls`, and those in the table's
+    /// directories. Each can name further directories. `live_hashes` identifies the data and delete
+    /// files of all snapshots.
+    async fn search_directories(
+        &mut self,
+        storage: &Storage,
+        state: &TableState,
+        searcher: Arc<MetadataSearcher>,
+        mut metadata_urls: Vec<String>,
+        live_hashes: &HashSet<u128>,
+    ) -> Result<(), TableError> {
+        let (mut listing, mut locations) = (Listing::default(), state.locations.clone());
+        listing
+            .hashes
+            .extend(metadata_urls.iter().map(|url| hash_location(url)));
+        if state.location.is_none() {
+            listing.errors.push(TableError::corrupt(
+                &state.metadata_location,
+                "it has no location",
+            ));
+        }
+        let urls = metadata_urls
+            .iter()
+            .chain(&state.previous_metadata_locations);
+        let mut metadata_directories: BTreeSet<_> =
+            urls.filter_map(|url| get_parent_url(url)).collect();
+        let configured_url = state.layout_properties.get("write.metadata.path");
+        metadata_directories.extend(configured_url.filter(|url| !url.is_empty()).cloned());
+        let mut copies = Vec::new();
+        while !(locations.is_empty() && metadata_urls.is_empty() && listing.pending.is_empty()) {
+            let metadata_prefixes =
+                Vec::from_iter(metadata_directories.iter().map(|url| build_prefix(url)));
+            locations.extend(metadata_directories.iter().cloned());
+            for url in std::mem::take(&mut locations) {
+                listing.add_directory(storage, &url).await;
+            }
+            for (url, size_bytes) in std::mem::take(&mut listing.pending) {
+                let keys = searcher.find_partition_keys(&url).into_iter();
+                copies.extend(keys.map(|key| (key, url.clone(), None)));
+                let is_metadata = url.rsplit('/').nth(1) == Some("metadata")
+                    || metadata_prefixes
+                        .iter()
+                        .any(|prefix| strip_scheme(&url).starts_with(prefix));
+                let kind = state.format.classify_object(&url);
+                if kind == Some(ObjectKind::Metadata) {
+                    metadata_urls.push(url);
+                } else if size_bytes == 0
+                    || kind == Some(ObjectKind::NoValues)
+                    || holds_no_values(&url)
+                    || live_hashes.contains(&hash_location(&url))
+                {
+                    continue;
+                } else if !url.ends_with(".parquet")
+                    && (is_metadata || url.contains(".metadata.json"))
+                {
+                    metadata_urls.push(url);
+                } else {
+                    self.files.push(build_orphan(url, size_bytes));
+                }
+            }
+            let searches = std::mem::take(&mut metadata_urls).into_iter().map(|url| {
+                let searcher = searcher.clone();
+                AbortOnDropHandle::new(tokio::spawn(async move {
+                    let format = &searcher.state.format;
+                    (format.search_metadata_file(&searcher, &url).await, url)
+                }))
+            });
+            let (mut results, mut external_urls) = (run_concurrently(searches), BTreeSet::new());
+            while let Some((result, url)) = results.try_next().await? {
+                let content = result.unwrap_or_else(|error| {
+                    listing
+                        .errors
+                        .extend((!error.is_deleted()).then_some(error));
+                    MetadataContent::default()
+                });
+                let keys = content.keys.into_iter();
+                copies.extend(keys.map(|(key, source_path)| (key, url.clone(), source_path)));
+                let paths = content.file_paths.into_iter();
+                external_urls.extend(paths.filter(|path| !listing.covers_url(path)));
+                locations.extend(content.locations);
+                let urls = content.previous_metadata_urls.iter();
+                metadata_directories.extend(urls.filter_map(|url| get_parent_url(url)));
+            }
+            listing.add_siblings(storage, &external_urls).await;
+        }
+        for (key, url, source_path) in copies {
+            let source_path =
+                source_path.filter(|path| listing.hashes.contains(&hash_location(path)));
+            self.metadata_copies
+                .entry(key)
+                .or_default()
+                .insert(MetadataCopy {
+                    path: url,
+                    source_hash: source_path.map(|path| hash_location(&path)),
+                });
+        }
+        self.errors = listing.errors;
+        Ok(())
+    }
+}
+
+fn build_orphan(url: String, size_bytes: u64) -> InventoryFile {
+    InventoryFile {
+        file: DataFile {
+            path: url.into(),
+            size_bytes,
+            record_count: 0,
+            sequence_number: 0,
+            partition_values: Partition::default().encode(),
+        },
+        role: FileRole::Orphan,
+        snapshot_ids: BTreeSet::new(),
+    }
+}
+
+/// Matches checksums, sketches of hashes, and markers.
+fn holds_no_values(url: &str) -> bool {
+    let suffixes = [".crc", ".stats", "/_SUCCESS", "/version-hint.text"];
+    suffixes.iter().any(|suffix| url.ends_with(suffix))
+}
+
+fn get_parent_url(url: &str) -> Option<String> {
+    Some(url.rsplit_once('/')?.0.to_owned())
+}
+
+fn build_prefix(directory_url: &str) -> String {
+    format!("{}/", strip_scheme(directory_url).trim_end_matches('/'))
+}
+
+fn hash_location(url: &str) -> u128 {
+    hash_path(strip_scheme(url))
+}
+
+/// The scheme differs between writers: `s3://` and `s3a://`, `file:/` and `file:///`.
+fn strip_scheme(url: &str) -> &str {
+    let location = url.split_once(":/").map_or(url, |(_, rest)| rest);
+    location.trim_start_matches('/')
+}

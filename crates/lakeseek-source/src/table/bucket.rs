@@ -1,0 +1,39 @@
+//! Decides when the bucket that a manifest records for a file excludes keys.
+//!
+//! Writers record wrong buckets: PyIceberg in an append that spans a change of spec, and DuckDB for
+//! `uuid` keys. So a bucket counts only if lakeseek has hashed the file's keys, to write or to
+//! index it.
+
+use crate::{DataFile, KeyBucket, Partition, Scalar, TableState};
+
+impl TableState {
+    /// Returns the bucket of `file`, if lakeseek wrote it or `is_checked` by indexing.
+    pub fn find_proven_bucket(
+        &self,
+        file: &DataFile,
+        key_field_id: i32,
+        is_checked: bool,
+    ) -> Option<KeyBucket> {
+        (is_checked || file.is_written_by_lakeseek())
+            .then(|| self.find_recorded_bucket(&file.partition_values, key_field_id))?
+    }
+
+    pub(crate) fn find_recorded_bucket(
+        &self,
+        partition_values: &[u8],
+        key_field_id: i32,
+    ) -> Option<KeyBucket> {
+        let partition = Partition::decode(partition_values)?;
+        let spec = self.partition_specs.get(&partition.spec_id)?;
+        spec.iter().zip(partition.values).find_map(|(field, item)| {
+            let count = field.transform.strip_prefix("bucket[")?.strip_suffix(']')?;
+            match item.value {
+                Scalar::Long(index) if field.source_id == Some(key_field_id) => Some(KeyBucket {
+                    count: count.parse().ok()?,
+                    index: index.try_into().ok()?,
+                }),
+                _ => None,
+            }
+        })
+    }
+}

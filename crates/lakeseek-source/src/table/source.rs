@@ -1,0 +1,138 @@
+//! The two traits that a table format implements.
+
+use std::collections::HashMap;
+use std::fmt::Debug;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use lakeseek_storage::Storage;
+
+use super::{History, Snapshot, TableState};
+use crate::TableError;
+use crate::inventory::{MetadataContent, MetadataSearcher, ObjectKind};
+use crate::manifest::{ManifestEntry, ManifestFile};
+
+/// A branch or tag of one table. The provided methods describe a table without a catalog.
+#[async_trait]
+pub trait TableSource: Send + Sync {
+    /// Returns the current state: the same `Arc` as before if the table has not changed.
+    async fn load(&self) -> Result<Arc<TableState>, TableError>;
+
+    /// Returns where the last load found the table, or `None` before the first one. Equal settings
+    /// give different addresses in different working directories, regions or accounts.
+    fn get_resolved_address(&self, index_store: &str) -> Option<String>;
+
+    /// Identifies the directories for which the catalog has vended credentials, if it has.
+    fn get_vended_hash(&self) -> Option<u64> {
+        None
+    }
+
+    /// Renews any vended credentials. After a failure or cancellation, a task repeats that.
+    async fn renew_vended_credentials(&self) {}
+
+    /// Ends the use of this source's vended credentials, which otherwise outlast it.
+    fn stop_vending(&self) {}
+
+    /// Returns false if this source's catalog says that it has no table `name`.
+    async fn has_table(&self, _name: &str) -> Result<bool, TableError> {
+        Ok(false)
+    }
+
+    /// Returns whether the catalog replies with other field ids than the metadata file has. Loads
+    /// the table only if it has never been loaded.
+    async fn has_renumbered_reply(&self) -> Result<bool, TableError> {
+        Ok(false)
+    }
+
+    /// Returns the metadata file of the last successful load, if the format has one.
+    fn get_loaded_metadata(&self) -> Option<Bytes> {
+        None
+    }
+}
+
+pub type ManifestStream =
+    BoxStream<'static, Result<(ManifestFile, Vec<ManifestEntry>), TableError>>;
+
+pub type HistoryPredicate<'a> = &'a (dyn for<'b> Fn(&'b History) -> bool + Sync);
+
+/// Reads what a [`TableState`] refers to. In each method, `state.format` is `self`.
+#[async_trait]
+pub trait TableFormat: Debug + Send + Sync {
+    /// Returns the name of the format, to which `state.format_version` belongs.
+    fn get_name(&self) -> &'static str;
+
+    /// Lists the manifests of `snapshot`, which `state` or `load_history` has returned. If the
+    /// snapshot has expired, the error names a missing file.
+    async fn list_manifests(
+        &self,
+        storage: &Storage,
+        snapshot: &Snapshot,
+    ) -> Result<Vec<ManifestFile>, TableError>;
+
+    /// Yields the live entries of `manifests` in order. Data files may get the bounds of
+    /// `bounded_field_ids`, and equality delete files those of their equality columns.
+    fn stream_manifests(
+        &self,
+        storage: &Storage,
+        state: &TableState,
+        manifests: Vec<ManifestFile>,
+        bounded_field_ids: Vec<i32>,
+    ) -> ManifestStream;
+
+    /// Reads ever older commits, until `is_sufficient` returns true or none is left. Also returns
+    /// their snapshots by id.
+    async fn load_history(
+        &self,
+        storage: &Storage,
+        state: &TableState,
+        is_sufficient: HistoryPredicate<'_>,
+    ) -> Result<(History, HashMap<i64, Snapshot>), TableError>;
+
+    /// Tests the permission to read the files of `state`, without reading all manifests.
+    async fn check_file_access(
+        &self,
+        storage: &Storage,
+        state: &TableState,
+    ) -> Result<(), TableError>;
+
+    /// Classifies an object of the table's directories, if its `url` suffices for that.
+    fn classify_object(&self, url: &str) -> Option<ObjectKind>;
+
+    /// Searches the metadata file at `url`. Fails if it is of no known kind.
+    async fn search_metadata_file(
+        &self,
+        searcher: &MetadataSearcher,
+        url: &str,
+    ) -> Result<MetadataContent, TableError>;
+}
+
+impl TableState {
+    /// `snapshot` is `None` before the first commit.
+    pub async fn list_manifests(
+        &self,
+        storage: &Storage,
+        snapshot: Option<&Snapshot>,
+    ) -> Result<Vec<ManifestFile>, TableError> {
+        match snapshot {
+            Some(snapshot) => self.format.list_manifests(storage, snapshot).await,
+            None => Ok(Vec::new()),
+        }
+    }
+
+    /// See [`TableFormat::stream_manifests`].
+    pub fn stream_manifests(
+        &self,
+        storage: &Storage,
+        manifests: Vec<ManifestFile>,
+        bounded_field_ids: Vec<i32>,
+    ) -> ManifestStream {
+        (self.format).stream_manifests(storage, self, manifests, bounded_field_ids)
+    }
+
+    /// See [`TableFormat::check_file_access`].
+    pub async fn check_file_access(&self, storage: &Storage) -> Result<(), TableError> {
+        self.format.check_file_access(storage, self).await
+    }
+}

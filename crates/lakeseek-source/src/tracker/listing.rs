@@ -1,0 +1,123 @@
+//! Lists the data files of a snapshot in memory that does not grow with their number.
+
+use std::collections::HashSet;
+
+use futures::TryStreamExt;
+
+use super::FileTracker;
+use super::delete_diff::DeleteDiff;
+use super::delete_index::DeleteIndex;
+use super::diff::{DiffContext, DiffOptions, Retries};
+use super::retained::list_files;
+use crate::{FileScan, Scalar, TableError, TableReader, TableState};
+
+/// A live data file, with the manifest fields that a rewrite needs.
+#[derive(Clone, Debug)]
+pub struct LiveFile {
+    pub scan: FileScan,
+    /// The recorded bounds of [`BoundColumns::key_field_id`]. They may be truncated or wrong, so they
+    /// serve only to plan work.
+    pub key_bounds: Option<Box<(Scalar, Scalar)>>,
+    /// As `key_bounds`, for [`BoundColumns::order_field_id`].
+    pub order_bounds: Option<(i64, i64)>,
+    pub first_row_id: Option<i64>,
+    /// Zero if the manifest has no split offsets.
+    pub row_group_count: u32,
+    /// Assumes that a position delete file removes equally many rows from each file that it names.
+    /// Equality deletes do not count.
+    pub estimated_deleted_count: u64,
+}
+
+/// The columns whose bounds a [`LiveFile`] gets.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BoundColumns {
+    pub key_field_id: Option<i32>,
+    /// An int, long, date, time or timestamp column.
+    pub order_field_id: Option<i32>,
+}
+
+/// Lists every live data file of the snapshot with the deletes that can remove its rows.
+pub async fn plan_scan(
+    reader: &TableReader,
+    state: &TableState,
+) -> Result<Vec<FileScan>, TableError> {
+    let mut scans = Vec::new();
+    visit_files(reader, state, BoundColumns::default(), |_, file| {
+        scans.push(file.scan)
+    })
+    .await?;
+    Ok(scans)
+}
+
+/// Passes each live data file to `visit` with the path of its manifest, and returns the paths of
+/// all data manifests.
+///
+/// The entries of all delete files, and those of a few data manifests, are in memory at a time.
+pub async fn visit_files(
+    reader: &TableReader,
+    state: &TableState,
+    BoundColumns {
+        key_field_id,
+        order_field_id,
+    }: BoundColumns,
+    mut visit: impl FnMut(&str, LiveFile),
+) -> Result<HashSet<String>, TableError> {
+    let context = DiffContext {
+        tracker: &FileTracker::default(),
+        reader,
+        order_field_id,
+        retries: &Retries::default(),
+        state,
+        // The options affect only data files.
+        options: DiffOptions {
+            key_field_id: 0,
+            next_file_id: 0,
+            max_new_file_count: 0,
+        },
+        manifests: state
+            .list_manifests(&reader.storage, state.snapshot.as_ref())
+            .await?,
+        removed_manifest_ids: Vec::new(),
+    };
+    let delete_manifests = DeleteDiff::compute(&context).await?.live_manifests;
+    let index = DeleteIndex::new(
+        delete_manifests
+            .iter()
+            .flat_map(|manifest| &manifest.deletes),
+    );
+    let field_ids = Vec::from_iter(key_field_id.into_iter().chain(order_field_id));
+    let key_field = key_field_id.and_then(|id| state.schema.find_by_id(id));
+    let order_field = order_field_id.and_then(|id| state.schema.find_by_id(id));
+    let mut manifests = context.manifests;
+    manifests.retain(|manifest| !manifest.holds_deletes);
+
+    let mut manifest_paths = HashSet::new();
+    let mut loads = state.stream_manifests(&reader.storage, manifests, field_ids);
+    while let Some((manifest, entries)) = loads.try_next().await? {
+        for entry in entries {
+            let deletes = index.find_deletes(&entry.file);
+            let deleted_counts = deletes.iter().filter_map(|delete| {
+                delete
+                    .file
+                    .record_count
+                    .checked_div(delete.target_hashes.len() as u64)
+            });
+            let file = LiveFile {
+                key_bounds: key_field
+                    .and_then(|field| entry.bounds.get_reliable_bounds(field))
+                    .map(Box::new),
+                order_bounds: order_field.and_then(|field| entry.bounds.get_integer_bounds(field)),
+                first_row_id: entry.first_row_id,
+                row_group_count: entry.row_group_count,
+                estimated_deleted_count: deleted_counts.fold(0, u64::saturating_add),
+                scan: FileScan {
+                    deletes: list_files(&deletes),
+                    file: entry.file,
+                },
+            };
+            visit(&manifest.path, file);
+        }
+        manifest_paths.insert(manifest.path);
+    }
+    Ok(manifest_paths)
+}
