@@ -210,6 +210,15 @@ def test_a_shed_lookup_moves_only_to_nodes_that_have_shed_none(cluster, create_c
     assert len(cluster.lookups) == 30
 
 
+def test_a_lookup_that_the_store_limits_is_sent_to_no_other_node(cluster, create_client):
+    client = discover_nodes(cluster, create_client(cluster.urls[0], **NO_HEDGING))
+    refusal = build_refusal(503, "storage_unavailable", {"lakeseek-shedding": "store"})
+    cluster.answer_lookup = lambda _: refusal
+    with pytest.raises(lakeseek.RefusedError, match="503 storage_unavailable"):
+        look_up_key(client, 1)
+    assert len(cluster.lookups) == 1
+
+
 def test_a_client_withholds_lookups_from_a_shedding_node_until_it_recovers(cluster, create_client):
     client = create_client(cluster.urls[0], routing=False, **NO_HEDGING)
     keys = list(range(20))

@@ -82,7 +82,7 @@ class ScriptedNode(MockServer):
 class ScriptedCluster:
     """`answer_lookup` maps a `Lookup` to a status, a body and headers, or None for no rows."""
 
-    def __init__(self, node_count, replicas, key_types=None, index_only_nodes=()):
+    def __init__(self, node_count, replicas, key_types=None, index_only_nodes=(), zones=None):
         self.lookups = []
         # The connections from these client ports get no more responses.
         self.dropped_ports, self.has_ended = set(), threading.Event()
@@ -99,7 +99,7 @@ class ScriptedCluster:
                     "id": node_index,
                     "url": url,
                     "rpc_address": "",
-                    "zone": "",
+                    "zone": zones[node_index] if zones else "",
                     "roles": {"serve": node_index not in index_only_nodes, "index": True},
                 }
                 for node_index, url in enumerate(self.urls)

@@ -11,9 +11,9 @@
 import type { AttemptKind } from "./budget.js";
 import type { Dispatcher } from "./dispatch.js";
 import { type LakeseekError, RefusedError, UnavailableError } from "./errors.js";
-import type { Node } from "./node.js";
+import type { Node, ResponseCounts } from "./node.js";
 import { maskCredentials } from "./settings.js";
-import type { Request, Response } from "./transport.js";
+import { parseRefusal, type Request, type Response } from "./transport.js";
 
 // crates/lakeseek-client/src/attempts.rs explains these constants.
 const TIMER_SCHEDULE = [1, 1.3, 2, 6, 18, 54];
@@ -41,8 +41,8 @@ export class AttemptGroup {
   readonly #deadlineMs: number;
   #scheduleStartMs = performance.now();
   #stage = 0;
-  /** The response count of the last tried node at `HEALTH_CHECK_STAGE`. */
-  #responseCount = 0;
+  /** Those of the last tried node at `HEALTH_CHECK_STAGE`. */
+  #responseCounts: ResponseCounts = [0];
   #lastError?: LakeseekError;
 
   constructor(
@@ -71,8 +71,12 @@ export class AttemptGroup {
         signal?.throwIfAborted();
         if (outcome) {
           this.#pending.delete(outcome.attempt);
-          if (outcome.response) return outcome.response;
-          this.#retryRequest(outcome.attempt.node, outcome.error);
+          const { attempt, response } = outcome;
+          if (response?.status === 200) return response;
+          const error = response ? parseRefusal(response) : outcome.error;
+          // No other node would answer.
+          if (response?.headers["lakeseek-shedding"] === "store") throw error;
+          this.#retryRequest(attempt.node, error);
         } else if (timerMs < this.#deadlineMs) {
           this.#runStage();
         } else {
@@ -115,11 +119,11 @@ export class AttemptGroup {
       return;
     }
     if (stage === HEALTH_CHECK_STAGE) {
+      this.#responseCounts = node.countResponses();
       void node.checkHealth();
-    } else if (stage === UNRESPONSIVE_STAGE && node.responseCount === this.#responseCount) {
-      node.isAvailable = false;
+    } else if (stage === UNRESPONSIVE_STAGE) {
+      node.detectSilence(this.#responseCounts);
     }
-    this.#responseCount = node.responseCount;
     const otherNode = node.isAvailable ? undefined : this.#selectNode();
     if (otherNode?.isAvailable) this.#failOver(otherNode, "optional");
   }
@@ -181,8 +185,10 @@ export class AttemptGroup {
       !this.dispatcher.budget.admitAttempt(kind);
     if (isForbidden) return undefined;
     const attempt = { node, controller: new AbortController() };
+    // Only lookups of one key take about as long on one node as on another.
+    const isComparable = this.request.body !== undefined && this.preferredNodes.length > 0;
     const outcome = this.dispatcher
-      .runAttempt(node, this.request, sendTimeMs, attempt.controller.signal)
+      .runAttempt(node, this.request, sendTimeMs, attempt.controller.signal, isComparable)
       .then(
         (response) => ({ attempt, response }),
         (error: unknown) => ({ attempt, error }),

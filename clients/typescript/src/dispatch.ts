@@ -5,9 +5,11 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { AttemptGroup } from "./attempts.js";
 import { RetryBudget } from "./budget.js";
 import type { Node } from "./node.js";
+import { addCounts, computeMaxEjectedCount, LATE_DELAY_RATIO, ZERO_COUNTS } from "./outliers.js";
+import { MIN_TRACKED_BODY_BYTES } from "./progress.js";
 import { Router, type Topology } from "./routing.js";
 import type { Settings } from "./settings.js";
-import { parseJson, parseRefusal, type Request, type Response, Transport } from "./transport.js";
+import { parseJson, type Request, type Response, Transport } from "./transport.js";
 
 const TOPOLOGY_REFRESH_MS = 3_000;
 
@@ -17,11 +19,13 @@ export class Dispatcher {
   readonly #transport: Transport;
   #nextRefreshTimeMs = 0;
   meanLatencyMs = 0;
+  /** Of the routed lookups to all nodes. */
+  #outcomeCounts = ZERO_COUNTS;
   #isClosed = false;
 
   constructor(readonly settings: Settings) {
     this.#transport = new Transport(settings);
-    this.router = new Router(settings.urls, this.#transport);
+    this.router = new Router(settings, this.#transport);
   }
 
   /** Returns the first successful response from any node. */
@@ -33,20 +37,43 @@ export class Dispatcher {
     return new AttemptGroup(this, request, preferredNodes).waitForResponse();
   }
 
+  /** Returns a complete response of any status. */
   async runAttempt(
     node: Node,
     request: Request,
     sendTimeMs: number,
     signal: AbortSignal,
+    isComparable: boolean,
   ): Promise<Response> {
     if (this.#isClosed) throw new Error("the client is closed");
     const delayMs = sendTimeMs - performance.now();
     if (delayMs > 0) await sleep(Math.ceil(delayMs), undefined, { signal });
-    const response = await node.sendRequest(request, signal);
-    if (response.status !== 200) throw parseRefusal(response);
+    const lateTimeMs = performance.now() + LATE_DELAY_RATIO * this.settings.minHedgeDelayMs;
+    const response = await node.sendRequest(request, signal).catch((error: unknown) => {
+      const isMiss = !signal.aborted || performance.now() > lateTimeMs;
+      if (isComparable && isMiss) this.#recordOutcome(node, true);
+      throw error;
+    });
+    if (isComparable && !isExcluded(response)) {
+      this.#recordOutcome(node, response.status !== 200 || performance.now() > lateTimeMs);
+    }
+    if (response.status !== 200) return response;
     this.meanLatencyMs += (performance.now() - sendTimeMs - this.meanLatencyMs) / 16;
     this.budget.recordAnswer();
     return response;
+  }
+
+  /** Counts a lookup, and ejects `node` if it is an outlier then. */
+  #recordOutcome(node: Node, isMiss: boolean): void {
+    if (node.ejection.isEjected()) return;
+    const outcome = [1, Number(isMiss)] as const;
+    this.#outcomeCounts = addCounts(this.#outcomeCounts, outcome);
+    if (!node.ejection.addOutcome(outcome, this.#outcomeCounts)) return;
+    const nodes = this.router.servingNodes;
+    const ejectedCount = nodes.filter((other) => other.ejection.isEjected()).length;
+    if (ejectedCount < computeMaxEjectedCount(nodes.length)) {
+      node.beginSlowStart(node.ejection.beginEjection());
+    }
   }
 
   getHedgeDelayMs(): number {
@@ -69,4 +96,12 @@ export class Dispatcher {
       // The previous topology stays in use.
     }
   }
+}
+
+/** A cached or large answer, or the caller's error, says little about the node. */
+function isExcluded({ status, headers, body }: Response): boolean {
+  const isCallerError = status >= 400 && status < 500;
+  return (
+    isCallerError || headers["lakeseek-cache"] === "hit" || body.length >= MIN_TRACKED_BODY_BYTES
+  );
 }

@@ -1,8 +1,10 @@
 /** One URL, and what the client has observed about it. */
 
 import { UnavailableError } from "./errors.js";
+import { EjectionState } from "./outliers.js";
 import { HEALTH_PATH, type Request, type Response, type Transport } from "./transport.js";
 import { SendWindow } from "./window.js";
+import type { Zone } from "./zone.js";
 
 /** The timeout of a health check, and the least interval after one that failed. */
 const HEALTH_CHECK_MS = 1_000;
@@ -12,11 +14,17 @@ const SLOW_START_MS = 6_000;
 const IDENTITY_LIFETIME_MS = 5_000;
 const HEALTH_REQUEST = { path: HEALTH_PATH, timeoutMs: HEALTH_CHECK_MS };
 
+/** The responses so far from a node, and from its zone. */
+export type ResponseCounts = [nodeCount: number, zoneCount?: number];
+
 export class Node {
-  isAvailable: boolean;
+  /** Undefined unless the serving nodes are in several zones. */
+  zone?: Zone;
+  readonly ejection = new EjectionState();
   inFlightCount = 0;
-  responseCount = 0;
   utilizationPercent = 0;
+  #isResponsive: boolean;
+  #responseCount = 0;
   #nextCheckTimeMs = 0;
   #lastResponseTimeMs = -Infinity;
   #slowStartTimeMs = -Infinity;
@@ -30,7 +38,7 @@ export class Node {
     private readonly transport: Transport,
   ) {
     // A discovered address may belong to another cluster.
-    this.isAvailable = expectedId === undefined;
+    this.#isResponsive = expectedId === undefined;
   }
 
   /** Returns a complete response of any status. */
@@ -49,7 +57,12 @@ export class Node {
         await this.#identityCheck;
       }
       const response = await this.#sendToExpectedNode(request, signal);
-      this.responseCount += 1;
+      this.#responseCount += 1;
+      if (this.zone) {
+        this.zone.responseCount += 1;
+        this.zone.isSilent = false;
+      }
+      if (response.headers["lakeseek-node-state"]) this.beginSlowStart();
       const nodeId = String(response.headers["lakeseek-node-id"]);
       if (response.status === 200) {
         this.#window.recordAnswer(nodeId);
@@ -60,7 +73,7 @@ export class Node {
       if (utilizationPercent >= 0) this.utilizationPercent = utilizationPercent;
       return response;
     } catch (error) {
-      if (error instanceof UnavailableError && !signal.aborted) this.isAvailable = false;
+      if (error instanceof UnavailableError && !signal.aborted) this.#isResponsive = false;
       throw error;
     } finally {
       this.inFlightCount -= 1;
@@ -88,8 +101,9 @@ export class Node {
     return this.inFlightCount >= this.#window.getSize();
   }
 
-  beginSlowStart(): void {
-    this.#slowStartTimeMs = performance.now();
+  /** The node gets no lookups for `delayMs`, and then its share gradually. */
+  beginSlowStart(delayMs = 0): void {
+    this.#slowStartTimeMs = Math.max(this.#slowStartTimeMs, performance.now() + delayMs);
   }
 
   /**
@@ -98,7 +112,27 @@ export class Node {
    */
   shouldBeAvoided(): boolean {
     const share = ((performance.now() - this.#slowStartTimeMs) / SLOW_START_MS) ** 3;
-    return Math.random() > share || this.isWindowFull();
+    return Math.random() > share || this.isWindowFull() || this.ejection.shouldSamplePeer();
+  }
+
+  /** Whether the node is in the client's zone. */
+  get isLocal(): boolean {
+    return this.zone?.isLocal === true;
+  }
+
+  get isAvailable(): boolean {
+    return this.#isResponsive && !this.zone?.isSilent;
+  }
+
+  countResponses(): ResponseCounts {
+    return [this.#responseCount, this.zone?.responseCount];
+  }
+
+  /** Makes the node unavailable if it has sent nothing since then, and likewise its zone. */
+  detectSilence([nodeCount, zoneCount]: ResponseCounts): void {
+    if (this.#responseCount !== nodeCount) return;
+    this.#isResponsive = false;
+    if (this.zone && this.zone.responseCount === zoneCount) this.zone.isSilent = true;
   }
 
   /** Returns `isAvailable`, and starts a health check if that is false. */
@@ -113,8 +147,8 @@ export class Node {
     this.#nextCheckTimeMs = performance.now() + HEALTH_CHECK_MS;
     const signal = AbortSignal.timeout(HEALTH_CHECK_MS);
     const response = await this.sendRequest(HEALTH_REQUEST, signal).catch(() => undefined);
-    if (response) this.isAvailable = response.status < 500;
-    if (response && this.isAvailable) {
+    this.#isResponsive = response !== undefined && response.status < 500;
+    if (this.#isResponsive) {
       this.#nextCheckTimeMs = 0;
     } else {
       this.beginSlowStart();

@@ -5,7 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import type { Dispatcher } from "undici";
 
 // crates/lakeseek-client/src/transport/progress.rs explains these constants.
-const MIN_TRACKED_BODY_BYTES = 256 << 10;
+export const MIN_TRACKED_BODY_BYTES = 256 << 10;
 const STALL_TIMEOUT_MS = 250;
 
 export class BodyProgress {

@@ -4,14 +4,19 @@
  * Each key has one sequence of nodes: its shard's replicas, then the nodes that follow the shard's
  * first replica in the topology. A cold key goes to the first, whose cache then holds it. A hot key
  * goes to a prefix whose length grows with the key's share of the lookups.
+ *
+ * A client that knows its zone applies this to the nodes of that zone, and separately to the others,
+ * which get a lookup only if its node in the zone is unavailable, avoided or busy.
  */
 
 import { randomInt } from "node:crypto";
 
 import { hashKey, type KeyType } from "./keys.js";
 import { Node } from "./node.js";
+import type { Settings } from "./settings.js";
 import type { Transport } from "./transport.js";
 import type { NodeInfo } from "./types.js";
+import { buildZones, type Zone } from "./zone.js";
 
 // crates/lakeseek-client/src/routing.rs explains these constants.
 const KEY_COUNTER_COUNT = 8192;
@@ -19,6 +24,8 @@ const FREQUENCY_WINDOW = 2 * KEY_COUNTER_COUNT;
 const MIN_HOT_COUNT = 16;
 const SPREAD_FACTOR = 2;
 const TOLERATED_UTILIZATION_GAP = 2;
+const MAX_LOCAL_UTILIZATION = 65;
+const TOLERATED_CROSS_ZONE_GAP = 15;
 const DIVERTED_SHARE_PER_POINT = 0.08;
 const MAX_DIVERTED_SHARE = 0.8;
 const SAMPLE_SIZE = 8;
@@ -28,11 +35,24 @@ export interface Topology {
   indexes: Record<string, { key_type: KeyType; replicas: number[][] }>;
 }
 
+/** What the topology and the recent lookups say about one key. */
+interface KeyRoute {
+  /** The positions in the topology of its shard's replicas. */
+  positions: number[];
+  /** Selects the first replica. */
+  rotation: number;
+  /** The share of the nodes over which the key is spread. */
+  nodeShare: number;
+}
+
 export class Router {
   servingNodes: Node[] = [];
   readonly #seeds: Node[];
   /** In the topology's order; undefined for a node that must not get lookups. */
   #topologyNodes: (Node | undefined)[] = [];
+  /** The serving nodes in the client's zone, if there are other zones. */
+  #localNodes: Node[] = [];
+  #zones = new Map<string, Zone>();
   /** The last nodes that left the topology. A node that is cut off lists only itself. */
   #formerNodes: Node[] = [];
   #indexes = new Map<string, Topology["indexes"][string]>();
@@ -40,10 +60,10 @@ export class Router {
   #lookupCount = 0;
 
   constructor(
-    urls: string[],
+    private readonly settings: Settings,
     private readonly transport: Transport,
   ) {
-    this.#seeds = urls.map((url) => new Node(url, undefined, transport));
+    this.#seeds = settings.urls.map((url) => new Node(url, undefined, transport));
   }
 
   applyTopology(topology: Topology): void {
@@ -61,6 +81,12 @@ export class Router {
     });
     const previousNodes = [...this.servingNodes, ...this.#formerNodes];
     this.servingNodes = this.#topologyNodes.filter((node) => node !== undefined);
+    this.#zones = buildZones(topology.nodes, this.settings.zone, this.#zones);
+    for (const [position, { zone }] of topology.nodes.entries()) {
+      const node = this.#topologyNodes[position];
+      if (node) node.zone = this.#zones.get(zone);
+    }
+    this.#localNodes = this.servingNodes.filter((node) => node.isLocal);
     const listedUrls = new Set([...this.servingNodes, ...this.#seeds].map(({ url }) => url));
     this.#formerNodes = previousNodes
       .filter(({ url }) => !listedUrls.has(url))
@@ -75,33 +101,60 @@ export class Router {
     const keyHash = routing && hashKey(routing.key_type, key);
     if (!routing || keyHash === undefined) return [];
     const shardCount = routing.replicas.length;
-    const replicas = routing.replicas[keyHash % shardCount] ?? [];
-    if (replicas[0] === undefined) return [];
-    const spread = this.#recordLookup(keyHash);
-    const width = Math.max(spread, replicas.length);
+    const route = {
+      positions: routing.replicas[keyHash % shardCount] ?? [],
+      rotation: Math.floor(keyHash / shardCount),
+      nodeShare: this.#recordLookup(keyHash),
+    };
+    const [[localNode, ...otherLocalNodes], localFallback] = this.#listCandidates(route, true);
+    const [nodes, fallback = localFallback] = this.#listCandidates(route, false);
+    if (localNode) {
+      const limitPercent = (nodes[0]?.utilizationPercent ?? Infinity) + TOLERATED_CROSS_ZONE_GAP;
+      const isDiverted = shouldDivert(localNode, Math.max(limitPercent, MAX_LOCAL_UTILIZATION));
+      // The second attempt leaves the zone, which may have failed as a whole.
+      nodes.splice(Number(isDiverted), 0, localNode);
+      nodes.push(...otherLocalNodes);
+    }
+    const avoidedNodes = new Set(nodes.filter((node) => node.shouldBeAvoided()));
+    nodes.sort((left, right) => Number(avoidedNodes.has(left)) - Number(avoidedNodes.has(right)));
+    // A shard has one fallback node, so that no other loads it from the index store.
+    return fallback ? [...nodes, fallback] : nodes;
+  }
 
-    const positions = rotateArray(replicas, Math.floor(keyHash / shardCount));
-    const sequence = positions.flatMap((position) => this.#topologyNodes[position] ?? []);
-    for (let step = 1; step < this.#topologyNodes.length && sequence.length <= width; step++) {
-      const position = (replicas[0] + step) % this.#topologyNodes.length;
+  /**
+   * Returns the key's available nodes inside or outside the client's zone, least busy first, and the
+   * node that follows them in the key's sequence.
+   */
+  #listCandidates({ positions, rotation, nodeShare }: KeyRoute, isLocal: boolean): [Node[], Node?] {
+    const getNodes = (position: number) => {
       const node = this.#topologyNodes[position];
-      if (node && !replicas.includes(position)) sequence.push(node);
+      return node?.isLocal === isLocal ? [node] : [];
+    };
+    const sequence = rotateArray(positions.flatMap(getNodes), rotation);
+    if (positions[0] === undefined || sequence.length === 0) return [[]];
+    const localCount = this.#localNodes.length;
+    const nodeCount = isLocal ? localCount : this.servingNodes.length - localCount;
+    const spread = Math.max(Math.ceil(nodeShare * nodeCount), 1);
+    const width = Math.max(spread, sequence.length);
+    for (let step = 1; step < this.#topologyNodes.length && sequence.length <= width; step++) {
+      const position = (positions[0] + step) % this.#topologyNodes.length;
+      if (!positions.includes(position)) sequence.push(...getNodes(position));
     }
     const nodes = rotateArray(sequence.slice(0, width), randomInt(spread))
-      .slice(0, replicas.length)
+      .slice(0, positions.length)
       .filter((node) => node.checkAvailability());
-    const avoidedNodes = new Set(nodes.filter((node) => node.shouldBeAvoided()));
-    const orderedNodes = divertFromBacklog(divertFromBusyNode(nodes)).sort(
-      (left, right) => Number(avoidedNodes.has(left)) - Number(avoidedNodes.has(right)),
-    );
-    // A shard has one fallback node, so that no other loads it from the index store.
-    return [...orderedNodes, ...sequence.slice(width)];
+    return [divertFromBacklog(divertFromBusyNode(nodes)), sequence[width]];
   }
 
   /** Selects the usable node with the fewest attempts. A configured URL is always usable. */
   selectNode(preferredNodes: Node[], triedNodes: Node[]): Node {
     const preferred = preferredNodes.find((n) => !triedNodes.includes(n) && n.checkAvailability());
     if (preferred) return preferred;
+    const localNode = sampleNodes(triedNodes.length === 0 ? this.#localNodes : []).find(
+      (n) =>
+        n.checkAvailability() && !n.shouldBeAvoided() && !shouldDivert(n, MAX_LOCAL_UTILIZATION),
+    );
+    if (localNode) return localNode;
     const [others, seeds] = [this.#sampleAvailableNodes(), this.listSeedNodes()];
     if (triedNodes.length >= 2)
       others.push(...this.#formerNodes.filter((node) => node.checkAvailability()));
@@ -119,11 +172,10 @@ export class Router {
   }
 
   #sampleAvailableNodes(): Node[] {
-    const sample = rotateArray(this.servingNodes).slice(0, SAMPLE_SIZE);
-    return sample.filter((node) => node.checkAvailability());
+    return sampleNodes(this.servingNodes).filter((node) => node.checkAvailability());
   }
 
-  /** Counts a lookup, and returns over how many nodes to spread its key. */
+  /** Counts a lookup, and returns over which share of the nodes to spread its key. */
   #recordLookup(keyHash: number): number {
     if (this.#lookupCount >= FREQUENCY_WINDOW) {
       this.#lookupCount >>= 1;
@@ -132,10 +184,15 @@ export class Router {
     const keyCount = (this.#keyCounts[keyHash % KEY_COUNTER_COUNT] ?? 0) + 1;
     this.#keyCounts[keyHash % KEY_COUNTER_COUNT] = keyCount;
     this.#lookupCount += 1;
-    if (keyCount <= MIN_HOT_COUNT) return 1;
-    const nodeShare = Math.min((SPREAD_FACTOR * keyCount) / this.#lookupCount, 1);
-    return Math.ceil(nodeShare * this.servingNodes.length) || 1;
+    if (keyCount <= MIN_HOT_COUNT) return 0;
+    return Math.min((SPREAD_FACTOR * keyCount) / this.#lookupCount, 1);
   }
+}
+
+/** Is true for a share of the calls, which grows with the utilization above `limitPercent`. */
+function shouldDivert(node: Node, limitPercent: number): boolean {
+  const share = (node.utilizationPercent - limitPercent) * DIVERTED_SHARE_PER_POINT;
+  return Math.random() < Math.min(share, MAX_DIVERTED_SHARE);
 }
 
 /** Moves a share of the first node's lookups to the least busy node. */
@@ -144,9 +201,7 @@ function divertFromBusyNode(nodes: Node[]): Node[] {
   const index = percents.indexOf(Math.min(...percents));
   const [first, leastBusy] = [nodes[0], nodes[index]];
   if (!first || !leastBusy) return nodes;
-  const gap = first.utilizationPercent - leastBusy.utilizationPercent;
-  const share = (gap - TOLERATED_UTILIZATION_GAP) * DIVERTED_SHARE_PER_POINT;
-  const isDiverted = Math.random() < Math.min(share, MAX_DIVERTED_SHARE);
+  const isDiverted = shouldDivert(first, leastBusy.utilizationPercent + TOLERATED_UTILIZATION_GAP);
   return isDiverted ? nodes.with(0, leastBusy).with(index, first) : nodes;
 }
 
@@ -157,6 +212,10 @@ function divertFromBacklog(nodes: Node[]): Node[] {
   const [first, other] = [nodes[0], nodes[index]];
   if (!first || !other || first.inFlightCount <= other.inFlightCount * 1.25 + 2) return nodes;
   return nodes.with(0, other).with(index, first);
+}
+
+function sampleNodes(nodes: Node[]): Node[] {
+  return rotateArray(nodes).slice(0, SAMPLE_SIZE);
 }
 
 function rotateArray<Element>(elements: Element[], offset = randomInt(2 ** 32)): Element[] {

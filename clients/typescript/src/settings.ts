@@ -28,6 +28,7 @@ const OPTION_NAMES = Object.keys({
   timeZone: true,
   to: true,
   token: true,
+  zone: true,
 } satisfies Record<OptionName, true>);
 
 /** The service's names of the options that this client spells in camel case. */

@@ -21,6 +21,8 @@ export interface ClientOptions {
   maxConnectionsPerNode?: number;
   /** Whether to discover the nodes and send each key to its replica. The default is true. */
   routing?: boolean;
+  /** The `--zone` of the nearest nodes. They get the lookups while they are healthy and not busy. */
+  zone?: string;
 }
 
 export interface LookupOptions {

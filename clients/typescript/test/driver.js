@@ -7,6 +7,7 @@ import { Table } from "apache-arrow";
 
 import { Client } from "../dist/index.js";
 import { hashKey } from "../dist/keys.js";
+import { computeEjectionMs, computeMaxEjectedCount, OutlierDetector } from "../dist/outliers.js";
 
 const client = new Client(...JSON.parse(process.argv[2]));
 
@@ -28,9 +29,25 @@ function replaceValue(_name, value) {
   return typeof value === "bigint" ? value.toString() : value;
 }
 
+function applyOutlierRule({ cases, nodeCounts, earlierCounts }) {
+  const listScores = ({ intervals }) => {
+    const detector = new OutlierDetector();
+    return intervals.map((interval) => {
+      detector.recordInterval(interval.slice(0, 2), interval.slice(2, 4));
+      return [detector.score, detector.isOutlier()];
+    });
+  };
+  return {
+    scores: cases.map(listScores),
+    maxEjectedCounts: nodeCounts.map(computeMaxEjectedCount),
+    ejectionSeconds: earlierCounts.map((count) => computeEjectionMs(count) / 1_000),
+  };
+}
+
 async function runCall([method, ...parameters]) {
   try {
     if (method === "hashKey") return { result: hashKey(...parameters) ?? null };
+    if (method === "applyOutlierRule") return { result: applyOutlierRule(...parameters) };
     if (method === "getRowsConcurrently") {
       const [index, keys, options] = parameters;
       return { result: await Promise.all(keys.map((key) => client.getRows(index, key, options))) };

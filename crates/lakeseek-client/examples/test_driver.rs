@@ -20,6 +20,7 @@ struct Options {
     max_attempts: Option<usize>,
     max_connections_per_node: Option<usize>,
     routing: Option<bool>,
+    zone: Option<String>,
     token: Option<String>,
     ca: Option<String>,
 }
@@ -38,6 +39,7 @@ fn create_client(options: Options) -> Result<Client> {
         bearer_token: options.token,
         ca_certificates_pem: options.ca.map(String::into_bytes),
         routing: options.routing.unwrap_or(defaults.routing),
+        zone: options.zone,
         ..defaults
     })
 }

@@ -7,7 +7,6 @@
 //! Further attempts draw on a budget. Those that load can cause never go to a shedding node.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -15,11 +14,13 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use http::Response;
+use lakeseek_types::wire::headers;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::budget::AttemptKind;
 use crate::dispatch::Dispatcher;
-use crate::node::Node;
+use crate::ejection::record_outcome;
+use crate::node::{Node, ResponseCounts};
 use crate::response::{parse_refusal, parse_retry_after};
 use crate::routing::NodeList;
 use crate::transport::ApiRequest;
@@ -67,8 +68,8 @@ pub(crate) struct AttemptGroup<'a> {
     retry_times: Vec<(Arc<Node>, Instant)>,
     stage: usize,
     schedule_start: Instant,
-    /// The response count of the last tried node at `HEALTH_CHECK_STAGE`.
-    response_count: u64,
+    /// Those of the last tried node at `HEALTH_CHECK_STAGE`.
+    response_counts: ResponseCounts,
 }
 
 impl<'a> AttemptGroup<'a> {
@@ -89,7 +90,7 @@ impl<'a> AttemptGroup<'a> {
             retry_times: Vec::new(),
             stage: 0,
             schedule_start: now,
-            response_count: 0,
+            response_counts: ResponseCounts::default(),
         };
         let node = group.select_node();
         if request.body.is_some() && node.is_window_full() {
@@ -118,6 +119,10 @@ impl<'a> AttemptGroup<'a> {
                 }
                 Ok(Some((node, Ok(response)))) => {
                     let error = parse_refusal(&node.url, &response);
+                    let shedding = response.headers().get(headers::SHEDDING);
+                    if shedding.is_some_and(|value| value == headers::SHEDDING_STORE) {
+                        return Err(error);
+                    }
                     (node, error, parse_retry_after(response.headers()))
                 }
                 Ok(Some((node, Err(error)))) => (node, error, None),
@@ -152,23 +157,22 @@ impl<'a> AttemptGroup<'a> {
                 .mul_f64(OUTLIER_LATENCY_RATIO);
             let is_outlier =
                 stage > BUDGETED_HEDGE_STAGE && self.schedule_start.elapsed() >= outlier_latency;
-            let kind = match !is_outlier && node.is_available.load(Relaxed) {
+            let kind = match !is_outlier && node.is_available() {
                 true => AttemptKind::Optional,
                 false => AttemptKind::Failover,
             };
             self.start_attempt(self.select_node(), kind);
             return;
         }
-        let response_count = node.response_count.load(Relaxed);
         if stage == HEALTH_CHECK_STAGE {
+            self.response_counts = node.count_responses();
             node.start_health_check();
-        } else if stage == UNRESPONSIVE_STAGE && response_count == self.response_count {
-            node.is_available.store(false, Relaxed);
+        } else if stage == UNRESPONSIVE_STAGE {
+            node.detect_silence(self.response_counts);
         }
-        self.response_count = response_count;
-        if !node.is_available.load(Relaxed) {
+        if !node.is_available() {
             let other_node = self.select_node();
-            if other_node.is_available.load(Relaxed) {
+            if other_node.is_available() {
                 self.fail_over(other_node, AttemptKind::Optional);
             }
         }
@@ -263,11 +267,17 @@ impl<'a> AttemptGroup<'a> {
         }
         self.tried_nodes.push(node.clone());
         let progress = self.progress.clone();
+        // Only lookups of one key take about as long on one node as on another.
+        let is_comparable = request.body.is_some() && !self.preferred_nodes.is_empty();
         let attempt = async move {
             if send_time > now {
                 sleep(send_time - now).await;
             }
-            let result = node.send_request(request, &progress).await;
+            let response = node.send_request(request, &progress);
+            let result = match is_comparable {
+                true => record_outcome(dispatcher, &node, response).await,
+                false => response.await,
+            };
             if matches!(&result, Ok(response) if response.status().is_success()) {
                 dispatcher.record_success(send_time.elapsed());
             }

@@ -24,6 +24,9 @@ pub struct ClientConfig {
     pub max_connections_per_node: usize,
     /// Whether to discover the nodes. Turn it off if only `urls` are reachable.
     pub routing: bool,
+    /// The `--zone` of the nodes that are nearest to this process. They get its lookups while they
+    /// are healthy and not busy.
+    pub zone: Option<String>,
 }
 
 impl ClientConfig {
@@ -37,6 +40,7 @@ impl ClientConfig {
             max_attempts: 8,
             max_connections_per_node: 256,
             routing: true,
+            zone: None,
         }
     }
 }

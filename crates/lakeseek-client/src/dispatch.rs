@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use futures::future::join_all;
+use lakeseek_types::outliers::OutcomeCounts;
+use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
 
@@ -28,6 +30,8 @@ pub(crate) struct Dispatcher {
     next_refresh_ms: AtomicU64,
     mean_latency_us: AtomicU64,
     pub budget: RetryBudget,
+    /// Of the routed lookups to all nodes.
+    pub outcome_counts: Mutex<OutcomeCounts>,
 }
 
 impl Dispatcher {
@@ -41,6 +45,7 @@ impl Dispatcher {
             next_refresh_ms: 0.into(),
             mean_latency_us: 0.into(),
             budget: RetryBudget::new(),
+            outcome_counts: Mutex::default(),
             config,
         })
     }
@@ -76,7 +81,7 @@ impl Dispatcher {
     pub async fn discover_nodes(&self) -> Result<()> {
         let table = self.refresh_topology().await?;
         let nodes = table.serving_nodes.iter().cloned();
-        let unavailable_nodes = nodes.filter(|node| !node.is_available.load(Relaxed));
+        let unavailable_nodes = nodes.filter(|node| !node.is_available());
         join_all(unavailable_nodes.map(|node| node.check_health())).await;
         Ok(())
     }
@@ -88,8 +93,9 @@ impl Dispatcher {
         seed_nodes.shuffle(&mut rand::rng());
         let response = AttemptGroup::run_attempts(self, &request, &seed_nodes).await?;
         let topology = decode_json(response.body())?;
+        let own_zone = self.config.zone.as_deref();
         let previous_table = self.routing_table.load();
-        let table = Arc::new(previous_table.apply_topology(topology, &self.transport));
+        let table = Arc::new(previous_table.apply_topology(topology, own_zone, &self.transport));
         self.routing_table.store(table.clone());
         table.sample_available_nodes();
         Ok(table)

@@ -27,12 +27,14 @@ mod budget;
 mod client;
 mod config;
 mod dispatch;
+mod ejection;
 mod error;
 mod node;
 mod response;
 mod routing;
 mod transport;
 mod window;
+mod zone;
 
 pub use client::{Client, Rows};
 pub use config::ClientConfig;

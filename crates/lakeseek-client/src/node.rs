@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64};
 use std::time::Duration;
 
+use arc_swap::ArcSwapOption;
 use bytes::Bytes;
 use http::Response;
 use lakeseek_types::NodeId;
@@ -13,10 +14,12 @@ use lakeseek_types::wire::headers;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
+use crate::ejection::EjectionState;
 use crate::response::parse_header;
 use crate::transport::progress::BodyProgress;
 use crate::transport::{ApiRequest, ConnectionPool, HEALTH_PATH, Transport};
 use crate::window::SendWindow;
+use crate::zone::Zone;
 use crate::{ClientError, Result};
 
 /// The timeout of a health check, and the least interval after one that failed.
@@ -32,15 +35,25 @@ pub(crate) struct Node {
     /// The id that the topology lists at `url`. `None` for a configured URL, which may be a load
     /// balancer.
     pub expected_id: Option<NodeId>,
-    pub is_available: AtomicBool,
+    /// `None` unless the serving nodes are in several zones.
+    pub zone: ArcSwapOption<Zone>,
+    pub ejection: EjectionState,
+    is_responsive: AtomicBool,
     pub in_flight_count: AtomicU64,
-    pub response_count: AtomicU64,
+    response_count: AtomicU64,
     pub utilization_percent: AtomicU8,
     next_check_time: Mutex<Instant>,
     last_response_time: Mutex<Instant>,
     slow_start_time: Mutex<Option<Instant>>,
     window: SendWindow,
     pool: ConnectionPool,
+}
+
+/// The responses so far from a node, and from its zone.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ResponseCounts {
+    node_count: u64,
+    zone_count: Option<u64>,
 }
 
 /// Counts one request as in flight until it is dropped.
@@ -58,7 +71,9 @@ impl Node {
         Arc::new(Self {
             url: redact_secrets(url.trim_end_matches('/')).into(),
             expected_id,
-            is_available: expected_id.is_none().into(),
+            zone: ArcSwapOption::empty(),
+            ejection: EjectionState::new(),
+            is_responsive: expected_id.is_none().into(),
             in_flight_count: 0.into(),
             response_count: 0.into(),
             utilization_percent: 0.into(),
@@ -86,6 +101,12 @@ impl Node {
         }
         let (response, node_id) = self.send_to_expected_node(request, progress).await?;
         self.response_count.fetch_add(1, Relaxed);
+        if let Some(zone) = &*self.zone.load() {
+            zone.record_response();
+        }
+        if response.headers().contains_key(headers::NODE_STATE) {
+            self.begin_slow_start(Duration::ZERO);
+        }
         if response.status().is_success() {
             self.window.record_answer(node_id);
         } else if response.headers().contains_key(headers::SHEDDING) {
@@ -106,7 +127,7 @@ impl Node {
     ) -> Result<(Response<Bytes>, Option<NodeId>)> {
         let result = self.pool.send_request(&self.url, request, progress).await;
         let response = result.inspect_err(|_| {
-            self.is_available.store(false, Relaxed);
+            self.is_responsive.store(false, Relaxed);
             self.pool.close_idle_connections();
         })?;
         let node_id = parse_header::<NodeId>(response.headers(), headers::NODE_ID).unwrap_or(None);
@@ -114,7 +135,7 @@ impl Node {
             && node_id != Some(expected_id)
             && (node_id.is_some() || request.path == HEALTH_PATH)
         {
-            self.is_available.store(false, Relaxed);
+            self.is_responsive.store(false, Relaxed);
             return Err(ClientError::Unreachable {
                 url: self.url.to_string(),
                 reason: format!("the address does not lead to node {expected_id}"),
@@ -134,26 +155,60 @@ impl Node {
         size.is_some_and(|size| self.in_flight_count.load(Relaxed) as f64 >= size)
     }
 
-    pub fn begin_slow_start(&self) {
-        *self.slow_start_time.lock() = Some(Instant::now());
+    /// The node gets no lookups for `delay`, and then its share gradually.
+    pub fn begin_slow_start(&self, delay: Duration) {
+        let mut start_time = self.slow_start_time.lock();
+        *start_time = (*start_time).max(Some(Instant::now() + delay));
     }
 
     /// Returns whether a lookup should go elsewhere. In a slow start, the share of lookups for which
     /// it is false grows with the cube of the time.
     pub fn should_be_avoided(&self) -> bool {
         let is_starting = self.slow_start_time.lock().is_some_and(|time| {
-            rand::random::<f64>() > time.elapsed().div_duration_f64(SLOW_START_DURATION).powi(3)
+            rand::random::<f64>() >= time.elapsed().div_duration_f64(SLOW_START_DURATION).powi(3)
         });
-        is_starting || self.is_window_full()
+        is_starting || self.is_window_full() || self.ejection.should_sample_peer()
+    }
+
+    /// Returns whether the node is in the client's zone.
+    pub fn is_local(&self) -> bool {
+        self.zone.load().as_ref().is_some_and(|zone| zone.is_local)
+    }
+
+    pub fn is_available(&self) -> bool {
+        let zone = self.zone.load();
+        self.is_responsive.load(Relaxed) && !zone.as_ref().is_some_and(|zone| zone.is_silent())
     }
 
     /// Returns `is_available`, and starts a health check if that is false.
     pub fn check_availability(self: &Arc<Self>) -> bool {
-        let is_available = self.is_available.load(Relaxed);
+        let is_available = self.is_available();
         if !is_available {
             self.start_health_check();
         }
         is_available
+    }
+
+    pub fn count_responses(&self) -> ResponseCounts {
+        let zone = self.zone.load();
+        ResponseCounts {
+            node_count: self.response_count.load(Relaxed),
+            zone_count: zone.as_ref().map(|zone| zone.count_responses()),
+        }
+    }
+
+    /// Makes the node unavailable if it has sent nothing since `earlier`, and likewise its zone.
+    pub fn detect_silence(&self, earlier: ResponseCounts) {
+        let counts = self.count_responses();
+        if counts.node_count != earlier.node_count {
+            return;
+        }
+        self.is_responsive.store(false, Relaxed);
+        if let Some(zone) = &*self.zone.load()
+            && counts.zone_count == earlier.zone_count
+        {
+            zone.record_silence();
+        }
     }
 
     /// Does nothing while a check is in progress, or soon after a failed one.
@@ -170,15 +225,14 @@ impl Node {
         let progress = BodyProgress::default();
         if let Ok(Ok(response)) =
             timeout(request.timeout, self.send_request(&request, &progress)).await
+            && !response.status().is_server_error()
         {
-            let is_healthy = !response.status().is_server_error();
-            self.is_available.store(is_healthy, Relaxed);
-            if is_healthy {
-                *self.next_check_time.lock() = Instant::now();
-                return;
-            }
+            self.is_responsive.store(true, Relaxed);
+            *self.next_check_time.lock() = Instant::now();
+            return;
         }
+        self.is_responsive.store(false, Relaxed);
         self.pool.close_idle_connections();
-        self.begin_slow_start();
+        self.begin_slow_start(Duration::ZERO);
     }
 }

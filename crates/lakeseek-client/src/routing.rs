@@ -4,6 +4,9 @@
 //! first replica in the topology. A cold key goes to the first, whose cache then holds it. A hot key
 //! goes to a prefix whose length grows with the key's share of the lookups.
 //!
+//! A client that knows its zone applies this to the nodes of that zone, and separately to the others,
+//! which get a lookup only if its node in the zone is unavailable, avoided or busy.
+//!
 //! The Python and TypeScript clients have the same policy. `clients/routing-vectors.json` holds
 //! the cases that all three must pass.
 
@@ -11,12 +14,14 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use lakeseek_types::wire::{IndexRouting, Topology};
 use smallvec::SmallVec;
 
 use crate::node::Node;
 use crate::transport::Transport;
+use crate::zone::{Zones, build_zones};
 
 const KEY_COUNTER_COUNT: usize = 8192;
 /// Key counters are halved when their sum reaches this.
@@ -27,6 +32,9 @@ const MIN_HOT_COUNT: usize = 16;
 const SPREAD_FACTOR: usize = 2;
 /// A node keeps all its keys up to this many points of utilization above another replica's.
 const TOLERATED_UTILIZATION_GAP: f64 = 2.0;
+/// Lookups leave the client's zone only above this utilization, and this gap.
+const MAX_LOCAL_UTILIZATION: f64 = 65.0;
+const TOLERATED_CROSS_ZONE_GAP: f64 = 15.0;
 const DIVERTED_SHARE_PER_POINT: f64 = 0.08;
 /// The remaining lookups keep the node's reported utilization current.
 const MAX_DIVERTED_SHARE: f64 = 0.8;
@@ -49,8 +57,8 @@ impl KeyFrequencies {
         }
     }
 
-    /// Counts a lookup, and returns over how many of `node_count` nodes to spread its key.
-    fn record_lookup(&self, key_hash: usize, node_count: usize) -> usize {
+    /// Counts a lookup, and returns over which share of the nodes to spread its key.
+    fn record_lookup(&self, key_hash: usize) -> f64 {
         let key_count = self.counters[key_hash % KEY_COUNTER_COUNT].fetch_add(1, Relaxed) + 1;
         let lookup_count = self.lookup_count.fetch_add(1, Relaxed) + 1;
         if lookup_count.is_multiple_of(FREQUENCY_WINDOW) {
@@ -60,11 +68,20 @@ impl KeyFrequencies {
             }
         }
         if key_count <= MIN_HOT_COUNT {
-            return 1;
+            return 0.0;
         }
-        let spread = (SPREAD_FACTOR * key_count * node_count).div_ceil(lookup_count);
-        spread.min(node_count)
+        ((SPREAD_FACTOR * key_count) as f64 / lookup_count as f64).min(1.0)
     }
+}
+
+/// What the topology and the recent lookups say about one key.
+struct KeyRoute<'a> {
+    /// The positions in the topology of its shard's replicas.
+    replicas: &'a [usize],
+    /// Selects the first replica.
+    rotation: usize,
+    /// The share of the nodes over which the key is spread.
+    node_share: f64,
 }
 
 /// An immutable view of the cluster.
@@ -74,6 +91,9 @@ pub(crate) struct RoutingTable {
     /// In the topology's order; `None` for a node that must not get lookups.
     topology_nodes: Vec<Option<Arc<Node>>>,
     pub serving_nodes: Vec<Arc<Node>>,
+    /// The serving nodes in the client's zone, if there are other zones.
+    local_nodes: Vec<Arc<Node>>,
+    zones: Zones,
     /// The last nodes that left the topology. A node that is cut off lists only itself.
     former_nodes: Vec<Arc<Node>>,
     indexes: BTreeMap<String, IndexRouting>,
@@ -89,7 +109,12 @@ impl RoutingTable {
     }
 
     /// Returns the table for `topology`. Known nodes keep their connections and state.
-    pub fn apply_topology(&self, topology: Topology, transport: &Arc<Transport>) -> Self {
+    pub fn apply_topology(
+        &self,
+        topology: Topology,
+        own_zone: Option<&str>,
+        transport: &Arc<Transport>,
+    ) -> Self {
         let known_nodes = self.serving_nodes.iter().chain(&self.seed_nodes);
         let known_nodes: HashMap<_, _> = known_nodes.map(|node| (&*node.url, node)).collect();
         // Behind a proxy that terminates TLS, nodes advertise plaintext URLs, which get no token.
@@ -102,12 +127,20 @@ impl RoutingTable {
                 _ => {
                     let node = Node::new(&info.url, Some(info.id), transport);
                     if !self.serving_nodes.is_empty() {
-                        node.begin_slow_start();
+                        node.begin_slow_start(Duration::ZERO);
                     }
                     node
                 }
             })
         }));
+        let zones = build_zones(&topology.nodes, own_zone, &self.zones);
+        for (node, info) in topology_nodes.iter().zip(&topology.nodes) {
+            if let Some(node) = node {
+                node.zone.store(zones.get(&info.zone).cloned());
+            }
+        }
+        let serving_nodes = Vec::from_iter(topology_nodes.iter().flatten().cloned());
+        let local_nodes = serving_nodes.iter().filter(|node| node.is_local());
         let listed_urls: HashSet<_> = topology_nodes
             .iter()
             .flatten()
@@ -121,7 +154,9 @@ impl RoutingTable {
         Self {
             former_nodes: former_nodes.take(SAMPLE_SIZE).cloned().collect(),
             seed_nodes: self.seed_nodes.clone(),
-            serving_nodes: topology_nodes.iter().flatten().cloned().collect(),
+            local_nodes: local_nodes.cloned().collect(),
+            serving_nodes,
+            zones,
             topology_nodes,
             indexes: topology.indexes,
         }
@@ -138,30 +173,65 @@ impl RoutingTable {
         let key_hash = routing.key_type.parse_key(key_text).ok()?.bucket_hash() as usize;
         let shard_count = routing.replicas.len();
         let replicas = &routing.replicas[key_hash.checked_rem(shard_count)?];
-        let node_count = self.topology_nodes.len();
-        let successors = (*replicas.first()?..node_count).chain(0..replicas[0].min(node_count));
-        let sequence = rotate_slice(replicas, key_hash / shard_count)
-            .copied()
-            .chain(successors.filter(|position| !replicas.contains(position)))
-            .filter_map(|position| self.topology_nodes.get(position)?.as_ref());
+        let route = KeyRoute {
+            replicas,
+            rotation: key_hash / shard_count,
+            node_share: frequencies.record_lookup(key_hash),
+        };
+        let (mut local_nodes, local_fallback) = self.list_candidates(&route, true);
+        let (mut nodes, fallback) = self.list_candidates(&route, false);
+        if let Some(local_node) = local_nodes.first() {
+            let is_diverted = nodes.first().is_some_and(|other_node| {
+                let limit = get_utilization(other_node) + TOLERATED_CROSS_ZONE_GAP;
+                should_divert(local_node, limit.max(MAX_LOCAL_UTILIZATION))
+            });
+            // The second attempt leaves the zone, which may have failed as a whole.
+            nodes.insert(is_diverted.into(), local_nodes.remove(0));
+            nodes.extend(local_nodes);
+        }
+        if let Some(index) = nodes.iter().position(|node| !node.should_be_avoided()) {
+            nodes.swap(0, index);
+        }
+        // A shard has one fallback node, so that no other loads it from the index store.
+        nodes.extend(fallback.or(local_fallback).cloned());
+        Some(nodes)
+    }
 
-        let spread = frequencies.record_lookup(key_hash, self.serving_nodes.len());
-        let width = spread.max(replicas.len());
-        let prefix: SmallVec<[_; 16]> = sequence.take(width + 1).collect();
-        let (own_nodes, fallback) = prefix.split_at(width.min(prefix.len()));
-        let mut nodes: NodeList = rotate_slice(own_nodes, rand::random_range(0..spread.max(1)))
-            .take(replicas.len())
+    /// Returns the key's available nodes inside or outside the client's zone, least busy first, and
+    /// the node that follows them in the key's sequence.
+    fn list_candidates(&self, route: &KeyRoute, is_local: bool) -> (NodeList, Option<&Arc<Node>>) {
+        let get_node = |position: usize| {
+            let node = self.topology_nodes.get(position)?.as_ref();
+            node.filter(|node| node.is_local() == is_local)
+        };
+        let replicas = route.replicas.iter().copied().filter_map(get_node);
+        let replicas: SmallVec<[_; 4]> = replicas.collect();
+        let Some(&first_position) = route.replicas.first().filter(|_| !replicas.is_empty()) else {
+            return (NodeList::new(), None);
+        };
+        let position_count = self.topology_nodes.len();
+        let successors = (first_position..position_count)
+            .chain(0..first_position)
+            .filter(|position| !route.replicas.contains(position));
+        let mut sequence = rotate_slice(&replicas, route.rotation)
+            .copied()
+            .chain(successors.filter_map(get_node));
+
+        let node_count = match is_local {
+            true => self.local_nodes.len(),
+            false => self.serving_nodes.len() - self.local_nodes.len(),
+        };
+        let spread = ((route.node_share * node_count as f64).ceil() as usize).max(1);
+        let own_nodes: SmallVec<[_; 16]> =
+            sequence.by_ref().take(spread.max(replicas.len())).collect();
+        let mut nodes: NodeList = rotate_slice(&own_nodes, rand::random_range(0..spread))
+            .take(route.replicas.len())
             .filter(|node| node.check_availability())
             .map(|node| Arc::clone(node))
             .collect();
         divert_from_busy_node(&mut nodes);
         divert_from_backlog(&mut nodes);
-        if let Some(index) = nodes.iter().position(|node| !node.should_be_avoided()) {
-            nodes.swap(0, index);
-        }
-        // A shard has one fallback node, so that no other loads it from the index store.
-        nodes.extend(fallback.iter().map(|node| Arc::clone(node)));
-        Some(nodes)
+        (nodes, sequence.next())
     }
 
     /// Selects the usable node with the fewest attempts. A configured URL is always usable.
@@ -169,6 +239,15 @@ impl RoutingTable {
         let count_attempts = |node| tried.iter().filter(|old| Arc::ptr_eq(old, node)).count();
         let mut untried_nodes = preferred_nodes.iter().filter(|n| count_attempts(n) == 0);
         if let Some(node) = untried_nodes.find(|node| node.check_availability()) {
+            return node.clone();
+        }
+        if tried.is_empty()
+            && let Some(node) = sample_nodes(&self.local_nodes).find(|node| {
+                node.check_availability()
+                    && !node.should_be_avoided()
+                    && !should_divert(node, MAX_LOCAL_UTILIZATION)
+            })
+        {
             return node.clone();
         }
         let mut candidates = self.sample_available_nodes();
@@ -197,22 +276,31 @@ impl RoutingTable {
 
     /// Also starts a health check of each sampled node that is unavailable.
     pub fn sample_available_nodes(&self) -> Vec<&Arc<Node>> {
-        rotate_slice(&self.serving_nodes, rand::random::<u32>() as usize)
-            .take(SAMPLE_SIZE)
+        sample_nodes(&self.serving_nodes)
             .filter(|node| node.check_availability())
             .collect()
     }
 }
 
+fn get_utilization(node: &Node) -> f64 {
+    node.utilization_percent.load(Relaxed).into()
+}
+
+/// Is true for a share of the calls, which grows with the utilization above `limit_percent`.
+fn should_divert(node: &Node, limit_percent: f64) -> bool {
+    let share = (get_utilization(node) - limit_percent) * DIVERTED_SHARE_PER_POINT;
+    rand::random::<f64>() < share.min(MAX_DIVERTED_SHARE)
+}
+
 /// Moves a share of the first node's lookups to the least busy node.
 fn divert_from_busy_node(nodes: &mut [Arc<Node>]) {
     let get_percent = |node: &Arc<Node>| node.utilization_percent.load(Relaxed);
-    let Some((lowest_percent, index)) = nodes.iter().map(get_percent).zip(0..).min() else {
-        return;
-    };
-    let gap = f64::from(get_percent(&nodes[0])) - f64::from(lowest_percent);
-    let share = (gap - TOLERATED_UTILIZATION_GAP) * DIVERTED_SHARE_PER_POINT;
-    if rand::random::<f64>() < share.min(MAX_DIVERTED_SHARE) {
+    if let Some((lowest_percent, index)) = nodes.iter().map(get_percent).zip(0..).min()
+        && should_divert(
+            &nodes[0],
+            f64::from(lowest_percent) + TOLERATED_UTILIZATION_GAP,
+        )
+    {
         nodes.swap(0, index);
     }
 }
@@ -226,6 +314,10 @@ fn divert_from_backlog(nodes: &mut [Arc<Node>]) {
     {
         nodes.swap(0, index);
     }
+}
+
+fn sample_nodes(nodes: &[Arc<Node>]) -> impl Iterator<Item = &Arc<Node>> {
+    rotate_slice(nodes, rand::random::<u32>() as usize).take(SAMPLE_SIZE)
 }
 
 fn rotate_slice<T>(elements: &[T], offset: usize) -> impl Iterator<Item = &T> {

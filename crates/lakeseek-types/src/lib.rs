@@ -11,6 +11,7 @@ mod json_rows;
 mod key;
 mod location;
 mod order;
+pub mod outliers;
 mod placement;
 pub mod redaction;
 mod row_digest;

@@ -36,6 +36,10 @@ pub mod headers {
     pub const UTILIZATION: &str = "lakeseek-utilization";
     /// On an `overloaded` refusal whose cause is the rate of all lookups, not the size of this one.
     pub const SHEDDING: &str = "lakeseek-shedding";
+    /// The value of [`SHEDDING`] if the store limits that rate, so that no other node would answer.
+    pub const SHEDDING_STORE: &str = "store";
+    /// On every response of a node that should get no lookups: `starting`, `ejected` or `draining`.
+    pub const NODE_STATE: &str = "lakeseek-node-state";
     pub const NEXT_CURSOR: &str = "lakeseek-next-cursor";
     /// On every response, so that a client can verify that an advertised address leads to that node.
     pub const NODE_ID: &str = "lakeseek-node-id";

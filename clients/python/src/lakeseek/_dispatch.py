@@ -18,6 +18,8 @@ from ._budget import AttemptKind, RetryBudget
 from ._errors import LakeseekError, RefusedError, UnavailableError
 from ._node import Node
 from ._options import Settings
+from ._outliers import LATE_DELAY_RATIO, OutcomeCounts, compute_max_ejected_count
+from ._progress import MIN_TRACKED_BODY_BYTES
 from ._results import convert_decoding_errors, decode_json
 from ._routing import Router
 from ._transport import Request, Response, Transport, parse_refusal
@@ -42,6 +44,8 @@ class Dispatcher:
         self._next_refresh_time = 0.0
         self.mean_latency_ms = 0.0
         self.budget = RetryBudget()
+        # Of the routed lookups to all nodes.
+        self._outcome_counts = OutcomeCounts()
 
     async def send_request(
         self, request: Request, preferred_nodes: Sequence[Node] = ()
@@ -53,21 +57,43 @@ class Dispatcher:
         return await AttemptGroup(self, request, preferred_nodes).wait_for_response()
 
     async def run_attempt(
-        self, node: Node, request: Request, send_time: float
-    ) -> Response | RefusedError | UnavailableError:
+        self, node: Node, request: Request, send_time: float, is_comparable: bool
+    ) -> Response | UnavailableError:
+        """Return a complete response of any status, or the connection failure."""
         if (delay_seconds := send_time - time.monotonic()) > 0:
             await asyncio.sleep(delay_seconds)
+        late_time = time.monotonic() + LATE_DELAY_RATIO * self.settings.min_hedge_delay_ms / 1000
         try:
             async with node.connection_permits:
                 response = await node.send_request(request)
         except UnavailableError as error:
+            if is_comparable:
+                self._record_outcome(node, is_miss=True)
             return error
+        except asyncio.CancelledError:
+            if is_comparable and time.monotonic() > late_time:
+                self._record_outcome(node, is_miss=True)
+            raise
+        if is_comparable and not _is_excluded(response):
+            self._record_outcome(node, response.status != 200 or time.monotonic() > late_time)
         if response.status != 200:
-            return parse_refusal(response)
+            return response
         latency_ms = (time.monotonic() - send_time) * 1000
         self.mean_latency_ms += (latency_ms - self.mean_latency_ms) / 16
         self.budget.record_answer()
         return response
+
+    def _record_outcome(self, node: Node, is_miss: bool) -> None:
+        """Count a lookup, and eject `node` if it is an outlier then."""
+        if node.ejection.is_ejected():
+            return
+        outcome = OutcomeCounts(1, int(is_miss))
+        self._outcome_counts += outcome
+        if node.ejection.add_outcome(outcome, self._outcome_counts):
+            nodes = self.router.serving_nodes
+            ejected_count = sum(other.ejection.is_ejected() for other in nodes)
+            if ejected_count < compute_max_ejected_count(len(nodes)):
+                node.begin_slow_start(node.ejection.begin_ejection())
 
     def get_hedge_delay_seconds(self) -> float:
         adaptive_delay_ms = min(1.5 * self.mean_latency_ms, self.settings.timeout_ms / 10)
@@ -86,6 +112,15 @@ class Dispatcher:
                 self.router.apply_topology(decode_json(response))
 
 
+def _is_excluded(response: Response) -> bool:
+    """A cached or large answer, or the caller's error, says little about the node."""
+    return (
+        400 <= response.status < 500
+        or response.headers.get("lakeseek-cache") == "hit"
+        or len(response.body) >= MIN_TRACKED_BODY_BYTES
+    )
+
+
 class AttemptGroup:
     """The attempts of one request."""
 
@@ -97,12 +132,12 @@ class AttemptGroup:
         self._preferred_nodes = preferred_nodes
         self._schedule_start = time.monotonic()
         self._deadline = self._schedule_start + request.timeout_seconds
-        self._pending: dict[asyncio.Task[Response | RefusedError | UnavailableError], Node] = {}
+        self._pending: dict[asyncio.Task[Response | UnavailableError], Node] = {}
         self._tried_nodes: list[Node] = []
         self._retry_times: dict[Node, float] = {}
         self._stage = 0
-        # The response count of the last tried node at HEALTH_CHECK_STAGE.
-        self._response_count = 0
+        # Those of the last tried node at HEALTH_CHECK_STAGE.
+        self._response_counts: tuple[int, int | None] = 0, None
 
     async def wait_for_response(self) -> Response:
         hedge_delay_seconds = self._dispatcher.get_hedge_delay_seconds()
@@ -125,12 +160,20 @@ class AttemptGroup:
                         break
                     self._run_stage()
                 for task in completed:
-                    if isinstance(result := task.result(), Response):
+                    error: RefusedError | UnavailableError
+                    if isinstance(result := task.result(), UnavailableError):
+                        error = result
+                    elif result.status == 200:
                         return result
-                    self._retry_request(self._pending.pop(task), result)
+                    else:
+                        error = parse_refusal(result)
+                        # No other node would answer.
+                        if result.headers.get("lakeseek-shedding") == "store":
+                            raise error
+                    self._retry_request(self._pending.pop(task), error)
                     # A refusal says more than a connection failure.
-                    if isinstance(result, RefusedError) or not isinstance(last_error, RefusedError):
-                        last_error = result
+                    if isinstance(error, RefusedError) or not isinstance(last_error, RefusedError):
+                        last_error = error
         finally:
             for task in self._pending:
                 task.cancel()
@@ -150,10 +193,10 @@ class AttemptGroup:
             self._start_attempt(self._select_node(), "optional" if is_optional else "failover")
             return
         if stage == HEALTH_CHECK_STAGE:
+            self._response_counts = node.count_responses()
             node.start_health_check()
-        elif stage == UNRESPONSIVE_STAGE and node.response_count == self._response_count:
-            node.is_available = False
-        self._response_count = node.response_count
+        elif stage == UNRESPONSIVE_STAGE:
+            node.detect_silence(self._response_counts)
         if not node.is_available and (other_node := self._select_node()).is_available:
             self._fail_over(other_node, "optional")
 
@@ -206,7 +249,10 @@ class AttemptGroup:
             or not dispatcher.budget.admit_attempt(kind)
         ):
             return None
-        task = asyncio.create_task(dispatcher.run_attempt(node, self._request, send_time))
+        # Only lookups of one key take about as long on one node as on another.
+        is_comparable = self._request.body is not None and bool(self._preferred_nodes)
+        attempt = dispatcher.run_attempt(node, self._request, send_time, is_comparable)
+        task = asyncio.create_task(attempt)
         node.track_task(task)
         self._pending[task] = node
         self._tried_nodes.append(node)

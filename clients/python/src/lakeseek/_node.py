@@ -9,8 +9,10 @@ from typing import Any
 
 from ._errors import UnavailableError
 from ._options import mask_credentials
+from ._outliers import EjectionState
 from ._transport import Request, Response, Transport
 from ._window import SendWindow
+from ._zone import Zone
 
 # The timeout of a health check, and the least interval after one that failed.
 HEALTH_CHECK_SECONDS = 1.0
@@ -31,10 +33,13 @@ class Node:
         self.url = mask_credentials(url)
         self._request_url = url
         self.expected_id = expected_id
+        # None unless the serving nodes are in several zones.
+        self.zone: Zone | None = None
+        self.ejection = EjectionState()
         # A discovered address may belong to another cluster.
-        self.is_available = expected_id is None
+        self._is_responsive = expected_id is None
         self.in_flight_count = 0
-        self.response_count = 0
+        self._response_count = 0
         self.utilization_percent = 0
         # Health checks take no permit, so that they do not wait behind slow requests.
         self.connection_permits = asyncio.Semaphore(transport.settings.max_connections_per_node)
@@ -52,9 +57,14 @@ class Node:
                 await self._send_to_expected_node(_build_health_request())
             response = await self._send_to_expected_node(request)
         except UnavailableError:
-            self.is_available = False
+            self._is_responsive = False
             raise
-        self.response_count += 1
+        self._response_count += 1
+        if self.zone:
+            self.zone.response_count += 1
+            self.zone.is_silent = False
+        if "lakeseek-node-state" in response.headers:
+            self.begin_slow_start()
         node_id = response.headers.get("lakeseek-node-id")
         if response.status == 200:
             self._window.record_answer(node_id)
@@ -84,8 +94,9 @@ class Node:
     def close_idle_connections(self) -> None:
         self._transport.close_idle_connections(self._request_url)
 
-    def begin_slow_start(self) -> None:
-        self._slow_start_time = time.monotonic()
+    def begin_slow_start(self, delay_seconds: float = 0) -> None:
+        """The node gets no lookups for `delay_seconds`, and then its share gradually."""
+        self._slow_start_time = max(self._slow_start_time, time.monotonic() + delay_seconds)
 
     def should_be_avoided(self) -> bool:
         """Return whether a lookup should go elsewhere.
@@ -93,7 +104,29 @@ class Node:
         In a slow start, the share of lookups for which this is false grows with the time cubed.
         """
         share = ((time.monotonic() - self._slow_start_time) / SLOW_START_SECONDS) ** 3
-        return random.random() > share or self.is_window_full()
+        return (
+            random.random() > share or self.is_window_full() or self.ejection.should_sample_peer()
+        )
+
+    @property
+    def is_local(self) -> bool:
+        """Whether the node is in the client's zone."""
+        return self.zone is not None and self.zone.is_local
+
+    @property
+    def is_available(self) -> bool:
+        return self._is_responsive and not (self.zone and self.zone.is_silent)
+
+    def count_responses(self) -> tuple[int, int | None]:
+        """Return the responses so far from the node, and from its zone."""
+        return self._response_count, self.zone.response_count if self.zone else None
+
+    def detect_silence(self, earlier_counts: tuple[int, int | None]) -> None:
+        """Make the node unavailable if it has sent nothing since then, and likewise its zone."""
+        if self._response_count == earlier_counts[0]:
+            self._is_responsive = False
+            if self.zone and self.zone.response_count == earlier_counts[1]:
+                self.zone.is_silent = True
 
     def track_task(self, task: asyncio.Task[Any]) -> None:
         """Count `task` as a request in flight until it ends."""
@@ -120,9 +153,9 @@ class Node:
         with suppress(UnavailableError, TimeoutError):
             async with asyncio.timeout(HEALTH_CHECK_SECONDS):
                 response = await self.send_request(_build_health_request())
-            self.is_available = response.status < 500
-            if self.is_available:
-                self._next_check_time = 0.0
+            if response.status < 500:
+                self._is_responsive, self._next_check_time = True, 0.0
                 return
+        self._is_responsive = False
         self.close_idle_connections()
         self.begin_slow_start()

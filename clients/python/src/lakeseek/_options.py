@@ -25,6 +25,8 @@ class ClientOptions(TypedDict, total=False):
     """The most connections to one URL, besides one for health checks. Further requests wait."""
     routing: bool
     """Whether to discover the nodes and send each key to its replica."""
+    zone: str | None
+    """The `--zone` of the nearest nodes. They get the lookups while healthy and not busy."""
 
 
 class LookupOptions(TypedDict, total=False):
@@ -73,6 +75,7 @@ class Settings:
     max_attempts: int = 8
     max_connections_per_node: int = 256
     routing: bool = True
+    zone: str | None = None
 
 
 def build_settings(urls: str | Sequence[str], **options: Unpack[ClientOptions]) -> Settings:

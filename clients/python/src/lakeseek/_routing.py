@@ -3,11 +3,14 @@
 Each key has one sequence of nodes: its shard's replicas, then the nodes that follow the shard's
 first replica in the topology. A cold key goes to the first, whose cache then holds it. A hot key
 goes to a prefix whose length grows with the key's share of the lookups.
+
+A client that knows its zone applies this to the nodes of that zone, and separately to the others,
+which get a lookup only if its node in the zone is unavailable, avoided or busy.
 """
 
 import math
 import random
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import chain, islice
 from typing import TypedDict, TypeVar
 
@@ -15,6 +18,7 @@ from ._keys import KeyType, hash_key
 from ._node import Node
 from ._results import NodeInfo
 from ._transport import Transport
+from ._zone import Zone, build_zones
 
 # crates/lakeseek-client/src/routing.rs explains these constants.
 KEY_COUNTER_COUNT = 8192
@@ -22,6 +26,8 @@ FREQUENCY_WINDOW = 2 * KEY_COUNTER_COUNT
 MIN_HOT_COUNT = 16
 SPREAD_FACTOR = 2
 TOLERATED_UTILIZATION_GAP = 2
+MAX_LOCAL_UTILIZATION = 65
+TOLERATED_CROSS_ZONE_GAP = 15
 DIVERTED_SHARE_PER_POINT = 0.08
 MAX_DIVERTED_SHARE = 0.8
 SAMPLE_SIZE = 8
@@ -46,6 +52,9 @@ class Router:
         self._seeds = [Node(url, None, transport) for url in transport.settings.urls]
         # In the topology's order; None for a node that must not get lookups.
         self._topology_nodes: list[Node | None] = []
+        # The serving nodes in the client's zone, if there are other zones.
+        self._local_nodes: list[Node] = []
+        self._zones: dict[str, Zone] = {}
         # The last nodes that left the topology. A node that is cut off lists only itself.
         self._former_nodes: list[Node] = []
         self._indexes: dict[str, IndexRouting] = {}
@@ -72,6 +81,11 @@ class Router:
         self._topology_nodes = list(map(find_node, topology["nodes"]))
         previous_nodes = self.serving_nodes + self._former_nodes
         self.serving_nodes = list(filter(None, self._topology_nodes))
+        self._zones = build_zones(topology["nodes"], self._transport.settings.zone, self._zones)
+        for node, info in zip(self._topology_nodes, topology["nodes"], strict=True):
+            if node:
+                node.zone = self._zones.get(info["zone"])
+        self._local_nodes = [node for node in self.serving_nodes if node.is_local]
         listed_urls = {node.url for node in self.serving_nodes} | seeds.keys()
         former_nodes = [node for node in previous_nodes if node.url not in listed_urls]
         self._former_nodes = former_nodes[:SAMPLE_SIZE]
@@ -86,29 +100,57 @@ class Router:
         if not routing or (key_hash := hash_key(routing["key_type"], key)) is None:
             return []
         offset, shard = divmod(key_hash, len(routing["replicas"]))
-        if not (replicas := routing["replicas"][shard]):
-            return []
-        successors = chain(range(replicas[0], len(self._topology_nodes)), range(replicas[0]))
-        positions = chain(
-            _rotate_list(replicas, offset),
-            (position for position in successors if position not in replicas),
-        )
-        sequence = filter(None, (self._topology_nodes[position] for position in positions))
+        route = routing["replicas"][shard], offset, self._record_lookup(key_hash)
+        local_nodes, local_fallback = self._list_candidates(*route, is_local=True)
+        nodes, fallback = self._list_candidates(*route, is_local=False)
+        if local_nodes:
+            other_percent = nodes[0].utilization_percent if nodes else math.inf
+            limit_percent = max(other_percent + TOLERATED_CROSS_ZONE_GAP, MAX_LOCAL_UTILIZATION)
+            # The second attempt leaves the zone, which may have failed as a whole.
+            nodes.insert(_should_divert(local_nodes[0], limit_percent), local_nodes[0])
+            nodes += local_nodes[1:]
+        nodes.sort(key=Node.should_be_avoided)
+        # A shard has one fallback node, so that no other loads it from the index store.
+        return nodes + (fallback or local_fallback)
 
-        spread = self._record_lookup(key_hash)
+    def _list_candidates(
+        self, replica_positions: list[int], rotation: int, node_share: float, is_local: bool
+    ) -> tuple[list[Node], list[Node]]:
+        """Return a key's available nodes inside or outside the client's zone, least busy first.
+
+        The second list has the node that follows them in the key's sequence, if there is one.
+        """
+
+        def iterate_nodes(positions: Iterable[int]) -> Iterator[Node]:
+            nodes = (self._topology_nodes[position] for position in positions)
+            return (node for node in nodes if node and node.is_local == is_local)
+
+        if not (replicas := list(iterate_nodes(replica_positions))):
+            return [], []
+        first_position = replica_positions[0]
+        successors = chain(range(first_position, len(self._topology_nodes)), range(first_position))
+        sequence = chain(
+            _rotate_list(replicas, rotation),
+            iterate_nodes(position for position in successors if position not in replica_positions),
+        )
+        local_count = len(self._local_nodes)
+        node_count = local_count if is_local else len(self.serving_nodes) - local_count
+        spread = max(math.ceil(node_share * node_count), 1)
         own_nodes = list(islice(sequence, max(spread, len(replicas))))
-        candidates = _rotate_list(own_nodes, random.randrange(spread))[: len(replicas)]
+        candidates = _rotate_list(own_nodes, random.randrange(spread))[: len(replica_positions)]
         nodes = [node for node in candidates if node.check_availability()]
         _divert_from_busy_node(nodes)
         _divert_from_backlog(nodes)
-        nodes.sort(key=Node.should_be_avoided)
-        # A shard has one fallback node, so that no other loads it from the index store.
-        return [*nodes, *islice(sequence, 1)]
+        return nodes, list(islice(sequence, 1))
 
     def select_node(self, preferred_nodes: Sequence[Node], tried_nodes: Sequence[Node]) -> Node:
         """Select the usable node with the fewest attempts. A configured URL is always usable."""
         for node in preferred_nodes:
             if node not in tried_nodes and node.check_availability():
+                return node
+        for node in () if tried_nodes else _sample_nodes(self._local_nodes):
+            is_usable = node.check_availability() and not node.should_be_avoided()
+            if is_usable and not _should_divert(node, MAX_LOCAL_UTILIZATION):
                 return node
         others = self._sample_available_nodes()
         seeds = self.list_seed_nodes()
@@ -127,29 +169,31 @@ class Router:
         return _rotate_list(self._seeds, random.getrandbits(32))
 
     def _sample_available_nodes(self) -> list[Node]:
-        sample = _rotate_list(self.serving_nodes, random.getrandbits(32))[:SAMPLE_SIZE]
-        return [node for node in sample if node.check_availability()]
+        return [node for node in _sample_nodes(self.serving_nodes) if node.check_availability()]
 
-    def _record_lookup(self, key_hash: int) -> int:
-        """Count a lookup, and return over how many nodes to spread its key."""
+    def _record_lookup(self, key_hash: int) -> float:
+        """Count a lookup, and return over which share of the nodes to spread its key."""
         if self._lookup_count >= FREQUENCY_WINDOW:
             self._lookup_count //= 2
             self._key_counts = [count // 2 for count in self._key_counts]
         self._lookup_count += 1
         self._key_counts[key_hash % KEY_COUNTER_COUNT] += 1
         if (key_count := self._key_counts[key_hash % KEY_COUNTER_COUNT]) <= MIN_HOT_COUNT:
-            return 1
-        node_share = min(SPREAD_FACTOR * key_count / self._lookup_count, 1)
-        return max(math.ceil(node_share * len(self.serving_nodes)), 1)
+            return 0
+        return min(SPREAD_FACTOR * key_count / self._lookup_count, 1)
+
+
+def _should_divert(node: Node, limit_percent: float) -> bool:
+    """Is true for a share of the calls, which grows with the utilization above `limit_percent`."""
+    share = (node.utilization_percent - limit_percent) * DIVERTED_SHARE_PER_POINT
+    return random.random() < min(share, MAX_DIVERTED_SHARE)
 
 
 def _divert_from_busy_node(nodes: list[Node]) -> None:
     """Move a share of the first node's lookups to the least busy node."""
     if percents := [node.utilization_percent for node in nodes]:
         index = percents.index(min(percents))
-        gap = percents[0] - percents[index]
-        share = (gap - TOLERATED_UTILIZATION_GAP) * DIVERTED_SHARE_PER_POINT
-        if random.random() < min(share, MAX_DIVERTED_SHARE):
+        if _should_divert(nodes[0], percents[index] + TOLERATED_UTILIZATION_GAP):
             nodes[0], nodes[index] = nodes[index], nodes[0]
 
 
@@ -159,6 +203,10 @@ def _divert_from_backlog(nodes: list[Node]) -> None:
     if counts and counts[0] > min(counts) * 1.25 + 2:
         index = counts.index(min(counts))
         nodes[0], nodes[index] = nodes[index], nodes[0]
+
+
+def _sample_nodes(nodes: list[Node]) -> list[Node]:
+    return _rotate_list(nodes, random.getrandbits(32))[:SAMPLE_SIZE]
 
 
 def _rotate_list(elements: list[Element], offset: int) -> list[Element]:

@@ -68,10 +68,12 @@ pub struct Transport {
 impl Transport {
     pub async fn connect(spec: TransportSpec) -> Result<Self> {
         let config = &spec.config;
-        let connect_client = async |_zone| {
+        let zones = NodeZones::fetch(config, spec.zone_count).await?;
+        let connect_client = async |zone| {
             let url_count = spec.zone_count * config.urls.len().max(1);
             let client = Client::new(ClientConfig {
                 max_connections_per_node: CONNECTION_LIMIT.div_ceil(url_count),
+                zone: zones.get_name(zone),
                 ..config.clone()
             })?;
             client
@@ -87,7 +89,7 @@ impl Transport {
                 ),
                 ClientKind::RoundRobin => Clients::RoundRobin(RoundRobinClient::start(config)?),
             },
-            zones: NodeZones::fetch(config, spec.zone_count).await?,
+            zones,
             spec,
         })
     }

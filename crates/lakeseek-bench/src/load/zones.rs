@@ -12,6 +12,7 @@ use super::round_robin::build_http_client;
 /// A zone's index is the rank of its name.
 #[derive(Debug, Default)]
 pub struct NodeZones {
+    names: Vec<String>,
     zones_by_url: HashMap<String, usize>,
     answer_counts: Vec<AtomicU64>,
 }
@@ -42,7 +43,12 @@ impl NodeZones {
                 })
                 .collect(),
             answer_counts: names.iter().map(|_| AtomicU64::new(0)).collect(),
+            names: names.into_iter().cloned().collect(),
         })
+    }
+
+    pub fn get_name(&self, zone: usize) -> Option<String> {
+        self.names.get(zone).cloned()
     }
 
     /// Returns whether the answer left the zone of the node at `node_url`.
