@@ -1,7 +1,9 @@
 """Another address, ref or setting gives an index another ledger, which must evade no hold."""
 
+import copy
 import shutil
 import signal
+from pathlib import Path
 
 import pytest
 from harness.lake import generate_history
@@ -131,3 +133,41 @@ def test_a_follower_vetoes_new_commits_on_a_restored_catalog(commit_count, scena
 
     wait_until(is_vetoed, "the veto")
     scenario.accept_hold()
+
+
+@pytest.mark.parametrize("change", ["added_address", "moved_address", "weaker_setting"])
+def test_no_outdated_ledger_replaces_a_lost_one(change, scenario):
+    """A branch keeps no log of its resets, so only the current ledger knows the erasure."""
+    table, first_id = scenario.table, get_snapshot_id(scenario.table)
+    table.manage_snapshots().create_branch(first_id, "served").commit()
+    node, cluster = scenario.start(ref="served"), scenario.cluster
+    first_config = cluster.config
+    second_config = copy.deepcopy(first_config)
+    if change == "weaker_setting":
+        second_config["indexes"][0] |= WEAK
+    else:
+        [catalog] = second_config["catalogs"].values()
+        database = Path(catalog["uri"].removeprefix("sqlite:///"))
+        (scenario.directory / "alias").symlink_to(database.parent)
+        catalog["uri"] = f"sqlite:///{scenario.directory}/alias/{database.name}"
+    cluster.write_config(second_config)
+    replace = ["--replace"] * (change == "moved_address")
+    run_command("accept-source", "history", "--config", cluster.config_path, *replace)
+    with scenario.stop_nodes():
+        table.delete(f"listener_id = {ERASED_KEY}", branch="served")
+    erasing_id = table.refs()["served"].snapshot_id
+    wait_until(lambda: node.get_index_status().get("snapshot_id") == str(erasing_id), "the erasure")
+    wait_until(lambda: len(list(scenario.store.glob("ledgers/*/root"))) == 1, "one ledger")
+    cluster.write_config(first_config)
+    run_command("accept-source", "history", "--config", cluster.config_path)
+
+    with scenario.stop_nodes():
+        for path in scenario.store.glob("ledgers/*/root"):
+            if erasing_id.to_bytes(8, "big") in path.read_bytes():
+                path.unlink()
+        (scenario.store / "indexes/history/head").unlink()
+        scenario.delete_disks()
+        table.manage_snapshots().create_branch(first_id, "served").commit()
+        table.append(generate_history(2, listener_count=3), branch="served")
+    assert "no ledger" in scenario.wait_for_format_refusal()
+    wait_until(lambda: "unformatted" in node.read_log(), "the leader's decision")

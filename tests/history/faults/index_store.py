@@ -98,13 +98,10 @@ def damage_segments_and_lose_disks(deployment: Deployment) -> None:
 
 def damage_metadata_of_stopped_cluster(deployment: Deployment) -> None:
     with stop_nodes(deployment.nodes):
-        ledger_count = len(list(deployment.index_store.glob("ledgers/*/root")))
+        assert len(list(deployment.index_store.glob("ledgers/*/root"))) == 1
         suffix = deployment.rng.choice(["manifest", ".live", ""])
         damaged_keys = damage_objects(deployment, suffix, 0.7)
     format_if_required(deployment, damaged_keys)
-    # Each earlier leader had its own address, and has left a ledger that is like an old backup.
-    if ledger_count > 1 and any(key.endswith(("/root", "/ledger")) for key in damaged_keys):
-        accept_possible_gap(deployment, checked_time=0)
 
 
 def corrupt_all_objects(deployment: Deployment) -> None:

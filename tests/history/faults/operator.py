@@ -32,9 +32,7 @@ def format_if_required(deployment: Deployment, damaged_keys: list[str]) -> None:
         def find_refusing_node() -> ProxiedNode | None:
             return next(filter(requires_format, deployment.servers), None)
 
-        is_served = deployment.wait_for_new_commit(
-            is_blocked=lambda: bool(find_refusing_node() or get_hold_message(deployment))
-        )
+        is_served = deployment.wait_for_new_commit(is_blocked=lambda: bool(find_refusing_node()))
         if not is_served and (node := find_refusing_node()):
             run_command("format", "--config", node.config_path)
 

@@ -35,8 +35,9 @@ impl PendingRollback {
         index: &IndexConfig,
         storage: &Storage,
     ) -> Result<Option<Self>> {
-        let ledger = IndexLedger::new(storage, index_store, configured, index);
-        let Some(store) = ledger.find_id().map(|id| ledger.open_store(id)) else {
+        let mut ledger = IndexLedger::new(storage, index_store, configured, index);
+        ledger.resolve_id().await?;
+        let Some(store) = ledger.open_own_store() else {
             return Ok(None);
         };
         let storage = &ledger.storage;

@@ -8,7 +8,7 @@ use lakeseek_metadata::{IndexPaths, LedgerId};
 use lakeseek_source::{Snapshot, TableState};
 
 use super::root::{HoldCause, LedgerHold, LedgerRoot};
-use super::store::{LedgerState, build_ledgers_url};
+use super::store::LedgerState;
 use super::{IndexLedger, LedgerLink};
 use crate::error::{IndexingError, Result};
 
@@ -23,8 +23,9 @@ impl IndexLedger {
     ) -> Result<()> {
         let (mut may_create, mut is_tightened) = (state.is_reserved(), false);
         // A ledger that other indexes use takes neither the commits nor the holds of another one.
-        if let Some(link) = link.filter(|link| link.ledger_id != self.find_id())
-            && !self.has_other_index(&state.root).await?
+        if let Some(link) = link.filter(|link| link.ledger_id != self.id)
+            && let Some(own_id) = self.id
+            && !self.has_other_index(own_id, &state.root).await?
         {
             is_tightened = link.ledger_id.is_none()
                 || self.config.require_proof_of_descent && !link.requires_proof_of_descent;
@@ -64,8 +65,8 @@ impl IndexLedger {
         root.requires_proof_of_descent = self.config.require_proof_of_descent;
     }
 
-    /// Returns whether the link of another index names this index's ledger, which has `root`.
-    async fn has_other_index(&self, root: &LedgerRoot) -> Result<bool> {
+    /// Returns whether the link of another index names the ledger `id`, which has `root`.
+    pub(super) async fn has_other_index(&self, id: LedgerId, root: &LedgerRoot) -> Result<bool> {
         for name in root
             .min_revisions
             .keys()
@@ -73,7 +74,7 @@ impl IndexLedger {
         {
             let paths = IndexPaths::new(&self.index_store, name, 0);
             let link = LedgerLink::read(&self.storage, &paths).await?;
-            if link.is_none_or(|link| link.ledger_id == self.find_id()) {
+            if link.is_none_or(|link| link.ledger_id == Some(id)) {
                 return Ok(true);
             }
         }
@@ -118,9 +119,7 @@ impl IndexLedger {
         table: &Arc<TableState>,
     ) -> Result<()> {
         let (mut related, is_strict) = (Vec::new(), self.config.require_proof_of_descent);
-        let ledgers_url = build_ledgers_url(&self.index_store);
-        let names = self.storage.list_subdirectories(&ledgers_url).await?;
-        for id in names.iter().flat_map(|name| name.parse()) {
+        for id in self.list_stored_ids().await? {
             let store = self.open_store(id);
             let stored = store.read_root().await?;
             if let Some(root) = stored

@@ -333,10 +333,12 @@ impl IndexLedger {
     pub(super) async fn is_refused_by_records(&self, version: Version) -> Result<bool> {
         let records = ServedRecords::read(&self.storage, &self.paths, &self.address.reference);
         let records = records.await?;
-        let Some(id) = self.find_id().filter(|_| records.is_retired) else {
-            return Ok(records.refuses_version(version));
-        };
-        Ok(self.read_min_revision(id).await? > 0)
+        if records.is_retired
+            && let Some(id) = self.with_resolved_id().await?.id
+        {
+            return Ok(self.read_min_revision(id).await? > 0);
+        }
+        Ok(records.refuses_version(version))
     }
 
     /// Stores the paths that `state` has seen removed, for a leader of release 0.3.2. The manifests

@@ -56,22 +56,28 @@ impl LedgerKeepers {
         index: &IndexHandle,
         indexes: &StartedIndexes,
     ) -> LedgerSession {
-        let ledger = IndexLedger::for_node(context, index);
-        let mut keepers = self.0.lock();
-        keepers.retain(|_, keeper| keeper.strong_count() > 0);
-        let known = ledger.find_id().and_then(|id| keepers.get(&id)?.upgrade());
-        let keeper = known.unwrap_or_default();
-        keepers.extend(ledger.find_id().map(|id| (id, Arc::downgrade(&keeper))));
         LedgerSession {
             context: context.clone(),
             index: index.clone(),
             indexes: indexes.clone(),
-            ledger,
-            keeper,
+            ledger: IndexLedger::for_node(context, index),
+            keepers: self.clone(),
+            keeper: Arc::default(),
+            is_resolved: false,
             attached_load_count: None,
             link: None,
             link_read_at: None,
+            next_deletion_at: Some(Instant::now()),
         }
+    }
+
+    fn get_or_insert_keeper(&self, id: Option<LedgerId>) -> Arc<Mutex<LedgerKeeper>> {
+        let mut keepers = self.0.lock();
+        keepers.retain(|_, keeper| keeper.strong_count() > 0);
+        let known = id.and_then(|id| keepers.get(&id)?.upgrade());
+        let keeper = known.unwrap_or_default();
+        keepers.extend(id.map(|id| (id, Arc::downgrade(&keeper))));
+        keeper
     }
 }
 
@@ -121,11 +127,17 @@ pub(crate) struct LedgerSession {
     index: IndexHandle,
     indexes: StartedIndexes,
     ledger: IndexLedger,
-    keeper: Arc<Mutex<LedgerKeeper>>,
+    keepers: LedgerKeepers,
+    /// The keeper of `ledger.id`. The clones share this slot, so the keeper outlasts each session.
+    keeper: Arc<parking_lot::Mutex<Arc<Mutex<LedgerKeeper>>>>,
+    /// Whether `ledger.id` has led to a ledger. Until then, `format` may create one with another id.
+    is_resolved: bool,
     attached_load_count: Option<u64>,
     /// As the index store had it at `link_read_at`, or as this session has written it since.
     link: Option<LedgerLink>,
     link_read_at: Option<Instant>,
+    /// When to look for ledgers that the index has left. `None` once they are deleted.
+    next_deletion_at: Option<Instant>,
 }
 
 impl LedgerSession {
@@ -134,20 +146,31 @@ impl LedgerSession {
         &mut self,
         load_table: impl Future<Output = Result<Arc<TableState>>>,
     ) -> Result<(Arc<TableState>, Passage)> {
-        let shared = self.keeper.clone();
+        if !self.is_resolved {
+            self.ledger.resolve_id().await?;
+            *self.keeper.lock() = self.keepers.get_or_insert_keeper(self.ledger.id);
+            (self.attached_load_count, self.link_read_at) = (None, None);
+        }
+        let shared = self.keeper.lock().clone();
         let keeper = &mut *shared.lock().await;
         if self.link_read_at.is_none() {
             self.link = self.ledger.read_link().await?;
             (self.link_read_at, keeper.refreshed_at) = (Some(Instant::now()), None);
         }
-        let store = self.ledger.find_id().map(|id| self.ledger.open_store(id));
+        let store = self.ledger.open_own_store();
         let vetoes = list_vetoes(&self.context.cluster, &self.index).await;
         let table = match &store {
             Some(store) => {
-                self.advance_ledger(store, keeper, &vetoes, load_table)
-                    .await?
+                let table = self
+                    .advance_ledger(store, keeper, &vetoes, load_table)
+                    .await;
+                self.is_resolved = keeper.state.ledger.is_some();
+                table?
             }
-            None => load_table.await?,
+            None => {
+                self.is_resolved = true;
+                load_table.await?
+            }
         };
         let root = &keeper.state.root;
         let passage = Passage {
@@ -161,7 +184,27 @@ impl LedgerSession {
             vetoes,
             link: self.update_link(&table).await?,
         };
+        self.delete_abandoned_ledgers(&table).await;
         Ok((table, passage))
+    }
+
+    /// Waits for an active version of this ledger, because starting nodes read that version's root.
+    async fn delete_abandoned_ledgers(&mut self, table: &TableState) {
+        let active = self.index.versions.get_last_active();
+        let position = active.and_then(|manifest| manifest.ledger);
+        if position.is_none_or(|position| Some(position.ledger_id) != self.ledger.id)
+            || self.next_deletion_at.is_none_or(|it| it > Instant::now())
+        {
+            return;
+        }
+        self.next_deletion_at = match self.ledger.delete_abandoned_ledgers(table).await {
+            Ok(()) => None,
+            // A store that denies deletes must not stop commits.
+            Err(error) => {
+                tracing::warn!(index = self.index.config.name, %error, "cannot delete an abandoned ledger; it will be retried");
+                Some(Instant::now() + MAINTENANCE_INTERVAL)
+            }
+        };
     }
 
     async fn advance_ledger(
@@ -182,12 +225,6 @@ impl LedgerSession {
         }
         let table = load_table.await?;
         if self.attached_load_count != Some(keeper.load_count) {
-            // `format` may have linked an index without a ledger to that of another address.
-            if keeper.state.root.cursor.is_none()
-                && let Some(link) = self.ledger.read_link().await?
-            {
-                self.link = Some(link);
-            }
             let attach = self
                 .ledger
                 .attach_index(&mut keeper.state, self.link.as_ref(), &table);
@@ -271,7 +308,7 @@ impl LedgerSession {
             Some(link) => link.clone(),
             None => self.ledger.convert_link(table).await?,
         };
-        link.ledger_id = self.ledger.find_id();
+        link.ledger_id = self.ledger.id;
         link.requires_proof_of_descent = self.index.config.require_proof_of_descent;
         if let Some(VersionManifest {
             table_uuid,
@@ -303,10 +340,11 @@ impl LedgerSession {
                 self.link_read_at = None;
             }
         }
-        let Some(store) = self.ledger.find_id().map(|id| self.ledger.open_store(id)) else {
+        let Some(store) = self.ledger.open_own_store().filter(|_| self.is_resolved) else {
             return Ok(());
         };
-        let keeper = &mut *self.keeper.lock().await;
+        let shared = self.keeper.lock().clone();
+        let keeper = &mut *shared.lock().await;
         if !has_elapsed(keeper.maintained_at, MAINTENANCE_INTERVAL) {
             return Ok(());
         }

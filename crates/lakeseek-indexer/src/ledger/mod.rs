@@ -3,11 +3,12 @@
 //! `lakeseek-ledger` has the rule. `replay` applies it to the `store`d ledger, for the leader
 //! (`keeper`), the operator (`acceptance`) and the start check alike. `attachment` finds or starts the
 //! ledger of an index, and `conversion` derives one from the `served_records` of earlier releases.
-//! `veto` is the part that runs on every node.
+//! `identity` chooses its id. `veto` is the part that runs on every node.
 
 mod acceptance;
 mod attachment;
 mod conversion;
+mod identity;
 mod keeper;
 mod link;
 mod replay;
@@ -21,10 +22,7 @@ use std::path::PathBuf;
 pub use acceptance::PendingRollback;
 pub(crate) use keeper::{LedgerKeepers, LedgerSession, Passage};
 use lakeseek_ledger::Policy;
-use lakeseek_metadata::{
-    ConfiguredDefinition, IndexPaths, LedgerId, SourceAddress, SourceRecord, read_intact_object,
-    write_object,
-};
+use lakeseek_metadata::{ConfiguredDefinition, IndexPaths, LedgerId, SourceAddress};
 use lakeseek_source::{TableReader, TableSource};
 use lakeseek_storage::Storage;
 pub(crate) use link::LedgerLink;
@@ -50,6 +48,8 @@ pub enum LedgerPresence {
 pub struct IndexLedger {
     config: IndexConfig,
     address: SourceAddress,
+    /// That of `address` until `resolve_id` has run. `None` with `rollback_policy = "follow"`.
+    id: Option<LedgerId>,
     index_store: String,
     /// For the objects that belong to no incarnation.
     paths: IndexPaths,
@@ -66,7 +66,8 @@ impl IndexLedger {
         config: &IndexConfig,
     ) -> Self {
         let storage = storage.with_verified_reads();
-        Self {
+        let mut ledger = Self {
+            id: None,
             config: config.clone(),
             address: configured.into(),
             index_store: index_store.into(),
@@ -74,7 +75,9 @@ impl IndexLedger {
             reader: TableReader::new(storage.clone()),
             storage,
             temporary_directory: std::env::temp_dir(),
-        }
+        };
+        ledger.id = ledger.get_address_id();
+        ledger
     }
 
     pub(crate) fn for_node(context: &IndexerContext, index: &IndexHandle) -> Self {
@@ -85,13 +88,14 @@ impl IndexLedger {
         ledger
     }
 
-    /// Returns `None` with `rollback_policy = "follow"`, which needs no ledger.
+    /// Returns the name under which the cluster record lists this node's address, or `None` with
+    /// `rollback_policy = "follow"`, which needs no ledger.
     pub fn get_id(&self) -> Option<String> {
-        self.find_id().map(|id| id.to_string())
+        self.get_address_id().map(|id| id.to_string())
     }
 
     pub async fn find_presence(&self) -> Result<LedgerPresence> {
-        let Some(own_id) = self.find_id() else {
+        let Some(own_id) = self.with_resolved_id().await?.id else {
             return Ok(LedgerPresence::Present);
         };
         let has_root = async |id| Ok(self.open_store(id).read_root().await?.root.is_some());
@@ -129,34 +133,8 @@ impl IndexLedger {
         save_unless_created(&store, state).await
     }
 
-    /// For `format`: if nodes load the table at several addresses and the index's link leads to no
-    /// ledger, makes the leader continue the one of this address, which must exist.
-    pub async fn repair_link(&self) -> Result<()> {
-        let source_url = self.paths.source_url();
-        let source = read_intact_object::<SourceRecord>(&self.storage, &source_url).await?;
-        if source.is_none_or(|source| source.addresses.len() < 2) {
-            return Ok(());
-        }
-        let link = self.read_link().await?;
-        let is_intact = match link.as_ref().map(|link| link.ledger_id) {
-            Some(Some(id)) => self.open_store(id).read_root().await?.root.is_some(),
-            Some(None) => true,
-            None => false,
-        };
-        if is_intact {
-            return Ok(());
-        }
-        let link = LedgerLink {
-            ledger_id: self.find_id(),
-            requires_proof_of_descent: self.config.require_proof_of_descent,
-            ..link.unwrap_or_default()
-        };
-        write_object(&self.storage, &self.paths.ledger_link_url(), &link).await?;
-        Ok(())
-    }
-
     async fn prepare_missing_ledger(&self) -> Result<Option<(LedgerStore, LedgerState)>> {
-        let Some(store) = self.find_id().map(|id| self.open_store(id)) else {
+        let Some(store) = self.with_resolved_id().await?.open_own_store() else {
             return Ok(None);
         };
         let stored = store.read_root().await?;
@@ -165,10 +143,11 @@ impl IndexLedger {
         }
         let mut state = store.load_state(stored).await?;
         self.label_root(&mut state.root);
+        state.root.min_revisions.insert(self.config.name.clone(), 0);
         Ok(Some((store, state)))
     }
 
-    fn find_id(&self) -> Option<LedgerId> {
+    fn get_address_id(&self) -> Option<LedgerId> {
         (self.config.rollback_policy == RollbackPolicy::Hold)
             .then(|| LedgerId::new(&self.address, self.config.require_proof_of_descent))
     }
@@ -178,6 +157,10 @@ impl IndexLedger {
             self.config.rollback_policy == RollbackPolicy::Follow,
             self.config.require_proof_of_descent,
         )
+    }
+
+    fn open_own_store(&self) -> Option<LedgerStore> {
+        self.id.map(|id| self.open_store(id))
     }
 
     fn open_store(&self, id: LedgerId) -> LedgerStore {

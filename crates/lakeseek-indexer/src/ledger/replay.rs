@@ -20,7 +20,7 @@ impl IndexLedger {
         table: &Arc<TableState>,
         served: &[LedgerPosition],
     ) -> Result<()> {
-        let (Some(id), Some(ledger)) = (self.find_id(), &mut state.ledger) else {
+        let (Some(id), Some(ledger)) = (self.id, &mut state.ledger) else {
             return Err(IndexingError::MissingLedger);
         };
         let root = &mut state.root;
@@ -71,7 +71,8 @@ impl IndexLedger {
         table: &TableState,
         source: &dyn TableSource,
     ) -> Result<bool> {
-        let Some(store) = self.find_id().map(|id| self.open_store(id)) else {
+        let ledger = self.with_resolved_id().await?;
+        let Some(store) = ledger.open_own_store() else {
             return Ok(true);
         };
         let stored = store.read_root().await?;
@@ -87,7 +88,7 @@ impl IndexLedger {
             return Ok(true);
         }
         let mut state = store.load_state(stored).await?;
-        self.simulate_poll(&mut state, &table).await?;
+        ledger.simulate_poll(&mut state, &table).await?;
         Ok(state.root.hold.is_none())
     }
 

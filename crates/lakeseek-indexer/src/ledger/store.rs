@@ -292,6 +292,15 @@ impl LedgerStore {
         Ok(kept_urls.len() == live_urls.len())
     }
 
+    /// Deletes the root last, so that the next attempt finds what a failure has left.
+    pub async fn delete_ledger(&self) -> Result<()> {
+        let objects = self.storage.list(&self.directory_url).await?;
+        let urls = objects.into_iter().map(|object| object.url);
+        let urls = Vec::from_iter(urls.filter(|url| parse_revision(url).is_some()));
+        delete_objects(&self.storage, urls).await?;
+        Ok(self.storage.delete(&self.build_root_url()).await?)
+    }
+
     fn open_checkpoints(&self) -> CheckpointStore<'_> {
         CheckpointStore {
             storage: &self.storage,

@@ -63,9 +63,13 @@ pub(super) async fn list_vetoes(cluster: &Cluster, index: &IndexHandle) -> Vec<L
 
 /// Runs on every node, whatever its roles.
 pub(crate) async fn maintain_veto(context: Arc<IndexerContext>, index: IndexHandle) {
-    let (cluster, ledger) = (&context.cluster, IndexLedger::for_node(&context, &index));
+    let (cluster, mut ledger) = (&context.cluster, IndexLedger::for_node(&context, &index));
     let (gate, status_key) = (&index.versions.gate, build_status_key(&index));
-    let Some(id) = ledger.find_id() else {
+    while let Err(error) = ledger.resolve_id().await {
+        tracing::debug!(index = index.config.name, %error, "cannot find the ledger; retrying");
+        sleep(RETRY_INTERVAL).await;
+    }
+    let Some(id) = ledger.id else {
         cluster.remove_status(&status_key);
         return gate.set_state(GateState::default());
     };

@@ -133,14 +133,6 @@ pub async fn format_store(config: &Config, storage: &Storage) -> anyhow::Result<
             found.presence = LedgerPresence::Present;
             index_names.push(name.clone());
         }
-        if found.presence == LedgerPresence::Present {
-            let name = &found.index.name;
-            found
-                .ledger
-                .repair_link()
-                .await
-                .with_context(|| format!("cannot link index {name} to its ledger"))?;
-        }
     }
     let ledger_ids = state.list_existing_ids();
     let record = ClusterRecord::add_ledgers(storage, &config.index_store, &ledger_ids, true).await;
