@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::{ACCESS_DENIED, INDEXING_FAILED, IndexingError, ROLLBACK};
 
+const REPLICAS_LOADING: &str = "replicas_loading";
 /// Errors that a retry may end are reported only after this many in a row.
 const MIN_REPORTED_FAILURE_COUNT: u32 = 3;
 /// Lookups are refused once the catalog has denied access for this long. That leaves time to correct
@@ -150,6 +151,32 @@ pub(crate) fn report_failed_sessions(
         report.status.blocked = Some(BlockedStatus {
             reason: INDEXING_FAILED.into(),
             message: message.into(),
+            file: None,
+        });
+        cluster.report_progress(index, report.to_progress());
+    }
+}
+
+/// Reports that a version waits for its replicas. The session's next report ends that.
+pub(crate) fn report_loading_replicas(cluster: &Cluster, index: &str, unloaded_count: usize) {
+    let mut report = StatusReport {
+        status: IndexingStatus::from_head(&cluster.open_head(index)),
+        ..StatusReport::default()
+    };
+    let blocked = &mut report.status.blocked;
+    if blocked.is_none() {
+        tracing::warn!(index, unloaded_count, "replicas are slow to load a version");
+    }
+    if blocked
+        .as_ref()
+        .is_none_or(|it| it.reason == REPLICAS_LOADING)
+    {
+        *blocked = Some(BlockedStatus {
+            reason: REPLICAS_LOADING.into(),
+            message: format!(
+                "the next version waits for replicas to load {unloaded_count} of its shards; the \
+                 index store may be throttling them"
+            ),
             file: None,
         });
         cluster.report_progress(index, report.to_progress());

@@ -22,6 +22,8 @@ use crate::repair::RepairRequest;
 const MIN_FAILURES_BEFORE_LOSS: u32 = 4;
 /// How long the offer of a copy counts. Its replica may have to repair many shards.
 const REPAIR_TIMEOUT: Duration = Duration::from_mins(15);
+/// Exceeds the longest delay between two attempts.
+const STUCK_PERIOD: Duration = Duration::from_secs(10);
 const MIN_VALUE_LOSS_DELAY: Duration = Duration::from_secs(1);
 /// A low estimate for one core.
 const INDEXED_BYTES_PER_MS: u64 = 50_000;
@@ -52,6 +54,12 @@ pub(crate) struct RepairOrder {
 }
 
 impl LocalShard {
+    /// Returns whether loading fails for another cause than a slow or overloaded index store.
+    pub fn is_stuck(&self) -> bool {
+        let stuck_at = *self.signals.stuck_at.lock();
+        stuck_at.is_some_and(|time| time.elapsed() < STUCK_PERIOD)
+    }
+
     /// Handles the failure of an attempt that was based on `attempted`, then waits before the retry.
     pub async fn handle_failure(
         &self,
@@ -60,6 +68,11 @@ impl LocalShard {
         failures: &mut Failures,
     ) {
         failures.count += 1;
+        let is_lasting =
+            error.get_damaged_url().is_some() || matches!(error, ReplicaError::Cache { .. });
+        if is_lasting && failures.count > 1 {
+            *self.signals.stuck_at.lock() = Some(Instant::now());
+        }
         let damaged_since = failures.damaged_since.take();
         // With a short `purge_deadline`, a repair must start before its copy is abandoned.
         let mut max_delay = self.resources.timings.retirement_delay;

@@ -131,6 +131,8 @@ pub(crate) struct Signals {
     corruption_detected: Notify,
     /// Whether maintenance has failed several times in a row, as it does on a full disk.
     pub has_failed: AtomicBool,
+    /// When maintenance last failed again for a damaged object or the local disk.
+    pub stuck_at: parking_lot::Mutex<Option<tokio::time::Instant>>,
 }
 
 impl LocalShard {

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::path::PathBuf;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, LazyLock};
 
 use arc_swap::ArcSwap;
@@ -9,7 +10,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use lakeseek_cluster::rpc::methods::{
     ANNOUNCE_DAMAGE_METHOD, PRELOAD_METHOD, PROBE_METHOD, READ_VALUES_METHOD, REPAIR_SHARD_METHOD,
-    REPORT_BLOCKS_METHOD, RESTORE_VERSION_METHOD,
+    REPORT_BLOCKS_METHOD, REPORT_LOAD_METHOD, RESTORE_VERSION_METHOD,
 };
 use lakeseek_metadata::VersionLog;
 use lakeseek_runtime::exit_on_panic;
@@ -25,7 +26,7 @@ use crate::fetcher::SegmentFetcher;
 use crate::metrics::METRICS;
 use crate::own_files::remove_cached_index;
 use crate::peer_reads::handle_value_read;
-use crate::preload::{handle_preload, register_group_preload};
+use crate::preload::{handle_load_report, handle_preload, register_group_preload};
 use crate::pressure::Pressure;
 use crate::prober::Prober;
 use crate::remote::handle_probe;
@@ -53,6 +54,8 @@ pub(crate) struct NodeResources {
     /// For all shard maintenance. It applies `MAX_CONCURRENT_READS`.
     pub storage: Storage,
     pub background_fetcher: SegmentFetcher,
+    /// Counts the successful reads of `background_fetcher`, which shows the leader that loading advances.
+    pub delta_read_count: Arc<AtomicU64>,
     pub store_prober: StoreProber,
     pub pressure: Pressure,
     pub slice_permits: Semaphore,
@@ -73,11 +76,14 @@ impl ReplicaService {
     pub fn start(context: Arc<ReplicaContext>) -> Arc<Self> {
         LazyLock::force(&METRICS);
         let storage = context.storage.with_read_limit(MAX_CONCURRENT_READS);
+        let delta_read_count = Arc::<AtomicU64>::default();
+        let delta_storage = storage.with_range_read_counter(delta_read_count.clone());
         let resources = Arc::new(NodeResources {
             timings: Timings::new(context.purge_deadline),
             cache_directory: context.data_directory.join("segments"),
             persists_segments: !is_temporary(&context.data_directory),
-            background_fetcher: SegmentFetcher::new(storage.clone(), context.cache_bytes / 3),
+            background_fetcher: SegmentFetcher::new(delta_storage, context.cache_bytes / 3),
+            delta_read_count,
             storage,
             store_prober: StoreProber::new(context.storage.clone(), context.cache_bytes / 3 * 2),
             pressure: Pressure::default(),
@@ -93,6 +99,7 @@ impl ReplicaService {
         });
         service.register_handler(PROBE_METHOD, handle_probe);
         service.register_handler(PRELOAD_METHOD, handle_preload);
+        service.register_handler(REPORT_LOAD_METHOD, handle_load_report);
         service.register_handler(REPAIR_SHARD_METHOD, handle_repair);
         service.register_handler(READ_VALUES_METHOD, handle_value_read);
         service.register_handler(RESTORE_VERSION_METHOD, handle_restore);

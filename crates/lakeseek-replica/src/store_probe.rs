@@ -17,7 +17,6 @@ use lakeseek_types::{Key, Shard, Version};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
 use crate::error::{ProbeError, ReplicaError, Result, retry_corrupt_read};
@@ -25,9 +24,8 @@ use crate::fetcher::{PartialSource, RemoteSegment, SMALL_SEGMENT_BYTES, SegmentF
 use crate::manifest::ShardStore;
 use crate::metrics::METRICS;
 use crate::prober::ProbeAttempt;
+use crate::store_probe_limit::StoreProbeLimit;
 
-const MAX_CONCURRENT_PROBES: usize = 256;
-const MAX_CONCURRENT_OPENS: usize = 64;
 /// Missing ranges closer than this are read with one request.
 const MAX_GAP_BYTES: u64 = 64 << 10;
 
@@ -59,7 +57,7 @@ impl Weighter<ViewKey, Arc<ShardView>> for ViewWeighter {
 pub(crate) struct StoreProber {
     fetcher: SegmentFetcher,
     views: Cache<ViewKey, Arc<ShardView>, ViewWeighter>,
-    permits: Semaphore,
+    limit: StoreProbeLimit,
 }
 
 impl StoreProber {
@@ -67,7 +65,7 @@ impl StoreProber {
         Self {
             fetcher: SegmentFetcher::new(storage, cache_bytes / 2),
             views: Cache::with_weighter(32, cache_bytes / 2, ViewWeighter),
-            permits: Semaphore::new(MAX_CONCURRENT_PROBES),
+            limit: StoreProbeLimit::new(),
         }
     }
 
@@ -94,7 +92,7 @@ impl StoreProber {
         background: &Handle,
     ) -> Result<ProbeOutput, ProbeError> {
         let ProbeAttempt { state, query, .. } = attempt;
-        let _permit = self.permits.acquire().await;
+        let _permit = self.limit.acquire_permit().await;
         let shard = Shard::from_key(query.key, state.manifest.shard_bits);
         let store = ShardStore {
             storage: &self.fetcher.storage,
@@ -152,7 +150,7 @@ impl StoreProber {
         .concat();
         segments.retain(|segment| segment.info.overlaps(store.shard));
         let (mut small_segments, mut large_segments) = (Vec::new(), Vec::new());
-        for batch in segments.chunks(MAX_CONCURRENT_OPENS) {
+        for batch in segments.chunks(self.limit.get_max_open_count()) {
             let opened = try_join_all(batch.iter().map(|segment| async {
                 self.fetcher
                     .fetch_suffix(

@@ -9,6 +9,7 @@ use std::fmt;
 use std::hash::Hash;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use chrono::{DateTime, Utc};
@@ -68,6 +69,7 @@ pub struct Storage {
     read_permits: Option<Arc<Semaphore>>,
     hedger: Option<Arc<BulkHedger>>,
     usage: Option<ReadUsage>,
+    range_read_count: Option<Arc<AtomicU64>>,
 }
 
 #[derive(Clone)]
@@ -97,6 +99,7 @@ impl Storage {
             read_permits: None,
             hedger: None,
             usage: None,
+            range_read_count: None,
         })
     }
 
@@ -110,6 +113,7 @@ impl Storage {
             read_permits: None,
             hedger: None,
             usage: None,
+            range_read_count: None,
         }
     }
 
@@ -159,6 +163,14 @@ impl Storage {
         }
     }
 
+    /// Returns a handle that increments `count` after each successful `get_range`.
+    pub fn with_range_read_counter(&self, count: Arc<AtomicU64>) -> Self {
+        Self {
+            range_read_count: Some(count),
+            ..self.clone()
+        }
+    }
+
     fn build_get_options(&self) -> GetOptions {
         let mut options = GetOptions::new();
         if let Some(usage) = &self.usage {
@@ -177,8 +189,12 @@ impl Storage {
 
     /// Returns exactly the bytes of `range`. A range past the end of the object is an error.
     pub async fn get_range(&self, url: &str, range: Range<u64>) -> Result<Bytes> {
-        self.compare_reads(url, || self.get_range_once(url, range.clone()))
-            .await
+        let read = self.compare_reads(url, || self.get_range_once(url, range.clone()));
+        let bytes = read.await?;
+        if let Some(count) = &self.range_read_count {
+            count.fetch_add(1, Ordering::Relaxed);
+        }
+        Ok(bytes)
     }
 
     async fn compare_reads<T: Hash, F: Future<Output = Result<T>>>(

@@ -61,6 +61,12 @@ impl SimulatedStore {
         let Some(process) = process else {
             return apply(world, path);
         };
+        let slow_prefixes = world.conditions.lock().slow_prefixes.clone();
+        for (prefix, delay) in slow_prefixes {
+            if format!("s3://{path}").starts_with(&prefix) {
+                tokio::time::sleep(delay).await;
+            }
+        }
         let is_failing = world
             .conditions
             .lock()

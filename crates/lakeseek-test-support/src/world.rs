@@ -51,6 +51,8 @@ pub struct Conditions {
     pub min_read_interval: Duration,
     /// Requests fail for the URLs that start with one of these.
     pub failing_prefixes: Vec<String>,
+    /// Requests for the URLs that start with one of these take that much longer.
+    pub slow_prefixes: Vec<(String, Duration)>,
     pub nodes_without_store: BTreeSet<NodeIndex>,
     /// Whether the reads of those nodes fail even if the store returns before the reply.
     pub loses_read_requests: bool,

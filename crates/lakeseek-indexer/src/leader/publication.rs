@@ -10,18 +10,19 @@ use lakeseek_cluster::{BootTime, Publisher};
 use lakeseek_metadata::{
     FileIdSet, IndexPaths, LiveFileChanges, TrackerLog, VersionManifest, write_object,
 };
-use lakeseek_replica::preload_version;
+use lakeseek_replica::{VersionSize, preload_version};
 use lakeseek_source::{FileTracker, TableReader};
 use lakeseek_storage::Storage;
 use lakeseek_types::{FileId, Version};
 use prometheus::{HistogramVec, exponential_buckets, register_histogram_vec};
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::config::MAX_SHARD_COUNT;
 use crate::error::Result;
 use crate::leader::build_state::BuildState;
 use crate::leader::tracker_store::{TrackerCopies, TrackerStore};
-use crate::status::get_unix_time_ms;
+use crate::status::{get_unix_time_ms, report_loading_replicas};
 use crate::step::StepPlan;
 use crate::step::position_copies::PositionCopies;
 use crate::tasks::dispatch::Dispatcher;
@@ -36,8 +37,8 @@ const VALUE_BYTES_DIVISOR: u64 = 32;
 /// that exceed the previous checkpoint's size divided by this.
 const CHECKPOINT_TO_CHANGE_RATIO: usize = 128;
 const MAX_LISTED_ANCESTORS: usize = 32;
-const BASE_PRELOAD_TIMEOUT: Duration = Duration::from_secs(3);
-const PRELOAD_BYTES_PER_SECOND: u64 = 5 << 20;
+/// The index is reported as blocked once a version has waited this long for its replicas.
+const REPORTED_PRELOAD_DURATION: Duration = Duration::from_secs(60);
 /// An index's first version of up to this size loads during its activation wait. A larger one would
 /// still be loading when the merges of active shards start to compete with it.
 const MAX_CONCURRENT_PRELOAD_BYTES: u64 = 2 << 30;
@@ -216,8 +217,10 @@ impl IndexWriter {
             .iter()
             .map(|delta| delta.info.size_bytes)
             .sum();
-        let preload_timeout =
-            BASE_PRELOAD_TIMEOUT + Duration::from_secs(delta_bytes / PRELOAD_BYTES_PER_SECOND);
+        let size = VersionSize {
+            shard_bits: manifest.shard_bits,
+            delta_bytes,
+        };
         if let Some(polled_at) = plan.polled_at {
             self.record_catalog_read(version, polled_at);
         }
@@ -230,9 +233,18 @@ impl IndexWriter {
                     copy.maintain_object(self.context.storage.clone(), plan.context.paths.clone());
                 AbortOnDropHandle::new(tokio::spawn(task))
             });
+        let (cluster, mut next_report_at) = (
+            &self.context.cluster,
+            Instant::now() + REPORTED_PRELOAD_DURATION,
+        );
+        let report_wait = |unloaded_count| {
+            if manifest.parent.is_some() && unloaded_count > 0 && Instant::now() >= next_report_at {
+                next_report_at = Instant::now() + Duration::from_secs(5);
+                report_loading_replicas(cluster, name, unloaded_count);
+            }
+        };
         let preload = async {
-            let is_loaded =
-                preload_version(&self.context.cluster, name, version, preload_timeout).await;
+            let is_loaded = preload_version(cluster, name, version, size, report_wait).await;
             if is_loaded && let Some(restoration) = &restoration {
                 restoration.abort();
             }

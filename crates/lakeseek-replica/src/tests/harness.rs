@@ -25,7 +25,7 @@ use lakeseek_types::{
 };
 use roaring::RoaringTreemap;
 
-use crate::{Prober, ReplicaContext, ReplicaService, preload_version};
+use crate::{Prober, ReplicaContext, ReplicaService, VersionSize, preload_version};
 
 pub const INDEX_NAME: &str = "history";
 
@@ -236,7 +236,11 @@ impl TestLeader {
             &self.node.context.cluster,
             INDEX_NAME,
             self.model.version.unwrap(),
-            Duration::from_secs(5),
+            VersionSize {
+                shard_bits: self.model.shard_bits,
+                delta_bytes: 0,
+            },
+            |_| {},
         )
         .await;
     }

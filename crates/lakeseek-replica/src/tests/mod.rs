@@ -3,6 +3,7 @@
 mod floor;
 mod harness;
 mod old_leader;
+mod preload;
 mod repair;
 
 use std::cell::Cell;
