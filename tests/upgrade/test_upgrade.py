@@ -3,6 +3,7 @@
 import signal
 
 import pytest
+from harness.long_histories import append_long_histories, assert_history_is_served
 from harness.processes import BINARY, wait_until
 from history.checker import check_history
 from history.deployment import INCLUDED_COLUMNS, Deployment
@@ -74,3 +75,28 @@ def test_previous_release_cannot_lead_after_the_format_level_has_risen(
     previous.stop()
     with pytest.raises(AssertionError, match=f"error: .* {FORMAT_ERROR}"):
         previous.start()
+
+
+@needs_previous_release
+@pytest.mark.long
+def test_idle_index_becomes_runs_without_a_scan_and_keeps_its_cursors(lake, start_cluster):
+    table = lake.create_table()
+    _, histories = append_long_histories(table)
+    cluster = start_cluster(lake.build_config(sum_columns=["ms_played"]), node_count=0)
+    previous = cluster.add_node(program=[PREVIOUS_BINARY])
+    cluster.wait_until_ready()
+    node = cluster.add_node()
+    cluster.wait_until_ready()
+    cursor = previous.get_rows(0, limit=50)["next_cursor"]
+    assert node.get_rows(0, limit=50)["next_cursor"] == cursor
+
+    def measure_segments():
+        return node.get_index_status()["segments"]["segment_bytes"]
+
+    earlier_bytes = wait_until(measure_segments, "the shards to load")
+    previous.stop(signal.SIGTERM)
+    wait_until(lambda: 0 < measure_segments() < earlier_bytes * 0.6, "the conversion", 240)
+    assert "lakeseek_indexed_files_total 1" not in node.send_get("/metrics").text
+    assert node.get_rows(0, limit=1, cursor=cursor)["rows"][0]["ms_played"] == 50
+    for key, history in enumerate(histories):
+        assert_history_is_served(node, key, history)

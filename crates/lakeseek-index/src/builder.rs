@@ -12,8 +12,9 @@ use crate::error::{IndexError, Result};
 use crate::file_table::{Item, ItemKey, encode_directory, limit_boundaries};
 use crate::key_merger::KeyMerger;
 use crate::key_records::{Deletes, KeyRecords};
-use crate::metadata::{FORMAT_VERSION, SegmentInfo};
+use crate::metadata::{BOUNDARY_FORMAT_VERSION, FORMAT_VERSION, SegmentInfo};
 use crate::position::{Position, compute_position};
+use crate::run_formation::RunOptions;
 use crate::writer::SegmentWriter;
 
 /// Sorted records are copied out of the arena this many at a time, so that cache misses overlap.
@@ -43,9 +44,18 @@ pub struct SegmentBuilder {
     reference_count: usize,
     has_directory: bool,
     has_boundaries: bool,
+    runs: Option<RunOptions>,
 }
 
 impl SegmentBuilder {
+    /// With `runs`, the segments have format version 4. The default has none.
+    pub fn new(runs: Option<RunOptions>) -> Self {
+        Self {
+            runs,
+            ..Self::default()
+        }
+    }
+
     /// Adds a file record. Every file that an entry of this builder refers to needs one.
     pub fn add_file(&mut self, file: Arc<FileRecord>) {
         let size_bytes = size_of::<FileRecord>() + file.path.len() + file.partition_values.len();
@@ -243,9 +253,12 @@ impl SegmentBuilder {
             Vec::with_capacity(record_bytes + size_of_val(slots) / 2 + self.file_table_bytes);
         let mut writer = SegmentWriter::new(&mut output, false);
         if self.has_boundaries {
+            writer.require_format(BOUNDARY_FORMAT_VERSION);
+        }
+        if self.runs.is_some() {
             writer.require_format(FORMAT_VERSION);
         }
-        let mut merger = KeyMerger::default();
+        let mut merger = KeyMerger::new(&[], None, self.runs);
         let mut gathered = Vec::new();
         let mut position = 0;
         for slots in slots.chunks(GATHERED_RECORD_COUNT) {

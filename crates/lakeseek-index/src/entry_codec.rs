@@ -24,10 +24,20 @@ pub(crate) struct StoredEntry {
     pub is_paged: bool,
 }
 
+impl From<Entry> for StoredEntry {
+    /// `entry` must hold its location.
+    fn from(entry: Entry) -> Self {
+        let is_paged = false;
+        Self { entry, is_paged }
+    }
+}
+
 /// An entry of which only the fields that a merge needs are decoded.
 pub(crate) struct EncodedEntry {
     pub file_id: FileId,
     pub order_bounds: OrderBounds,
+    /// Whether the entry holds its location, and has the first row of that row group.
+    pub starts_row_group: bool,
     first_row: u64,
     flags: u8,
     /// Where the row set is in the buffer that the entry was read from.
@@ -247,8 +257,10 @@ impl EntryCodec {
         let rows = rows_start..get_offset(input);
         let order_bounds = self.read_order_bounds(input)?;
         let remainder_start = get_offset(input);
+        let mut starts_row_group = false;
         if !self.has_flag(IS_PAGED) {
-            for _ in 0..3 {
+            starts_row_group = input.read_varint()? == 0;
+            for _ in 0..2 {
                 input.read_varint()?;
             }
             read_range_content(input, 0)?;
@@ -263,6 +275,7 @@ impl EntryCodec {
         Ok(EncodedEntry {
             file_id: self.file_id,
             order_bounds,
+            starts_row_group,
             first_row,
             flags: self.flags,
             rows,

@@ -1,6 +1,7 @@
 //! Combines the encoded records of the keys at one position, for the builder and for merges.
 //!
-//! Entries are copied without being decoded, unless their key has other records too.
+//! Entries are copied without being decoded, unless their key has other records too. Runs are
+//! copied unless they lose rows or values.
 
 use std::ops::Range;
 
@@ -11,7 +12,10 @@ use crate::entry_codec::{EncodedEntry, EntryCodec, get_first_row};
 use crate::error::{Result, ensure_valid};
 use crate::key_records::{KeyRecords, for_each_group, write_groups};
 use crate::merge::Floor;
+use crate::metadata::FORMAT_VERSION;
 use crate::position::Position;
+use crate::run::Run;
+use crate::run_formation::{MIN_RUN_ROW_GROUP_COUNT, RunOptions, form_runs, rewrite_run};
 use crate::segment::Segment;
 use crate::shared_directory::is_directory_entry;
 use crate::writer::SegmentWriter;
@@ -35,7 +39,7 @@ pub(crate) struct KeyMerger<'a> {
 
 impl<'a> KeyMerger<'a> {
     /// Records are numbered by their index in `inputs`.
-    pub fn new(inputs: &'a [Segment], floor: Option<Floor<'a>>) -> Self {
+    pub fn new(inputs: &'a [Segment], floor: Option<Floor<'a>>, runs: Option<RunOptions>) -> Self {
         let advance = |count: &mut usize, input: &Segment| {
             Some(std::mem::replace(
                 count,
@@ -47,6 +51,7 @@ impl<'a> KeyMerger<'a> {
                 inputs,
                 first_object_indexes: inputs.iter().scan(0, advance).collect(),
                 floor,
+                runs,
                 ..BodyMerger::default()
             },
             ..Self::default()
@@ -138,7 +143,7 @@ impl<'a> Body<'a> {
     pub fn new(bytes: &'a [u8], records: &KeyRecords) -> Self {
         Self {
             bytes,
-            entry_count: records.entries.len() + records.blocks.len(),
+            entry_count: records.count_entries(),
             delete_count: records.count_deletes(),
         }
     }
@@ -151,11 +156,20 @@ struct BodyMerger<'a> {
     /// For each input, the index that its first value object has in the output.
     first_object_indexes: Vec<usize>,
     floor: Option<Floor<'a>>,
+    runs: Option<RunOptions>,
     entries: Vec<EncodedEntry>,
     output: Vec<u8>,
 }
 
 impl BodyMerger<'_> {
+    /// Returns whether the entries of an input may become runs. That rounds their bounds, which can
+    /// end a cursor, so it happens only once.
+    fn is_converted(&self, input_index: usize) -> bool {
+        let input = self.inputs.get(input_index);
+        self.runs.is_some()
+            && input.is_none_or(|input| input.metadata.format_version < FORMAT_VERSION)
+    }
+
     /// Returns `None` if no record remains.
     fn merge_bodies<'a>(
         &'a mut self,
@@ -180,7 +194,7 @@ impl BodyMerger<'_> {
     }
 
     /// Collects the live entries. Returns whether they are those of one unchanged record, or `None`
-    /// if one of them has values to clear.
+    /// if one of them has values to clear or they may form a run.
     fn read_encoded(
         &mut self,
         bytes: &[u8],
@@ -190,7 +204,9 @@ impl BodyMerger<'_> {
         let first_covered_file_id = self.floor.map_or(0, |floor| floor.first_covered_file_id);
         let columns = self.floor.map(|floor| floor.live_columns);
         let (mut is_unchanged, mut keeps_values) = (records.len() == 1, true);
+        let mut converted_group_count = 0;
         for record in records {
+            let is_converted = self.is_converted(record.input_index);
             let mut input = Decoder(&bytes[record.body.clone()]);
             let (entry_count, _) = input.read_flagged()?;
             for_each_group(
@@ -229,6 +245,8 @@ impl BodyMerger<'_> {
                                 entry.file_id,
                                 entry.get_directory_row(),
                             );
+                            converted_group_count +=
+                                usize::from(is_converted && entry.starts_row_group);
                             self.entries.push(entry);
                         } else {
                             is_unchanged = false;
@@ -238,7 +256,10 @@ impl BodyMerger<'_> {
                 },
             )?;
         }
-        Ok(keeps_values.then_some(is_unchanged))
+        Ok(
+            (keeps_values && converted_group_count <= MIN_RUN_ROW_GROUP_COUNT)
+                .then_some(is_unchanged),
+        )
     }
 
     fn write_encoded(&mut self, bytes: &[u8]) -> Body<'_> {
@@ -276,6 +297,12 @@ impl BodyMerger<'_> {
         if let Some(floor) = self.floor {
             apply_floor(&mut decoded, self.inputs, floor)?;
         }
+        if let Some(options) = self.runs {
+            form_runs(&mut decoded, options, |index| self.is_converted(index));
+        }
+        for (input_index, run) in &decoded.runs {
+            record_reference(*input_index, run.file_id, None);
+        }
         for (input_index, stored) in &decoded.entries {
             record_reference(
                 *input_index,
@@ -311,6 +338,7 @@ fn apply_floor(records: &mut KeyRecords, inputs: &[Segment], floor: Floor) -> Re
     if drops_deletes {
         records.removed_row_hashes.clear();
     }
+    apply_floor_to_runs(records, inputs, floor)?;
     let KeyRecords {
         entries, deletes, ..
     } = records;
@@ -344,5 +372,37 @@ fn apply_floor(records: &mut KeyRecords, inputs: &[Segment], floor: Floor) -> Re
     deletes
         .rows
         .retain(|delete| floor.live_files.contains(delete.file_id));
+    Ok(())
+}
+
+/// Moves the ranges that lose some of their rows to `records.entries`.
+fn apply_floor_to_runs(records: &mut KeyRecords, inputs: &[Segment], floor: Floor) -> Result<()> {
+    let deletes = &records.deletes;
+    let is_live = |input_index: usize, run: &Run| {
+        Result::<_>::Ok(
+            floor.live_files.contains(run.file_id)
+                && (deletes.keys.is_empty()
+                    || !deletes.is_key_deleted(
+                        &*inputs[input_index].read_file(run.file_id)?,
+                        floor.version,
+                    )),
+        )
+    };
+    for (input_index, run) in std::mem::take(&mut records.runs) {
+        if !is_live(input_index, &run)? {
+            continue;
+        }
+        if !deletes.has_rows_of_run(&run) && floor.live_columns.keeps_run(&run)? {
+            records.runs.push((input_index, run));
+            continue;
+        }
+        let (runs, entries) = rewrite_run(&run, deletes, floor)?;
+        records
+            .runs
+            .extend(runs.into_iter().map(|run| (input_index, run)));
+        records
+            .entries
+            .extend(entries.into_iter().map(|entry| (input_index, entry.into())));
+    }
     Ok(())
 }

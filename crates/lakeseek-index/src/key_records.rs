@@ -1,5 +1,6 @@
 //! The entries and deletes of one key, and their encoding as the body of a key record.
 
+use bytes::Bytes;
 use lakeseek_types::{
     Entry, FileId, FileRecord, KeyDelete, OrderBounds, OrderRange, RowDelete, Version,
 };
@@ -9,6 +10,7 @@ use crate::entry_codec::{EntryCodec, StoredEntry, get_sort_key, read_row_set, wr
 use crate::error::Result;
 use crate::included::{BlockAddress, read_addresses, write_addresses};
 use crate::probe_meter::{ProbeLimits, ProbeMeter};
+use crate::run::{Run, read_runs, write_runs};
 
 /// A key with more entries stores them in groups of this size, which a probe skips by order bounds.
 const GROUP_ENTRY_COUNT: usize = 32;
@@ -16,6 +18,8 @@ const GROUP_ENTRY_COUNT: usize = 32;
 /// Precedes the records of included columns. It reads as two empty lists of deletes, which format
 /// version 1 never wrote, so a merge can copy a body without knowing its version.
 const INCLUDED_MARKER: [u8; 2] = [0, 0];
+/// Precedes the runs. It reads as empty records of included columns, which no version has written.
+const RUN_MARKER: [u8; 4] = [0; 4];
 
 /// The deletes of one key.
 #[derive(Clone, Default)]
@@ -39,6 +43,16 @@ impl Deletes {
             .take_while(|delete| delete.file_id == file_id)
             .filter(|delete| delete.version <= version)
             .for_each(|delete| entry.remove_rows(&delete.rows));
+    }
+
+    /// Returns whether a delete of any version removes a row of `run`.
+    pub fn has_rows_of_run(&self, run: &Run) -> bool {
+        let file_id = run.file_id;
+        let first_index = self.rows.partition_point(|delete| delete.file_id < file_id);
+        self.rows[first_index..]
+            .iter()
+            .take_while(|delete| delete.file_id == file_id)
+            .any(|delete| delete.rows.overlaps(&run.rows))
     }
 
     pub fn is_row_deleted(&self, file_id: FileId, position: u64, version: Version) -> bool {
@@ -106,6 +120,8 @@ impl Deletes {
 pub(crate) struct KeyRecords {
     /// Each entry with the index of the segment whose file table describes it.
     pub entries: Vec<(usize, StoredEntry)>,
+    /// Each run with the index of its segment.
+    pub runs: Vec<(usize, Run)>,
     pub deletes: Deletes,
     /// Each address with the index of the segment whose value objects it refers to.
     pub blocks: Vec<(usize, BlockAddress)>,
@@ -116,7 +132,33 @@ pub(crate) struct KeyRecords {
 
 impl KeyRecords {
     pub fn record_count(&self) -> usize {
-        self.entries.len() + self.blocks.len() + self.count_deletes()
+        self.count_entries() + self.count_deletes()
+    }
+
+    /// Includes the ranges of runs, and block addresses.
+    pub fn count_entries(&self) -> usize {
+        let range_counts = self.runs.iter().map(|(_, run)| run.range_count);
+        self.entries.len() + range_counts.sum::<usize>() + self.blocks.len()
+    }
+
+    /// Replaces each run that satisfies `is_expanded` by its entries that overlap `range`.
+    pub fn expand_runs(
+        &mut self,
+        range: OrderRange,
+        is_expanded: impl Fn(&Run) -> bool,
+        meter: &ProbeMeter,
+    ) -> Result<()> {
+        for (segment_index, run) in self.runs.extract_if(.., |(_, run)| is_expanded(run)) {
+            let decoded = run.decode()?;
+            for run_range in &decoded.ranges {
+                if range.overlaps(&run_range.order_bounds) {
+                    let entry = decoded.build_entry(run_range);
+                    meter.charge_bytes(size_of::<StoredEntry>() + entry.count_heap_bytes())?;
+                    self.entries.push((segment_index, entry.into()));
+                }
+            }
+        }
+        Ok(())
     }
 
     pub fn count_deletes(&self) -> usize {
@@ -140,7 +182,15 @@ impl KeyRecords {
         }
         let has_included_records = !(self.blocks.is_empty() && self.removed_row_hashes.is_empty());
         let has_other_records = has_included_records || !self.deletes.is_empty();
-        output.write_flagged(self.entries.len() as u64, has_other_records);
+        let has_runs = !self.runs.is_empty();
+        output.write_flagged(self.entries.len() as u64, has_other_records || has_runs);
+        if has_runs {
+            self.runs
+                .sort_by_key(|(_, run)| (run.file_id, run.rows.start));
+            output.extend(RUN_MARKER);
+            output.write_flagged(self.runs.len() as u64, has_other_records);
+            write_runs(output, self.runs.iter().map(|(_, run)| run));
+        }
         if has_included_records {
             output.extend(INCLUDED_MARKER);
             write_addresses(output, self.blocks.iter().map(|(_, address)| address));
@@ -170,20 +220,36 @@ impl KeyRecords {
     /// Adds every record of `body`.
     pub fn read_body(&mut self, body: &[u8], segment_index: usize) -> Result<()> {
         let meter = ProbeMeter::new(ProbeLimits::NONE);
-        self.read_matching(body, segment_index, OrderRange::ALL, |_| true, &meter)
+        let (range, share_bytes) = (OrderRange::ALL, Bytes::copy_from_slice);
+        self.read_matching(body, share_bytes, segment_index, range, |_| true, &meter)
     }
 
-    /// Adds all deletes of `body`, and the blocks and entries of live files that overlap `range`.
+    /// Adds all deletes of `body`, and the blocks, runs and entries of live files that overlap
+    /// `range`. `share_bytes` returns a part of `body`.
     pub fn read_matching(
         &mut self,
         body: &[u8],
+        share_bytes: impl Fn(&[u8]) -> Bytes,
         segment_index: usize,
         range: OrderRange,
         is_live: impl Fn(FileId) -> bool,
         meter: &ProbeMeter,
     ) -> Result<()> {
         let mut input = Decoder(body);
-        let (entry_count, has_other_records) = input.read_flagged()?;
+        let (entry_count, mut has_other_records) = input.read_flagged()?;
+        if has_other_records && let Some(rest) = input.0.strip_prefix(&RUN_MARKER) {
+            input.0 = rest;
+            let run_count;
+            (run_count, has_other_records) = input.read_flagged()?;
+            read_runs(&mut input, run_count, |mut run, payload| {
+                if range.overlaps(&run.order_bounds) && is_live(run.file_id) {
+                    meter.charge_bytes(size_of::<Run>() + payload.len())?;
+                    run.payload = share_bytes(payload);
+                    self.runs.push((segment_index, run));
+                }
+                Ok(())
+            })?;
+        }
         if has_other_records {
             if let Some(rest) = input.0.strip_prefix(&INCLUDED_MARKER) {
                 input.0 = rest;

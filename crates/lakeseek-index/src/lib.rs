@@ -22,10 +22,14 @@ mod key_records;
 mod live_columns;
 mod merge;
 mod metadata;
+mod packing;
+mod page_selection;
 mod paged_writer;
 mod position;
 mod probe;
 mod probe_meter;
+mod run;
+mod run_formation;
 mod segment;
 mod shared_directory;
 mod source;
@@ -40,10 +44,12 @@ pub use merge::{
     Floor, MergeOptions, combine_segments, merge_in_memory, merge_segments, select_merge_start,
 };
 pub use metadata::{FORMAT_VERSION, SegmentInfo, SegmentRef};
+pub use page_selection::{PageLimit, SkippedRows};
 pub use paged_writer::{PagedEntry, PagedSegmentWriter};
 pub use position::{PositionRange, compute_position};
 pub use probe::{LiveFileSet, ProbeOutput, ProbeQuery, ProbeTarget, probe_segments, sort_hits};
 pub use probe_meter::ProbeLimits;
+pub use run_formation::{MAX_ROW_GROUPS_PER_RANGE, RunOptions};
 pub use segment::{Segment, SlicePlan};
 pub use shared_directory::{build_backup_key, build_directory_key};
 pub use source::{ProbedFile, SegmentSource, evict_pages};

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::Result;
 use crate::included::{CoveringHeader, clear_covering_columns};
+use crate::run::Run;
 
 /// Which stored values a version can still use.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,11 +44,33 @@ impl LiveColumns {
         self.select_sums(sums).is_none() && self.keeps_covering_rows(covering_rows)
     }
 
-    pub(crate) fn clear_entry(&self, entry: &mut Entry) -> Result<()> {
-        entry.order_bounds = self.clear_bounds(entry.order_bounds, entry.has_exact_bounds);
+    pub(crate) fn keeps_run(&self, run: &Run) -> Result<bool> {
+        if self.lacks_order_column && run.order_bounds.has_values() {
+            return Ok(false);
+        }
+        if self.sum_positions.is_empty() {
+            return Ok(true);
+        }
+        let decoded = run.decode()?;
+        let mut ranges = decoded.ranges.iter();
+        Ok(ranges.all(|range| self.select_sums(range.sums).is_none()))
+    }
+
+    /// Clears an entry of a run, whose bounds are inexact although it has lost no row.
+    pub(crate) fn clear_run_entry(&self, entry: &mut Entry) {
+        entry.order_bounds = self.clear_bounds(entry.order_bounds, true);
+        self.clear_sums(entry);
+    }
+
+    fn clear_sums(&self, entry: &mut Entry) {
         if let Some(sums) = self.select_sums(&entry.sums) {
             entry.sums = sums.encode();
         }
+    }
+
+    pub(crate) fn clear_entry(&self, entry: &mut Entry) -> Result<()> {
+        entry.order_bounds = self.clear_bounds(entry.order_bounds, entry.has_exact_bounds);
+        self.clear_sums(entry);
         if !self.keeps_covering_rows(&entry.covering_rows) {
             let layout_id = CoveringHeader::from_entry(entry).map(|header| header.layout_id);
             let mut layouts = self.covering_layouts.iter().flatten();

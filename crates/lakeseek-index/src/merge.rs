@@ -16,9 +16,10 @@ use crate::error::Result;
 use crate::file_table::{Item, ItemKey, get_small_row_count, limit_directory};
 use crate::key_merger::KeyMerger;
 use crate::live_columns::LiveColumns;
-use crate::metadata::SegmentInfo;
+use crate::metadata::{FORMAT_VERSION, SegmentInfo};
 use crate::position::{Position, compute_position, compute_position_range};
 use crate::probe::LiveFileSet;
+use crate::run_formation::RunOptions;
 use crate::segment::Segment;
 use crate::writer::SegmentWriter;
 
@@ -53,6 +54,9 @@ pub struct MergeOptions<'a> {
     pub floor: Option<Floor<'a>>,
     /// Whether the output gets a Bloom filter, which costs 1.6 bytes of memory per key.
     pub has_filter: bool,
+    /// Converts the inputs of earlier format versions to runs. If any input has runs, `None` means
+    /// the default options.
+    pub runs: Option<RunOptions>,
 }
 
 /// Merges `inputs` into one segment, written to `output`.
@@ -83,6 +87,12 @@ pub fn merge_segments(
         queue.set_position(input_index, cursor.read_next_key()?);
     }
     let mut writer = SegmentWriter::new(output, options.has_filter);
+    let has_runs = |input: &Segment| input.metadata.format_version == FORMAT_VERSION;
+    let default_runs = inputs.iter().any(has_runs).then(RunOptions::default);
+    let runs = options.runs.or(default_runs);
+    if runs.is_some() {
+        writer.require_format(FORMAT_VERSION);
+    }
     let mut references = FileReferences::new(inputs.len());
     for (input, file_ids) in inputs.iter().zip(&mut references.file_ids) {
         writer.require_format(input.metadata.format_version);
@@ -105,7 +115,7 @@ pub fn merge_segments(
         .is_some_and(|shard| shard.bits >= MIN_PRUNED_SHARD_BITS)
         && writer.value_objects.is_empty();
     let mut row_buckets = is_pruned.then(RoaringTreemap::new);
-    let mut merger = KeyMerger::new(inputs, options.floor);
+    let mut merger = KeyMerger::new(inputs, options.floor, runs);
     while let Some((position, _)) = queue.get_lowest() {
         while let Some((_, input_index)) = queue.get_lowest().filter(|next| next.0 == position) {
             let cursor = &mut cursors[input_index];

@@ -13,9 +13,11 @@ use crate::included::ValueObject;
 use crate::position::{Position, compute_position_range};
 use crate::source::SegmentSource;
 
-/// Of segments that may hold column boundaries. Every earlier version is read too.
-pub const FORMAT_VERSION: u32 = 3;
-/// Of the other segments that are written, so that earlier releases read them during an upgrade.
+/// Of segments in which long histories are runs. Every earlier version is read too.
+pub const FORMAT_VERSION: u32 = 4;
+/// Of the other segments that may hold column boundaries.
+pub(crate) const BOUNDARY_FORMAT_VERSION: u32 = 3;
+/// Of the remaining segments that are written.
 pub(crate) const BASE_FORMAT_VERSION: u32 = 2;
 const MAGIC: u32 = u32::from_le_bytes(*b"LKSG");
 const TRAILER_BYTES: u64 = 16;

@@ -14,6 +14,7 @@ use crate::error::{IndexError, Result};
 use crate::file_cache::FileCache;
 use crate::included::{FoundRow, InlineRows, ValueBlock};
 use crate::key_records::{Deletes, KeyRecords};
+use crate::page_selection::{PageLimit, PageSelector, SkippedRows};
 use crate::position::compute_position;
 use crate::probe_meter::{ProbeLimits, ProbeMeter};
 use crate::segment::Segment;
@@ -37,6 +38,8 @@ impl LiveFileSet for RoaringTreemap {
 pub enum ProbeTarget {
     /// Where the rows are in the data files. Blocks that have further rows are listed too.
     Entries,
+    /// Like `Entries`, but the parts of runs that the page cannot need are only counted.
+    Page(PageLimit),
     /// Where the included values are. This reads no file record.
     Values,
     /// Entries of exactly these rows, which are sorted by file id and position. Those that a merge
@@ -61,6 +64,9 @@ pub struct ProbeOutput {
     /// Those that apply to `blocks` and `inline_rows`, sorted by file id.
     pub row_deletes: Vec<RowDelete>,
     pub key_deletes: Vec<KeyDelete>,
+    /// What [`ProbeTarget::Page`] has omitted from `hits`.
+    #[serde(skip)]
+    pub skipped: SkippedRows,
     /// About how much memory the other fields hold. It depends on what was cached.
     #[serde(skip)]
     pub memory_bytes: u64,
@@ -126,7 +132,8 @@ pub fn probe_segments(
         meter: ProbeMeter::new(query.limits),
     };
     let mut output = match query.target {
-        ProbeTarget::Entries => probe.list_entries()?,
+        ProbeTarget::Entries => probe.list_entries(None)?,
+        ProbeTarget::Page(limit) => probe.list_entries(Some(*limit))?,
         ProbeTarget::Values => probe.list_values()?,
         ProbeTarget::Rows(rows) => probe.locate_rows(rows)?,
         ProbeTarget::Directory => probe.find_shared_directory()?,
@@ -167,7 +174,10 @@ impl Probe<'_> {
                 .binary_search_by_key(&file_id, |delete| delete.file_id);
             found.is_ok() && query.live_files.contains(file_id)
         };
-        for (index, mut stored) in self.read_matching(OrderRange::ALL, has_deletes)?.entries {
+        let mut candidates = self.read_matching(OrderRange::ALL, has_deletes)?;
+        let loses_rows = |run: &_| deletes.has_rows_of_run(run);
+        candidates.expand_runs(OrderRange::ALL, loses_rows, &self.meter)?;
+        for (index, mut stored) in candidates.entries {
             let was_found = query.range.overlaps(&stored.entry.order_bounds);
             deletes.remove_deleted_rows(&mut stored.entry, query.version);
             if !was_found && query.range.overlaps(&stored.entry.order_bounds) {
@@ -193,7 +203,8 @@ impl Probe<'_> {
             let charged_bytes = block_bytes.saturating_sub(MAX_UNCHARGED_BLOCK_BYTES);
             meter.charge_bytes(charged_bytes)?;
             if let Some(body) = segment.read_key_body(query.key.as_bytes(), block_index)? {
-                records.read_matching(&body, index, range, &has_file, meter)?;
+                let share_bytes = |bytes: &[u8]| body.slice_ref(bytes);
+                records.read_matching(&body, share_bytes, index, range, &has_file, meter)?;
             }
             meter.release_bytes(charged_bytes);
             Ok(())
@@ -222,17 +233,33 @@ impl Probe<'_> {
         Ok(output)
     }
 
-    fn list_entries(&self) -> Result<ProbeOutput> {
+    fn list_entries(&self, limit: Option<PageLimit>) -> Result<ProbeOutput> {
         let mut records = self.read_records()?;
+        let deletes = std::mem::take(&mut records.deletes);
+        let is_expanded = |run: &_| limit.is_none() || deletes.has_rows_of_run(run);
+        records.expand_runs(self.query.range, is_expanded, &self.meter)?;
+        records.deletes = deletes;
         self.add_widened_entries(&mut records)?;
         let entry_count = records.entries.len();
         self.meter
             .charge_bytes(entry_count * size_of::<ProbeHit>())?;
         let mut hits = Vec::with_capacity(entry_count);
-        attempt_all(std::mem::take(&mut records.entries), |(index, stored)| {
+        let mut runs = Vec::with_capacity(records.runs.len());
+        let entry_result = attempt_all(std::mem::take(&mut records.entries), |(index, stored)| {
             hits.extend(self.resolve_entry(&self.segments[index], stored, &records.deletes)?);
             Ok(())
-        })?;
+        });
+        attempt_all(std::mem::take(&mut records.runs), |(index, run)| {
+            let file = self.load_live_file(&self.segments[index], run.file_id, &records.deletes)?;
+            runs.extend(file.map(|file| (file, run)));
+            Ok(())
+        })
+        .and(entry_result)?;
+        let mut skipped = SkippedRows::default();
+        if let Some(limit) = limit {
+            let selector = PageSelector::new(limit, self.query.range, &mut hits, &self.meter);
+            skipped = selector.add_runs(runs)?;
+        }
         self.meter
             .release_bytes(entry_count * size_of::<StoredEntry>());
         records
@@ -242,7 +269,11 @@ impl Probe<'_> {
             true => ProbeOutput::default(),
             false => self.list_blocks(records)?,
         };
-        Ok(ProbeOutput { hits, ..output })
+        Ok(ProbeOutput {
+            hits,
+            skipped,
+            ..output
+        })
     }
 
     fn list_values(&self) -> Result<ProbeOutput> {
@@ -298,15 +329,25 @@ impl Probe<'_> {
         if entry.rows.is_empty() {
             return Ok(None);
         }
-        let file = cache.load_file(segment, entry.file_id, &self.meter)?;
-        if deletes.is_key_deleted(&file, version) {
+        let Some(file) = self.load_live_file(segment, entry.file_id, deletes)? else {
             return Ok(None);
-        }
+        };
         if stored.is_paged {
             let row = get_first_row(&entry);
             entry.location = cache.load_directory(segment, entry.file_id, row, &self.meter)?;
         }
         Ok(Some(ProbeHit { file, entry }))
+    }
+
+    /// Returns `None` if `deletes` remove all of the key's rows from the file.
+    fn load_live_file(
+        &self,
+        segment: &Segment,
+        file_id: FileId,
+        deletes: &Deletes,
+    ) -> Result<Option<Arc<FileRecord>>> {
+        let file = self.cache.load_file(segment, file_id, &self.meter)?;
+        Ok((!deletes.is_key_deleted(&file, self.query.version)).then_some(file))
     }
 
     /// Returns an entry for each row group that has any of `rows`.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lakeseek_cluster::Cluster;
+use lakeseek_index::RunOptions;
 use lakeseek_parquet::{ExcessPolicy, PageBudget};
 use lakeseek_replica::IndexingPriority;
 use lakeseek_runtime::MemoryBudget;
@@ -25,6 +26,7 @@ const MIN_PROGRAM_BYTES: u64 = 24 << 20;
 pub struct IndexerContext {
     pub index_store: String,
     pub purge_deadline: Duration,
+    pub run_options: RunOptions,
     pub memory: MemoryBudget,
     pub thresholds: Thresholds,
     pub cluster: Cluster,

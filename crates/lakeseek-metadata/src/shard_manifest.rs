@@ -37,7 +37,9 @@ impl ShardManifest {
                 ProbeTarget::Values => true,
                 // A shared directory is one record, and its caller notices if that is missing.
                 ProbeTarget::Directory => false,
-                ProbeTarget::Entries | ProbeTarget::Rows(_) => !gap.has_entries,
+                ProbeTarget::Entries | ProbeTarget::Page(_) | ProbeTarget::Rows(_) => {
+                    !gap.has_entries
+                }
             };
             is_affected && gap.contains_key(query.key) && !version.reindexing.has_closed_gap(gap)
         })

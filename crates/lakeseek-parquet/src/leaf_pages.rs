@@ -71,6 +71,19 @@ impl<'a> LeafPages<'a> {
         Ok(parsed)
     }
 
+    /// Returns the length of `group`, which has no chunk ranges and starts `bytes`.
+    pub fn measure_row_group(
+        group: &SmallRowGroup,
+        leaf_count: usize,
+        bytes: &'a [u8],
+    ) -> Result<usize> {
+        let (mut parsed, mut reader) = (Self::with_capacity(leaf_count), ByteReader::new(bytes));
+        for _ in 0..leaf_count {
+            parsed.parse_flat_chunk(&mut reader, group)?;
+        }
+        Ok(bytes.len() - reader.remaining.len())
+    }
+
     #[inline]
     fn parse_flat_chunk(
         &mut self,

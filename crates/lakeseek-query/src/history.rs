@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use lakeseek_index::ProbeTarget;
+use lakeseek_index::{ProbeOutput, ProbeTarget};
 use lakeseek_metadata::VersionState;
 use lakeseek_types::{Key, Location, OrderBounds, OrderRange, ProbeHit};
 use tokio::time::Instant;
@@ -53,6 +53,29 @@ pub(crate) struct HistoryRequest<'a> {
     pub ignores_stored_order: bool,
 }
 
+/// What the hash of a history is computed from.
+#[derive(Clone, Copy)]
+pub(crate) enum HashKind {
+    /// The row positions, which a probe digests without listing all entries.
+    Rows,
+    /// Every entry, as in the cursors of release 0.3.2.
+    Entries,
+}
+
+impl HashKind {
+    fn hash_history(self, state: &VersionState, key: &Key, output: &ProbeOutput) -> u128 {
+        let mut hasher = Xxh3Default::new();
+        (&state.manifest.generation, key).hash(&mut hasher);
+        match self {
+            Self::Rows => output.digest_rows().hash(&mut hasher),
+            Self::Entries => output.hits.iter().for_each(|ProbeHit { file, entry }| {
+                (entry.file_id, &file.path, &entry.rows).hash(&mut hasher);
+            }),
+        }
+        hasher.digest128()
+    }
+}
+
 impl HistoryRequest<'_> {
     /// Selects the whole history if the stored order values are of no use. Only the decoded rows then
     /// show which ones are in the page.
@@ -72,6 +95,8 @@ pub(crate) struct KeyHistory {
     pub key: Key,
     /// With a `limit`, entries that the page does not need may be omitted.
     pub hits: Vec<ProbeHit>,
+    /// Whether the probe omitted an entry with rows for a later page.
+    pub has_later_rows: bool,
     /// Takes the place of `hits` if the lookup needs only included columns.
     pub values: Option<Arc<KeyValues>>,
     /// Equal for two histories only if they give a lookup the same answer.
@@ -93,13 +118,10 @@ impl KeyHistory {
         page: PageRequest,
         cursor: Option<CursorState>,
         ignores_stored_order: bool,
+        hash_kind: HashKind,
     ) -> Result<Self> {
         let (is_large, mut output) = (probed.is_large(), probed.output);
         Self::check_readable(state, &key, page.range, &output.hits)?;
-        // A file and a row position identify a row. The path counts, because a restored index can
-        // issue a file id again.
-        let mut hasher = Xxh3Default::new();
-        (&state.manifest.generation, &key).hash(&mut hasher);
         for hit in &mut output.hits {
             if ignores_stored_order {
                 (hit.entry.order_bounds, hit.entry.has_exact_bounds) =
@@ -107,10 +129,21 @@ impl KeyHistory {
             }
             hit.entry
                 .evict_covering_rows(state.manifest.covering.first_file_id);
-            (hit.entry.file_id, &hit.file.path, &hit.entry.rows).hash(&mut hasher);
         }
-        let (hash, entry_count, mut memory) =
-            (hasher.digest128(), output.hits.len(), probed.memory);
+        let compute_hash = |kind: HashKind| kind.hash_history(state, &key, &output);
+        let mut hash = compute_hash(hash_kind);
+        // The cursor may be from before or after this node learned of the format level.
+        if let Some(cursor) = cursor.filter(|cursor| cursor.history_hash != hash)
+            && [HashKind::Rows, HashKind::Entries]
+                .map(compute_hash)
+                .contains(&cursor.history_hash)
+        {
+            hash = cursor.history_hash;
+        }
+        let (entry_count, mut memory) = (
+            output.hits.len() + output.skipped.entry_count,
+            probed.memory,
+        );
         if is_large
             && page.limit.is_some()
             && cursor.is_none_or(|cursor| cursor.history_hash == hash)
@@ -121,6 +154,7 @@ impl KeyHistory {
         Ok(Self {
             key,
             hits: output.hits,
+            has_later_rows: output.skipped.has_later_rows,
             values: None,
             hash,
             digest: OnceLock::new(),
@@ -212,9 +246,9 @@ impl IndexReader<'_> {
         let scope = ProbeScope {
             state,
             range: request.page.range,
-            target: match request.reads_values || is_positional {
-                true => &ProbeTarget::Values,
-                false => &ProbeTarget::Entries,
+            target: &match request.reads_values || is_positional {
+                true => ProbeTarget::Values,
+                false => self.choose_entry_target(request),
             },
         };
         let mut small_outputs = Vec::new().into_iter();
@@ -226,7 +260,7 @@ impl IndexReader<'_> {
         let (mut histories, mut block_only_keys) = (Vec::with_capacity(keys.len()), Vec::new());
         let mut held_bytes = 0;
         for (index, key) in keys.into_iter().enumerate() {
-            let probed = match small_outputs.next() {
+            let mut probed = match small_outputs.next() {
                 Some(Some(probed)) => probed,
                 batch_item => {
                     if batch_item.is_some() {
@@ -235,6 +269,15 @@ impl IndexReader<'_> {
                     self.probe_key(scope, &key, held_bytes).await?
                 }
             };
+            // A cursor whose history has changed is compared with all entries.
+            if let Some(cursor) = request.cursor
+                && probed.output.skipped.entry_count > 0
+                && HashKind::Rows.hash_history(state, &key, &probed.output) != cursor.history_hash
+            {
+                let target = ProbeTarget::ENTRIES;
+                let probe = self.probe_key(ProbeScope { target, ..scope }, &key, held_bytes);
+                probed = Box::pin(probe).await?;
+            }
             if !request.reads_values && (is_positional || !probed.output.blocks.is_empty()) {
                 held_bytes += probed.memory.get_byte_count();
                 block_only_keys.push(BlockOnlyKey {
@@ -261,6 +304,14 @@ impl IndexReader<'_> {
         Ok(histories)
     }
 
+    fn choose_entry_target(self, request: HistoryRequest<'_>) -> ProbeTarget {
+        // Whether an unreadable file affects a lookup depends on all of its entries.
+        let limit = request.page.to_page_limit().filter(|_| {
+            request.state.manifest.unreadable_files.is_empty() && self.prober.has_page_probes()
+        });
+        limit.map_or(ProbeTarget::Entries, ProbeTarget::Page)
+    }
+
     pub async fn build_history(
         self,
         request: HistoryRequest<'_>,
@@ -269,11 +320,21 @@ impl IndexReader<'_> {
     ) -> Result<KeyHistory> {
         let (page, cursor, reads_values) = (request.page, request.cursor, request.reads_values);
         let (is_large, ignores_stored_order) = (probed.is_large(), request.ignores_stored_order);
+        let hash_kind = match self.prober.has_page_probes() {
+            true => HashKind::Rows,
+            false => HashKind::Entries,
+        };
         let build = move |state: &Arc<VersionState>| match reads_values {
             true => KeyHistory::from_values(state, key, page.range, probed),
-            false => {
-                KeyHistory::from_entries(state, key, probed, page, cursor, ignores_stored_order)
-            }
+            false => KeyHistory::from_entries(
+                state,
+                key,
+                probed,
+                page,
+                cursor,
+                ignores_stored_order,
+                hash_kind,
+            ),
         };
         if !is_large {
             return build(request.state);

@@ -4,6 +4,7 @@ use arrow::array::{Array, Int64Array, RecordBatch, UInt32Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::take_record_batch;
 use arrow::error::ArrowError;
+use lakeseek_index::PageLimit;
 use lakeseek_types::wire::Order;
 use lakeseek_types::{Entry, OrderBounds, OrderRange};
 
@@ -96,6 +97,15 @@ impl PageRequest {
     /// Returns `limit`, if counts of the rows in `range` can prove that a page is full.
     pub fn get_countable_limit(&self) -> Option<u64> {
         self.limit.filter(|_| !self.has_filter)
+    }
+
+    /// Returns what a probe needs to omit the entries of other pages.
+    pub fn to_page_limit(self) -> Option<PageLimit> {
+        Some(PageLimit {
+            row_count: self.get_countable_limit()?,
+            is_descending: self.order == Order::Desc,
+            after: self.after,
+        })
     }
 
     pub fn contains(&self, value: Option<i64>) -> bool {

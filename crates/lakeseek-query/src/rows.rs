@@ -34,7 +34,7 @@ pub(crate) async fn execute_rows(
             .select_entries(key_history.hits.iter().map(|hit| &hit.entry));
         key_rows.push(KeyRows {
             batches: Vec::with_capacity(indexes.len()),
-            has_later_rows,
+            has_later_rows: has_later_rows || key_history.has_later_rows,
         });
         hits.extend(indexes.into_iter().map(|hit| HitIndex { history, hit }));
     }

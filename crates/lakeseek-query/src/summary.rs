@@ -1,11 +1,12 @@
-//! Executes `summary`. Only entries that the range cuts, or that lost rows to a delete, are read.
+//! Executes `summary`. It reads the entries that the range cuts or that lack their sums, and then any
+//! whose inexact bounds may still hold the first or last order value.
 
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use lakeseek_index::{ProbeOutput, ProbeTarget};
 use lakeseek_replica::MAX_INLINE_PROBE_BYTES;
-use lakeseek_types::{Entry, OrderBounds, Sums};
+use lakeseek_types::{Entry, OrderBounds, ProbeHit, Sums};
 use tokio::time::timeout;
 
 use crate::error::{ErrorCode, Result};
@@ -32,21 +33,24 @@ pub(crate) async fn execute_summary(
     }
     let plan = &lookup.plan;
     let mut summary = Summary::new(plan);
-    let mut uncovered_hits = Vec::new();
-    for (index, hit) in lookup.histories[0].hits.iter().enumerate() {
-        match get_covering_sums(lookup, &hit.entry) {
-            Some(sums) => summary.add_entry(&hit.entry, &sums),
-            None => uncovered_hits.push(HitIndex {
-                history: 0,
-                hit: index,
-            }),
+    let (mut uncovered_hits, mut inexact_hits) = (Vec::new(), Vec::new());
+    for (hit, ProbeHit { entry, .. }) in lookup.histories[0].hits.iter().enumerate() {
+        let index = HitIndex { history: 0, hit };
+        match get_covering_sums(lookup, entry) {
+            Some(sums) if has_exact_bounds(entry) => summary.add_entry(entry, &sums),
+            Some(sums) if !entry.order_bounds.has_nulls => inexact_hits.push((index, sums)),
+            _ => uncovered_hits.push(index),
         }
     }
-    let report = reader
-        .read_rows(lookup, uncovered_hits, |_, batch| {
-            summary.add_rows(plan, &batch)
-        })
-        .await?;
+    let add_rows = |_, batch| summary.add_rows(plan, &batch);
+    let mut report = reader.read_rows(lookup, uncovered_hits, add_rows).await?;
+    let outer_hits = summary.add_inner_entries(lookup, inexact_hits);
+    if !outer_hits.is_empty() {
+        let add_rows = |_, batch| summary.add_rows(plan, &batch);
+        let earlier_count = report.entry_count;
+        report = reader.read_rows(lookup, outer_hits, add_rows).await?;
+        report.entry_count += earlier_count;
+    }
     Ok(LookupResult {
         content: Content::Summary(summary),
         report,
@@ -98,7 +102,9 @@ async fn summarize_included_rows(
         let (mut summary, mut summed_runs) = (Summary::new(&owned_lookup.plan), RowRuns::new());
         let mut bounds = Vec::from_iter(entries.blocks.iter().map(|block| block.order_bounds));
         for entry in entries.hits.iter().map(|hit| &hit.entry) {
-            let Some(sums) = get_covering_sums(&owned_lookup, entry) else {
+            let Some(sums) =
+                get_covering_sums(&owned_lookup, entry).filter(|_| has_exact_bounds(entry))
+            else {
                 bounds.push(entry.order_bounds);
                 continue;
             };
@@ -159,14 +165,14 @@ impl BoundsSet {
     }
 }
 
+fn has_exact_bounds(entry: &Entry) -> bool {
+    entry.has_exact_bounds || !entry.order_bounds.has_values()
+}
+
 /// Returns the entry's sums, if its covering values describe exactly its rows in the range.
 fn get_covering_sums(lookup: &PreparedLookup, entry: &Entry) -> Option<Sums> {
-    let has_exact_bounds = entry.has_exact_bounds || !entry.order_bounds.has_values();
     let retyped = &lookup.plan.definition.retyped_columns;
-    if !has_exact_bounds
-        || !retyped.sum_columns.is_empty()
-        || !lookup.page.covers(&entry.order_bounds)
-    {
+    if !retyped.sum_columns.is_empty() || !lookup.page.covers(&entry.order_bounds) {
         return None;
     }
     if lookup.plan.output_schema.fields().is_empty() {
@@ -196,6 +202,34 @@ impl Summary {
         self.row_count += entry.rows.row_count();
         self.bounds = self.bounds.union(entry.order_bounds);
         self.sums.add_sums(sums);
+    }
+
+    /// Adds those of `hits` that cannot hold the first or last order value, and returns the others.
+    /// Their bounds are inexact, and their order values are not null.
+    fn add_inner_entries(
+        &mut self,
+        lookup: &PreparedLookup,
+        hits: Vec<(HitIndex, Sums)>,
+    ) -> Vec<HitIndex> {
+        // The first value is at most `min`, and the last one at least `max`.
+        let OrderBounds {
+            mut min, mut max, ..
+        } = self.bounds;
+        for (index, _) in &hits {
+            let bounds = index.get_hit(lookup).entry.order_bounds;
+            (min, max) = (min.min(bounds.max), max.max(bounds.min));
+        }
+        let mut outer_hits = Vec::new();
+        for (index, sums) in hits {
+            let entry = &index.get_hit(lookup).entry;
+            if entry.order_bounds.min <= min || entry.order_bounds.max >= max {
+                outer_hits.push(index);
+            } else {
+                self.row_count += entry.rows.row_count();
+                self.sums.add_sums(&sums);
+            }
+        }
+        outer_hits
     }
 
     fn add_rows(&mut self, plan: &ColumnPlan, batch: &RecordBatch) -> Result<()> {

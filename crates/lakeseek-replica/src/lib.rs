@@ -49,7 +49,7 @@ mod timings;
 mod values;
 
 pub use collector::{Collection, Roots, delete_objects, get_object_age};
-pub use context::ReplicaContext;
+pub use context::{ReplicaContext, select_run_options};
 pub use disk::{WRITE_BUFFER_BYTES, create_unlinked_file};
 pub use error::{ProbeError, ReplicaError};
 pub use fetcher::{SMALL_SEGMENT_BYTES, SegmentFetcher};

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use lakeseek_cluster::rpc::methods::PROBE_METHOD;
 use lakeseek_index::included::FoundRow;
-use lakeseek_index::{ProbeOutput, ProbeQuery, ProbeTarget};
+use lakeseek_index::{PageLimit, ProbeOutput, ProbeQuery, ProbeTarget};
 use lakeseek_metadata::VersionNonce;
 use lakeseek_storage::{HedgeCause, run_hedged};
 use lakeseek_types::{Entry, FileRecord, Key, OrderRange, ProbeHit, Shard, Version};
@@ -52,6 +52,8 @@ enum RequestTarget {
     Values,
     Rows(Arc<[FoundRow]>),
     Directory,
+    /// From format level 6 on.
+    Page(PageLimit),
 }
 
 /// Hits with their physical schemas interned, which would otherwise be most of the bytes.
@@ -167,6 +169,7 @@ pub(crate) async fn probe_replicas(
         range,
         target: match target {
             ProbeTarget::Entries => RequestTarget::Entries { block_count: 0 },
+            ProbeTarget::Page(limit) => RequestTarget::Page(*limit),
             ProbeTarget::Values => RequestTarget::Values,
             ProbeTarget::Rows(rows) => RequestTarget::Rows(rows.clone()),
             ProbeTarget::Directory => RequestTarget::Directory,
@@ -233,11 +236,16 @@ async fn call_replica(
 
 /// `required_bytes` is the memory that the output needs, if the response omits it for that reason.
 fn decode_response(bytes: &[u8]) -> Option<Result<ProbeOutput, ProbeError>> {
-    let (response, required_bytes): (ProbeResponse, _) = postcard::from_bytes(bytes).ok()?;
+    let (message, skipped) = postcard::take_from_bytes(bytes).ok()?;
+    let (response, required_bytes): (ProbeResponse, _) = message;
     if let Some(required_bytes) = required_bytes {
         return Some(Err(ProbeError::ExceedsMemory { required_bytes }));
     }
     let mut output = response.into_output()?;
+    // The response of release 0.3.2 ends before this field.
+    if !skipped.is_empty() {
+        output.skipped = postcard::from_bytes(skipped).ok()?;
+    }
     output.memory_bytes = output.count_copy_bytes();
     Some(Ok(output))
 }
@@ -253,7 +261,8 @@ fn encode_response(result: Result<ProbeOutput, u64>, max_bytes: u64) -> Result<V
 }
 
 fn encode_message(response: ProbeResponse, required_bytes: Option<u64>) -> Vec<u8> {
-    postcard::to_stdvec(&(response, required_bytes)).expect("a response is serializable")
+    let skipped = response.output.skipped;
+    postcard::to_stdvec(&(response, required_bytes, skipped)).expect("a response is serializable")
 }
 
 /// A response that keeps its memory reserved until it has been sent.
@@ -275,6 +284,7 @@ pub(crate) async fn handle_probe(
     let request: ProbeRequest = postcard::from_bytes(&request)?;
     let target = match request.target {
         RequestTarget::Entries { .. } => ProbeTarget::Entries,
+        RequestTarget::Page(limit) => ProbeTarget::Page(limit),
         RequestTarget::Values => ProbeTarget::Values,
         RequestTarget::Rows(rows) => ProbeTarget::Rows(rows),
         RequestTarget::Directory => ProbeTarget::Directory,

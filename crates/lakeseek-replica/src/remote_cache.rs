@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use futures::TryFutureExt;
-use lakeseek_index::{ProbeOutput, ProbeTarget};
+use lakeseek_index::{PageLimit, ProbeOutput, ProbeTarget};
 use lakeseek_types::{Key, OrderRange, ProbeHit, Version};
 use quick_cache::sync::Cache;
 
@@ -20,7 +20,15 @@ const MAX_RESULT_COUNT: usize = 128;
 const MAX_RESULT_BYTES: u64 = 256 << 10;
 
 /// The flag is set for probes of included values.
-type Results = Cache<(GenerationId, Version, Key, OrderRange, bool), Arc<ProbeOutput>>;
+type CacheKey = (
+    GenerationId,
+    Version,
+    Key,
+    OrderRange,
+    Option<PageLimit>,
+    bool,
+);
+type Results = Cache<CacheKey, Arc<ProbeOutput>>;
 
 /// Replaced rather than cleared, so that a background thread never holds its locks.
 pub(crate) struct RemoteProbeCache(ArcSwap<Results>);
@@ -45,18 +53,19 @@ impl RemoteProbeCache {
         }
         let is_for_values = matches!(query.target, ProbeTarget::Values);
         let results = self.0.load_full();
-        let build_cache_key = |range| {
+        let build_cache_key = |range, limit| {
             (
                 state.into(),
                 query.version,
                 query.key.clone(),
                 range,
+                limit,
                 is_for_values,
             )
         };
         // With included columns, a range also selects the rows within an entry.
         if state.manifest.definition.included_columns.is_none()
-            && let Some(output) = results.get(&build_cache_key(OrderRange::ALL))
+            && let Some(output) = results.get(&build_cache_key(OrderRange::ALL, None))
         {
             let overlaps_range = |hit: &&ProbeHit| query.range.overlaps(&hit.entry.order_bounds);
             return Ok(ProbeOutput {
@@ -65,7 +74,11 @@ impl RemoteProbeCache {
                 ..ProbeOutput::default()
             });
         }
-        let cache_key = build_cache_key(query.range);
+        let limit = match query.target {
+            ProbeTarget::Page(limit) => Some(*limit),
+            _ => None,
+        };
+        let cache_key = build_cache_key(query.range, limit);
         let output = results
             .get_or_insert_async(&cache_key, probe.map_ok(Arc::new))
             .await?;

@@ -185,6 +185,7 @@ async fn merge_tail_segments(shard: &LocalShard, inputs: Vec<Segment>) -> Result
         shard: Some(shard.shard),
         floor: None,
         has_filter: size_bytes <= MAX_FILTERED_BYTES,
+        runs: None,
     };
     let directory = shard.directory.clone();
     let merge = move || match size_bytes {

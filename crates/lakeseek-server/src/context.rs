@@ -42,6 +42,7 @@ impl NodeContext {
             index_names: indexes.iter().map(|index| index.name.clone()).collect(),
             index_store: self.config.index_store.clone(),
             purge_deadline: self.config.purge_deadline,
+            run_options: self.config.get_run_options(),
             cluster: self.cluster.clone(),
             storage: self.storage.clone(),
             memory: self.memory.clone(),
@@ -57,6 +58,7 @@ impl NodeContext {
         Arc::new(IndexerContext {
             index_store: self.config.index_store.clone(),
             purge_deadline: self.config.purge_deadline,
+            run_options: self.config.get_run_options(),
             thresholds: Thresholds::default(),
             memory: self.memory.with_consumer(Consumer::Indexing),
             cluster: self.cluster.clone(),

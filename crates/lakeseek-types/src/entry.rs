@@ -42,7 +42,7 @@ impl FileRecord {
     }
 }
 
-/// Some rows of one key in one row group. A key's entries never share a row.
+/// Some rows of one key in one row group, or in the adjacent ones that its location spans. A key's entries never share a row.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Entry {
     pub file_id: FileId,
@@ -50,7 +50,8 @@ pub struct Entry {
     pub rows: RowSet,
     pub location: Location,
     pub order_bounds: OrderBounds,
-    /// False once rows were removed: `order_bounds` then contains the rows but may be wider.
+    /// False in most runs, and once rows were removed: `order_bounds` then contains the rows but
+    /// may be wider.
     pub has_exact_bounds: bool,
     /// Sums of the index's `sum_columns` over exactly `rows`, encoded by the server; or empty.
     pub sums: Bytes,

@@ -10,6 +10,8 @@ use crate::varint::{read_varint, write_varint};
 /// Added to the length that precedes column boundaries. No chunk offset is this large, so a reader
 /// that does not know them fails.
 const BOUNDARIES_MARKER: u64 = 1 << 32;
+/// The same for the row counts of a range that spans several row groups.
+const ROW_GROUPS_MARKER: u64 = 1 << 33;
 
 /// Bytes of a data file, with the CRC-32 that they had when the file was indexed.
 #[derive(
@@ -89,7 +91,8 @@ impl Location {
     }
 }
 
-/// A row group whose column chunks all lie in one range.
+/// A row group whose column chunks all lie in one range, or several adjacent ones that have neither
+/// chunk ranges nor column boundaries.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SmallRowGroup {
     /// A file position.
@@ -110,6 +113,22 @@ impl SmallRowGroup {
             .and_then(|value| value.checked_sub(BOUNDARIES_MARKER))
             .and_then(|length| input.split_at_checked(length as usize))
             .unwrap_or((&[], &self.chunk_ranges))
+    }
+
+    /// Makes the range span adjacent row groups with `row_counts`.
+    pub fn set_row_groups(&mut self, row_counts: impl Iterator<Item = u64>) {
+        let mut layout = Vec::new();
+        write_varint(&mut layout, ROW_GROUPS_MARKER);
+        row_counts.for_each(|row_count| write_varint(&mut layout, row_count));
+        self.chunk_ranges = layout.into();
+    }
+
+    /// Returns the row count of each row group, if the range spans several.
+    #[inline]
+    pub fn list_row_groups(&self) -> Option<impl Iterator<Item = u64>> {
+        let mut input = &self.chunk_ranges[..];
+        (read_varint(&mut input)? == ROW_GROUPS_MARKER)
+            .then(|| std::iter::from_fn(move || read_varint(&mut input)))
     }
 
     /// Replaces the column boundaries. Without any, the row group is read whole.

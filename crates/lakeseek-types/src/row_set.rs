@@ -55,6 +55,14 @@ impl RowSet {
         self.0.get(run_index).is_some_and(|run| run.start <= row)
     }
 
+    /// Returns whether any of `rows`, which are not empty, is in the set.
+    pub fn overlaps(&self, rows: &Range<u64>) -> bool {
+        let run_index = self.0.partition_point(|run| run.end <= rows.start);
+        self.0
+            .get(run_index)
+            .is_some_and(|run| run.start < rows.end)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = u64> + '_ {
         self.0.iter().cloned().flatten()
     }

@@ -42,6 +42,15 @@ impl ColumnSearch {
             for (_, address) in &records.blocks {
                 self.search_bounds(address.order_bounds, counts);
             }
+            for (_, run) in &records.runs {
+                let decoded = run.decode()?;
+                for mut entry in decoded.ranges.iter().map(|it| decoded.build_entry(it)) {
+                    if !entry.has_exact_bounds {
+                        entry.order_bounds = OrderBounds::EMPTY;
+                    }
+                    self.search_entry(&entry, &mut buffer, counts)?;
+                }
+            }
             for (_, stored) in &records.entries {
                 if !is_directory_entry(&stored.entry) {
                     buffer.clear();

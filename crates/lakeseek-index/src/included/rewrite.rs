@@ -284,6 +284,7 @@ impl<W: Write> ValueRewriter<W> {
                 deletes: records.deletes.clone(),
                 removed_row_hashes: std::mem::take(&mut records.removed_row_hashes),
                 entries: std::mem::take(&mut records.entries),
+                runs: Vec::new(),
             },
             next_min,
         };

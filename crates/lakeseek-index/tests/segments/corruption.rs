@@ -6,13 +6,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lakeseek_index::{
-    FileCache, Floor, IndexError, MergeOptions, ProbeQuery, Result, Segment, merge_segments,
-    probe_segments,
+    FileCache, Floor, IndexError, MergeOptions, PageLimit, ProbeQuery, ProbeTarget, Result,
+    Segment, merge_segments, probe_segments,
 };
 use lakeseek_types::OrderRange;
 use rand::prelude::*;
 
 use crate::model::Model;
+use crate::runs::build_random_runs;
 
 /// Returns every checksummed range with the offset of its checksum, the metadata last.
 fn locate_checksums(bytes: &Bytes) -> Vec<(Range<usize>, usize)> {
@@ -53,19 +54,24 @@ fn read_everything(bytes: Vec<u8>, model: &Model) -> Result<()> {
     let (version, live_files) = (model.version, &model.snapshot.live_files);
     let cache = FileCache::new(1 << 20);
     let probe_result = model.keys.iter().try_for_each(|key| {
-        probe_segments(
-            &segments,
-            &cache,
-            ProbeQuery {
-                limits: lakeseek_index::ProbeLimits::NONE,
-                target: lakeseek_index::ProbeTarget::ENTRIES,
-                key,
-                range: OrderRange::ALL,
-                version,
-                live_files,
-            },
-        )
-        .map(drop)
+        let page = ProbeTarget::Page(PageLimit {
+            row_count: 20,
+            is_descending: true,
+            after: None,
+        });
+        [&page, ProbeTarget::ENTRIES]
+            .into_iter()
+            .try_for_each(|target| {
+                let query = ProbeQuery {
+                    limits: lakeseek_index::ProbeLimits::NONE,
+                    target,
+                    key,
+                    range: OrderRange::ALL,
+                    version,
+                    live_files,
+                };
+                probe_segments(&segments, &cache, query).map(drop)
+            })
     });
     let floor = Some(Floor {
         version,
@@ -80,6 +86,7 @@ fn read_everything(bytes: Vec<u8>, model: &Model) -> Result<()> {
             shard: None,
             floor,
             has_filter: true,
+            runs: None,
         },
         std::io::sink(),
     )
@@ -105,9 +112,13 @@ fn checksums_detect_every_mutation_and_truncation() {
 #[test]
 fn parsers_survive_mutations_with_valid_checksums() {
     let mut error_count = 0;
-    for seed in 0..20 {
+    for seed in 0..30 {
         let (mut model, mut rng) = (Model::new(seed), SmallRng::seed_from_u64(seed));
-        let (bytes, _) = model.commit_version(10).finish().unwrap();
+        let (mut bytes, _) = model.commit_version(10).finish().unwrap();
+        if seed >= 20 {
+            (bytes, model.snapshot.live_files) = build_random_runs(seed);
+            model.keys = vec![crate::workloads::create_key(0)];
+        }
         let checksums = locate_checksums(&bytes);
         for _ in 0..500 {
             let mut mutated = bytes.to_vec();
@@ -123,7 +134,7 @@ fn parsers_survive_mutations_with_valid_checksums() {
             assert!(allocations.bytes_max < 100 * bytes.len() as u64 + (1 << 20));
         }
     }
-    assert!((1000..10_000).contains(&error_count), "{error_count}");
+    assert!((1500..15_000).contains(&error_count), "{error_count}");
 }
 
 #[test]
@@ -135,9 +146,9 @@ fn open_rejects_another_segment_and_an_unknown_format_version() {
         Err(IndexError::Corrupt(_))
     ));
     let mut newer = bytes.to_vec();
-    newer[bytes.len() - 8] = 4;
+    newer[bytes.len() - 8] = 5;
     assert!(matches!(
         Segment::from_bytes(newer.into()),
-        Err(IndexError::UnsupportedFormat(4))
+        Err(IndexError::UnsupportedFormat(5))
     ));
 }

@@ -3,5 +3,6 @@
 mod corruption;
 mod included;
 mod model;
+mod runs;
 mod sizes;
 mod workloads;

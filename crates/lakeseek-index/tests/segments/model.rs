@@ -273,6 +273,7 @@ fn run_history(seed: u64) {
                     shard: Some(shard),
                     floor,
                     has_filter: rng.random(),
+                    runs: None,
                 },
             )
             .unwrap();
@@ -296,6 +297,7 @@ fn run_history(seed: u64) {
             shard: Some(shard),
             floor: Some(floor),
             has_filter: false,
+            runs: None,
         },
     )
     .unwrap();

@@ -77,6 +77,7 @@ impl TestNode {
         let context = Arc::new(IndexerContext {
             index_store: config.index_store.clone(),
             purge_deadline: Duration::from_secs(16),
+            run_options: Default::default(),
             memory: memory.with_consumer(Consumer::Indexing),
             thresholds: crate::Thresholds {
                 max_step_file_count: 8,
@@ -101,6 +102,7 @@ impl TestNode {
             index_names: vec![INDEX_NAME.into()],
             index_store: config.index_store.clone(),
             purge_deadline: context.purge_deadline,
+            run_options: context.run_options,
             cluster: context.cluster.clone(),
             storage: context.storage.clone(),
             memory: context.memory.clone(),

@@ -198,7 +198,7 @@ impl FileComparer<'_> {
     ) -> anyhow::Result<bool> {
         for key in keys {
             let mut entries = self.entries.list_entries(&key).await?.into_iter();
-            let Some(entry) = entries.find(|it| it.location.first_row() == location.first_row())
+            let Some(entry) = entries.find(|it| it.location.contains_row(location.first_row()))
             else {
                 continue;
             };
@@ -206,7 +206,7 @@ impl FileComparer<'_> {
             if ranges == list_ranges(location) {
                 return Ok(true);
             }
-            // An earlier release may have divided the row group differently.
+            // The range may span other row groups, or an earlier release may have divided it differently.
             let path = &self.deletes.scan.file.path;
             return Ok(has_checksums(self.storage, path, ranges).await?);
         }

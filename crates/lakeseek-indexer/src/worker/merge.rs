@@ -164,6 +164,7 @@ impl DeltaMerger<'_> {
                 shard: Some(shard),
                 floor: floor.as_deref().map(|floor| floor.as_floor(true)),
                 has_filter: false,
+                runs: None,
             };
             merge_segments(&inputs, options, output)
         };

@@ -26,11 +26,11 @@ use std::sync::{Arc, LazyLock, OnceLock};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use lakeseek_cluster::Cluster;
-use lakeseek_index::SegmentRef;
+use lakeseek_index::{RunOptions, SegmentRef};
 use lakeseek_metadata::FileIdSet;
 use lakeseek_metadata::find_read_usage;
 use lakeseek_parquet::{FileScanner, StorageSource};
-use lakeseek_replica::IndexingPriority;
+use lakeseek_replica::{IndexingPriority, select_run_options};
 use lakeseek_runtime::{MemoryBudget, Reservation};
 use lakeseek_source::{
     FileFingerprint, FileScan, FileTask, NewDeletes, TableReader, estimate_delete_memory,
@@ -101,6 +101,7 @@ pub(crate) struct Worker {
     table_reader: TableReader,
     temporary_directory: PathBuf,
     thresholds: Thresholds,
+    run_options: RunOptions,
     /// A new memory limit replaces them, and batches in progress keep the previous ones.
     slots: Mutex<Slots>,
     core_count: usize,
@@ -149,6 +150,7 @@ impl Worker {
             index_storage,
             temporary_directory: context.data_directory.join("merges"),
             thresholds: context.thresholds,
+            run_options: context.run_options,
             slots: Mutex::new(Slots::new(0)),
             core_count: context.background.metrics().num_workers(),
             memory: context.memory.clone(),
@@ -235,7 +237,8 @@ impl Worker {
             .await;
         let thresholds = self.thresholds.fit_budget(&self.memory);
         let _priority = self.priority.pause_merges();
-        let mut sink = RecordSink::new(&self.storage, &request.context, thresholds);
+        let runs = select_run_options(self.run_options, &self.cluster, &request.context.definition);
+        let mut sink = RecordSink::new(&self.storage, &request.context, thresholds, runs);
         sink.withheld_keys = request.withheld_keys;
         let concurrent_mib = (self.memory.get_max_reservation() >> 20)
             .clamp(MAX_TASK_MIB, MAX_CONCURRENT_MIB.into());

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use lakeseek_index::Segment;
+use lakeseek_index::{RunOptions, Segment};
 use lakeseek_metadata::{GenerationPaths, IndexDefinition};
 use lakeseek_parquet::{FileScanner, StorageSource};
 use lakeseek_source::{DataFile, FileFingerprint, TableSchema};
@@ -24,6 +24,7 @@ pub struct SingleFileIndexer {
     pub temporary_url: String,
     pub schema: Arc<TableSchema>,
     pub definition: IndexDefinition,
+    pub runs: Option<RunOptions>,
 }
 
 impl SingleFileIndexer {
@@ -41,7 +42,7 @@ impl SingleFileIndexer {
             definition: self.definition.clone(),
             covering: Default::default(),
         };
-        let sink = RecordSink::new(storage, &context, Thresholds::default());
+        let sink = RecordSink::new(storage, &context, Thresholds::default(), self.runs);
         let source = StorageSource::new(storage, &file.path);
         let scanner = FileScanner::open(source, Some(file.size_bytes)).await?;
         let (scanner, deleted) = (scanner.with_raw_values(), RoaringTreemap::new());

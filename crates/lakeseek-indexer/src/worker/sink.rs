@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lakeseek_index::included::{FinishedObject, RewriteOptions, ValueRewriter};
 use lakeseek_index::{
-    IndexError, Segment, SegmentBuilder, SegmentInfo, SegmentRef, combine_segments,
+    IndexError, RunOptions, Segment, SegmentBuilder, SegmentInfo, SegmentRef, combine_segments,
 };
 use lakeseek_metadata::{CoveredFiles, FileIdSet, GenerationPaths, PageDirectories, write_object};
 use lakeseek_replica::VALUE_OBJECT_BYTES;
@@ -85,7 +85,12 @@ pub(super) struct RecordSink<'a> {
 }
 
 impl<'a> RecordSink<'a> {
-    pub fn new(storage: &'a Storage, context: &'a TaskContext, thresholds: Thresholds) -> Self {
+    pub fn new(
+        storage: &'a Storage,
+        context: &'a TaskContext,
+        thresholds: Thresholds,
+        runs: Option<RunOptions>,
+    ) -> Self {
         let has_included_columns = context.definition.included_columns.is_some();
         Self {
             context,
@@ -98,7 +103,7 @@ impl<'a> RecordSink<'a> {
             run_buffer: Default::default(),
             scan_plan: Mutex::default(),
             included: Mutex::default(),
-            builder: Mutex::default(),
+            builder: Mutex::new(SegmentBuilder::new(runs)),
             deltas: Mutex::default(),
             covered_files: Mutex::default(),
             unclustered_files: Mutex::default(),

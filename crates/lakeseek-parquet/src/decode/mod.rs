@@ -8,6 +8,7 @@ mod filter;
 mod flat;
 mod leaf;
 mod reads;
+mod shared_range;
 mod size;
 mod sources;
 
@@ -172,6 +173,9 @@ impl RowDecoder {
         parts: &[RowPart],
         filter: Option<RowFilter>,
     ) -> Result<RecordBatch> {
+        if parts.iter().any(RowPart::has_several_row_groups) {
+            return self.decode_shared_ranges(parts, filter);
+        }
         let parts = parts.iter().filter(|part| !part.rows.is_empty());
         let mut pages = Vec::with_capacity(parts.size_hint().1.unwrap_or(0));
         for part in parts.clone() {

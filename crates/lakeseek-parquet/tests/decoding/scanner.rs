@@ -3,19 +3,22 @@
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
-use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
+use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray, UInt64Array};
+use arrow::compute::take_record_batch;
 use async_trait::async_trait;
 use bytes::Bytes;
 use lakeseek_parquet::{
     ByteSource, DecodeError, FileScanner, ScanError, SourceError, StorageSource,
 };
 use lakeseek_storage::Storage;
-use lakeseek_types::{Location, RowSet};
+use lakeseek_types::{ByteRange, Location, RowSet, SmallRowGroup};
 use parquet::file::metadata::KeyValue;
 use parquet::file::properties::WriterProperties;
 use rand::prelude::*;
 
-use crate::support::{assert_decodes_exactly, decode_rows, fetch_buffers, index_file, write_file};
+use crate::support::{
+    assert_decodes_exactly, decode_rows, fetch_buffers, index_file, sample_rows, write_file,
+};
 
 #[derive(Clone)]
 struct RecordingSource {
@@ -129,6 +132,43 @@ fn ranges_that_cross_blocks_decode_exactly() {
             decode_rows(&file, &indexed.select_all(), &indexed.locations[0], &rows).unwrap();
         assert_eq!(actual, batch.slice(0, group_row_count));
     }
+}
+
+#[test]
+fn a_range_of_several_row_groups_decodes_exactly() {
+    let ((batch, file), random) = (write_numbers(3_500, 1_500), &mut StdRng::seed_from_u64(0));
+    let indexed = index_file(&file).unwrap();
+    let [Location::RowGroup(first), _, Location::RowGroup(last)] = &indexed.locations[..] else {
+        panic!("{:?}", indexed.locations);
+    };
+    let offset = first.range.offset;
+    let mut group = SmallRowGroup {
+        row_count: 3_500,
+        range: ByteRange::from_bytes(offset, &file[offset as usize..last.range.end() as usize])
+            .unwrap(),
+        ..SmallRowGroup::default()
+    };
+    group.set_row_groups(indexed.locations.iter().map(Location::row_count));
+    let location = Location::RowGroup(group);
+    for columns in [&[][..], &[0], &[2], &[0, 1, 2]].repeat(10) {
+        let (decoder, rows) = (
+            indexed.schema.select(columns).unwrap(),
+            sample_rows(random, 0..3_500),
+        );
+        let actual = decode_rows(&file, &decoder, &location, &rows).unwrap();
+        let indexes = UInt64Array::from_iter_values(rows.iter());
+        let expected = take_record_batch(&batch, &indexes).unwrap();
+        assert_eq!(actual, expected.project(columns).unwrap());
+    }
+    assert!(
+        decode_rows(
+            &file,
+            &indexed.select_all(),
+            &location,
+            &(3_499..3_501).into()
+        )
+        .is_err()
+    );
 }
 
 #[test]

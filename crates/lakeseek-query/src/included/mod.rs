@@ -129,6 +129,7 @@ impl KeyHistory {
             hash: values.compute_hash(),
             values: Some(Arc::new(values)),
             digest: OnceLock::new(),
+            has_later_rows: false,
             entry_count,
             memory: HeldMemory::default(),
         })

@@ -13,7 +13,10 @@ use std::time::Duration;
 
 use futures::future::{join, try_join_all};
 use lakeseek_index::included::RewriteOptions;
-use lakeseek_index::{MergeOptions, PositionRange, Segment, SegmentRef, select_merge_start};
+use lakeseek_index::{
+    FORMAT_VERSION, MergeOptions, PositionRange, RunOptions, Segment, SegmentRef,
+    select_merge_start,
+};
 use lakeseek_metadata::{Gap, ShardManifest, VersionError};
 use lakeseek_types::Shard;
 use tokio::task::spawn_blocking;
@@ -366,6 +369,7 @@ impl<'a> Merger<'a> {
         let is_purge_due = (version > manifest.purged_version || has_retired_values(state))
             && compute_age(manifest.purged_at_unix_ms) >= purge_delay;
         if is_purge_due
+            || self.is_conversion_due(state)
             || self.find_overdue_gap(state).is_some()
             || state.base.resolved.is_inherited()
         {
@@ -378,6 +382,18 @@ impl<'a> Merger<'a> {
             && compute_age(manifest.committed_at_unix_ms) >= self.flush_interval;
         (is_flush_due || list_sizes(state.tail()).iter().sum::<u64>() >= MAX_TAIL_BYTES)
             .then_some(MergeKind::Tiered)
+    }
+
+    fn select_run_options(&self, state: &ShardState) -> Option<RunOptions> {
+        let definition = &state.version.manifest.definition;
+        self.shard.resources.context.select_run_options(definition)
+    }
+
+    /// Returns whether the base has a segment from before runs, which a full merge converts.
+    fn is_conversion_due(&self, state: &ShardState) -> bool {
+        let mut segments = state.base.segments.iter();
+        segments.any(|segment| segment.info().format_version < FORMAT_VERSION)
+            && self.select_run_options(state).is_some()
     }
 
     /// Returns whether `state`'s version may become the floor: it is or has been active, and
@@ -492,12 +508,14 @@ impl<'a> Merger<'a> {
         let merge = {
             let (shard, directory, state) = (store.shard, directory.clone(), state.clone());
             let floor = floor.clone();
+            let runs = self.select_run_options(&state);
             move || {
                 // The oldest segment holds nearly every probed key, so a filter would only cost memory.
                 let options = MergeOptions {
                     shard: Some(shard),
                     floor: Some(floor.as_floor(start == 0)),
                     has_filter: start > 0,
+                    runs,
                 };
                 directory.merge_to_file(&state.segments[start..], options)
             }

@@ -50,6 +50,7 @@ impl TestNode {
             index_names: vec![INDEX_NAME.into()],
             index_store: INDEX_STORE.into(),
             purge_deadline: Duration::from_secs(16),
+            run_options: Default::default(),
             cluster: process.join_cluster(info).await,
             storage: storage.clone(),
             memory: MemoryBudget::new(MemoryShares {
@@ -165,6 +166,8 @@ pub enum Change {
     AddFile {
         key_count: u64,
     },
+    /// Adds a file with ten consecutive row groups for each of the first 100 keys.
+    AddLongHistories,
     RemoveOldestFile,
     DeleteKey {
         key_index: u64,
@@ -333,7 +336,11 @@ impl Model {
     fn apply_change(&mut self, change: Change, version: Version, file_id: u64) -> SegmentBuilder {
         let mut builder = SegmentBuilder::default();
         match change {
-            Change::AddFile { key_count } => {
+            Change::AddFile { .. } | Change::AddLongHistories => {
+                let (row_count, rows_per_key) = match change {
+                    Change::AddFile { key_count } => (key_count, 1),
+                    _ => (1000, 10),
+                };
                 let file = Arc::new(FileRecord {
                     file_id,
                     path: format!("s3://lake/{file_id}.parquet").into(),
@@ -344,9 +351,9 @@ impl Model {
                 self.live_files.insert(file_id);
                 builder.add_file(file.clone());
                 let mut values = EncodedRows::default();
-                values.add_rows(&[None], key_count as usize).unwrap();
-                for key_index in 0..key_count {
-                    let mut entry = create_entry(file_id, key_index);
+                values.add_rows(&[None], row_count as usize).unwrap();
+                for row in 0..row_count {
+                    let (key_index, mut entry) = (row / rows_per_key, create_entry(file_id, row));
                     if self.includes_values {
                         entry.covering_rows = values.pack_rows(&entry.rows);
                     }

@@ -1,5 +1,6 @@
 //! Replicas on simulated time, with real disks and version publication.
 
+mod conversion;
 mod floor;
 mod harness;
 mod old_leader;

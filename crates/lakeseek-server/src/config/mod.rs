@@ -19,6 +19,7 @@ use anyhow::{Context, anyhow, bail, ensure};
 pub use auth::{ALL_INDEXES, AuthConfig, JwtConfig, TlsConfig, TokenConfig};
 use bytesize::ByteSize;
 use lakeseek_iceberg::catalog::CatalogConfig;
+use lakeseek_index::{MAX_ROW_GROUPS_PER_RANGE, RunOptions};
 use lakeseek_indexer::IndexConfig;
 use lakeseek_storage::StorageConfig;
 use lakeseek_types::redaction::redact_serde_message;
@@ -60,6 +61,11 @@ pub struct Config {
     /// The time within which deleted keys and rows leave caches, disks and index objects.
     #[serde(default = "default_purge_deadline", with = "humantime_serde")]
     pub purge_deadline: Duration,
+    /// How many row groups of a long history share one checksum, and so are always read together. 2
+    /// halves the index of such histories, and is off because a time window then reads 80% more bytes.
+    /// Raise it if the nodes' disks cannot hold the index; see `journal/design/run-encoding.md`.
+    #[serde(default = "default_row_groups_per_range")]
+    pub row_groups_per_range: u8,
     /// How long a node keeps accepting requests after SIGTERM, while clients move away.
     #[serde(default = "default_drain_delay", with = "humantime_serde")]
     pub drain_delay: Duration,
@@ -94,6 +100,10 @@ fn default_stale_after() -> Duration {
 
 fn default_purge_deadline() -> Duration {
     Duration::from_hours(24)
+}
+
+fn default_row_groups_per_range() -> u8 {
+    RunOptions::default().row_groups_per_range
 }
 
 fn default_drain_delay() -> Duration {
@@ -191,6 +201,12 @@ impl Config {
         Ok(config)
     }
 
+    pub(crate) fn get_run_options(&self) -> RunOptions {
+        RunOptions {
+            row_groups_per_range: self.row_groups_per_range,
+        }
+    }
+
     fn validate(&self) -> anyhow::Result<()> {
         location::check_index_store_url(&self.index_store)?;
         for mapping in &self.storage.path_mappings {
@@ -202,6 +218,11 @@ impl Config {
         check_duration("purge_deadline", self.purge_deadline, "1s", "1year")?;
         check_duration("drain_delay", self.drain_delay, "0s", "1h")?;
         check_duration("drain_timeout", self.drain_timeout, "0s", "1h")?;
+        ensure!(
+            (1..=MAX_ROW_GROUPS_PER_RANGE).contains(&self.row_groups_per_range),
+            "row_groups_per_range is {}; expected 1 to {MAX_ROW_GROUPS_PER_RANGE}",
+            self.row_groups_per_range
+        );
         // Zero disables the caches.
         if self.cache_size.as_u64() > 0 {
             check_size("cache_size", self.cache_size, ByteSize::kib(16))?;
