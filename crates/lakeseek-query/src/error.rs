@@ -62,7 +62,8 @@ pub struct LookupError {
     pub message: String,
     /// How long a retry would be refused, if that is known.
     pub retry_after: Option<Duration>,
-    /// Whether the cause is the rate of all lookups, so that clients should send fewer.
+    /// Whether the cause is the rate of all lookups, so that clients should send fewer. With
+    /// `StorageUnavailable`, the limit is the store's, and every node would refuse alike.
     pub is_shedding: bool,
     /// Whether a data file or index object is gone, so that no retry at this version can succeed.
     pub(crate) is_object_missing: bool,
@@ -81,6 +82,7 @@ impl From<StorageError> for LookupError {
         }
         Self {
             is_object_missing: error.is_missing(),
+            is_shedding: error.is_throttled(),
             ..ErrorCode::StorageUnavailable.with_message(error)
         }
     }

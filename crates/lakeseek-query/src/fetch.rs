@@ -8,6 +8,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
@@ -182,6 +183,10 @@ impl Fetcher {
         plan: ReadPlan,
         decode_time: Duration,
     ) -> Result<(PendingReads, OwnedSemaphorePermit)> {
+        if !query.has_started_reads.load(Relaxed) {
+            self.select_reader(query).admit_lookup(&plan)?;
+            query.has_started_reads.store(true, Relaxed);
+        }
         let reservation = self.limits.reserve_read_memory(plan.byte_count());
         let activity = "waiting for limits.max_read_memory";
         let permit = query
@@ -190,12 +195,9 @@ impl Fetcher {
             })
             .await?;
         let options = query.build_read_options();
-        let reads = if query.is_long() {
-            let _runtime = self.background.enter();
-            self.long_reader.start_reads(plan, &options, decode_time)?
-        } else {
-            self.reader.start_reads(plan, &options, decode_time)?
-        };
+        let _runtime = query.is_long().then(|| self.background.enter());
+        let reader = self.select_reader(query);
+        let reads = reader.start_reads(plan, &options, decode_time)?;
         Ok((reads, permit))
     }
 
@@ -285,11 +287,15 @@ impl Fetcher {
 
     /// Reports that the answer of a lookup with reads is ready, which hedging learns from.
     pub(crate) fn record_answer(&self, query: &Query, report: FetchReport) {
-        let reader = match query.is_long() {
+        let reader = self.select_reader(query);
+        reader.record_answer(&query.build_read_options(), report.read_end, report.class);
+    }
+
+    fn select_reader(&self, query: &Query) -> &RangeReader {
+        match query.is_long() {
             true => &self.long_reader,
             false => &self.reader,
-        };
-        reader.record_answer(&query.build_read_options(), report.read_end, report.class);
+        }
     }
 
     /// An optional task gets its ranges only if the other tasks' reads span them.

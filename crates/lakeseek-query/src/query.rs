@@ -81,6 +81,8 @@ pub struct Query {
     pub(crate) trace: Option<ReadTrace>,
     /// Set by the executor of the index that answers.
     pub(crate) usage: OnceLock<ReadUsage>,
+    /// Set before the first read, from which on throttling no longer refuses the lookup.
+    pub(crate) has_started_reads: AtomicBool,
     /// Set once a replica has returned outdated value blocks.
     pub(crate) bypasses_replicas: AtomicBool,
     /// Set once included values could not be read, so that the data files are read instead.
@@ -139,6 +141,7 @@ impl Query {
             large_slot: Mutex::new(None),
             trace: (request.explain == Some(true)).then(ReadTrace::default),
             usage: OnceLock::new(),
+            has_started_reads: AtomicBool::new(false),
             bypasses_replicas: AtomicBool::new(false),
             bypasses_values: AtomicBool::new(false),
             request,

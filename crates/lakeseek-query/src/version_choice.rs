@@ -36,7 +36,7 @@ pub(crate) async fn execute_at_active_version<T: Clone + Send + Sync>(
     let (mut version, mut result) = match choice {
         VersionChoice::Leased(version) | VersionChoice::ConfirmAfter(version) => {
             let result = execute_at(service, query, version, find_cached).await;
-            if choice == VersionChoice::Leased(version) {
+            if choice == VersionChoice::Leased(version) || is_shed(&result) {
                 (version, result)
             } else {
                 let executed_at = Instant::now();
@@ -47,11 +47,13 @@ pub(crate) async fn execute_at_active_version<T: Clone + Send + Sync>(
         }
         VersionChoice::ConfirmDuring(version) => {
             let execution = Box::pin(execute_at(service, query, version, find_cached));
-            let (confirmed, execution) = futures::join!(
-                confirm_version(service, query),
-                execution.map(|result| (version, result, Instant::now()))
-            );
-            keep_or_repeat_execution(service, query, confirmed?, execution, find_cached).await
+            let execution = execution.map(|result| match result {
+                Err(error) if error.is_shedding => Err(error),
+                result => Ok((version, result, Instant::now())),
+            });
+            let (confirmed, execution) =
+                futures::try_join!(confirm_version(service, query), execution)?;
+            keep_or_repeat_execution(service, query, confirmed, execution, find_cached).await
         }
         VersionChoice::Unknown => {
             Box::pin(execute_while_confirming(service, query, find_cached)).await?
@@ -76,6 +78,11 @@ pub(crate) async fn execute_at_active_version<T: Clone + Send + Sync>(
         result = fallback.await.or(result);
     }
     result.map_err(|error| add_blocked_reason(service, version, error))
+}
+
+/// Such a refusal holds at any version, so it waits for no confirmation.
+fn is_shed<T>(result: &Result<T>) -> bool {
+    result.as_ref().is_err_and(|error| error.is_shedding)
 }
 
 /// A table deletes the files of a snapshot that a blocked index still serves.

@@ -49,6 +49,9 @@ pub enum StorageError {
     },
     #[error("the request for {url} timed out")]
     Timeout { url: String },
+    /// No request was sent.
+    #[error("the store throttles the reads of the prefix of {url}; send fewer lookups")]
+    Throttled { url: String },
     /// A retry may succeed. After a write, the outcome is unknown.
     #[error("the request for {url} failed: {cause}")]
     Unavailable {
@@ -83,6 +86,17 @@ impl StorageError {
     /// Returns whether the object is in an archive storage class, and must be restored to be read.
     pub fn is_archived(&self) -> bool {
         self.get_rejection() == Some(RejectionKind::Archived)
+    }
+
+    /// Returns whether the store has asked for a lower request rate.
+    pub fn is_throttled(&self) -> bool {
+        match self {
+            Self::Throttled { .. } => true,
+            Self::Unavailable { cause, .. } => {
+                find_cause(&**cause).is_some_and(ErrorResponse::is_throttled)
+            }
+            _ => false,
+        }
     }
 
     pub fn get_rejection(&self) -> Option<RejectionKind> {

@@ -30,6 +30,7 @@ mod staged_files;
 mod stall;
 mod storage;
 mod store_clock;
+mod throttling;
 mod transfer;
 mod usage;
 

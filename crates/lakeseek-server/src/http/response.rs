@@ -100,7 +100,10 @@ pub(super) fn build_refusal(error: &LookupError, request_id: RequestId) -> HttpR
             .insert(CONNECTION, HeaderValue::from_static("close"));
     }
     if error.is_shedding {
-        let value = HeaderValue::from_static("true");
+        let value = HeaderValue::from_static(match error.code {
+            ErrorCode::StorageUnavailable => headers::SHEDDING_STORE,
+            _ => "true",
+        });
         response.headers_mut().insert(headers::SHEDDING, value);
     }
     if response.status() == StatusCode::SERVICE_UNAVAILABLE || error.code == ErrorCode::RateLimited

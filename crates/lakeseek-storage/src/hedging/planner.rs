@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use lakeseek_runtime::random;
 use smallvec::SmallVec;
 use tokio::time::Instant;
 
@@ -12,6 +13,7 @@ use super::miss_price::MissPrice;
 use super::model::{ModelLearner, ResponseSample, STRAGGLER_SHARE};
 use super::schedule::{MAX_PLANNED_DUPLICATES, Problem, Schedule};
 use crate::ReaderConfig;
+use crate::throttling::Throttling;
 
 /// The share of the latency target left for the network and the client, which a node cannot see.
 const CLIENT_SHARE: f64 = 0.025;
@@ -32,8 +34,6 @@ const MAX_UNHEDGED_MISS_PROBABILITY: f64 = 0.15;
 /// The faster of two duplicates is seldom in the upper half of the store's usual latencies.
 const LATE_DUPLICATE_COUNT: usize = 2;
 const SIZE_CLASS_COUNT: usize = 8;
-const MAX_THROTTLED_SHARE: f64 = 0.02;
-const THROTTLE_BACKOFF: Duration = Duration::from_secs(5);
 
 /// What a lookup is about to read and compute.
 #[derive(Clone, Copy, Debug, Default)]
@@ -111,8 +111,7 @@ pub(crate) struct HedgePlanner {
     finish_times: [FinishTime; SIZE_CLASS_COUNT],
     timer_lateness_seconds: MovingAverage,
     straggler_share: MovingAverage,
-    throttled_share: MovingAverage,
-    throttled_until: Option<Instant>,
+    pub throttling: Throttling,
     is_cpu_saturated: bool,
     planned_budget: Budget,
     straggler_budget: Budget,
@@ -133,8 +132,7 @@ impl HedgePlanner {
             }),
             timer_lateness_seconds: MovingAverage::new(TIMER_RESOLUTION_SECONDS, 256.0),
             straggler_share: MovingAverage::new(0.0, 64.0),
-            throttled_share: MovingAverage::new(0.0, 256.0),
-            throttled_until: None,
+            throttling: Throttling::default(),
             is_cpu_saturated: false,
             planned_budget: Budget::new(hedge_budget),
             straggler_budget: Budget::new(hedge_budget.min(1.5 * STRAGGLER_SHARE)),
@@ -267,17 +265,26 @@ impl HedgePlanner {
         }
     }
 
-    /// Returns whether `request` may be sent, and charges its budget if so.
-    pub fn admit_request(&mut self, now: Instant, request: ExtraRequest) -> bool {
-        let is_throttled = self.is_throttled(now);
+    /// Returns the URL whose throttled prefix refuses a lookup that reads `urls`, if one does.
+    pub fn find_refusing_url<'a>(
+        &mut self,
+        now: Instant,
+        urls: impl ExactSizeIterator<Item = &'a str>,
+    ) -> Option<&'a str> {
+        let read_count = urls.len();
+        let url = self.throttling.find_refusing_url(now, urls, random)?;
+        // The admitted lookups then have enough retries to complete.
+        (0..read_count).for_each(|_| self.retry_budget.add_read());
+        Some(url)
+    }
+
+    /// Returns whether `request` for `url` may be sent, and charges its budget if so.
+    pub fn admit_request(&mut self, url: &str, request: ExtraRequest) -> bool {
         // This reacts to a sudden slowdown before any slow response reaches the histogram.
         let is_stalled = self.straggler_share.value > 0.75;
         match request {
-            ExtraRequest::Retry => {
-                self.retry_budget
-                    .spend_tokens(if is_throttled { 2.0 } else { 1.0 })
-            }
-            _ if is_throttled => false,
+            _ if !self.throttling.admit_request(url, request, random) => false,
+            ExtraRequest::Retry => self.retry_budget.spend_tokens(1.0),
             ExtraRequest::PlannedHedge => !is_stalled && self.planned_budget.spend_tokens(1.0),
             ExtraRequest::StragglerHedge => self.straggler_budget.spend_tokens(1.0),
         }
@@ -285,14 +292,6 @@ impl HedgePlanner {
 
     pub fn record_response(&mut self, sample: ResponseSample) {
         self.learner.record_response(sample);
-        self.throttled_share.add_sample(false);
-    }
-
-    pub fn record_throttling(&mut self, now: Instant) {
-        self.throttled_share.add_sample(true);
-        if self.throttled_share.value > MAX_THROTTLED_SHARE {
-            self.throttled_until = Some(now + THROTTLE_BACKOFF);
-        }
     }
 
     /// Records a read, once: when it ends or becomes a straggler, whichever is first.
@@ -319,7 +318,7 @@ impl HedgePlanner {
         let is_late = age.as_secs_f64() > self.estimate_usable_seconds();
         // More duplicates would add to the lateness that comes from the node's own queues.
         if !self.is_cpu_saturated {
-            let is_avoidable = !class.is_out_of_reach && !self.is_throttled(now);
+            let is_avoidable = !class.is_out_of_reach && !self.throttling.limits_hedges();
             self.miss_price.record_answer(now, is_late, is_avoidable);
         }
     }
@@ -342,10 +341,6 @@ impl HedgePlanner {
 
     pub fn get_miss_price(&self) -> f64 {
         self.miss_price.get_price()
-    }
-
-    fn is_throttled(&self, now: Instant) -> bool {
-        self.throttled_until.is_some_and(|until| now < until)
     }
 
     fn clip_outlier(&self, duration: Duration) -> f64 {

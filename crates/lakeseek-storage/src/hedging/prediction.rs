@@ -127,7 +127,7 @@ impl Simulation<'_> {
         });
         let mut duration = self.send_request()?;
         for (delay, request) in planned.chain(stragglers) {
-            if delay < duration && self.planner.admit_request(self.now, request) {
+            if delay < duration && self.planner.admit_request("", request) {
                 duration = duration.min(delay + self.send_request()?);
             }
         }

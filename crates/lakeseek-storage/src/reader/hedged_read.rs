@@ -219,7 +219,7 @@ impl HedgedRead<'_> {
                 (ExtraRequest::StragglerHedge, is_useful)
             };
             // A duplicate of a local read would wait for the same disk block.
-            if is_useful && self.is_remote() && planner.admit_request(now, request) {
+            if is_useful && self.is_remote() && planner.admit_request(&self.read.url, request) {
                 progress.straggler_hedge_count += usize::from(planned_time.is_none());
                 return Some(request);
             }
@@ -246,7 +246,10 @@ impl HedgedRead<'_> {
         if progress.retry_at.is_none()
             && progress.failure_count < MAX_FAILURE_COUNT
             && progress.corrupt_count < MAX_CORRUPT_COUNT
-            && self.planner.lock().admit_request(now, ExtraRequest::Retry)
+            && self
+                .planner
+                .lock()
+                .admit_request(&self.read.url, ExtraRequest::Retry)
         {
             // The first retry is immediate, unless the store asked for a lower rate.
             let exponent = progress.failure_count - u32::from(!failure.is_throttled);
@@ -353,7 +356,11 @@ impl HedgedRead<'_> {
             METRICS
                 .first_byte_seconds
                 .observe(first_byte_time.as_secs_f64());
-            self.planner.lock().record_response(ResponseSample {
+            let mut planner = self.planner.lock();
+            planner
+                .throttling
+                .record_response(now, &self.read.url, false);
+            planner.record_response(ResponseSample {
                 started_at,
                 first_byte_time,
                 transfer_time: now - started_at - first_byte_time,
@@ -374,7 +381,8 @@ impl HedgedRead<'_> {
     fn record_failure(&self, failure: &Failure) {
         let reason = match failure.error {
             _ if failure.is_throttled => {
-                self.planner.lock().record_throttling(Instant::now());
+                let throttling = &mut self.planner.lock().throttling;
+                throttling.record_response(Instant::now(), &self.read.url, true);
                 "throttled"
             }
             StorageError::NotFound { .. } => "not_found",

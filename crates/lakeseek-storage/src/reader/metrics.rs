@@ -15,6 +15,7 @@ pub(super) struct Metrics {
     pub hedge_requests: IntCounter,
     pub retry_requests: IntCounter,
     pub shared_reads: IntCounter,
+    pub throttled_lookups: IntCounter,
     pub received_bytes: IntCounter,
     pub failures: IntCounterVec,
     pub first_byte_seconds: Histogram,
@@ -35,6 +36,10 @@ impl Metrics {
             shared_reads: register_int_counter!(
                 "lakeseek_storage_shared_reads_total",
                 "Reads that joined a concurrent identical read"
+            )?,
+            throttled_lookups: register_int_counter!(
+                "lakeseek_storage_throttled_lookups_total",
+                "Lookups that were refused before their reads, because the store throttles"
             )?,
             received_bytes: register_int_counter!(
                 "lakeseek_storage_received_bytes_total",

@@ -38,7 +38,7 @@ use self::trace::{ReadTracer, SharedAttempt};
 use crate::hedging::{HedgePlanner, LookupClass, LookupLoad, LookupPlan};
 use crate::http::{Download, NetworkProbe};
 use crate::object_url::ObjectUrl;
-use crate::{ReadUsage, Result, Storage};
+use crate::{ReadUsage, Result, Storage, StorageError};
 
 #[derive(Clone, Debug)]
 pub struct ReaderConfig {
@@ -135,6 +135,20 @@ impl RangeReader {
         let timing = self.0.planner.lock().get_store_timing();
         let costs = ReadCosts::new(timing, self.0.latency_target, count_bytes(requests));
         ReadPlan::new(requests, &costs)
+    }
+
+    /// Refuses a share of the lookups that read a throttled prefix. Call it before the first reads.
+    pub fn admit_lookup(&self, plan: &ReadPlan) -> Result<()> {
+        let urls = plan.reads.iter().map(|planned| &*planned.read.url);
+        let refusing_url = self
+            .0
+            .planner
+            .lock()
+            .find_refusing_url(Instant::now(), urls);
+        refusing_url.map_or(Ok(()), |url| {
+            METRICS.throttled_lookups.inc();
+            Err(StorageError::Throttled { url: url.into() })
+        })
     }
 
     /// Starts the reads of a lookup whose bytes will take about `decode_time` to decode. The caller

@@ -127,6 +127,31 @@ async fn transient_faults_are_retried_and_persistent_ones_are_refused() {
 }
 
 #[tokio::test]
+async fn throttled_bucket_refuses_lookups_before_their_reads_and_others_do_not() {
+    let fixture = Fixture::start(UNHEDGED).await;
+    fixture.inject_fault(Fault::Error { status: 503 }, u64::MAX);
+    let admit_lookup = |url| {
+        let request = build_request(url, &fixture.content, 0..1);
+        let reader = &fixture.reader;
+        reader.admit_lookup(&reader.plan_reads(&[request]))
+    };
+    let error = loop {
+        if let Some(error) = (0..10).find_map(|_| admit_lookup(URL).err()) {
+            break error;
+        }
+        let reads = (1..20).map(|length| {
+            let request = build_request(URL, &fixture.content, 0..length);
+            fixture.reader.read_all(vec![request], build_options())
+        });
+        for result in futures::future::join_all(reads).await {
+            assert!(result.unwrap_err().is_throttled());
+        }
+    };
+    assert!(matches!(error, StorageError::Throttled { .. }));
+    assert!((0..100).all(|_| admit_lookup("s3://other-bucket/file").is_ok()));
+}
+
+#[tokio::test]
 async fn denied_request_is_not_retried() {
     let fixture = Fixture::start(UNHEDGED).await;
     fixture.inject_fault(Fault::Error { status: 403 }, 1);

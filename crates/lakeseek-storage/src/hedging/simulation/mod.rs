@@ -181,7 +181,7 @@ impl Simulation {
         for (delay_ms, request) in hedges {
             let start_ms = delay_ms + timer_lateness_ms;
             if start_ms < end_ms
-                && request.is_none_or(|request| self.planner.admit_request(self.now, request))
+                && request.is_none_or(|request| self.planner.admit_request("", request))
             {
                 end_ms = end_ms.min(send_request(self, start_ms));
                 request_count += 1;
@@ -439,15 +439,23 @@ fn a_saturated_cpu_suspends_only_the_planned_hedges_of_small_lookups() {
 }
 
 #[test]
-fn sustained_throttling_suspends_hedges_but_not_retries() {
-    let (mut planner, now) = (HedgePlanner::new(&ReaderConfig::default()), Instant::now());
-    planner.record_throttling(now);
-    assert!(planner.admit_request(now, ExtraRequest::PlannedHedge));
-    (0..10).for_each(|_| planner.record_throttling(now));
-    assert!(!planner.admit_request(now, ExtraRequest::PlannedHedge));
-    assert!(!planner.admit_request(now, ExtraRequest::StragglerHedge));
-    assert!(planner.admit_request(now, ExtraRequest::Retry));
-    assert!(planner.admit_request(now + Duration::from_secs(6), ExtraRequest::PlannedHedge));
+fn sustained_throttling_suspends_the_hedges_of_its_bucket_but_not_retries() {
+    let (mut planner, start) = (HedgePlanner::new(&ReaderConfig::default()), Instant::now());
+    let (url, get_time) = ("s3://a/b/c", |time_ms| {
+        start + Duration::from_millis(time_ms)
+    });
+    planner.throttling.record_response(start, url, true);
+    assert!(planner.admit_request(url, ExtraRequest::PlannedHedge));
+    for time_ms in 0..200 {
+        let throttling = &mut planner.throttling;
+        throttling.record_response(get_time(time_ms), url, true);
+    }
+    assert!(!planner.admit_request(url, ExtraRequest::PlannedHedge));
+    assert!(!planner.admit_request(url, ExtraRequest::StragglerHedge));
+    assert!(planner.admit_request(url, ExtraRequest::Retry));
+    assert!(planner.admit_request("s3://other/b/c", ExtraRequest::PlannedHedge));
+    let refusing_url = planner.find_refusing_url(get_time(6_000), [url].into_iter());
+    assert!(refusing_url.is_none() && planner.admit_request(url, ExtraRequest::PlannedHedge));
 }
 
 #[test]
