@@ -3,3 +3,44 @@
 ## The question for run 1
 
 On one machine with 32 cores, `ravel` at 500 lookups/s for each node leaves two-core nodes 22% busy ([ravel.md](ravel.md)). Loopback hides the cost of the network, which was 60% of the busy time of such machines for `main` ([many-machines.md](many-machines.md)), and at most 9 nodes fit. So one machine cannot answer this: with 24 nodes, TLS and three zones, is a node's time taken by the process, by the network or by waiting, and does the rest of the cluster have room for a lost zone's traffic? The smallest cluster for it is the tenth: 24 two-core nodes, and enough emulators and generators to stay out of the result.
+
+## Run 1: 24 nodes and 1 TB, before the work on scale
+
+All figures are measured, in one run each, unless labelled. The build is `44e6a10a` without link-time optimization. **This is a tenth of the nodes and of the load, but only 1 TB**: the real indexer had to scan the table, at 3.6 GB/s, so 9 PB would have taken a month. Machines x cores: 24 x 2 nodes, 1 x 4 and 10 x 3 emulators, 6 x 3 generators. Their network is a tunnel that runs on their own cores. It took 30 core-hours. None of 4.1 million answers was wrong.
+
+The table is for the highest rate that did not collapse, 9,000 lookups/s for 40 s, with the store's rate limits removed.
+
+| | Half | 90% | Last | Limit, and how it is counted |
+|---|---:|---:|---:|---|
+| Emulators started | 27 s | 29 s | 32 s | |
+| Nodes ready, after the scan | 279 s | 279 s | 281 s | 160 s: 1 TB into 24 machines at the 260 MB/s that two cores of the tunnel carry (computed). All wait for one publication, so there is no tail |
+| An empty zone's nodes ready | 7 s | 17 s | 17 s | 3 s: 300 MB each at 130 MB/s (computed) |
+| A commit readable | 13 s | | 18 s | 6 s: 2 s of leases, and 4 s for one node to read 450 MB (computed) |
+| A lookup | 33.9 ms | | 66.9 ms for the slowest 1% | 28 and 44 ms: the faster of two reads takes 23.4 ms at the median and 39 ms at p99, and two round trips take 4.5 ms (computed) |
+| A node's lookups over 60 ms | 0.44% | 0.83% | 6.7% | |
+| A node's time in the process | 26% | 29% | 31% | 1,410 us for each lookup, indexing included, against 135-225 us for a minimal program on a faster machine |
+| In the kernel and the tunnel | 24% | 26% | 26% | 1,250 us, for 98 kB |
+| Taken by the hypervisor | 3% | 22% | 39% | |
+| Waiting for the disk | 0.01% | 0.03% | 0.04% | |
+| Idle, waiting for the store and for requests | 43% | 52% | 55% | |
+
+A lookup spends 30.8 ms in its node on average. The probe takes 0.5 ms. One in six waits 35 ms for a read of the head, mostly beside its data read, whose first byte takes 38 ms when the losers of hedges are included. The 98 kB are 62 kB of data reads, of which half are hedges, 21 kB of answer and 15 kB of indexing.
+
+**Why the last were last: slower machines.** The two nodes with the most late lookups lost 39% and 31% of their time to the hypervisor. In another run, two that lost over half had 21% and 17% late, against a median of 0.3%.
+
+### What broke under more load
+
+| Offered | Store's limits | Within 60 ms | Answered |
+|---:|---|---:|---:|
+| 6,000/s | None | 97.2% | 100% |
+| 9,000/s | None | 98.2% | 100% |
+| 6,000/s | On | **93.0%** | 100% |
+| 12,000/s | On | **0%** | **41%** |
+| 18,000/s; 26,000/s | On | 0% | 25%; 21% |
+| 12,000/s with `zone-outage` | On | 40% in the worst minute | 89% |
+
+1. **Cold clients collapse and stay collapsed.** At 12,000/s the nodes counted 0.16 failed TLS handshakes for each lookup, the generators were 93% busy, and half of the probes were remote. The same cluster served that rate at 1-4% late once the state had ended by itself, 35 s into the fourth run and with a zone frozen. So capacity was not the cause. An attempt that is abandoned closes its connection, and the next one opens another.
+2. **Each publication makes half of one second's lookups late.** In its last second, every node reads the head up to 100 times a second, and the head's prefix admits 550 for 24 nodes. The control without limits has no such second. The ratio is the same for 240 nodes and S3's 5,500. On one machine, with 6 nodes, it showed only as 484 throttled GETs that nobody explained.
+3. **Bytes cost as much as the process.** Nearly every read is hedged, because the network leaves no time for a later hedge.
+
+**Wrong guess:** that 22% utilization on one machine meant a threefold margin at 500 lookups/s. These machines need three times the CPU time for a lookup, half of it outside the process.
