@@ -239,6 +239,7 @@ pub fn parse_table_state(
         default_spec_id: metadata.default_spec_id.unwrap_or(0),
         location: metadata.location.clone(),
         references: metadata.collect_references(),
+        bucket_view: None,
     })
 }
 

@@ -43,6 +43,12 @@ pub struct IndexConfig {
     /// Only rows of files up to this size are held in the index.
     #[serde(default = "default_covering_max_file_size")]
     pub covering_max_file_size: ByteSize,
+    /// Whether the first build of a table that is bucketed by the key answers each bucket once it
+    /// has indexed it, the first ones after a sixteenth of its time. Off by default, because nodes are
+    /// then ready while they refuse most keys. Turn it on for a backfill of hours or days; see
+    /// `journal/design/partial-backfill.md`.
+    #[serde(default)]
+    pub serve_partial_backfill: bool,
     /// A lower bound on the shard count, which otherwise follows index size and node count.
     pub min_shard_count: Option<u32>,
     /// How often the leader asks the catalog for a new snapshot.

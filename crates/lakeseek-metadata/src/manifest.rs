@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use lakeseek_index::SegmentRef;
-use lakeseek_source::{Snapshot, SnapshotPosition, TableSchema};
-use lakeseek_types::{BodyError, Version};
+use lakeseek_source::{BucketView, Snapshot, SnapshotPosition, TableSchema};
+use lakeseek_types::{BodyError, Version, decode_named_fields};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
@@ -49,6 +49,9 @@ pub struct VersionManifest {
     pub unreadable_files: Arc<[UnreadableFile]>,
     #[serde(default)]
     pub reindexing: Reindexing,
+    /// Set while a backfill lacks buckets. Lookups of their keys must be refused.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bucket_view: Option<BucketView>,
     /// Identifies the directories for which the catalog had vended credentials to the leader.
     #[serde(default)]
     pub vended_hash: Option<u64>,
@@ -83,10 +86,18 @@ impl<'de> Deserialize<'de> for VersionManifest {
 
 impl StoredFormat for VersionManifest {
     const MAGIC: [u8; 4] = *b"LSVM";
-    const FORMAT_VERSION: u8 = 2;
+    const FORMAT_VERSION: u8 = 3;
+
+    /// A reader of version 2 would ignore `bucket_view`, and answer without the hidden files.
+    fn choose_format_version(&self) -> u8 {
+        2 + u8::from(self.bucket_view.is_some())
+    }
 
     fn upgrade_body(version: u8, body: &[u8]) -> Option<Result<Self, BodyError>> {
-        v1::upgrade_body::<v1::VersionManifest, Self>(version, body)
+        match version {
+            2 => Some(decode_named_fields(body)),
+            _ => v1::upgrade_body::<v1::VersionManifest, Self>(version, body),
+        }
     }
 
     fn find_violation(&self) -> Option<&'static str> {

@@ -182,6 +182,15 @@ impl KeyHistory {
         range: OrderRange,
         hits: &[ProbeHit],
     ) -> Result<()> {
+        if let Some(view) = &state.manifest.bucket_view
+            && !view.has_all_rows(key)
+        {
+            let (complete_count, bucket_count) = view.count_complete_buckets();
+            return Err(ErrorCode::IndexUnavailable.with_message(format!(
+                "the backfill has indexed {complete_count} of {bucket_count} buckets, but not that \
+                 of this key"
+            )));
+        }
         let mut unreadable_files = state.manifest.unreadable_files.iter();
         match unreadable_files.find(|file| file.affects_lookup(key, range, hits)) {
             Some(file) => Err(ErrorCode::UnreadableFile.with_message(&file.message)),

@@ -32,7 +32,7 @@ pub use partition::{Partition, PartitionValue, Scalar};
 pub use reader::{KeySet, PositionSource, PositionsByFile, TableReader, estimate_delete_memory};
 pub use schema::{Field, FieldIds, FieldType, Projection, TableSchema};
 pub use snapshot::SnapshotPosition;
-pub use table::{PartitionField, Snapshot, TableFormat, TableSource, TableState};
+pub use table::{BucketView, PartitionField, Snapshot, TableFormat, TableSource, TableState};
 pub use tracker::{
     AuditedVersion, BoundColumns, DiffOptions, FileTracker, IndexedFiles, InspectedFile,
     Inspection, InspectionCause, LiveFile, Retries, StatisticsAudit, TableChange, TableTotals,

@@ -17,6 +17,7 @@ use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::error::Result;
+use crate::leader::backfill::choose_bucket_view;
 use crate::leader::build_state::BuildState;
 use crate::leader::publication::IndexWriter;
 use crate::leader::reindexing::{ReindexingPlanner, ReindexingProgress};
@@ -151,6 +152,10 @@ impl Build {
         writer: &mut IndexWriter,
         poll: &TablePoll,
     ) -> Result<Option<Arc<StepPlan>>> {
+        if !self.state.has_steps() {
+            self.state.bucket_view = choose_bucket_view(writer, &self.state, &poll.table);
+        }
+        let poll = &poll.with_bucket_view(self.state.bucket_view);
         let mut is_purge_due = self.state.parent.is_none()
             && self.purge_schedule.is_due(writer.context.purge_deadline);
         match self.state.plan {
@@ -280,18 +285,20 @@ impl Build {
     pub fn estimate_progress(&self, poll: &TablePoll) -> Option<IndexingProgress> {
         let (mut indexed_bytes, mut completed_bytes, mut total_bytes) = (0, 0_u64, 0_u64);
         let (mut started_at, initial_bytes) = self.opened;
+        let has_view = self.state.bucket_view.is_some();
+        let is_backfill = self.state.parent.is_none() || has_view;
         if let Some((plan, running)) = self.state.plan.as_ref().zip(self.running.as_ref()) {
             indexed_bytes = running.counters.indexed_bytes.load(Ordering::Relaxed);
             let resumed_bytes = running.counters.resumed_bytes.load(Ordering::Relaxed);
             completed_bytes = resumed_bytes.saturating_add(indexed_bytes);
             total_bytes = sum_added_bytes(&plan.tasks);
-            if self.state.parent.is_some() {
+            if !is_backfill {
                 started_at = running.started_at;
             }
-        } else if self.state.parent.is_some() || !self.state.has_steps() || self.failure_count > 0 {
+        } else if !has_view && (!is_backfill || !self.state.has_steps() || self.failure_count > 0) {
             return None;
         }
-        if self.state.parent.is_none() {
+        if is_backfill {
             let table_bytes = poll
                 .table
                 .snapshot

@@ -10,8 +10,8 @@ use lakeseek_metadata::{
     Reindexing, StoredFormat, TrackerLog, UnclusteredFiles, UnreadableFile, VersionManifest,
     VersionNonce, v1, write_object,
 };
-use lakeseek_source::{FileTask, FileTracker, TableSchema, TableState};
-use lakeseek_types::{BodyError, Version};
+use lakeseek_source::{BucketView, FileTask, FileTracker, TableSchema, TableState};
+use lakeseek_types::{BodyError, Version, decode_named_fields};
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
@@ -61,14 +61,25 @@ pub(crate) struct BuildState {
     /// Whether `deltas` can hold values that a completed step has removed.
     #[serde(default)]
     pub needs_purge: bool,
+    /// The part of the table that the steps index. It changes only while there is no step.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bucket_view: Option<BucketView>,
     pub plan: Option<Arc<StepPlan>>,
 }
 
 impl StoredFormat for BuildState {
     const MAGIC: [u8; 4] = *b"LSBS";
-    const FORMAT_VERSION: u8 = 2;
+    const FORMAT_VERSION: u8 = 3;
+
+    /// A reader of version 2 would ignore `bucket_view`, and publish the planned step as complete.
+    fn choose_format_version(&self) -> u8 {
+        2 + u8::from(self.bucket_view.is_some())
+    }
 
     fn upgrade_body(version: u8, body: &[u8]) -> Option<std::result::Result<Self, BodyError>> {
+        if version == 2 {
+            return Some(decode_named_fields(body));
+        }
         let state = v1::upgrade_body::<v1::BuildState, Self>(version, body)?;
         Some(state.and_then(|mut state| {
             let failures = TaskFailure::from_deferred_tasks::<v1::BuildState>(version, body)?;
@@ -107,6 +118,7 @@ impl BuildState {
             pending_files: FileIdSet::default(),
             unverified_files: FileIdSet::default(),
             needs_purge: false,
+            bucket_view: None,
             plan: None,
         }
     }
@@ -121,6 +133,7 @@ impl BuildState {
             unclustered_files: parent.unclustered_files.clone(),
             unreadable_files: parent.unreadable_files.to_vec(),
             reindexing: parent.reindexing.clone(),
+            bucket_view: parent.bucket_view,
             ..Self::new(
                 parent.generation,
                 &parent.table_uuid,

@@ -1,6 +1,7 @@
 //! The leader's part of indexing: polls each table, plans steps, and publishes versions.
 
 pub(crate) mod agreement;
+pub(crate) mod backfill;
 pub(crate) mod build;
 pub(crate) mod build_state;
 pub(crate) mod garbage;

@@ -377,6 +377,7 @@ impl IndexWriter {
             unclustered_files: build.unclustered_files.clone(),
             unreadable_files: build.unreadable_files.as_slice().into(),
             reindexing: build.reindexing.clone(),
+            bucket_view: build.bucket_view,
             vended_hash: self.index.source.table_source.get_vended_hash(),
         })
     }

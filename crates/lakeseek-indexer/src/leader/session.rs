@@ -599,6 +599,7 @@ impl Session {
             || self.writer.has_replacement_head()
             || !poll.passage.continues_position(served.ledger)
             || build.needs_checkpoint
+            || served.bucket_view.is_some()
             || served.covering.sum_bytes() > covering_budget_bytes
             || build.state.definition.included_columns.is_some()
                 && served.covering.included.max_inline_bytes != covering_budget_bytes

@@ -7,7 +7,7 @@ use std::time::Duration;
 use lakeseek_cluster::BootTime;
 use lakeseek_metadata::{SnapshotRef, VersionManifest};
 use lakeseek_runtime::RetryPolicy;
-use lakeseek_source::TableState;
+use lakeseek_source::{BucketView, TableState};
 use lakeseek_types::Version;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout_at};
@@ -34,6 +34,14 @@ pub(crate) struct TablePoll {
 }
 
 impl TablePoll {
+    pub fn with_bucket_view(&self, bucket_view: Option<BucketView>) -> Self {
+        let mut poll = self.clone();
+        if bucket_view.is_some() {
+            Arc::make_mut(&mut poll.table).bucket_view = bucket_view;
+        }
+        poll
+    }
+
     pub fn get_snapshot(&self) -> Option<SnapshotRef> {
         self.table.snapshot.as_ref().map(SnapshotRef::from)
     }

@@ -1,6 +1,7 @@
 //! Runs in-process clusters on real Iceberg tables, and compares probes with a model of the rows.
 
 mod auditor;
+mod backfill;
 mod ledger;
 mod node;
 mod recovery;

@@ -89,7 +89,7 @@ impl TestNode {
                 max_row_bytes: usize::MAX,
                 page_budget: None,
                 max_inline_step_bytes: 2 << 10,
-                reindexed_bytes_per_slot: 128 << 10,
+                reindexed_bytes_per_slot: config.reindexed_bytes_per_slot.unwrap_or(128 << 10),
             },
             cluster: process.join_cluster(info).await,
             storage: storage.clone(),

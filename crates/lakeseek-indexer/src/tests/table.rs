@@ -10,7 +10,9 @@ use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use arrow::datatypes::{DataType, Field, Schema};
 use lakeseek_iceberg::IcebergSource;
 use lakeseek_iceberg::catalog::{Catalog, CatalogConfig};
-use lakeseek_layout::commit::{EncodedFile, NewFile, SnapshotChange, TableDefinition, TableWriter};
+use lakeseek_layout::commit::{
+    EncodedFile, NewFile, SnapshotChange, TableDefinition, TableWriter, Transform,
+};
 use lakeseek_layout::writer::WriterOptions;
 use lakeseek_metadata::ConfiguredDefinition;
 use lakeseek_source::TableSource;
@@ -67,6 +69,7 @@ pub struct TestConfig {
     pub index_store: String,
     pub catalogs: BTreeMap<String, CatalogConfig>,
     pub indexes: Vec<IndexConfig>,
+    pub reindexed_bytes_per_slot: Option<u64>,
 }
 
 impl TestConfig {
@@ -126,7 +129,7 @@ impl TestTable {
         let storage = world.open_storage();
         let catalog = Catalog::connect("lake", &config.catalogs["lake"], storage.clone());
         let catalog = run_outside_simulation(catalog).unwrap();
-        let writer = run_outside_simulation(create_table(&catalog, "s3://lake/table".into()));
+        let writer = run_outside_simulation(create_table(&catalog, "s3://lake/table".into(), None));
         let table = Self {
             world,
             directory,
@@ -167,9 +170,13 @@ impl TestTable {
     }
 
     pub async fn recreate(&mut self) {
+        self.recreate_with_buckets(None).await;
+    }
+
+    pub async fn recreate_with_buckets(&mut self, bucket_count: Option<u32>) {
         run_outside_simulation(self.catalog.drop_table(TABLE_NAME)).unwrap();
         let location = format!("{}-recreated", self.writer.metadata().location());
-        self.writer = run_outside_simulation(create_table(&self.catalog, location));
+        self.writer = run_outside_simulation(create_table(&self.catalog, location, bucket_count));
         self.model = SnapshotModel::default();
         self.publish_metadata().await;
     }
@@ -354,11 +361,22 @@ impl TestTable {
     }
 
     pub async fn write_data_file(&mut self, rows: Vec<Row>) -> NewFile {
+        self.write_named_file(rows, None).await
+    }
+
+    /// Without a `name`, the file does not look like one that lakeseek wrote.
+    pub async fn write_named_file(&mut self, rows: Vec<Row>, name: Option<String>) -> NewFile {
         let encoded = EncodedFile::from_rows(
             &self.build_batch(&rows),
             &WriterOptions::new("id", Some("time")),
         );
-        let file = self.writer.upload_file(encoded.unwrap()).await.unwrap();
+        let file = match name {
+            Some(name) => {
+                let path = format!("{}/{name}", self.writer.get_data_directory());
+                encoded.unwrap().upload(&self.storage, path).await.unwrap()
+            }
+            None => self.writer.upload_file(encoded.unwrap()).await.unwrap(),
+        };
         self.data_files
             .insert(file.path.clone(), (file.clone(), rows.clone()));
         self.model
@@ -395,15 +413,17 @@ impl TestTable {
     }
 }
 
-async fn create_table(catalog: &Catalog, location: String) -> TableWriter {
+async fn create_table(
+    catalog: &Catalog,
+    location: String,
+    bucket_count: Option<u32>,
+) -> TableWriter {
     let schema = Schema::new(Vec::from(
         ["id", "time"].map(|name| Field::new(name, DataType::Int64, false)),
     ));
-    TableWriter::create(
-        catalog,
-        TABLE_NAME,
-        TableDefinition::new(location, schema.into()),
-    )
-    .await
-    .unwrap()
+    let mut definition = TableDefinition::new(location, schema.into());
+    let field = bucket_count.map(|count| ("id".into(), Transform::Bucket(count)));
+    definition.partition_fields.extend(field);
+    let table = TableWriter::create(catalog, TABLE_NAME, definition);
+    table.await.unwrap()
 }

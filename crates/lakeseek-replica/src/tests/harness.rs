@@ -264,6 +264,7 @@ impl TestLeader {
         live_file_changes.record_change(&self.model.live_files, &RoaringTreemap::new());
         let manifest = VersionManifest {
             vended_hash: None,
+            bucket_view: None,
             nonce: self.model.nonce,
             ancestor_nonces: Vec::new(),
             covering: Default::default(),

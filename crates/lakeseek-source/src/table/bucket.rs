@@ -4,6 +4,10 @@
 //! `uuid` keys. So a bucket counts only if lakeseek has hashed the file's keys, to write or to
 //! index it.
 
+use std::collections::HashMap;
+use std::num::NonZero;
+
+use super::PartitionField;
 use crate::{DataFile, KeyBucket, Partition, Scalar, TableState};
 
 impl TableState {
@@ -23,17 +27,39 @@ impl TableState {
         partition_values: &[u8],
         key_field_id: i32,
     ) -> Option<KeyBucket> {
-        let partition = Partition::decode(partition_values)?;
-        let spec = self.partition_specs.get(&partition.spec_id)?;
-        spec.iter().zip(partition.values).find_map(|(field, item)| {
-            let count = field.transform.strip_prefix("bucket[")?.strip_suffix(']')?;
-            match item.value {
-                Scalar::Long(index) if field.source_id == Some(key_field_id) => Some(KeyBucket {
-                    count: count.parse().ok()?,
-                    index: index.try_into().ok()?,
-                }),
-                _ => None,
-            }
-        })
+        find_recorded_bucket(&self.partition_specs, partition_values, key_field_id)
     }
+}
+
+impl PartitionField {
+    pub(super) fn parse_bucket_count(&self) -> Option<NonZero<u32>> {
+        let count = self.transform.strip_prefix("bucket[")?.strip_suffix(']')?;
+        count.parse().ok()
+    }
+}
+
+/// Returns the bucket of `file` if lakeseek wrote it.
+pub(super) fn find_written_bucket(
+    specs: &HashMap<i32, Vec<PartitionField>>,
+    file: &DataFile,
+    key_field_id: i32,
+) -> Option<KeyBucket> {
+    file.is_written_by_lakeseek()
+        .then(|| find_recorded_bucket(specs, &file.partition_values, key_field_id))?
+}
+
+fn find_recorded_bucket(
+    specs: &HashMap<i32, Vec<PartitionField>>,
+    partition_values: &[u8],
+    key_field_id: i32,
+) -> Option<KeyBucket> {
+    let partition = Partition::decode(partition_values)?;
+    let mut fields = specs.get(&partition.spec_id)?.iter().zip(partition.values);
+    fields.find_map(|(field, item)| match item.value {
+        Scalar::Long(index) if field.source_id == Some(key_field_id) => Some(KeyBucket {
+            count: field.parse_bucket_count()?,
+            index: index.try_into().ok()?,
+        }),
+        _ => None,
+    })
 }

@@ -1,6 +1,7 @@
 //! One loaded state of a table, in the terms that all formats share.
 
 mod bucket;
+mod bucket_view;
 mod credential_check;
 mod extent;
 mod history;
@@ -10,6 +11,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
+pub use bucket_view::BucketView;
 pub use credential_check::CredentialCheck;
 pub use history::{History, LogEntry, Parent, SnapshotInfo, StatedCounts};
 use serde::Deserialize;
@@ -61,6 +63,8 @@ pub struct TableState {
     pub location: Option<String>,
     /// The snapshot id of every branch and tag.
     pub references: BTreeMap<String, i64>,
+    /// Hides files from a backfill. A loaded state has none.
+    pub bucket_view: Option<BucketView>,
 }
 
 #[derive(Clone, Debug, Default)]

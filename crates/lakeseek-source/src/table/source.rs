@@ -115,10 +115,14 @@ impl TableState {
         storage: &Storage,
         snapshot: Option<&Snapshot>,
     ) -> Result<Vec<ManifestFile>, TableError> {
-        match snapshot {
-            Some(snapshot) => self.format.list_manifests(storage, snapshot).await,
-            None => Ok(Vec::new()),
+        let Some(snapshot) = snapshot else {
+            return Ok(Vec::new());
+        };
+        let mut manifests = self.format.list_manifests(storage, snapshot).await?;
+        if let Some(view) = &self.bucket_view {
+            manifests.iter_mut().for_each(|it| view.assign_id(it));
         }
+        Ok(manifests)
     }
 
     /// See [`TableFormat::stream_manifests`].
@@ -128,7 +132,11 @@ impl TableState {
         manifests: Vec<ManifestFile>,
         bounded_field_ids: Vec<i32>,
     ) -> ManifestStream {
-        (self.format).stream_manifests(storage, self, manifests, bounded_field_ids)
+        let loads = (self.format).stream_manifests(storage, self, manifests, bounded_field_ids);
+        match self.bucket_view {
+            Some(view) => view.hide_files(self, loads),
+            None => loads,
+        }
     }
 
     /// See [`TableFormat::check_file_access`].

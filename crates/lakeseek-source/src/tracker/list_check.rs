@@ -19,6 +19,7 @@ impl FileTracker {
             return Ok(());
         };
         if !change.is_complete
+            || state.bucket_view.is_some()
             || tracked.snapshot_id == current.snapshot_id
             || !state.has_only_appends(Some(tracked.snapshot_id), Some(current.snapshot_id))
         {
