@@ -8,16 +8,16 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use prometheus::{IntCounter, register_int_counter};
+use rustls::ClientConfig;
 use rustls::client::Resumption;
 use rustls::pki_types::ServerName;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout};
-use tokio_rustls::{TlsConnector, client::TlsStream};
 use tokio_util::either::Either;
 use url::Url;
 
-use super::read_ahead::ReadAhead;
 use super::session_store::SessionStore;
+use super::tls::TlsStream;
 use crate::{Result, StorageError};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(3100);
@@ -33,11 +33,11 @@ static OPENED_CONNECTIONS: LazyLock<IntCounter> = LazyLock::new(|| {
 });
 
 /// Trusts the system's roots, or those in `SSL_CERT_FILE` and `SSL_CERT_DIR`.
-static TLS_CONFIG: LazyLock<rustls::ClientConfig> = LazyLock::new(|| {
+static TLS_CONFIG: LazyLock<ClientConfig> = LazyLock::new(|| {
     let mut roots = rustls::RootCertStore::empty();
     roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    rustls::ClientConfig::builder_with_provider(provider)
+    ClientConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()
         .expect("the default provider supports the default protocol versions")
         .with_root_certificates(roots)
@@ -87,13 +87,13 @@ struct Address {
     min_handshake_time: Option<Duration>,
 }
 
-pub(super) type Stream = Either<TcpStream, Box<TlsStream<ReadAhead<TcpStream>>>>;
+pub(super) type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
 pub(super) struct Connector {
     host: String,
     port: u16,
     /// `None` for plaintext.
-    tls: Option<(TlsConnector, ServerName<'static>)>,
+    tls: Option<(Arc<ClientConfig>, ServerName<'static>)>,
     addresses: Mutex<Vec<Address>>,
     first_resolution: tokio::sync::OnceCell<()>,
     next_address_index: AtomicUsize,
@@ -114,7 +114,7 @@ impl Connector {
             tls: server_name.map(|name| {
                 let mut config = TLS_CONFIG.clone();
                 config.resumption = Resumption::store(Arc::new(SessionStore::default()));
-                (Arc::new(config).into(), name)
+                (Arc::new(config), name)
             }),
             host,
             port: url.port_or_known_default().unwrap_or(443),
@@ -157,8 +157,8 @@ impl Connector {
         OPENED_CONNECTIONS.inc();
         Ok(match &self.tls {
             None => Either::Left(socket),
-            Some((tls, name)) => Either::Right(Box::new(
-                tls.connect(name.clone(), ReadAhead::new(socket)).await?,
+            Some((config, name)) => Either::Right(Box::new(
+                TlsStream::connect(config.clone(), name.clone(), socket).await?,
             )),
         })
     }

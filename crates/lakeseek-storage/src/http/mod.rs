@@ -6,10 +6,10 @@
 mod connector;
 mod download;
 mod pool;
-mod read_ahead;
 mod response;
 mod session_store;
 mod signer;
+mod tls;
 
 use std::fmt::Write;
 use std::io;
