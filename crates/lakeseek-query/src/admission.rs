@@ -16,12 +16,9 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
+use crate::cost::{BASE_COST, Cost};
 use crate::error::{ErrorCode, LookupError, Result};
 
-/// The CPU time of a lookup that reads nothing.
-const BASE_COST: Duration = Duration::from_micros(100);
-/// The CPU time of a read with its hedges, apart from decoding.
-const READ_COST: Duration = Duration::from_micros(60);
 /// A long lookup waits for a quarter of its timeout, or this multiple of its own cost if that is more.
 const MAX_WAIT_PER_COST: u32 = 16;
 /// The longest backlog, in multiples of the limit. Each takes about a storage round trip.
@@ -146,10 +143,9 @@ impl Admission {
         }
     }
 
-    /// Returns whether a lookup with `read_count` reads and `decode_time` can meet the latency target.
-    pub fn is_short(&self, read_count: usize, decode_time: Duration) -> bool {
-        decode_time <= self.latency_target / 4
-            && estimate_cost(read_count, decode_time) <= self.latency_target
+    /// Returns whether a lookup of `cost` can meet the latency target.
+    pub fn is_short(&self, cost: Cost) -> bool {
+        cost.is_short(self.latency_target)
     }
 
     /// Returns how long a lookup may wait for memory.
@@ -281,15 +277,9 @@ impl Permit {
 
     /// Charges the lookup for its next reads and their decoding, in place of the earlier charge.
     /// Refuses a long lookup that would wait too long for `deadline`.
-    pub fn charge_work(
-        &self,
-        deadline: Instant,
-        read_count: usize,
-        decode_time: Duration,
-    ) -> Result<()> {
+    pub fn charge_work(&self, deadline: Instant, cost: Cost) -> Result<()> {
         let admission = &self.admission;
-        let cost = estimate_cost(read_count, decode_time);
-        let is_short = admission.is_short(read_count, decode_time);
+        let (is_short, cost) = (admission.is_short(cost), cost.estimate_cpu_time());
         let charge = match is_short {
             true => Charge::Short(cost.as_micros() as u64),
             false => Charge::Long(cost.as_micros() as u64),
@@ -341,11 +331,6 @@ impl Drop for Permit {
     }
 }
 
-/// Returns the CPU time of a lookup.
-pub(crate) fn estimate_cost(read_count: usize, decode_time: Duration) -> Duration {
-    BASE_COST + decode_time + READ_COST * read_count as u32
-}
-
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
@@ -375,6 +360,13 @@ mod tests {
         admission.apply_limit(LIMIT, Pressure::None);
         let permit = admission.admit_lookup(Instant::now()).await.unwrap();
         (admission, permit)
+    }
+
+    fn build_cost(decode_time: Duration) -> Cost {
+        Cost {
+            read_count: 1,
+            decode_time,
+        }
     }
 
     #[tokio::test(start_paused = true)]
@@ -450,14 +442,16 @@ mod tests {
             Duration::from_millis(20),
         );
         first
-            .charge_work(deadline, 1, Duration::from_secs(2))
+            .charge_work(deadline, build_cost(Duration::from_secs(2)))
             .unwrap();
         let second = admission
             .admit_lookup(deadline)
             .now_or_never()
             .unwrap()
             .unwrap();
-        let error = second.charge_work(deadline, 1, second_time).unwrap_err();
+        let error = second
+            .charge_work(deadline, build_cost(second_time))
+            .unwrap_err();
         assert!(error.code == ErrorCode::Overloaded && !error.is_shedding);
     }
 
@@ -466,7 +460,7 @@ mod tests {
         let (admission, first) = fill_node().await;
         let deadline = Instant::now() + Duration::from_secs(5);
         let charge = |permit: &Permit, milliseconds| {
-            permit.charge_work(deadline, 1, Duration::from_millis(milliseconds))
+            permit.charge_work(deadline, build_cost(Duration::from_millis(milliseconds)))
         };
         charge(&first, 600).unwrap();
         let second = admission.admit_lookup(deadline).await.unwrap();

@@ -100,7 +100,9 @@ impl Fold {
             self.aggregate_pending_rows()?;
             self.aggregator.finish()
         };
-        let rows = fetcher.run_at_priority(query, report, sort_groups).await?;
+        let rows = fetcher
+            .run_at_priority(query, report.priority, sort_groups)
+            .await?;
         let content = Content::Rows {
             schema: rows.schema(),
             pages: vec![KeyPage {

@@ -1,6 +1,5 @@
 //! Runs the two phases of a lookup at a given version.
 
-use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 
 use lakeseek_cluster::{BootTime, HeadWatcher};
@@ -16,14 +15,15 @@ use crate::expression::Refinement;
 use crate::layout_monitor::LayoutMonitor;
 use crate::plan::{ColumnPlan, Selection};
 use crate::prepare::PreparedLookup;
-use crate::probing::IndexReader;
+use crate::probing::{AttemptOptions, IndexReader};
 use crate::result::{FindCached, Outcome};
 use crate::rows::execute_rows;
+use crate::stage::Stage;
 use crate::summary::execute_summary;
 use crate::{IndexBinding, Operation, Query, QueryEngine};
 
-/// The generation, the schema fingerprint, the columns, [`Query::bypasses_values`], and the index's
-/// fingerprint salt.
+/// The generation, the schema fingerprint, the columns, [`AttemptOptions::bypasses_values`], and the
+/// index's fingerprint salt.
 pub(crate) type PlanKey = (Version, u64, Selection, bool, u128);
 
 /// Answers the lookups on one index.
@@ -81,11 +81,12 @@ impl IndexService {
         }
     }
 
-    fn create_reader<'a>(&'a self, query: &'a Query) -> IndexReader<'a> {
+    fn create_reader<'a>(&'a self, query: &'a Query, options: AttemptOptions) -> IndexReader<'a> {
         IndexReader {
             engine: &self.engine,
             prober: &self.prober,
             query,
+            options,
         }
     }
 
@@ -93,6 +94,7 @@ impl IndexService {
         &self,
         query: &Query,
         state: &Arc<VersionState>,
+        options: AttemptOptions,
     ) -> Result<Arc<PreparedLookup>> {
         let check = self.binding.check_version(&self.versions, &state.manifest);
         let order = query
@@ -111,12 +113,11 @@ impl IndexService {
             (_, Some(columns)) => Selection::Named(columns.clone()),
             (_, None) => Selection::All,
         };
-        let bypasses_values = query.bypasses_values.load(Ordering::Relaxed);
         let key = (
             state.manifest.generation,
             state.schema_fingerprint,
             selection,
-            bypasses_values,
+            options.bypasses_values,
             // A service has one `order_column`, so `schema_fingerprint` determines `order`.
             self.fingerprint_salt,
         );
@@ -129,7 +130,7 @@ impl IndexService {
                     &key.2,
                     self.engine.file_plans.clone(),
                 )?;
-                plan.included_sources.take_if(|_| bypasses_values);
+                plan.included_sources.take_if(|_| options.bypasses_values);
                 let (byte_count, plan) = (plan.estimate_bytes(&key.2), Arc::new(plan));
                 self.engine
                     .column_plans
@@ -141,15 +142,17 @@ impl IndexService {
         query
             .usage
             .get_or_init(|| self.usage.get_or_init(create_usage).clone());
-        let mut lookup =
-            PreparedLookup::new(self.create_reader(query), plan, refinement, state).await?;
+        query.timeline.end_stage(Stage::Version);
+        let reader = self.create_reader(query, options);
+        let mut lookup = PreparedLookup::new(reader, plan, refinement, state).await?;
+        query.timeline.end_stage_at(Stage::Probe, lookup.probe_end);
         lookup.fingerprint ^= self.fingerprint_salt;
         if let Some(cursor) = lookup.cursor {
             let continuation = Continuation {
                 lookup: &lookup,
                 cursor,
                 versions: &self.versions,
-                reader: self.create_reader(query),
+                reader,
             };
             // Included values are compared with the cursor when they are read.
             if lookup.plan.included_sources.is_none() && !lookup.histories[0].matches_cursor(cursor)
@@ -169,7 +172,7 @@ impl IndexService {
         lookup: Arc<PreparedLookup>,
         find_cached: FindCached<'_, T>,
     ) -> Result<Execution<T>> {
-        let reader = self.create_reader(query);
+        let reader = self.create_reader(query, lookup.options);
         let cached = find_cached(lookup.fingerprint).filter(|_| query.trace.is_none());
         let outcome = match (cached, query.operation) {
             (Some(cached), _) => Outcome::Cached(cached),
@@ -183,6 +186,7 @@ impl IndexService {
                 Outcome::Computed(Box::pin(execute_summary(reader, &lookup)).await?)
             }
         };
+        query.timeline.end_stage(Stage::Decode);
         Ok(Execution { lookup, outcome })
     }
 }

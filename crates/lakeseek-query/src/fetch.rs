@@ -22,8 +22,9 @@ use tokio::runtime::Handle;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout_at};
 
-use crate::admission::{Admission, estimate_cost};
+use crate::admission::Admission;
 use crate::background_queue::BackgroundQueue;
+use crate::cost::{Cost, MAX_INLINE_TIME, Priority};
 use crate::decode_queue::DecodeQueue;
 use crate::decode_rate::{DecodeRate, run_timed_task};
 use crate::decode_schedule::TurnRequest;
@@ -33,8 +34,6 @@ use crate::memory::{RoundMemory, RoundSize};
 use crate::prepare::PreparedLookup;
 use crate::{Operation, Query, QueryLimits, QuerySettings};
 
-/// A lookup that takes at most this long decodes after its last read.
-const MAX_DEFERRED_TIME: Duration = Duration::from_micros(1_500);
 /// A turn on a serving thread starts no task after this time. I/O and timers wait for the turn.
 const TIME_SLICE: Duration = Duration::from_micros(300);
 /// A longer task would delay the hedges of other lookups too much, and runs in the background. There
@@ -45,8 +44,6 @@ const MAX_INLINE_TASK_TIME: Duration = Duration::from_millis(6);
 const MAX_COUNTED_WAIT: Duration = Duration::from_millis(50);
 /// The reads of a long lookup wake it this often, because each time takes two context switches.
 const LONG_ROUND_WAKEUP_COUNT: usize = 16;
-/// More decoded bytes are sorted and encoded in the background.
-pub(crate) const MAX_INLINE_RESULT_BYTES: usize = 1 << 20;
 
 /// Shared by all indexes of a node.
 pub(crate) struct Fetcher {
@@ -73,8 +70,8 @@ pub(crate) struct FetchReport {
     pub entry_count: usize,
     /// When the last read arrived.
     pub read_end: Instant,
-    /// Whether the decoded rows are too many to sort and encode on a serving thread.
-    pub is_large: bool,
+    /// For sorting and encoding the decoded rows.
+    pub priority: Priority,
     pub class: LookupClass,
 }
 
@@ -147,7 +144,7 @@ impl Fetcher {
             lookup,
             &query.memory,
             &hits,
-            decode_rate.estimate_bytes(MAX_DEFERRED_TIME),
+            decode_rate.estimate_bytes(MAX_INLINE_TIME),
         )?;
         let max_read_bytes = self.limits.max_read_memory.as_u64() / 2;
         let rounds = split_into_rounds(tasks, max_read_bytes, query.memory.get_max_round_bytes());
@@ -171,7 +168,7 @@ impl Fetcher {
             entry_count: hits.len(),
             read_end,
             class,
-            is_large: output.byte_count > MAX_INLINE_RESULT_BYTES,
+            priority: Priority::choose(0, output.byte_count as u64),
         })
     }
 
@@ -226,7 +223,10 @@ impl Fetcher {
             remaining_work_bytes: 0,
             decode_rate,
             decode_time,
-            has_long_decoding: !self.admission.is_short(0, decode_time),
+            has_long_decoding: !self.admission.is_short(Cost {
+                read_count: 0,
+                decode_time,
+            }),
         };
         tasks.into_iter().for_each(|task| round.add_task(task));
         match timeout_at(query.deadline, self.run_round(query, &mut round, output)).await {
@@ -261,25 +261,25 @@ impl Fetcher {
             }
             Operation::Aggregate | Operation::Summary => 0,
         };
-        let decode_time = decode_rate.estimate_time(work_bytes);
-        let read_count = rounds.iter().map(|round| round.plan.count_reads()).sum();
-        self.admit_work(query, read_count, decode_time, max_size, kept_bytes)
-            .await
+        let cost = Cost {
+            read_count: rounds.iter().map(|round| round.plan.count_reads()).sum(),
+            decode_time: decode_rate.estimate_time(work_bytes),
+        };
+        self.admit_work(query, cost, max_size, kept_bytes).await
     }
 
-    /// Admits `read_count` reads in rounds of `size`, after which `kept_bytes` of rows remain.
+    /// Admits work of `cost` in rounds of `size`, after which `kept_bytes` of rows remain.
     pub(crate) async fn admit_work(
         &self,
         query: &Query,
-        read_count: usize,
-        decode_time: Duration,
+        cost: Cost,
         size: RoundSize,
         kept_bytes: u64,
     ) -> Result<RoundMemory> {
-        let is_short = self.admission.is_short(read_count, decode_time);
-        query.charge_large_slot(estimate_cost(read_count, decode_time), is_short)?;
+        let is_short = self.admission.is_short(cost);
+        query.charge_large_slot(cost.estimate_cpu_time(), is_short)?;
         if let Some(permit) = query.permit.get() {
-            permit.charge_work(query.deadline, read_count, decode_time)?;
+            permit.charge_work(query.deadline, cost)?;
         }
         let max_wait = self.admission.get_max_wait(query.deadline, is_short);
         query.memory.reserve_round(size, kept_bytes, max_wait).await
@@ -342,11 +342,13 @@ impl Fetcher {
         };
         // For turns, after the last read.
         let mut final_wait = None::<Duration>;
-        let mut has_turn = round.decode_time <= MAX_DEFERRED_TIME;
+        let mut has_turn = round.decode_time <= MAX_INLINE_TIME;
         if has_turn {
             let request = TurnRequest::for_single_turn(query.arrival, round.decode_time);
             let all_reads = round.reads.wait_for_requests(usize::MAX);
             queue.acquire_slot_after(request, all_reads).await;
+            round.take_buffers()?;
+            query.end_reads(round.reads.get_last_arrival(), Instant::now());
         }
         loop {
             round.take_buffers()?;
@@ -377,6 +379,8 @@ impl Fetcher {
                 else => break,
             }
         }
+        let read_end = round.reads.get_last_arrival();
+        query.end_reads(read_end, read_end + final_wait.unwrap_or_default());
         if let Some(wait) = final_wait {
             queue.record_final_wait(query.arrival, wait.min(MAX_COUNTED_WAIT));
         }
@@ -420,14 +424,14 @@ impl Fetcher {
         })
     }
 
-    /// Runs the work that follows `fetch_rows`, at the priority that the lookup's size calls for.
+    /// Runs one step of a lookup, other than a [`DecodeTask`].
     pub(crate) async fn run_at_priority<T: Send + 'static>(
         &self,
         query: &Query,
-        report: FetchReport,
+        priority: Priority,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        if !report.is_large {
+        if priority == Priority::Serving {
             return work();
         }
         let memory = query.memory.clone();
@@ -523,7 +527,7 @@ impl FetchReport {
         Self {
             entry_count: 0,
             read_end,
-            is_large: false,
+            priority: Priority::Serving,
             class: LookupClass::default(),
         }
     }

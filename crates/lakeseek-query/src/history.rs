@@ -1,37 +1,19 @@
-//! Finds what the index has on each key of a lookup, and reads the rows.
+//! Finds what the index has on each key of a lookup.
 
 use std::hash::Hash;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
-use arrow::array::RecordBatch;
 use lakeseek_index::{ProbeOutput, ProbeTarget};
 use lakeseek_metadata::VersionState;
-use lakeseek_types::{Key, Location, OrderBounds, OrderRange, ProbeHit};
-use tokio::time::Instant;
+use lakeseek_types::{Key, OrderBounds, OrderRange, ProbeHit};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::admission::estimate_cost;
+use crate::cost::Priority;
 use crate::error::{ErrorCode, Result};
-use crate::fetch::{FetchReport, HitIndex};
 use crate::included::{BlockOnlyKey, KeyValues, PageDigest};
 use crate::memory::HeldMemory;
 use crate::paging::PageRequest;
-use crate::prepare::PreparedLookup;
 use crate::probing::{IndexReader, ProbeScope, Probed};
-use crate::shared_pages::may_share_pages;
-
-/// The tasks and requests of more entries are planned in parts of this many.
-const MAX_FETCHED_ENTRY_COUNT: usize = 2_048;
-/// Few connections stay in the CPU's cache, which saves a quarter of the time. That pays only if the
-/// store answers sooner than such a part is processed.
-const FAST_STORE_ENTRY_COUNT: usize = 256;
-/// A lookup tries one small part for this many ordinary ones, to find out.
-const PARTS_PER_TRIAL: usize = 8;
-/// The tasks of fewer entries are too small to reserve.
-const MIN_RESERVED_ENTRY_COUNT: usize = 128;
-/// The decode task and the request of a row group, or of one column that is read by page.
-const TASK_BYTES: u64 = 1 << 10;
 
 /// What a cursor recorded about the rows of the earlier pages.
 #[derive(Clone, Copy)]
@@ -120,7 +102,7 @@ impl KeyHistory {
         ignores_stored_order: bool,
         hash_kind: HashKind,
     ) -> Result<Self> {
-        let (is_large, mut output) = (probed.is_large(), probed.output);
+        let (priority, mut output) = (probed.choose_priority(), probed.output);
         Self::check_readable(state, &key, page.range, &output.hits)?;
         for hit in &mut output.hits {
             if ignores_stored_order {
@@ -144,7 +126,7 @@ impl KeyHistory {
             output.hits.len() + output.skipped.entry_count,
             probed.memory,
         );
-        if is_large
+        if priority == Priority::Background
             && page.limit.is_some()
             && cursor.is_none_or(|cursor| cursor.history_hash == hash)
         {
@@ -223,11 +205,6 @@ impl KeyHistory {
             .map(HeldMemory::get_byte_count)
             .sum()
     }
-}
-
-fn has_stub(lookup: &PreparedLookup, hits: &[HitIndex]) -> bool {
-    hits.iter()
-        .any(|index| index.get_hit(lookup).entry.location.is_stub())
 }
 
 /// Returns the hits that `page` reads, and one that shows that a later page exists.
@@ -328,7 +305,8 @@ impl IndexReader<'_> {
         probed: Probed,
     ) -> Result<KeyHistory> {
         let (page, cursor, reads_values) = (request.page, request.cursor, request.reads_values);
-        let (is_large, ignores_stored_order) = (probed.is_large(), request.ignores_stored_order);
+        let (priority, ignores_stored_order) =
+            (probed.choose_priority(), request.ignores_stored_order);
         let hash_kind = match self.prober.has_page_probes() {
             true => HashKind::Rows,
             false => HashKind::Entries,
@@ -345,127 +323,10 @@ impl IndexReader<'_> {
                 hash_kind,
             ),
         };
-        if !is_large {
+        if priority == Priority::Serving {
             return build(request.state);
         }
         let state = request.state.clone();
-        Box::pin(self.run_computation(true, move || build(&state))).await
-    }
-
-    /// Runs `work` at low priority if it `is_large`.
-    pub async fn run_computation<T: Send + 'static>(
-        self,
-        is_large: bool,
-        work: impl FnOnce() -> Result<T> + Send + 'static,
-    ) -> Result<T> {
-        let report = FetchReport {
-            is_large,
-            ..FetchReport::without_reads(self.query.arrival)
-        };
-        self.engine
-            .fetcher
-            .run_at_priority(self.query, report, work)
-            .await
-    }
-
-    /// Passes the matching rows of `hits`, or of the histories' included values, to `consume` with
-    /// their history's index. With a limit, the values hold the page, and a later row if any exists.
-    pub async fn read_rows(
-        self,
-        lookup: &Arc<PreparedLookup>,
-        mut hits: Vec<HitIndex>,
-        mut consume: impl FnMut(usize, RecordBatch) -> Result<()>,
-    ) -> Result<FetchReport> {
-        if lookup.plan.included_sources.is_some() {
-            return Box::pin(self.read_values(lookup, consume)).await;
-        }
-        let (covered, fetcher) = (lookup.take_covered_hits(&mut hits), &self.engine.fetcher);
-        let needs_parts = hits.len() >= MIN_RESERVED_ENTRY_COUNT || has_stub(lookup, &hits);
-        let mut report = match needs_parts || may_share_pages(lookup, &hits) {
-            true => Box::pin(self.fetch_many_entries(lookup, hits, &mut consume)).await?,
-            false => {
-                fetcher
-                    .fetch_rows(self.query, lookup, hits, &mut consume)
-                    .await?
-            }
-        };
-        // Covered rows are usually the latest, so this order saves a sort.
-        if !covered.is_empty() {
-            self.read_covered_rows(lookup, &covered, &mut report, consume)
-                .await?;
-        }
-        Ok(report)
-    }
-
-    async fn fetch_many_entries(
-        self,
-        lookup: &Arc<PreparedLookup>,
-        hits: Vec<HitIndex>,
-        mut consume: impl FnMut(usize, RecordBatch) -> Result<()>,
-    ) -> Result<FetchReport> {
-        let count_task_bytes = |index: &HitIndex| match index.get_hit(lookup).entry.location {
-            Location::RowGroup(_) => TASK_BYTES,
-            Location::Pages(_) => TASK_BYTES * lookup.plan.decoded_schema.fields().len() as u64,
-        };
-        let (memory, mut report) = (
-            &self.query.memory,
-            FetchReport::without_reads(lookup.probe_end),
-        );
-        let max_task_bytes = hits
-            .iter()
-            .map(count_task_bytes)
-            .max()
-            .unwrap_or(TASK_BYTES);
-        let part_length = ((memory.get_max_round_bytes() / 4 / max_task_bytes) as usize)
-            .clamp(1, MAX_FETCHED_ENTRY_COUNT.min(hits.len()));
-        if hits.len() > part_length {
-            let total_cost = estimate_cost(hits.len(), Duration::ZERO);
-            self.query.charge_large_slot(total_cost, false)?;
-        }
-        let task_bytes = part_length as u64 * max_task_bytes;
-        let _tasks = memory
-            .reserve_bytes(task_bytes, self.get_max_wait())
-            .await?;
-        let held_bytes: u64 = lookup
-            .histories
-            .iter()
-            .map(KeyHistory::count_held_bytes)
-            .sum();
-        memory.record_entry_bytes(held_bytes + task_bytes);
-        let (mut remaining, mut trial_count) =
-            (&hits[..], hits.len() / part_length / PARTS_PER_TRIAL);
-        while !remaining.is_empty() {
-            let length = match trial_count {
-                0 => part_length,
-                _ => part_length.min(FAST_STORE_ENTRY_COUNT),
-            };
-            let part;
-            (part, remaining) = remaining.split_at(length.min(remaining.len()));
-            let expected_end = Instant::now() + estimate_cost(length, Duration::ZERO);
-            let (part_lookup, part) = match has_stub(lookup, part) {
-                true => {
-                    let load = self.load_shared_directories(lookup, part);
-                    let activity = "probing the index for page directories";
-                    self.query
-                        .limit_to_deadline(ErrorCode::IndexUnavailable, activity, load)
-                        .await?
-                }
-                false => (lookup.clone(), part.into()),
-            };
-            let fetch = self.fetch_with_shared_pages(&part_lookup, part, &mut consume);
-            let part_report = fetch.await?;
-            if trial_count > 0 {
-                trial_count = match Instant::now() <= expected_end {
-                    true => trial_count + 1,
-                    false => trial_count - 1,
-                };
-            }
-            report = FetchReport {
-                entry_count: hits.len(),
-                is_large: part_report.is_large || hits.len() > part_length,
-                ..part_report
-            };
-        }
-        Ok(report)
+        Box::pin(self.run_computation(priority, move || build(&state))).await
     }
 }

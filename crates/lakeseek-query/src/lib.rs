@@ -3,6 +3,17 @@
 //! A lookup has two phases. *Preparing* probes the index and yields a fingerprint that determines
 //! the answer's rows. *Executing* reads and decodes them. Equal fingerprints therefore share a
 //! cached result, and share the work when a lookup must cover two versions.
+//!
+//! | Stage | Module |
+//! |---|---|
+//! | Queue | `admission` |
+//! | Version, confirm | `version_choice`, which repeats the stages between them with other options |
+//! | Probe | `prepare`, `history`, `probing` |
+//! | Read | `reading`, `fetch`, `included` |
+//! | Decode queue, decode | `decode_queue`, `decode_task`; `rows`, `aggregate` or `summary` |
+//! | Encode | The caller, through [`IndexService::finish_lookup`] |
+//!
+//! `stage` times them, and `cost` has the estimate by which they are admitted and scheduled.
 
 #![forbid(unsafe_code)]
 
@@ -11,6 +22,7 @@ mod aggregate;
 mod background_queue;
 mod binding;
 mod continuation;
+mod cost;
 mod cursor;
 mod decode_queue;
 mod decode_rate;
@@ -36,10 +48,12 @@ mod plan_cache;
 mod prepare;
 mod probing;
 mod query;
+mod reading;
 mod result;
 mod rows;
 mod service;
 mod shared_pages;
+mod stage;
 mod summary;
 mod version_choice;
 

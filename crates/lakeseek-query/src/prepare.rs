@@ -18,7 +18,7 @@ use crate::expression::Refinement;
 use crate::history::{CursorState, HistoryRequest, KeyHistory};
 use crate::paging::PageRequest;
 use crate::plan::ColumnPlan;
-use crate::probing::IndexReader;
+use crate::probing::{AttemptOptions, IndexReader};
 use crate::{Operation, Query};
 
 pub(crate) struct PreparedLookup {
@@ -36,6 +36,7 @@ pub(crate) struct PreparedLookup {
     pub fingerprint: u128,
     pub cursor: Option<CursorState>,
     pub probe_end: Instant,
+    pub options: AttemptOptions,
 }
 
 impl KeyHistory {
@@ -208,6 +209,7 @@ impl PreparedLookup {
             joint_history_count: 0,
             fingerprint: hasher.digest128(),
             probe_end: Instant::now(),
+            options: reader.options,
         })
     }
 }

@@ -4,7 +4,6 @@
 //! serving thread, with a small limit. If that is too low, it is repeated at low priority with ever
 //! larger reservations, which wastes at most the work of the last attempt again.
 
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -14,6 +13,7 @@ use lakeseek_replica::{MAX_INLINE_PROBE_BYTES, ProbeAttempt, ProbeError, ProbeMe
 use lakeseek_types::{Key, OrderRange};
 use tokio::time::Instant;
 
+use crate::cost::Priority;
 use crate::error::Result;
 use crate::memory::HeldMemory;
 use crate::{Query, QueryEngine};
@@ -28,6 +28,16 @@ pub(crate) struct IndexReader<'a> {
     pub engine: &'a QueryEngine,
     pub prober: &'a Prober,
     pub query: &'a Query,
+    pub options: AttemptOptions,
+}
+
+/// How a repeated attempt of a lookup avoids the failure of an earlier one.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct AttemptOptions {
+    /// Probes the index store, because a replica has returned outdated value blocks.
+    pub bypasses_replicas: bool,
+    /// Reads the data files, because included values could not be read.
+    pub bypasses_values: bool,
 }
 
 /// What to look for.
@@ -44,9 +54,9 @@ pub(crate) struct Probed {
 }
 
 impl Probed {
-    /// Returns whether processing the output would delay other lookups on a serving thread.
-    pub fn is_large(&self) -> bool {
-        self.output.memory_bytes > MAX_INLINE_PROBE_BYTES
+    /// Returns where the output is processed.
+    pub fn choose_priority(&self) -> Priority {
+        Priority::choose(0, self.output.memory_bytes)
     }
 }
 
@@ -124,7 +134,7 @@ impl IndexReader<'_> {
         memory: &ProbeMemory,
     ) -> Result<ProbeOutput, ProbeError> {
         let attempt = ProbeAttempt::new(scope.state, key, scope.range, scope.target, memory);
-        match self.query.bypasses_replicas.load(Ordering::Relaxed) {
+        match self.options.bypasses_replicas {
             false => self.prober.run_attempt(attempt).await,
             true => Box::pin(self.prober.probe_current_manifest(attempt)).await,
         }
@@ -135,6 +145,16 @@ impl IndexReader<'_> {
             .memory
             .hold_bytes(&mut memory, output.memory_bytes)?;
         Ok(Probed { output, memory })
+    }
+
+    /// Runs one step of the lookup.
+    pub async fn run_computation<T: Send + 'static>(
+        self,
+        priority: Priority,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let fetcher = &self.engine.fetcher;
+        fetcher.run_at_priority(self.query, priority, work).await
     }
 
     /// Returns how long a large lookup may wait for a resource.

@@ -17,6 +17,7 @@ use crate::error::{ErrorCode, LookupError, Result};
 use crate::expression::{Condition, TimeZone, parse_filter};
 use crate::large_lookups::Slot;
 use crate::memory::{LookupMemory, TransientMemory};
+use crate::stage::{Stage, Timeline};
 use crate::{QueryLimits, QuerySettings};
 
 const DEFAULT_TIMEOUT_MS: u64 = 5_000;
@@ -83,10 +84,7 @@ pub struct Query {
     pub(crate) usage: OnceLock<ReadUsage>,
     /// Set before the first read, from which on throttling no longer refuses the lookup.
     pub(crate) has_started_reads: AtomicBool,
-    /// Set once a replica has returned outdated value blocks.
-    pub(crate) bypasses_replicas: AtomicBool,
-    /// Set once included values could not be read, so that the data files are read instead.
-    pub(crate) bypasses_values: AtomicBool,
+    pub(crate) timeline: Timeline,
 }
 
 impl Query {
@@ -142,8 +140,7 @@ impl Query {
             trace: (request.explain == Some(true)).then(ReadTrace::default),
             usage: OnceLock::new(),
             has_started_reads: AtomicBool::new(false),
-            bypasses_replicas: AtomicBool::new(false),
-            bypasses_values: AtomicBool::new(false),
+            timeline: Timeline::new(arrival),
             request,
         })
     }
@@ -153,6 +150,14 @@ impl Query {
         let indexes = self.key_indexes.as_ref();
         (0..indexes.map_or(self.keys.len(), Vec::len))
             .map(move |position| &self.keys[indexes.map_or(position, |indexes| indexes[position])])
+    }
+
+    /// Ends the last stage of a lookup whose response is ready, and returns its time on the node.
+    pub fn record_answer(&self, settings: &QuerySettings) -> Duration {
+        let now = Instant::now();
+        self.timeline.end_stage_at(Stage::Encode, now);
+        self.timeline.record_answer(settings.latency_target);
+        now - self.arrival
     }
 
     /// Returns the charge for a body while it is encoded.
@@ -191,6 +196,12 @@ impl Query {
             return Err(ErrorCode::Forbidden.with_message("the token is limited to another key"));
         }
         Ok(())
+    }
+
+    /// Records that the last read of a round arrived at `read_end`, and waited until `turn_start`.
+    pub(crate) fn end_reads(&self, read_end: Instant, turn_start: Instant) {
+        self.timeline.end_stage_at(Stage::Read, read_end);
+        self.timeline.end_stage_at(Stage::DecodeQueue, turn_start);
     }
 
     /// Returns whether the lookup was found to be unable to meet the latency target.

@@ -6,7 +6,7 @@ use arrow::array::{RecordBatch, UInt32Array};
 use arrow::compute::{concat_batches, take_record_batch};
 
 use crate::error::Result;
-use crate::fetch::{HitIndex, MAX_INLINE_RESULT_BYTES};
+use crate::fetch::HitIndex;
 use crate::history::KeyHistory;
 use crate::memory::ROW_COPY_COUNT;
 use crate::paging::Page;
@@ -77,7 +77,9 @@ pub(crate) async fn execute_rows(
             .map(|rows| rows.into_output_page(&shared_lookup))
             .collect()
     };
-    let output_pages: Vec<Page> = fetcher.run_at_priority(query, report, cut_pages).await?;
+    let output_pages: Vec<Page> = fetcher
+        .run_at_priority(query, report.priority, cut_pages)
+        .await?;
     let mut pages = Vec::with_capacity(output_pages.len());
     for (history, page) in lookup.histories.iter().zip(output_pages) {
         let next_cursor = match page.continues_after {
@@ -95,7 +97,7 @@ pub(crate) async fn execute_rows(
         let byte_count = sizes.sum::<Result<_>>()?;
         fetcher.limits.check_response_size(byte_count)?;
         query.memory.cover_rows(byte_count)?;
-        report.is_large |= byte_count > MAX_INLINE_RESULT_BYTES;
+        report.priority.include_step(0, byte_count as u64);
     }
     Ok(LookupResult {
         content: Content::Rows { schema, pages },

@@ -13,6 +13,7 @@ use tokio::time::timeout_at;
 use crate::error::{ErrorCode, LookupError, Result};
 use crate::explain::build_explain;
 use crate::result::{Answer, AnswerKeys, Content, FindCached, LookupResult, Outcome};
+use crate::stage::Stage;
 use crate::version_choice::execute_at_active_version;
 use crate::{IndexService, Query};
 
@@ -33,6 +34,7 @@ impl IndexService {
         }
         let permit = admission.admit_lookup(query.deadline).await?;
         query.permit.get_or_init(|| permit);
+        query.timeline.end_stage(Stage::Queue);
         let choice = match self.head.choose_version() {
             VersionChoice::Leased(version)
             | VersionChoice::ConfirmAfter(version)
@@ -46,6 +48,7 @@ impl IndexService {
         let (state, execution) = execute_at_active_version(self, query, choice, find_cached)
             .await
             .map_err(|error| admission.attribute_error(query.deadline, error))?;
+        query.timeline.end_stage(Stage::Confirm);
         let lookup = &execution.lookup;
         let read_end = match &execution.outcome {
             Outcome::Computed(result) if result.has_decoded_rows() => result.report.read_end,
@@ -80,7 +83,7 @@ impl IndexService {
     ) -> Result<T> {
         let (fetcher, report) = (&self.engine.fetcher, result.report);
         let output = fetcher
-            .run_at_priority(query, report, || encode(result.content))
+            .run_at_priority(query, report.priority, || encode(result.content))
             .await;
         if report.entry_count > 0 {
             fetcher.record_answer(query, report);

@@ -75,7 +75,7 @@ impl IndexReader<'_> {
             Ok(parts)
         };
         for (position, batch) in self
-            .run_computation(report.is_large, divide_batches)
+            .run_computation(report.priority, divide_batches)
             .await?
         {
             consume(hits[position].history, batch)?;

@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use lakeseek_index::{ProbeOutput, ProbeTarget};
-use lakeseek_replica::MAX_INLINE_PROBE_BYTES;
 use lakeseek_types::{Entry, OrderBounds, ProbeHit, Sums};
 use tokio::time::timeout;
 
+use crate::cost::Priority;
 use crate::error::{ErrorCode, Result};
 use crate::fetch::{FetchReport, HitIndex};
 use crate::history::KeyHistory;
@@ -94,10 +94,7 @@ async fn summarize_included_rows(
     lookup: &Arc<PreparedLookup>,
     entries: ProbeOutput,
 ) -> Result<(Summary, FetchReport)> {
-    let (is_large, owned_lookup) = (
-        entries.memory_bytes > MAX_INLINE_PROBE_BYTES,
-        lookup.clone(),
-    );
+    let (priority, owned_lookup) = (Priority::choose(0, entries.memory_bytes), lookup.clone());
     let add_entries = move || {
         let (mut summary, mut summed_runs) = (Summary::new(&owned_lookup.plan), RowRuns::new());
         let mut bounds = Vec::from_iter(entries.blocks.iter().map(|block| block.order_bounds));
@@ -115,7 +112,7 @@ async fn summarize_included_rows(
         Ok((summary, summed_runs, BoundsSet::new(bounds)))
     };
     let (mut summary, summed_runs, unsummed_bounds) =
-        reader.run_computation(is_large, add_entries).await?;
+        reader.run_computation(priority, add_entries).await?;
     // Without an order column, merges clear the bounds of entries and blocks at different times.
     let is_needed = |bounds: &OrderBounds| match lookup.plan.definition.order_field_id {
         Some(_) => unsummed_bounds.overlaps(bounds),

@@ -7,7 +7,6 @@
 
 use std::future::pending;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use futures::FutureExt;
 use futures::future::join_all;
@@ -20,6 +19,7 @@ use crate::Query;
 use crate::error::{ErrorCode, LookupError, Result};
 use crate::executor::{Execution, IndexService};
 use crate::prepare::PreparedLookup;
+use crate::probing::AttemptOptions;
 use crate::result::{FindCached, Outcome};
 
 /// Each further attempt at one version follows a merge.
@@ -33,9 +33,10 @@ pub(crate) async fn execute_at_active_version<T: Clone + Send + Sync>(
     choice: VersionChoice,
     find_cached: FindCached<'_, T>,
 ) -> Result<VersionedExecution<T>> {
+    let mut options = AttemptOptions::default();
     let (mut version, mut result) = match choice {
         VersionChoice::Leased(version) | VersionChoice::ConfirmAfter(version) => {
-            let result = execute_at(service, query, version, find_cached).await;
+            let result = execute_at(service, query, version, options, find_cached).await;
             if choice == VersionChoice::Leased(version) || is_shed(&result) {
                 (version, result)
             } else {
@@ -46,7 +47,7 @@ pub(crate) async fn execute_at_active_version<T: Clone + Send + Sync>(
             }
         }
         VersionChoice::ConfirmDuring(version) => {
-            let execution = Box::pin(execute_at(service, query, version, find_cached));
+            let execution = Box::pin(execute_at(service, query, version, options, find_cached));
             let execution = execution.map(|result| match result {
                 Err(error) if error.is_shedding => Err(error),
                 result => Ok((version, result, Instant::now())),
@@ -63,18 +64,18 @@ pub(crate) async fn execute_at_active_version<T: Clone + Send + Sync>(
     while let Err(error) = &result {
         if error.is_probe_outdated && outdated_count < MAX_OUTDATED_PROBE_COUNT {
             outdated_count += 1;
-            query.bypasses_replicas.store(true, Ordering::Relaxed);
+            options.bypasses_replicas = true;
         } else if let Some(newer) = find_retry_version(service, version, error) {
             version = newer;
         } else {
             break;
         }
-        result = Box::pin(execute_at(service, query, version, find_cached)).await;
+        result = Box::pin(execute_at(service, query, version, options, find_cached)).await;
     }
     if result.as_ref().is_err_and(|error| error.has_lost_values) {
         // This fails too if a lost block has rows without an entry.
-        query.bypasses_values.store(true, Ordering::Relaxed);
-        let fallback = Box::pin(execute_at(service, query, version, find_cached));
+        options.bypasses_values = true;
+        let fallback = Box::pin(execute_at(service, query, version, options, find_cached));
         result = fallback.await.or(result);
     }
     result.map_err(|error| add_blocked_reason(service, version, error))
@@ -122,6 +123,7 @@ async fn execute_at<T: Clone + Send + Sync>(
     service: &IndexService,
     query: &Query,
     version: Version,
+    options: AttemptOptions,
     find_cached: FindCached<'_, T>,
 ) -> Result<VersionedExecution<T>> {
     let state = query
@@ -131,7 +133,7 @@ async fn execute_at<T: Clone + Send + Sync>(
             service.load_state(version),
         )
         .await?;
-    let lookup = service.prepare_lookup(query, &state).await?;
+    let lookup = service.prepare_lookup(query, &state, options).await?;
     Ok((
         state,
         service.execute_lookup(query, lookup, find_cached).await?,
@@ -162,7 +164,8 @@ async fn keep_or_repeat_execution<T: Clone + Send + Sync>(
 ) -> (Version, Result<VersionedExecution<T>>) {
     if version != confirmed {
         drop(result);
-        let execution = Box::pin(execute_at(service, query, confirmed, find_cached));
+        let options = AttemptOptions::default();
+        let execution = Box::pin(execute_at(service, query, confirmed, options, find_cached));
         return (confirmed, execution.await);
     }
     if let Ok((_, execution)) = &mut result
@@ -189,6 +192,7 @@ async fn execute_while_confirming<T: Clone + Send + Sync>(
         .filter_map(|version| service.versions.get_cached(version))
         .collect();
 
+    let options = AttemptOptions::default();
     let started = parking_lot::Mutex::new(Vec::new());
     let share_execution = |lookup: Arc<PreparedLookup>| {
         let mut started = started.lock();
@@ -210,7 +214,7 @@ async fn execute_while_confirming<T: Clone + Send + Sync>(
     let speculations: Vec<_> = states
         .iter()
         .map(|state| {
-            async { share_execution(service.prepare_lookup(query, state).await?).await }
+            async { share_execution(service.prepare_lookup(query, state, options).await?).await }
                 .boxed()
                 .shared()
         })
@@ -226,7 +230,7 @@ async fn execute_while_confirming<T: Clone + Send + Sync>(
                 .clone()
                 .await
                 .map(|execution| (states[index].clone(), execution)),
-            None => Box::pin(execute_at(service, query, version, find_cached)).await,
+            None => Box::pin(execute_at(service, query, version, options, find_cached)).await,
         };
         Ok((version, result))
     };

@@ -15,6 +15,7 @@ use super::digest::MAX_WHOLE_RANGE_ROW_COUNT;
 use super::key_scan::{KeyScan, ScanTarget};
 use super::rounds::build_outdated_error;
 use super::{KeyValues, PageDigest};
+use crate::cost::Priority;
 use crate::error::{ErrorCode, Result};
 use crate::history::{HistoryRequest, KeyHistory};
 use crate::memory::HeldMemory;
@@ -23,8 +24,6 @@ use crate::probing::{IndexReader, ProbeScope, Probed};
 
 /// The rows exist as a vector with spare capacity, and then as the target of a probe.
 const FOUND_ROW_BYTES: u64 = 2 * size_of::<FoundRow>() as u64;
-/// More rows are sorted on a low-priority thread.
-const MAX_INLINE_ROW_COUNT: usize = 8_192;
 
 pub(crate) struct BlockOnlyKey {
     /// Among the lookup's keys.
@@ -153,7 +152,7 @@ impl IndexReader<'_> {
             state: request.state,
             range: request.page.range,
             target: &self
-                .run_computation(row_count > MAX_INLINE_ROW_COUNT, sort_rows)
+                .run_computation(Priority::choose(row_count as u64, 0), sort_rows)
                 .await?,
         };
         let mut probed = self.probe_key(scope, &values.key, held_bytes).await?;

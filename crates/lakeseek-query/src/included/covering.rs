@@ -1,7 +1,6 @@
 //! Decodes covering rows: those of all of a key's covered entries together, as one batch.
 
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use lakeseek_index::included::{CoveringDecoder, CoveringHeader, build_key_array};
@@ -10,15 +9,15 @@ use lakeseek_source::TableSchema;
 use lakeseek_types::Entry;
 use prometheus::{IntCounter, register_int_counter};
 
-use super::rounds::ROW_DECODE_NANOSECONDS;
+use crate::cost::{Cost, Priority, estimate_step_time};
 use crate::error::{ErrorCode, Result};
 use crate::fetch::{FetchReport, HitIndex};
 use crate::memory::RoundSize;
 use crate::prepare::PreparedLookup;
 use crate::probing::IndexReader;
 
-/// More entries are admitted, and decoded on a low-priority thread, this many at a time.
-const MAX_INLINE_ENTRY_COUNT: usize = 64;
+/// The most entries that are decoded in one step.
+const MAX_STEP_ENTRY_COUNT: usize = 64;
 /// A generous estimate.
 const EXPANSION_RATIO: u64 = 8;
 
@@ -113,6 +112,17 @@ impl PreparedLookup {
         }
         self.keep_page_rows(batch)
     }
+
+    /// Returns the row count and the stored bytes of the covering rows of `hits`.
+    fn measure_covered_rows(&self, hits: &[(usize, HitIndex)]) -> (u64, u64) {
+        let entries = hits.iter().map(|(_, hit)| &hit.get_hit(self).entry);
+        entries.fold((0, 0), |(row_count, byte_count), entry| {
+            (
+                row_count + entry.rows.row_count(),
+                byte_count + entry.covering_rows.len() as u64,
+            )
+        })
+    }
 }
 
 impl IndexReader<'_> {
@@ -126,14 +136,15 @@ impl IndexReader<'_> {
     ) -> Result<()> {
         COVERED_ENTRIES.inc_by(covered.len() as u64);
         report.entry_count += covered.len();
-        let is_large = covered.len() > MAX_INLINE_ENTRY_COUNT;
-        report.is_large |= is_large;
+        let (row_count, byte_count) = lookup.measure_covered_rows(covered);
+        let priority = Priority::choose(row_count, byte_count);
+        report.priority = priority.max(report.priority);
         let groups =
             covered.chunk_by(|left, right| (left.0, left.1.history) == (right.0, right.1.history));
-        for hits in groups.flat_map(|group| group.chunks(MAX_INLINE_ENTRY_COUNT)) {
-            let batch = match is_large {
-                true => Box::pin(self.decode_in_background(lookup, hits)).await?,
-                false => lookup.decode_covered_rows(hits)?,
+        for hits in groups.flat_map(|group| group.chunks(MAX_STEP_ENTRY_COUNT)) {
+            let batch = match priority {
+                Priority::Background => Box::pin(self.decode_in_background(lookup, hits)).await?,
+                Priority::Serving => lookup.decode_covered_rows(hits)?,
             };
             consume(hits[0].1.history, batch)?;
         }
@@ -145,19 +156,24 @@ impl IndexReader<'_> {
         lookup: &Arc<PreparedLookup>,
         hits: &[(usize, HitIndex)],
     ) -> Result<RecordBatch> {
-        let (mut size, mut row_count) = (RoundSize::default(), 0);
-        for entry in hits.iter().map(|(_, hit)| &hit.get_hit(lookup).entry) {
-            size.row_bytes += EXPANSION_RATIO * entry.covering_rows.len() as u64;
-            row_count += entry.rows.row_count();
-        }
-        let decode_time = Duration::from_nanos(row_count * ROW_DECODE_NANOSECONDS);
+        let (row_count, byte_count) = lookup.measure_covered_rows(hits);
+        let size = RoundSize {
+            row_bytes: EXPANSION_RATIO * byte_count,
+            ..RoundSize::default()
+        };
+        let cost = Cost {
+            read_count: 0,
+            decode_time: estimate_step_time(row_count, byte_count),
+        };
         let _resources = self
             .engine
             .fetcher
-            .admit_work(self.query, 0, decode_time, size, 0)
+            .admit_work(self.query, cost, size, 0)
             .await?;
         let (lookup, hits) = (lookup.clone(), hits.to_vec());
-        self.run_computation(true, move || lookup.decode_covered_rows(&hits))
-            .await
+        self.run_computation(Priority::Background, move || {
+            lookup.decode_covered_rows(&hits)
+        })
+        .await
     }
 }

@@ -15,6 +15,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout_at};
 
 use super::key_scan::KeyScan;
+use crate::cost::{Cost, Priority, estimate_step_time};
 use crate::decode_schedule::TurnRequest;
 use crate::error::{ErrorCode, LookupError, Result};
 use crate::fetch::FetchReport;
@@ -22,17 +23,12 @@ use crate::history::KeyHistory;
 use crate::memory::RoundSize;
 use crate::probing::{IndexReader, ProbeScope};
 
-/// A larger round decodes on a low-priority thread.
-const MAX_INLINE_ROW_COUNT: u64 = 8_192;
-const MAX_INLINE_BYTES: u64 = 1 << 20;
 /// Upper bounds, which a small budget lowers.
 const MAX_ROUND_ROW_COUNT: u64 = 1 << 18;
 const MAX_ROUND_BYTES: u64 = 16 << 20;
 const MAX_STEP_BYTES: u64 = 2 << 20;
-/// Typical figures, by which a round is admitted.
+/// A typical figure, by which a round is admitted.
 const BLOCK_EXPANSION_RATIO: u64 = 6;
-pub(super) const ROW_DECODE_NANOSECONDS: u64 = 200;
-const DECODED_BYTES_PER_NANOSECOND: u64 = 2;
 
 /// The scans that take part in one round, each with the blocks to read.
 #[derive(Default)]
@@ -108,19 +104,18 @@ impl<'a> IndexReader<'a> {
                 row_bytes: decoded_bytes.min(step_bytes),
             };
             // All known work is charged, so that a lookup that cannot finish is refused early.
-            let round_time = estimate_decode_time(round.row_count, stored_bytes);
+            let round_time = estimate_step_time(round.row_count, stored_bytes);
             let scans = round.scans.iter().map(|(scan, _)| scan).chain(&pending);
             let later_time: Duration = scans
                 .flat_map(KeyScan::iter_required_blocks)
-                .map(|block| estimate_decode_time(block.row_count, block.range.length.into()))
+                .map(|block| estimate_step_time(block.row_count, block.range.length.into()))
                 .sum();
-            let _resources = self
-                .engine
-                .fetcher
-                .admit_work(query, round.count_reads(), round_time + later_time, size, 0)
-                .await?;
-            report.is_large |=
-                round.row_count > MAX_INLINE_ROW_COUNT || stored_bytes > MAX_INLINE_BYTES;
+            let cost = Cost {
+                read_count: round.count_reads(),
+                decode_time: round_time + later_time,
+            };
+            let _resources = self.engine.fetcher.admit_work(query, cost, size, 0).await?;
+            report.priority.include_step(round.row_count, stored_bytes);
             let _read_permit = match round.read_bytes {
                 0 => None,
                 _ => Some(
@@ -156,10 +151,10 @@ impl<'a> IndexReader<'a> {
         convert: &(impl Fn(&Key, &RowBuffer, &[usize]) -> Result<T> + Clone + Send + 'static),
     ) -> Result<(KeyScan, T)> {
         let decode = move || Ok((scan.decode_rows(step_bytes)?, scan));
-        let (buffer, mut scan) = self.run_computation(report.is_large, decode).await?;
+        let (buffer, mut scan) = self.run_computation(report.priority, decode).await?;
         // Values that compress well can make a small round large.
         let decoded_bytes = buffer.count_memory_bytes();
-        report.is_large |= decoded_bytes as u64 > MAX_INLINE_BYTES;
+        report.priority.include_step(0, decoded_bytes as u64);
         // The rows exist as decoded and as converted.
         let memory = self.query.memory.create_transient();
         memory.resize(2 * decoded_bytes)?;
@@ -171,7 +166,7 @@ impl<'a> IndexReader<'a> {
             let rows = scan.select_rows(&buffer);
             Ok((convert(&scan.values.key, &buffer, &rows)?, scan))
         };
-        let (output, mut scan) = self.run_computation(report.is_large, select).await?;
+        let (output, mut scan) = self.run_computation(report.priority, select).await?;
         let state_bytes = scan.count_state_bytes();
         if let Some(digest) = &mut scan.digest {
             self.query
@@ -205,9 +200,9 @@ impl<'a> IndexReader<'a> {
         let started_at = Instant::now();
         let arrival = async {
             let all_reads = reads.wait_for_requests(usize::MAX);
-            match report.is_large {
-                true => all_reads.await,
-                false => {
+            match report.priority {
+                Priority::Background => all_reads.await,
+                Priority::Serving => {
                     self.engine
                         .decode_queue
                         .acquire_slot_after(
@@ -220,7 +215,10 @@ impl<'a> IndexReader<'a> {
         };
         if timeout_at(query.deadline, arrival).await.is_err() {
             return Err(match reads.build_timeout_error() {
-                Some(_) if report.is_large && query.is_late_start(started_at) => {
+                Some(_)
+                    if report.priority == Priority::Background
+                        && query.is_late_start(started_at) =>
+                {
                     query.build_timeout_error(ErrorCode::Timeout, "reading many value blocks")
                 }
                 Some(error) => error.into(),
@@ -232,6 +230,7 @@ impl<'a> IndexReader<'a> {
             .take_buffers(|index, bytes| buffers[index] = bytes)
             .map_err(|error| self.report_damage(round, error))?;
         (report.read_end, report.class) = (reads.get_last_arrival(), report.class.max(reads.class));
+        query.end_reads(report.read_end, Instant::now());
         let mut buffers = buffers.into_iter();
         for (scan, blocks) in &mut round.scans {
             scan.buffers.extend(buffers.by_ref().take(blocks.len()));
@@ -305,12 +304,6 @@ impl<'a> IndexReader<'a> {
         });
         KeyHistory::check_readable(&values.state, &values.key, range, hits)
     }
-}
-
-fn estimate_decode_time(row_count: u64, stored_bytes: u64) -> Duration {
-    Duration::from_nanos(
-        row_count * ROW_DECODE_NANOSECONDS + stored_bytes / DECODED_BYTES_PER_NANOSECOND,
-    )
 }
 
 /// A merge has dropped or moved rows between two probes of one lookup.

@@ -83,7 +83,7 @@ pub(super) async fn handle_lookup(
         let answer = answer_and_encode(api, index, service, &query, format).await?;
         DURATION
             .with_label_values(&[index])
-            .observe(query.arrival.elapsed().as_secs_f64());
+            .observe(query.record_answer(&api.engine.settings).as_secs_f64());
         Ok::<_, LookupError>((answer, format))
     }
     .await;
