@@ -31,6 +31,8 @@ struct State {
     schedule: DecodeSchedule,
     /// The start and the estimated time of the last turn, if others were waiting.
     backlog_turn: Option<(Instant, Duration)>,
+    /// When a timely lookup last went before a late one.
+    overtaken_at: Option<Instant>,
     total_wait: Duration,
     turn_count: u32,
 }
@@ -62,6 +64,7 @@ impl DecodeQueue {
                 sequence_number: 0,
                 schedule: DecodeSchedule::new(latency_target),
                 backlog_turn: None,
+                overtaken_at: None,
                 total_wait: Duration::ZERO,
                 turn_count: 0,
             }),
@@ -154,19 +157,36 @@ impl DecodeQueue {
         if let Some((started_at, turn_time)) = state.backlog_turn.take() {
             state.schedule.record_turn(turn_time, now - started_at);
         }
-        let requests = state.waiters.values().map(|(waiter, _)| waiter.request);
-        let index = match has_others {
-            true => state.schedule.choose_request(now, requests),
-            false => 0,
+        let key = match has_others {
+            true => state.choose_waiter(now)?,
+            false => *state.waiters.first_key_value()?.0,
         };
-        let key = *state.waiters.keys().nth(index)?;
         let (waiter, enqueued_at) = state.waiters.remove(&key)?;
         state.backlog_turn = has_others.then_some((now, waiter.request.turn_time));
-        if waiter.request.is_single_turn {
+        // The wait of a late lookup that others overtook says nothing about new lookups.
+        let was_postponed = state.overtaken_at >= Some(enqueued_at)
+            && (state.schedule.get_late_arrivals(now)).is_some_and(|late| late.contains(&key.0));
+        if waiter.request.is_single_turn && !was_postponed {
             state.total_wait += now - enqueued_at;
             state.turn_count += 1;
         }
         Some((waiter, has_others))
+    }
+}
+
+impl State {
+    fn choose_waiter(&mut self, now: Instant) -> Option<(Instant, u64)> {
+        let mut first_key = *self.waiters.first_key_value()?.0;
+        if let Some(late) = self.schedule.get_late_arrivals(now)
+            && late.contains(&first_key.0)
+            && let Some((timely_key, _)) = self.waiters.range((late.end, 0)..).next()
+        {
+            (first_key, self.overtaken_at) = (*timely_key, Some(now));
+        }
+        let mut candidates = self.waiters.range(first_key..);
+        let requests = candidates.clone().map(|(_, (waiter, _))| waiter.request);
+        let index = self.schedule.choose_request(now, requests);
+        Some(*candidates.nth(index)?.0)
     }
 }
 
@@ -214,19 +234,28 @@ mod tests {
         TurnRequest::for_single_turn(arrival, Duration::from_micros(100))
     }
 
+    /// Queues lookups of `ages_ms` at once, and returns the ages in the order of their turns.
+    async fn list_turns(ages_ms: &[u64]) -> Vec<u64> {
+        let queue = &DecodeQueue::start(1, TARGET);
+        tokio::time::advance(Duration::from_secs(1)).await;
+        let acquire_decode_slot = |&age_ms| async move {
+            let arrival = Instant::now() - Duration::from_millis(age_ms);
+            queue.acquire_decode_slot(build_request(arrival)).await;
+            age_ms
+        };
+        let turns = FuturesUnordered::from_iter(ages_ms.iter().map(acquire_decode_slot));
+        turns.collect().await
+    }
+
     #[tokio::test(start_paused = true)]
     async fn the_oldest_lookup_decodes_first() {
-        let (queue, start) = (&DecodeQueue::start(1, TARGET), Instant::now());
-        let acquire_decode_slot = |arrival_ms| async move {
-            queue
-                .acquire_decode_slot(build_request(start + Duration::from_millis(arrival_ms)))
-                .await;
-            arrival_ms
-        };
-        let order: Vec<_> = FuturesUnordered::from_iter([3, 1, 2, 1].map(acquire_decode_slot))
-            .collect()
-            .await;
-        assert_eq!(order, [1, 1, 2, 3]);
+        assert_eq!(list_turns(&[1, 59, 2, 59]).await, [59, 59, 2, 1]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_late_lookup_waits_for_timely_ones_but_not_for_ever() {
+        let expected = [250, 59, 30, 100, 61];
+        assert_eq!(list_turns(&[61, 30, 250, 100, 59]).await, expected);
     }
 
     #[tokio::test]

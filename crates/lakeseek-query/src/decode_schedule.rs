@@ -4,9 +4,11 @@
 //! The oldest goes first while all can be timely. Otherwise the longest are postponed until the others
 //! can be (the Moore-Hodgson rule): one late history then takes the place of all lookups behind it.
 //!
-//! A lookup of one short turn is never postponed. It would give the others little time, and hedges are
-//! planned to end just before the target, so many timely lookups look late here.
+//! A lookup of one short turn is postponed only once it has missed the target. Before that, it would
+//! give the others little time, and hedges are planned to end just before the target. After a stall, the
+//! lookups that are late anyway thus wait for those that can still be timely.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use smallvec::SmallVec;
@@ -36,6 +38,7 @@ pub(crate) struct TurnRequest {
 }
 
 pub(crate) struct DecodeSchedule {
+    latency_target: Duration,
     decoding_limit: Duration,
     max_postponed_age: Duration,
     /// Decayed sums over the turns that had a backlog. Their ratio includes the I/O between turns.
@@ -57,6 +60,7 @@ impl TurnRequest {
 impl DecodeSchedule {
     pub fn new(latency_target: Duration) -> Self {
         Self {
+            latency_target,
             decoding_limit: latency_target.mul_f64(DECODING_SHARE),
             max_postponed_age: latency_target * MAX_POSTPONED_TARGET_COUNT,
             elapsed_seconds: 1e-3,
@@ -67,6 +71,11 @@ impl DecodeSchedule {
     /// Returns whether a late lookup of this `age` still gives way to timely ones.
     pub fn is_postponed(&self, age: Duration) -> bool {
         (self.decoding_limit..self.max_postponed_age).contains(&age)
+    }
+
+    /// Returns the arrivals of the lookups that have missed the target, and still give way to others.
+    pub fn get_late_arrivals(&self, now: Instant) -> Option<Range<Instant>> {
+        Some(now.checked_sub(self.max_postponed_age)?..now - self.latency_target)
     }
 
     /// Records that the next turn started `elapsed_time` after one of `turn_time`, without idling.
