@@ -50,6 +50,18 @@ def test_promises_hold_under_faults(group: str, tmp_path: Path) -> None:
     assert len(list(tmp_path.glob("s3/lake/**/*.avro"))) < 2 * len(read_commits(tmp_path))
 
 
+@pytest.mark.long
+def test_promises_hold_for_a_delta_lake_table(tmp_path: Path) -> None:
+    with Deployment(tmp_path, seed=1, rate=OPERATIONS_PER_SECOND) as deployment:
+        deployment.table_format = "delta"
+        deployment.start_processes()
+        for fault in (kill_leader, processes.kill_cluster):
+            run_fault(deployment, fault, overlap=True)
+    report = check_history(tmp_path)
+    assert not report["first_violations"], report
+    assert set(report["answers"]) == set(KIND_WEIGHTS)
+
+
 OVERLAPPED_FAULTS = {
     "nodes": [
         processes.kill_leader,

@@ -16,6 +16,9 @@ import tomli_w
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("LAKESEEK_BINARY", REPOSITORY / "target/debug/lakeseek"))
 FIXTURES = Path(os.environ.get("LAKESEEK_FIXTURES", REPOSITORY / "target/fixtures"))
+DELTA_FIXTURES = Path(
+    os.environ.get("LAKESEEK_DELTA_FIXTURES", REPOSITORY / "target/delta-fixtures")
+)
 FAKETIME_LIBRARY = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"), None)
 
 

@@ -38,6 +38,7 @@ def main() -> None:
         "--overlap", action="store_true", help="add storage faults and an absent node"
     )
     parser.add_argument("--included-columns", action="store_true", help="serve from the index")
+    parser.add_argument("--format", choices=["iceberg", "delta"], default="iceberg")
     options = parser.parse_args()
     faults = [fault for name in options.faults for fault in faults_by_name[name]]
 
@@ -45,6 +46,7 @@ def main() -> None:
     directory = Path(tempfile.mkdtemp(prefix="lakeseek-history-"))
     print(f"seed {options.seed}; the history and logs are in {directory}")
     with Deployment(directory, options.seed, options.rate) as deployment:
+        deployment.table_format = options.format
         if options.included_columns:
             deployment.index_settings = INCLUDED_COLUMNS
         deployment.start_processes(options.nodes)

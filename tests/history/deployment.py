@@ -27,6 +27,7 @@ from harness.processes import (
 
 from history.checker import STALE_AFTER_SECONDS
 from history.client import INDEX_PATH
+from history.iceberg import TABLE_LOCATION
 from history.previous_release import PREVIOUS_BINARY
 from history.proxy import Proxy
 from history.purging import PURGE_DEADLINE_SECONDS, record_scans
@@ -46,15 +47,22 @@ INCLUDED_COLUMNS = {
 
 
 def build_config(
-    endpoint: str, catalog_endpoint: str, index_settings: dict[str, Any]
+    endpoint: str,
+    catalog_endpoint: str,
+    index_settings: dict[str, Any],
+    table_format: str = "iceberg",
 ) -> dict[str, Any]:
+    index = HISTORY_INDEX | {"sum_columns": ["row_id"]} | index_settings
+    if table_format == "delta":
+        del index["catalog"], index["table"]
+        index["delta_location"] = TABLE_LOCATION
     return {
         "index_store": "s3://index/store",
         "stale_after": f"{STALE_AFTER_SECONDS}s",
         "purge_deadline": f"{PURGE_DEADLINE_SECONDS}s",
         "storage": {"endpoint": endpoint, "region": "us-east-1"},
         "catalogs": {"lake": {"type": "rest", "uri": f"{catalog_endpoint}/_catalog"}},
-        "indexes": [HISTORY_INDEX | {"sum_columns": ["row_id"]} | index_settings],
+        "indexes": [index],
     }
 
 
@@ -75,7 +83,11 @@ class ProxiedNode(Node):
         host = ADVERTISED_HOST if uses_proxies else "127.0.0.1"
         catalog_url = self.catalog_proxy.url
         self.config_path.write_text(
-            tomli_w.dumps(build_config(endpoint, catalog_url, deployment.index_settings))
+            tomli_w.dumps(
+                build_config(
+                    endpoint, catalog_url, deployment.index_settings, deployment.table_format
+                )
+            )
         )
         arguments = [
             "serve",
@@ -114,6 +126,7 @@ class Deployment(contextlib.ExitStack):
         self.fault_log = RecordLog(directory / FAULTS_FILE)
         self.is_index_damaged = False
         self.index_settings: dict[str, Any] = {}
+        self.table_format = "iceberg"
         # The start and end time of each `wait_for_new_commit`.
         self.wait_times: list[tuple[float, float]] = []
 
@@ -126,6 +139,7 @@ class Deployment(contextlib.ExitStack):
             "endpoint": self.emulator.url,
             "rate": self.rate,
             "seed": self.seed,
+            "format": self.table_format,
         }
         command = [sys.executable, "-m", "history.workload"]
         command += [f"--{name}={value}" for name, value in options.items()]

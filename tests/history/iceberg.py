@@ -55,33 +55,21 @@ class RetainedSnapshot:
     urls: set[str]
 
 
-class IcebergTable:
+class StoredTable:
+    """The files and snapshots of a table in any format."""
+
     def __init__(self, endpoint: str) -> None:
         self.endpoint = endpoint
         self.session = requests.Session()
-        self.entries: dict[str, manifest.ManifestEntry] = {}
+        self.entries: dict[str, Any] = {}
         self.snapshots: deque[RetainedSnapshot] = deque()
         self.sequence_number = 0
-        self.post_to_catalog("", {"namespace": ["ravel"]})
         self.has_notes = True
-        schema = SCHEMA_WITH_NOTES.model_dump(mode="json")
-        self.post_to_catalog(
-            "/ravel/tables",
-            {
-                "name": "history",
-                "location": TABLE_LOCATION,
-                "schema": schema,
-                "properties": TABLE_PROPERTIES,
-            },
-        )
 
     def send_request(self, method: str, path: str, **options: Any) -> None:
         url = f"{self.endpoint}/{path.removeprefix('s3://')}"
         response = self.session.request(method, url, timeout=120, **options)
         assert response.ok, f"{method} {url}: {response.text}"
-
-    def post_to_catalog(self, path: str, body: dict[str, Any]) -> None:
-        self.send_request("POST", f"_catalog/v1/namespaces{path}", json=body)
 
     def upload_object(self, extension: str, content: bytes) -> str:
         url = f"{TABLE_LOCATION}/{uuid.uuid4()}.{extension}"
@@ -105,6 +93,43 @@ class IcebergTable:
             file_size_in_bytes=len(encoded),
             equality_ids=[field.field_id for field in schema.fields] if is_equality else None,
         )
+
+    def expire_snapshots(self, served_ids: Container[str | None] | None) -> None:
+        """Remove the snapshots that were replaced `RETENTION_SECONDS` ago, and their files.
+
+        With `served_ids`, keep the newest snapshot that it contains, all later ones, and one that
+        is `WATERMARK_MARGIN_SECONDS` older.
+        """
+        cutoff_time = time.monotonic() - RETENTION_SECONDS
+        while len(self.snapshots) > 1 and self.snapshots[1].commit_time < cutoff_time:
+            min_time = self.snapshots[1].commit_time + WATERMARK_MARGIN_SECONDS
+            later_ids = (str(it.snapshot_id) for it in self.snapshots if it.commit_time > min_time)
+            if served_ids is not None and not any(later_id in served_ids for later_id in later_ids):
+                break
+            self.remove_snapshot(self.snapshots.popleft())
+
+    def remove_snapshot(self, expired: RetainedSnapshot) -> None:
+        for url in expired.urls - self.snapshots[0].urls:
+            self.send_request("DELETE", url)
+
+
+class IcebergTable(StoredTable):
+    def __init__(self, endpoint: str) -> None:
+        super().__init__(endpoint)
+        self.post_to_catalog("", {"namespace": ["ravel"]})
+        schema = SCHEMA_WITH_NOTES.model_dump(mode="json")
+        self.post_to_catalog(
+            "/ravel/tables",
+            {
+                "name": "history",
+                "location": TABLE_LOCATION,
+                "schema": schema,
+                "properties": TABLE_PROPERTIES,
+            },
+        )
+
+    def post_to_catalog(self, path: str, body: dict[str, Any]) -> None:
+        self.send_request("POST", f"_catalog/v1/namespaces{path}", json=body)
 
     def write_manifest_list(self, snapshot_id: int, parent_id: int | None) -> list[str]:
         """Return the URLs of a new manifest list and of its manifests."""
@@ -181,19 +206,6 @@ class IcebergTable:
     def update_table(self, *updates: dict[str, Any]) -> None:
         self.post_to_catalog("/ravel/tables/history", {"requirements": [], "updates": updates})
 
-    def expire_snapshots(self, served_ids: Container[str | None] | None) -> None:
-        """Remove the snapshots that were replaced `RETENTION_SECONDS` ago, and their files.
-
-        With `served_ids`, keep the newest snapshot that it contains, all later ones, and one that
-        is `WATERMARK_MARGIN_SECONDS` older.
-        """
-        cutoff_time = time.monotonic() - RETENTION_SECONDS
-        while len(self.snapshots) > 1 and self.snapshots[1].commit_time < cutoff_time:
-            min_time = self.snapshots[1].commit_time + WATERMARK_MARGIN_SECONDS
-            later_ids = (str(it.snapshot_id) for it in self.snapshots if it.commit_time > min_time)
-            if served_ids is not None and not any(later_id in served_ids for later_id in later_ids):
-                break
-            expired = self.snapshots.popleft()
-            self.update_table({"action": "remove-snapshots", "snapshot-ids": [expired.snapshot_id]})
-            for url in expired.urls - self.snapshots[0].urls:
-                self.send_request("DELETE", url)
+    def remove_snapshot(self, expired: RetainedSnapshot) -> None:
+        self.update_table({"action": "remove-snapshots", "snapshot-ids": [expired.snapshot_id]})
+        super().remove_snapshot(expired)

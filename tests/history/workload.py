@@ -11,9 +11,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from history.client import choose_operation, execute_operation
+from history.delta_lake import DeltaLakeWriter
 from history.records import COMMITS_FILE, OPERATIONS_FILE, Operation, RecordLog
 from history.writer import TableWriter
 
+WRITERS = {"iceberg": TableWriter, "delta": DeltaLakeWriter}
 # Requests to an unresponsive node must not use up the threads that the other nodes need.
 MAX_REQUESTS_PER_NODE = 32
 
@@ -52,13 +54,14 @@ def main() -> None:
     parser.add_argument("--endpoint", required=True, help="an emulator with the bucket `lake`")
     parser.add_argument("--rate", type=float, default=200, help="operations per second")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--format", choices=WRITERS, default="iceberg")
     options = parser.parse_args()
 
     stop = threading.Event()
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         signal.signal(signal_number, lambda *_: stop.set())
     commit_log = RecordLog(options.directory / COMMITS_FILE)
-    writer = TableWriter(
+    writer = WRITERS[options.format](
         options.endpoint, commit_log, random.Random(options.seed), options.directory
     )
     print("table created", flush=True)

@@ -5,8 +5,10 @@ import time
 from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 from pyiceberg.manifest import DataFile, DataFileContent
+from pyiceberg.schema import Schema
 
 from history.iceberg import POSITION_DELETE_SCHEMA, SCHEMA_WITH_NOTES, TABLE_SCHEMA, IcebergTable
 from history.records import (
@@ -29,10 +31,12 @@ FileChange = tuple[list[DataFile], list[str]]
 
 
 class TableWriter:
+    table_type: Any = IcebergTable
+
     def __init__(self, endpoint: str, log: RecordLog, rng: random.Random, directory: Path) -> None:
         self.directory = directory
         self.served_snapshot_ids: set[str | None] = set()
-        self.table = IcebergTable(endpoint)
+        self.table = self.table_type(endpoint)
         self.log = log
         self.rng = rng
         self.next_row_id = 0
@@ -88,6 +92,11 @@ class TableWriter:
         self.keys_by_file[file.file_path] = {row[0] for row in rows}
         return [file]
 
+    def write_deletes(
+        self, content: DataFileContent, schema: Schema, rows: list[Any]
+    ) -> list[DataFile]:
+        return [self.table.write_file(content, schema, rows)]
+
     def append_rows(self) -> FileChange:
         first_row_id = self.next_row_id
         self.next_row_id += self.rng.randrange(20, 150) if first_row_id else INITIAL_ROW_COUNT
@@ -100,7 +109,7 @@ class TableWriter:
         for url, position in deleted:
             del self.live_rows[url][position]
         content = DataFileContent.POSITION_DELETES
-        return [self.table.write_file(content, POSITION_DELETE_SCHEMA, deleted)], []
+        return self.write_deletes(content, POSITION_DELETE_SCHEMA, deleted), []
 
     def delete_values(self) -> FileChange:
         """Write an equality delete on the key column or on `row_id`."""
@@ -114,7 +123,7 @@ class TableWriter:
         }
         schema = TABLE_SCHEMA.select(TABLE_SCHEMA.fields[column_index].name)
         content = DataFileContent.EQUALITY_DELETES
-        return [self.table.write_file(content, schema, [(value,) for value in values])], []
+        return self.write_deletes(content, schema, [(value,) for value in values]), []
 
     def rewrite_files(self) -> FileChange:
         """Replace up to two data files, without some of their rows."""

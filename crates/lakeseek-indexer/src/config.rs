@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 pub use lakeseek_metadata::MAX_SHARD_COUNT;
+use lakeseek_storage::join_url;
 use serde::{Deserialize, Serialize};
 
 /// One index over one table.
@@ -12,10 +13,13 @@ use serde::{Deserialize, Serialize};
 #[serde(deny_unknown_fields)]
 pub struct IndexConfig {
     pub name: String,
-    /// Set together with `table`, unless `metadata_location` is set.
+    /// Set together with `table`, unless `metadata_location` or `delta_location` is set.
     pub catalog: Option<String>,
     pub table: Option<String>,
     pub metadata_location: Option<String>,
+    /// The directory of a Delta Lake table.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub delta_location: Option<String>,
     /// The branch or tag to follow; the default is `main`.
     #[serde(rename = "ref", alias = "branch", alias = "tag")]
     pub reference: Option<String>,
@@ -92,6 +96,19 @@ fn default_poll_interval() -> Duration {
 }
 
 impl IndexConfig {
+    /// Returns the table's name in its catalog, or else its location.
+    pub fn describe_table(&self) -> Option<String> {
+        // An Iceberg table can have the directory of a Delta Lake table, and is another source.
+        let delta_log = self
+            .delta_location
+            .as_ref()
+            .map(|url| join_url(url, "_delta_log"));
+        self.table
+            .clone()
+            .or(self.metadata_location.clone())
+            .or(delta_log)
+    }
+
     /// Returns the branch or tag to follow.
     pub fn get_reference(&self) -> &str {
         self.reference.as_deref().unwrap_or("main")

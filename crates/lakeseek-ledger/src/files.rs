@@ -99,7 +99,7 @@ impl Delete {
     ) -> Result<(Self, Option<String>), TableError> {
         let delete_type = match file.kind {
             DeleteKind::Position => DeleteType::Position,
-            DeleteKind::Vector { .. } => DeleteType::Vector,
+            DeleteKind::Vector { .. } | DeleteKind::InlineVector { .. } => DeleteType::Vector,
             DeleteKind::Equality { .. } => DeleteType::Equality,
         };
         let result = match delete_type {

@@ -24,6 +24,11 @@ pub trait TableHistory: Sync {
         is_sufficient: &(dyn for<'a> Fn(&'a History) -> bool + Sync),
     ) -> Result<History, TableError>;
 
+    /// See `lakeseek_source::TableFormat::reuses_snapshot_ids`.
+    fn reuses_snapshot_ids(&self) -> bool {
+        false
+    }
+
     /// `snapshot_id` is that of the head, or one that `load_history` has returned.
     async fn open_snapshot(&self, snapshot_id: i64) -> Result<Box<dyn SnapshotFiles>, TableError>;
 

@@ -12,6 +12,10 @@ pub enum Hold {
          a state that has removed rows"
     )]
     Forked { cursor_id: i64, snapshot_id: i64 },
+    #[error(
+        "the table's log was restored or rewritten, and its snapshot {cursor_id} has other files than it had"
+    )]
+    ReusedSnapshotId { cursor_id: i64 },
     #[error("the catalog names table {table_id}, which another table had replaced")]
     ReplacedTable { table_id: String },
     #[error("snapshot {snapshot_id} adds a data file again that had been removed")]
@@ -39,7 +43,9 @@ impl Hold {
     /// Returns the label of the cause in metrics.
     pub fn get_code(&self) -> &'static str {
         match self {
-            Self::RolledBack { .. } | Self::Forked { .. } => "rolled_back",
+            Self::RolledBack { .. } | Self::Forked { .. } | Self::ReusedSnapshotId { .. } => {
+                "rolled_back"
+            }
             Self::ReplacedTable { .. } => "replaced_table",
             Self::ReaddedFile { .. } | Self::ReaddedWithoutDeletes { .. } => "readded_file",
             Self::OldFile { .. } => "old_file",

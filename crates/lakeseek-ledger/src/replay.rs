@@ -1,8 +1,8 @@
 //! Advances a ledger to the current snapshot of its table.
 
 use futures::StreamExt;
-use lakeseek_source::TableError;
 use lakeseek_source::reader::run_concurrently;
+use lakeseek_source::{SnapshotPosition, TableError};
 
 use crate::check::{check, find_restorations};
 use crate::commit::{AddedFile, Commit, FileChange, ParentFiles};
@@ -70,9 +70,16 @@ impl Ledger {
         if (header.cursor.snapshot, header.log_entry) == (head.snapshot, head.log_entry)
             && header.last_sequence_number == head.last_sequence_number
         {
-            return Ok(None);
+            return self.compare_cursor(table).await;
         }
         let history = load_history_since(table, header, &head).await?;
+        let is_cursor_listed =
+            |cursor: SnapshotPosition| cursor.sequence_number <= head.last_sequence_number;
+        if header.cursor.snapshot.is_some_and(is_cursor_listed)
+            && let Some(hold) = self.compare_cursor(table).await?
+        {
+            return Ok(Some(hold));
+        }
         let plan = plan_commits(header, &head, &history, header.skips_gaps());
         match self.replay_commits(table, &plan.commits).await {
             Err(Failure::Hold(hold)) => return Ok(Some(hold)),
@@ -86,6 +93,29 @@ impl Ledger {
             });
         }
         Ok(plan.hold)
+    }
+
+    /// Returns a hold if `table` has given the cursor's id to a snapshot with other files. Later
+    /// commits could have copied the rows that such a snapshot restores.
+    async fn compare_cursor(&self, table: &dyn TableHistory) -> Result<Option<Hold>, TableError> {
+        let cursor = self.header.cursor.snapshot;
+        let Some(cursor) = cursor.filter(|_| table.reuses_snapshot_ids()) else {
+            return Ok(None);
+        };
+        let cursor_id = cursor.snapshot_id;
+        let load = async {
+            let files = table.open_snapshot(cursor_id).await?;
+            FileChange::load(&self.files, &*files, table.get_file_reader()).await
+        };
+        Ok(match catch_unreadable(load.await)? {
+            Ok(change) => (change.count_additions() + change.count_removals() > 0)
+                .then_some(Hold::ReusedSnapshotId { cursor_id }),
+            // The expiry of the evidence must not end a hold.
+            Err(reason) => self.header.is_held.then_some(Hold::Gap {
+                snapshot_id: cursor_id,
+                reason,
+            }),
+        })
     }
 
     /// Moves the cursor to a table that has no commit. The known paths remain.

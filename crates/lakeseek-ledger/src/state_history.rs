@@ -79,6 +79,10 @@ impl TableHistory for StateHistory {
         Ok(history)
     }
 
+    fn reuses_snapshot_ids(&self) -> bool {
+        self.state.format.reuses_snapshot_ids()
+    }
+
     async fn open_snapshot(&self, snapshot_id: i64) -> Result<Box<dyn SnapshotFiles>, TableError> {
         let found = self.snapshots.lock().get(&snapshot_id).cloned();
         let Some(snapshot) = found.or_else(|| self.state.find_snapshot(snapshot_id).cloned())

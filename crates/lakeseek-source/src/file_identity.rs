@@ -39,8 +39,9 @@ impl DeleteFile {
 
 /// Distinguishes the deletion vectors of one file.
 pub fn hash_delete(file: &DeleteFile) -> PathHash {
-    let seed = match file.kind {
-        DeleteKind::Vector { offset, .. } => offset,
+    let seed = match &file.kind {
+        DeleteKind::Vector { offset, .. } => *offset,
+        DeleteKind::InlineVector { bitmap } => xxh3_64(bitmap),
         _ => 0,
     };
     xxh3_64_with_seed(file.path.as_bytes(), seed)

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lakeseek_types::{FileId, FileRecord, KeyDelete, RowSet, Version};
+use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
 use crate::TableError;
@@ -64,7 +65,7 @@ pub struct DeleteFile {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum DeleteKind {
     Position,
-    /// A blob in a Puffin file.
+    /// A blob in a Puffin file, or in a deletion vector file of Delta Lake.
     Vector {
         offset: u64,
         length: u64,
@@ -72,6 +73,22 @@ pub enum DeleteKind {
     Equality {
         field_ids: Vec<i32>,
     },
+    /// A deletion vector in the table's log. Its `DeleteFile` has the path of the data file.
+    InlineVector {
+        /// In the portable 64-bit Roaring encoding.
+        bitmap: Bytes,
+    },
+}
+
+impl DeleteKind {
+    pub fn from_positions(positions: &RoaringTreemap) -> Self {
+        let mut bitmap = Vec::with_capacity(positions.serialized_size());
+        let result = positions.serialize_into(&mut bitmap);
+        result.expect("writing to a Vec cannot fail");
+        Self::InlineVector {
+            bitmap: bitmap.into(),
+        }
+    }
 }
 
 /// Represents a recorded path wherever deletes are matched to data files.

@@ -23,7 +23,7 @@ pub enum Scalar {
 }
 
 impl Scalar {
-    pub(crate) fn from_double(value: f64) -> Self {
+    pub fn from_double(value: f64) -> Self {
         Self::Double(if value.is_nan() { f64::NAN } else { value }.to_bits())
     }
 

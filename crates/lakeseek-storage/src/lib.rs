@@ -40,9 +40,8 @@ pub use error::{RejectionKind, Result, StorageError};
 pub use hedge::{HedgeCause, run_hedged};
 pub use hedging::{LatencyPrediction, LookupClass, LookupShape, predict_latency};
 pub use http::NetworkProbe;
-pub use location::{Location, strip_file_scheme};
-pub use object_url::Service;
-pub use object_url::join_url;
+pub use location::{Location, format_absolute_path, strip_file_scheme};
+pub use object_url::{Service, join_url};
 pub use reader::{
     AttemptOutcome, AttemptTrace, PendingReads, RangeReader, ReadOptions, ReadPlan, ReadRequest,
     ReadTrace, ReaderConfig, list_merged_lengths,

@@ -121,6 +121,30 @@ pub fn strip_file_scheme(url: &str) -> &str {
     }
 }
 
+/// An absolute `path` keeps its symbolic links, so that the target of one may be replaced.
+pub fn format_absolute_path(path: &Path) -> String {
+    let resolved = path.is_relative().then(|| path.canonicalize().ok());
+    resolved
+        .flatten()
+        .as_deref()
+        .unwrap_or(path)
+        .display()
+        .to_string()
+}
+
+impl crate::Storage {
+    /// Returns where this process finds `directory`, to which the table at `location` maps. It names
+    /// no endpoint that also has `index_store`, because all nodes then reach one store, by whichever
+    /// address.
+    pub fn describe_directory(&self, directory: &str, location: &str, index_store: &str) -> String {
+        match self.describe_endpoint(location) {
+            None => format_absolute_path(Path::new(strip_file_scheme(directory))),
+            endpoint if endpoint == self.describe_endpoint(index_store) => directory.into(),
+            Some(endpoint) => format!("{directory} at {endpoint}"),
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

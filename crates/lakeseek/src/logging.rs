@@ -65,6 +65,8 @@ fn wait_until_writable(stderr: &impl AsFd) -> bool {
 /// With `is_lossy`, a reader that stalls loses events, and does not stop the process.
 pub fn initialize_logging(format: LogFormat, is_lossy: bool) {
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "warn,lakeseek=info".into());
+    // It logs each error that it also returns, and can quote the log of a table, which has keys.
+    let filter = filter.add_directive("delta_kernel=off".parse().expect("the directive is valid"));
     let subscriber = tracing_subscriber::fmt()
         .with_env_filter(filter)
         .with_writer(move || RedactingWriter { is_lossy })

@@ -52,7 +52,8 @@ def add_background_faults(deployment: Deployment) -> None:
 
 
 def fail_catalog(deployment: Deployment) -> None:
-    with inject_faults(deployment, [SERVER_ERROR], prefix="_catalog/", method="GET"):
+    prefix = "lake/history/_delta_log/" if deployment.table_format == "delta" else "_catalog/"
+    with inject_faults(deployment, [SERVER_ERROR], prefix=prefix, method="GET"):
         deployment.wait_until_stale(deployment.servers)
 
 

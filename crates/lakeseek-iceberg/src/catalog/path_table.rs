@@ -6,11 +6,10 @@
 //! naming that file in the hint.
 
 use std::collections::BTreeSet;
-use std::path::Path;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use lakeseek_storage::{Storage, StorageError, strip_file_scheme};
+use lakeseek_storage::{Storage, StorageError};
 use tokio::time::timeout;
 
 use super::metadata_files::read_changed_metadata;
@@ -49,8 +48,6 @@ impl PathTable {
         self.location.ends_with(".json") || self.location.ends_with(".json.gz")
     }
 
-    /// Returns the directory that this process reads. It names no endpoint that also has
-    /// `index_store`, because all nodes then reach one store, by whichever address.
     pub fn resolve_address(&self, index_store: &str) -> String {
         let url = self.storage.config().map_url(&self.location);
         let directory = match url.rsplit_once('/') {
@@ -58,11 +55,8 @@ impl PathTable {
             Some((directory, _)) => directory,
             None => ".",
         };
-        match self.storage.describe_endpoint(&self.location) {
-            None => format_absolute_path(Path::new(strip_file_scheme(directory))),
-            endpoint if endpoint == self.storage.describe_endpoint(index_store) => directory.into(),
-            Some(endpoint) => format!("{directory} at {endpoint}"),
-        }
+        self.storage
+            .describe_directory(directory, &self.location, index_store)
     }
 
     /// `cached` is the result of the previous call.
@@ -193,17 +187,6 @@ impl PathTable {
         });
         Ok(try_join_all(probes).await?.into_iter().flatten().next())
     }
-}
-
-/// An absolute `path` keeps its symbolic links, so that the target of one may be replaced.
-pub(super) fn format_absolute_path(path: &Path) -> String {
-    let resolved = path.is_relative().then(|| path.canonicalize().ok());
-    resolved
-        .flatten()
-        .as_deref()
-        .unwrap_or(path)
-        .display()
-        .to_string()
 }
 
 pub(super) fn parse_version(directory: &str, url: &str) -> Option<u64> {

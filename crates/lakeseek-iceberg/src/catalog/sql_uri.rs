@@ -2,7 +2,8 @@
 
 use std::path::{Path, PathBuf};
 
-use super::path_table::format_absolute_path;
+use lakeseek_storage::format_absolute_path;
+
 use super::postgres_uri::{PostgresServer, parse_postgres_uri};
 use super::{CatalogError, describe_unsupported_catalog};
 

@@ -10,8 +10,7 @@ const USE_ANOTHER_CATALOG: &str = "serve it through an Iceberg REST catalog, or 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OtherFormat {
     #[error(
-        "it is a Delta Lake table; enable UniForm or run Apache XTable to add Iceberg metadata, and \
-         name that Iceberg table"
+        "it is a Delta Lake table; name its directory as delta_location, or with --delta-location"
     )]
     Delta,
     #[error("it is a Hudi table; run Apache XTable to add Iceberg metadata, and name that table")]

@@ -41,8 +41,8 @@ pub(crate) async fn check_file_access(
     for manifest in manifests.into_iter().take(MAX_CHECKED_FILE_COUNT) {
         let mut loads = stream_manifests(storage, state, vec![manifest], Vec::new());
         let (_, entries) = loads.next().await.transpose()?.unwrap_or_default();
-        let files = entries.into_iter().map(|entry| entry.file).collect();
-        if probe_file_access(storage, files, &mut first_error).await? {
+        let paths = entries.into_iter().map(|entry| entry.file.path).collect();
+        if probe_file_access(storage, paths, &mut first_error).await? {
             return Ok(());
         }
     }

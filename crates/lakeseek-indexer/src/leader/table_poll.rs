@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use lakeseek_cluster::BootTime;
+use lakeseek_cluster::{BootTime, FormatLevel};
 use lakeseek_metadata::{SnapshotRef, VersionManifest};
 use lakeseek_runtime::RetryPolicy;
 use lakeseek_source::{BucketView, TableState};
@@ -168,6 +168,7 @@ impl TableChecker {
         let (context, index, mut loaded) = (&self.context, &self.index, None);
         // The ledger must not see a table of another source, or of a copy of the catalog.
         let load_table = async {
+            check_format_level(context, index)?;
             let served = load_served_manifest(index, self.base_version).await?;
             let (table, served) = (index.source.table_source.load().await?, served.as_deref());
             index.source.claim_source(&table, served).await?;
@@ -193,6 +194,18 @@ impl TableChecker {
             None => TableCheck::Passed(poll),
         }
     }
+}
+
+/// A node of release 0.3.2 would read the files of a Delta Lake table by Iceberg's rules.
+fn check_format_level(context: &IndexerContext, index: &IndexHandle) -> Result<()> {
+    if index.config.delta_location.is_some()
+        && context.cluster.get_format_level() < FormatLevel::V0_4
+    {
+        return Err(IndexingError::InvalidDefinition(
+            "a Delta Lake table is indexed once every node has release 0.4.0 or a later one, and the format level has risen".into(),
+        ));
+    }
+    Ok(())
 }
 
 /// Returns `None` if the index has no version, or if its manifest is lost.

@@ -101,7 +101,7 @@ impl InputView {
         let obsolete = deletes.into_values().filter(|delete| match delete.kind {
             _ if remaining.applied_paths.contains(&delete.path) => false,
             DeleteKind::Position => true,
-            DeleteKind::Vector { .. } => false,
+            DeleteKind::Vector { .. } | DeleteKind::InlineVector { .. } => false,
             DeleteKind::Equality { .. } => {
                 let scope = (!delete.is_global).then(|| delete.partition_values.clone());
                 remaining

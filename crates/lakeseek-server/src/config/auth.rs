@@ -232,8 +232,8 @@ impl JwtConfig {
                 );
                 continue;
             }
-            let is_same_table = (&index.catalog, &index.table, &index.metadata_location)
-                == (&first.catalog, &first.table, &first.metadata_location);
+            let is_same_table = (&index.catalog, index.describe_table())
+                == (&first.catalog, first.describe_table());
             let is_generic = GENERIC_COLUMN_NAMES.contains(&column.to_lowercase().as_str());
             ensure!(
                 *column == first.key_column && (is_same_table || !is_generic),

@@ -20,11 +20,7 @@ impl Config {
                 .catalog
                 .as_ref()
                 .and_then(|name| self.describe_catalog(name)),
-            table: index
-                .table
-                .clone()
-                .or_else(|| index.metadata_location.clone())
-                .unwrap_or_default(),
+            table: index.describe_table().unwrap_or_default(),
             reference: index.get_reference().into(),
             key_column: index.key_column.clone(),
             order_column: index.order_column.clone(),
@@ -43,15 +39,30 @@ impl Config {
                     .all(|byte| byte.is_ascii_alphanumeric() || b"_-.".contains(&byte)),
             "name must be 1 to {MAX_NAME_LENGTH} ASCII letters, digits, '_', '-' or '.', and not start with '.'"
         );
-        match (&index.catalog, &index.table, &index.metadata_location) {
-            (Some(catalog), Some(_), None) => {
+        match (
+            &index.catalog,
+            &index.table,
+            &index.metadata_location,
+            &index.delta_location,
+        ) {
+            (Some(catalog), Some(_), None, None) => {
                 ensure!(
                     self.catalogs.contains_key(catalog),
                     "there is no [catalogs.{catalog}] section"
                 );
             }
-            (None, None, Some(location)) => check_url_spelling("metadata_location", location)?,
-            _ => bail!("set either catalog and table, or metadata_location"),
+            (None, None, Some(location), None) => {
+                check_url_spelling("metadata_location", location)?
+            }
+            (None, None, None, Some(location)) => {
+                check_url_spelling("delta_location", location)?;
+                ensure!(
+                    index.get_reference() == "main",
+                    "ref is {:?}, but a Delta Lake table has no branches or tags",
+                    index.get_reference()
+                );
+            }
+            _ => bail!("set either catalog and table, or metadata_location, or delta_location"),
         }
         ensure!(
             (0.0..=100.0).contains(&index.covering_rows_percent),

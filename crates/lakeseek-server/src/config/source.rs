@@ -4,6 +4,7 @@
 use std::sync::Arc;
 
 use anyhow::bail;
+use lakeseek_delta_lake::DeltaSource;
 use lakeseek_iceberg::IcebergSource;
 use lakeseek_iceberg::catalog::Catalog;
 use lakeseek_indexer::IndexConfig;
@@ -20,6 +21,9 @@ impl Config {
         storage: &Storage,
     ) -> anyhow::Result<Arc<dyn TableSource>> {
         let (storage, reference) = (storage.with_verified_reads(), index.reference.clone());
+        if let Some(location) = &index.delta_location {
+            return Ok(Arc::new(DeltaSource::new(&storage, location)));
+        }
         if let Some(location) = &index.metadata_location {
             let source = IcebergSource::from_metadata_file(storage, location, reference);
             return Ok(Arc::new(source));

@@ -148,7 +148,9 @@ pub async fn list_inventory(
                 None if is_selected(&entry.file) => FileRole::Data,
                 Some(DeleteKind::Equality { .. }) => FileRole::EqualityDeletes,
                 Some(DeleteKind::Position) => FileRole::PositionDeletes,
-                None | Some(DeleteKind::Vector { .. }) => continue,
+                None | Some(DeleteKind::Vector { .. } | DeleteKind::InlineVector { .. }) => {
+                    continue;
+                }
             };
             let item = files
                 .entry(entry.file.path.clone())
@@ -157,7 +159,8 @@ pub async fn list_inventory(
                     role,
                     snapshot_ids: BTreeSet::new(),
                 });
-            item.snapshot_ids.extend(&snapshot_ids[&manifest.path]);
+            item.snapshot_ids
+                .extend(&snapshot_ids[&identify_manifest(&manifest)]);
         }
     }
     let mut inventory = Inventory {
@@ -167,7 +170,11 @@ pub async fn list_inventory(
     let list_urls = state
         .iter_snapshots()
         .filter_map(|snapshot| snapshot.get_list_path().map(String::from));
-    let urls = snapshot_ids.into_keys().chain(list_urls).collect();
+    let urls = snapshot_ids
+        .into_keys()
+        .filter_map(|(path, _)| path)
+        .chain(list_urls)
+        .collect();
     let searcher = Arc::new(MetadataSearcher::new(
         &reader.storage,
         state,
@@ -183,11 +190,21 @@ pub async fn list_inventory(
     Ok(inventory)
 }
 
-/// Returns the distinct manifests, and by path the ids of the snapshots that list each.
+/// The path of a stored manifest, or else the id of a derived one.
+type ManifestKey = (Option<String>, u128);
+
+fn identify_manifest(manifest: &ManifestFile) -> ManifestKey {
+    match manifest.content {
+        None => (Some(manifest.path.clone()), 0),
+        Some(_) => (None, manifest.id),
+    }
+}
+
+/// Returns the distinct manifests, and the ids of the snapshots that list each.
 async fn list_all_manifests(
     reader: &TableReader,
     state: &TableState,
-) -> Result<(Vec<ManifestFile>, HashMap<String, Vec<i64>>), TableError> {
+) -> Result<(Vec<ManifestFile>, HashMap<ManifestKey, Vec<i64>>), TableError> {
     let snapshots: Vec<_> = state.iter_history().chain(&state.other_snapshots).collect();
     let mut lists = run_concurrently(snapshots.into_iter().map(|snapshot| async move {
         match state.list_manifests(&reader.storage, Some(snapshot)).await {
@@ -198,7 +215,9 @@ async fn list_all_manifests(
     let (mut manifests, mut snapshot_ids) = (Vec::new(), HashMap::<_, Vec<_>>::new());
     while let Some((snapshot_id, list)) = lists.try_next().await? {
         for manifest in list {
-            let ids = snapshot_ids.entry(manifest.path.clone()).or_default();
+            let ids = snapshot_ids
+                .entry(identify_manifest(&manifest))
+                .or_default();
             manifests.extend(ids.is_empty().then_some(manifest));
             ids.push(snapshot_id);
         }

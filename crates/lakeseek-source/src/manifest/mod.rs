@@ -72,6 +72,22 @@ pub struct ManifestEntry {
 }
 
 impl ManifestEntry {
+    /// Describes a live data file of which nothing else is recorded.
+    pub fn new(file: DataFile) -> Self {
+        Self {
+            file,
+            snapshot_id: None,
+            file_sequence_number: None,
+            bounds: FileBounds::default(),
+            is_unpartitioned: false,
+            delete_kind: None,
+            referenced_path: None,
+            first_row_id: None,
+            row_group_count: 0,
+            is_removed: false,
+        }
+    }
+
     /// Returns `None` for a data file.
     pub fn to_delete_file(&self) -> Option<DeleteFile> {
         let kind = self.delete_kind.clone()?;
@@ -86,16 +102,16 @@ impl ManifestEntry {
     }
 }
 
-/// Reads one byte of the first `files`, and returns whether one of them proves access. The first
+/// Reads one byte of the first `paths`, and returns whether one of them proves access. The first
 /// unreadable file's error goes to `first_error`, so that a few of them do not fail a check.
 pub async fn probe_file_access(
     storage: &Storage,
-    files: Vec<DataFile>,
+    paths: Vec<Arc<str>>,
     first_error: &mut Option<TableError>,
 ) -> Result<bool, TableError> {
-    for file in files.into_iter().take(MAX_CHECKED_FILE_COUNT) {
-        let error = match storage.get_range(&file.path, 0..1).await {
-            Err(error) if !error.is_archived() => TableError::storage(&file.path, error),
+    for path in paths.into_iter().take(MAX_CHECKED_FILE_COUNT) {
+        let error = match storage.get_range(&path, 0..1).await {
+            Err(error) if !error.is_archived() => TableError::storage(&path, error),
             // The store reveals an object's storage class only to those who may read it.
             _ => return Ok(true),
         };

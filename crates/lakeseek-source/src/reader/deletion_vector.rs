@@ -1,5 +1,6 @@
 //! The `deletion-vector-v1` blob of a Puffin file: a big-endian length, a magic number, a portable
 //! 64-bit Roaring bitmap, and a big-endian CRC-32 of the magic number and the bitmap.
+//! Delta Lake stores its deletion vectors in the same form.
 
 use roaring::{RoaringBitmap, RoaringTreemap};
 
@@ -19,10 +20,18 @@ pub(super) fn parse_deletion_vector(
     if crc32fast::hash(body) != u32::from_be_bytes(*checksum) {
         return Err("the deletion vector has the wrong checksum");
     }
-    let positions = parse_bitmap(
-        body.strip_prefix(&MAGIC)
-            .ok_or("the deletion vector has the wrong magic number")?,
-    )?;
+    let bitmap = body
+        .strip_prefix(&MAGIC)
+        .ok_or("the deletion vector has the wrong magic number")?;
+    parse_positions(bitmap, cardinality)
+}
+
+/// Decodes a bitmap that should have `cardinality` positions.
+pub(super) fn parse_positions(
+    bitmap: &[u8],
+    cardinality: u64,
+) -> Result<RoaringTreemap, &'static str> {
+    let positions = parse_bitmap(bitmap)?;
     if positions.len() != cardinality {
         return Err("the deletion vector's cardinality differs from record_count");
     }

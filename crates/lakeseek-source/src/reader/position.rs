@@ -11,7 +11,7 @@ use lakeseek_parquet::ExcessPolicy;
 use roaring::RoaringTreemap;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::deletion_vector::parse_deletion_vector;
+use super::deletion_vector::{parse_deletion_vector, parse_positions};
 use super::{TableReader, run_concurrently};
 use crate::files::hash_path;
 use crate::{
@@ -194,6 +194,11 @@ impl TableReader {
         match delete.kind {
             DeleteKind::Equality { .. } => Ok(Arc::default()),
             DeleteKind::Position => self.load_position_file(delete).await,
+            DeleteKind::InlineVector { ref bitmap } => {
+                let positions = parse_positions(bitmap, delete.record_count)
+                    .map_err(|reason| TableError::corrupt(path, reason))?;
+                Ok(Arc::new([(VECTOR_PATH_HASH, positions)].into()))
+            }
             DeleteKind::Vector { offset, length } => {
                 let blob = self
                     .storage

@@ -1,14 +1,44 @@
 //! Finds the column of a file that stores a field of the table, at one level of nesting.
 //!
-//! A column with a field id is matched by that id alone. The others are matched by the name mapping,
-//! ignoring case unless a spelling matches exactly. Without a mapping, some engines go by position
-//! and others by name, so both must agree. Whatever remains in doubt is an error, never a null.
-//! The same holds for id and name in a file whose ids are foreign.
+//! In an Iceberg table, a column with a field id is matched by that id alone. The others are matched
+//! by the name mapping, ignoring case unless a spelling matches exactly. Without a mapping, some
+//! engines go by position and others by name, so both must agree. Whatever remains in doubt is an
+//! error, never a null. The same holds for id and name in a file whose ids are foreign.
 
-use arrow::datatypes::Fields;
+use arrow::datatypes::{Field as ArrowField, Fields};
 
 use super::stored_ids::{StoredIds, get_field_id};
 use super::{Field, MappedField};
+
+/// The rules by which the columns of a file are found and converted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ColumnMatching {
+    #[default]
+    Iceberg = 0,
+    /// By physical name, whatever field ids the file has. A field without such a name is absent.
+    DeltaNames = -1,
+    /// By field id, or else by the physical name of a column that has none.
+    DeltaIds = -2,
+}
+
+impl ColumnMatching {
+    /// A schema records Delta Lake's rules in the last item of its mapping, under a negative id that
+    /// no field has. So the encoding of an Iceberg schema stays as earlier releases have it.
+    pub(super) fn to_marker(self) -> Option<MappedField> {
+        (self != Self::Iceberg).then(|| MappedField {
+            field_id: Some(self as i32),
+            names: Vec::new(),
+            fields: None,
+        })
+    }
+
+    pub(super) fn from_marker(last: Option<&MappedField>) -> Self {
+        let mut rules = [Self::DeltaNames, Self::DeltaIds].into_iter();
+        rules
+            .find(|rule| rule.to_marker().as_ref() == last)
+            .unwrap_or_default()
+    }
+}
 
 pub(super) enum ColumnMatch {
     ById(usize),
@@ -46,6 +76,43 @@ impl<'a> ColumnMatcher<'a> {
     }
 
     pub fn find_column(&self, field: &Field) -> ColumnMatch {
+        match self.file_ids.matching {
+            ColumnMatching::Iceberg => self.find_iceberg_column(field),
+            ColumnMatching::DeltaNames => self.find_delta_column(field, |_| None),
+            ColumnMatching::DeltaIds => self.find_delta_column(field, get_field_id),
+        }
+    }
+
+    /// The match counts as one by id, because no partition value takes precedence over it.
+    fn find_delta_column(
+        &self,
+        field: &Field,
+        get_id: fn(&ArrowField) -> Option<i32>,
+    ) -> ColumnMatch {
+        let ([name], _) = MappedField::find(self.mapping, field.id) else {
+            return ColumnMatch::Absent;
+        };
+        let tests: [&dyn Fn(&ArrowField) -> bool; 3] = [
+            &|column| get_id(column) == Some(field.id),
+            &|column| get_id(column).is_none() && column.name() == name,
+            &|column| get_id(column).is_none() && is_same_name(column.name(), name),
+        ];
+        for is_match in tests {
+            let mut indexes = (0..self.stored.len()).filter(|index| is_match(&self.stored[*index]));
+            match (indexes.next(), indexes.next()) {
+                (None, _) => {}
+                (Some(index), None) => return ColumnMatch::ById(index),
+                _ => {
+                    return ColumnMatch::Uncertain(
+                        "several columns have its physical name or id".into(),
+                    );
+                }
+            }
+        }
+        ColumnMatch::Absent
+    }
+
+    fn find_iceberg_column(&self, field: &Field) -> ColumnMatch {
         if let Some(index) = self.stored_ids.iter().position(|id| *id == Some(field.id)) {
             return ColumnMatch::ById(index);
         }

@@ -16,15 +16,13 @@ mod variant_encoding;
 use std::sync::Arc;
 
 use arrow::datatypes::{Fields, Schema, SchemaRef};
-use serde::{Deserialize, Serialize};
-
 pub(crate) use constants::{convert_scalars, parse_integer_text};
 pub use json::SchemaJson;
-pub use matching::is_same_name;
+pub use matching::{ColumnMatching, is_same_name};
 pub use projection::Projection;
+use serde::{Deserialize, Serialize};
 pub(crate) use stored_path::find_stored_path;
-pub use types::NANOSECONDS_PER_DAY;
-pub use types::{Field, FieldIds, FieldType};
+pub use types::{Field, FieldIds, FieldType, NANOSECONDS_PER_DAY};
 
 use crate::SchemaError;
 
@@ -41,14 +39,15 @@ pub struct TableSchema {
     dropped_leaf_paths: Vec<Field>,
 }
 
-/// One item of the `schema.name-mapping.default` table property.
+/// The names of a field in data files: an item of Iceberg's `schema.name-mapping.default`, or a
+/// physical name of Delta Lake.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
-struct MappedField {
-    field_id: Option<i32>,
+pub struct MappedField {
+    pub field_id: Option<i32>,
     #[serde(default)]
-    names: Vec<String>,
-    fields: Option<Vec<MappedField>>,
+    pub names: Vec<String>,
+    pub fields: Option<Vec<MappedField>>,
 }
 
 impl MappedField {
@@ -78,6 +77,24 @@ impl TableSchema {
             name_mapping: Vec::new(),
             dropped_leaf_paths: Vec::new(),
         }
+    }
+
+    /// Builds a schema that has no history. Its id is a hash of its fields.
+    pub fn with_mapping(
+        fields: Vec<Field>,
+        mut mapping: Vec<MappedField>,
+        matching: ColumnMatching,
+    ) -> Self {
+        let bytes = postcard::to_stdvec(&fields).expect("encoding into a Vec cannot fail");
+        mapping.extend(matching.to_marker());
+        Self {
+            name_mapping: mapping,
+            ..Self::new((xxhash_rust::xxh3::xxh3_64(&bytes) >> 33) as i32, fields)
+        }
+    }
+
+    fn get_matching(&self) -> ColumnMatching {
+        ColumnMatching::from_marker(self.name_mapping.last())
     }
 
     /// Builds a schema that finds its top-level columns by name in files without field ids.
@@ -167,7 +184,9 @@ impl TableSchema {
     /// only the columns of `previous`.
     pub fn adds_null_column(&self, previous: &Self, field_id: i32) -> bool {
         let mut known_fields = previous.fields.iter().chain(&previous.dropped_leaf_paths);
-        known_fields.all(|field| field.id < field_id)
+        // Only Iceberg gives each new column an id that no file has.
+        self.get_matching() == ColumnMatching::Iceberg
+            && known_fields.all(|field| field.id < field_id)
             && self
                 .find_by_id(field_id)
                 .is_some_and(|field| !field.is_required && field.initial_default.is_none())

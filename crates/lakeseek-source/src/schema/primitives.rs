@@ -69,6 +69,22 @@ impl PrimitiveConversion {
         is_castable.then_some(Self::Cast)
     }
 
+    /// Plans the changes of type that Delta Lake's type widening has, and Iceberg lacks.
+    pub fn plan_widening(stored: &DataType, expected: &DataType) -> Option<Self> {
+        use DataType::*;
+        let is_widening = match (stored, expected) {
+            (Int8 | Int16 | Int32, Float64) | (Int8 | Int16 | Int32 | Int64, Decimal128(..)) => {
+                true
+            }
+            (
+                Decimal32(_, scale) | Decimal64(_, scale) | Decimal128(_, scale),
+                Decimal128(_, expected_scale),
+            ) => scale < expected_scale,
+            _ => false,
+        };
+        is_widening.then_some(Self::Cast)
+    }
+
     /// Unless `is_exact`, replaces invalid UTF-8 and rounds times down to the unit of `expected`.
     pub fn apply(
         self,

@@ -16,7 +16,7 @@ use arrow::array::{
 use arrow::datatypes::{DataType, FieldRef, Fields, Schema, SchemaRef};
 
 use super::constants::{build_default, convert_scalar, repeat_constant};
-use super::matching::{ColumnMatch, ColumnMatcher};
+use super::matching::{ColumnMatch, ColumnMatcher, ColumnMatching};
 use super::primitives::{ConversionError, PrimitiveConversion};
 use super::stored_ids::{StoredIds, get_child_fields};
 use super::variant::convert_variants;
@@ -235,6 +235,16 @@ impl Planner {
         })
     }
 
+    fn plan_primitive(
+        &self,
+        stored: &DataType,
+        expected: &DataType,
+    ) -> Option<PrimitiveConversion> {
+        let allows_widening = self.stored_ids.matching != ColumnMatching::Iceberg;
+        let widening = PrimitiveConversion::plan_widening(stored, expected);
+        PrimitiveConversion::plan(stored, expected).or(widening.filter(|_| allows_widening))
+    }
+
     fn plan_conversion(
         &self,
         field: &Field,
@@ -282,13 +292,13 @@ impl Planner {
                 )?
             }
             _ if stored == expected => Conversion::Unchanged,
-            _ => Conversion::Primitive(PrimitiveConversion::plan(stored, expected).ok_or_else(
-                || SchemaError::IncompatibleType {
+            _ => Conversion::Primitive(self.plan_primitive(stored, expected).ok_or_else(|| {
+                SchemaError::IncompatibleType {
                     column: field.name.clone(),
                     stored: stored.to_string(),
                     expected: field.field_type.to_string(),
-                },
-            )?),
+                }
+            })?),
         })
     }
 }

@@ -8,10 +8,11 @@ use std::collections::HashSet;
 use arrow::datatypes::{DataType, Field as ArrowField, Fields};
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 
-use super::{Field, MappedField, TableSchema};
+use super::{ColumnMatching, Field, MappedField, TableSchema};
 
 #[derive(Clone, Default)]
 pub(super) struct StoredIds {
+    pub matching: ColumnMatching,
     /// The ids that identify no column.
     placeholders: HashSet<i32>,
     /// Whether every column has an id that is no placeholder.
@@ -26,6 +27,7 @@ impl StoredIds {
         let mut ids = Vec::new();
         collect_ids(columns, &mut ids);
         let mut stored = Self::from_repeated(ids.iter().flatten().copied());
+        stored.matching = schema.get_matching();
         let mut fields = schema.fields.iter().chain(&schema.dropped_leaf_paths);
         // Paimon numbers its fields from 0.
         if !fields.any(has_field_zero) {

@@ -63,6 +63,11 @@ pub trait TableFormat: Debug + Send + Sync {
     /// Returns the name of the format, to which `state.format_version` belongs.
     fn get_name(&self) -> &'static str;
 
+    /// Returns whether a restore of the table's storage can give a snapshot's id to another one.
+    fn reuses_snapshot_ids(&self) -> bool {
+        false
+    }
+
     /// Lists the manifests of `snapshot`, which `state` or `load_history` has returned. If the
     /// snapshot has expired, the error names a missing file.
     async fn list_manifests(

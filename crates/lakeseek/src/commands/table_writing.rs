@@ -96,6 +96,11 @@ impl WritingArguments {
     pub async fn find_table(&self, index_name: Option<&str>) -> anyhow::Result<TargetTable> {
         let config = Config::load(&self.config.path)?;
         let index = find_index(&config, &self.config.path, index_name)?;
+        ensure!(
+            index.delta_location.is_none(),
+            "index {} is of a Delta Lake table, which lakeseek only reads; write it with another engine, in the layout that `lakeseek advise` prints",
+            index.name
+        );
         let (Some(catalog_name), Some(name)) = (&index.catalog, &index.table) else {
             bail!(
                 "index {} uses metadata_location; a commit needs a catalog",

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use anstream::println;
 use anyhow::{Context, bail, ensure};
 use columns::{choose_key_column, choose_order_column};
+use lakeseek_delta_lake::DeltaSource;
 use lakeseek_iceberg::IcebergSource;
 use lakeseek_iceberg::catalog::{Catalog, CatalogConfig, CatalogError};
 use lakeseek_server::config::{Config, check_url_spelling};
@@ -22,14 +23,15 @@ const CATALOG_NAME: &str = "lake";
 #[command(after_help = "Examples:
   lakeseek init --catalog sqlite:////data/catalog.db --table ravel.history --key-column listener_id
   lakeseek init --catalog glue --table ravel.history --index-store s3://ravel-index/prod
-  lakeseek init --metadata-location s3://lake/history/metadata/v7.metadata.json")]
+  lakeseek init --metadata-location s3://lake/history/metadata/v7.metadata.json
+  lakeseek init --delta-location s3://lake/plays --key-column listener_id")]
 pub struct Arguments {
     /// A REST catalog's URL, a SQLite or PostgreSQL URI, or the word glue.
     #[arg(
         long,
         value_name = "URI",
         requires = "table",
-        required_unless_present = "metadata_location"
+        required_unless_present_any = ["metadata_location", "delta_location"]
     )]
     catalog: Option<String>,
     /// The table's name in the catalog.
@@ -38,6 +40,9 @@ pub struct Arguments {
     /// The table's metadata file, instead of a catalog.
     #[arg(long, value_name = "URL", conflicts_with = "catalog")]
     metadata_location: Option<String>,
+    /// The directory of a Delta Lake table, instead of a catalog.
+    #[arg(long, value_name = "URL", conflicts_with_all = ["catalog", "metadata_location"])]
+    delta_location: Option<String>,
     /// The column to look rows up by [default: the column that the table is bucketed by]
     #[arg(long, alias = "key", value_name = "COLUMN")]
     key_column: Option<String>,
@@ -90,6 +95,7 @@ struct IndexSection {
     catalog: Option<&'static str>,
     table: Option<String>,
     metadata_location: Option<String>,
+    delta_location: Option<String>,
     key_column: String,
     order_column: Option<String>,
 }
@@ -188,6 +194,11 @@ async fn inspect_table(arguments: &mut Arguments) -> anyhow::Result<ConfigFile> 
                 .filter(|_| catalog.is_none())
                 .map(resolve_url)
                 .transpose()?,
+            delta_location: arguments
+                .delta_location
+                .as_deref()
+                .map(resolve_url)
+                .transpose()?,
             order_column: arguments
                 .order_column
                 .clone()
@@ -204,6 +215,11 @@ async fn load_table(
     catalog: Option<&mut CatalogConfig>,
     storage: Storage,
 ) -> anyhow::Result<Arc<TableState>> {
+    if let Some(location) = &arguments.delta_location {
+        return Ok(DeltaSource::new(&storage, &resolve_url(location)?)
+            .load()
+            .await?);
+    }
     let source = match (
         catalog.zip(arguments.table.as_mut()),
         &arguments.metadata_location,
@@ -224,7 +240,9 @@ async fn load_table(
         (None, Some(location)) => {
             IcebergSource::from_metadata_file(storage, resolve_url(location)?, None)
         }
-        (None, None) => bail!("pass --catalog and --table, or --metadata-location"),
+        (None, None) => {
+            bail!("pass --catalog and --table, or --metadata-location, or --delta-location")
+        }
     };
     Ok(source.load().await?)
 }
@@ -264,7 +282,7 @@ fn build_catalog_config(uri: &str, options: &[(String, String)]) -> anyhow::Resu
     serde_json::from_value(section).context("invalid --catalog-option")
 }
 
-/// Returns the table's name, or else that of the directory above its `metadata` directory.
+/// Returns the table's name, or else that of the directory above its metadata.
 fn derive_index_name(arguments: &Arguments, table: &TableState) -> String {
     let name = match &arguments.table {
         Some(name) => name.rsplit('.').next(),

@@ -297,10 +297,8 @@ impl Verifier<'_> {
                 scope.errors.push(format!("index {name}: {error:#}"));
                 Default::default()
             });
-            let has_same_source = index.is_some_and(|index| {
-                (&index.table, &index.metadata_location)
-                    == (&self.index.table, &self.index.metadata_location)
-            });
+            let has_same_source =
+                index.is_some_and(|index| index.describe_table() == self.index.describe_table());
             let is_unidentified = index.is_none() && stored.active.is_none();
             let is_removed_from_source = index.is_none()
                 && stored.active.as_ref().is_some_and(|version| {

@@ -1,0 +1,256 @@
+//! Presents one state of a Delta Lake table as manifests and a history.
+
+use std::collections::HashMap;
+use std::fmt;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use delta_kernel::Version;
+use futures::{StreamExt, stream};
+use lakeseek_source::inventory::{MetadataContent, MetadataSearcher, ObjectKind};
+use lakeseek_source::manifest::{MAX_CHECKED_FILE_COUNT, ManifestFile, probe_file_access};
+use lakeseek_source::table::{
+    History, HistoryPredicate, ManifestSource, ManifestStream, Parent, SnapshotInfo,
+};
+use lakeseek_source::{LoadFailure, Snapshot, TableError, TableFormat, TableState};
+use lakeseek_storage::{ETag, Storage};
+use tokio::sync::Mutex;
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::actions::{read_definition, visit_live_files};
+use crate::definition::TableDefinition;
+use crate::log::{CommitTimes, DeltaLog};
+use crate::manifests::FileGroup;
+use crate::metadata_search;
+use crate::versions::{LISTED_VERSION_COUNT, VersionCache, VersionFiles};
+
+/// Each listing of older commits goes this many times as far back as the one before it.
+const HISTORY_GROWTH_FACTOR: u64 = 16;
+
+/// The newest commit of a state. A log that was restored or created again reuses versions, so only
+/// the hash shows that the log still has that state.
+#[derive(Clone)]
+pub(crate) struct HeadCommit {
+    pub version: Version,
+    pub hash: u128,
+    /// That of the bytes with `hash`, if it is known.
+    pub etag: Option<ETag>,
+}
+
+impl HeadCommit {
+    /// Returns false if the commit's file is missing or has other bytes.
+    pub async fn verify_file(&mut self, log: &DeltaLog) -> Result<bool, TableError> {
+        let url = log.build_commit_url(self.version);
+        let verify = async {
+            let Some((bytes, etag)) = log.storage.get_if_changed(&url, self.etag.clone()).await?
+            else {
+                return Ok(true);
+            };
+            if xxh3_128(&bytes) == self.hash {
+                self.etag = etag;
+                return Ok(true);
+            }
+            // Unlike `get_if_changed`, this read detects a corrupted reply.
+            log.storage
+                .get(&url)
+                .await
+                .map(|bytes| xxh3_128(&bytes) == self.hash)
+        };
+        match verify.await {
+            Err(error) if error.is_not_found() => Ok(false),
+            result => result.map_err(|error| TableError::storage(&url, error)),
+        }
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct DeltaFormat {
+    pub log: DeltaLog,
+    pub head: HeadCommit,
+    pub definition: Arc<TableDefinition>,
+    /// The newest commits, up to `head`.
+    pub commits: Arc<CommitTimes>,
+    /// The log is known to have had another table id before this version.
+    pub first_version: Version,
+    /// At the last listing, no checkpoint preceded this version.
+    pub first_readable_version: Version,
+    /// Shared by the states of a log that has only grown.
+    pub versions: Arc<Mutex<VersionCache>>,
+}
+
+impl fmt::Debug for DeltaFormat {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Delta Lake version {}", self.head.version)
+    }
+}
+
+impl DeltaFormat {
+    /// Iterates over `head` and its consecutive ancestors among `commits`, newest first.
+    pub fn iter_snapshots(&self, commits: &CommitTimes) -> impl Iterator<Item = Snapshot> {
+        let versions = (self.first_version..=self.head.version).rev();
+        versions.map_while(|version| {
+            let id = version.cast_signed();
+            let time_ms = self.commits.get(&version).or(commits.get(&version))?;
+            Some(Snapshot {
+                snapshot_id: id,
+                parent_snapshot_id: (version > self.first_version).then_some(id - 1),
+                // Zero would mean that the table has no sequence numbers.
+                sequence_number: id + 1,
+                timestamp_ms: *time_ms,
+                manifests: ManifestSource::Derived,
+                ..Snapshot::default()
+            })
+        })
+    }
+
+    async fn load_version(&self, version: Version) -> Result<VersionFiles, TableError> {
+        let mut cache = self.versions.clone().lock_owned().await;
+        if let Some(files) = cache.get_version(version) {
+            return Ok(files);
+        }
+        let (log, mut head) = (self.log.clone(), self.head.clone());
+        // A task of its own, so that a cancelled caller neither loses a replay nor skips the check.
+        let task = tokio::spawn(async move {
+            let result = cache.load_version(&log, version, head.version).await;
+            let is_unchanged = head.verify_file(&log).await;
+            if !matches!(is_unchanged, Ok(true)) {
+                *cache = VersionCache::default();
+            }
+            match is_unchanged? {
+                true => result,
+                false => Err(build_changed_log_error(&log)),
+            }
+        });
+        task.await?
+    }
+
+    fn describe_snapshot(&self, snapshot: &Snapshot) -> SnapshotInfo {
+        let version = snapshot.snapshot_id.cast_unsigned();
+        let url = self.log.build_commit_url(version);
+        SnapshotInfo {
+            position: snapshot.to_position(),
+            parent: snapshot.parent_snapshot_id.map_or(Parent::Root, Parent::Id),
+            is_expired: version < self.first_readable_version,
+            stated_counts: None,
+            list_path: Some(url.clone()),
+            metadata_path: url,
+        }
+    }
+}
+
+pub(crate) fn build_changed_log_error(log: &DeltaLog) -> TableError {
+    TableError::Catalog {
+        table: log.location.clone(),
+        kind: LoadFailure::Transient,
+        source: "a commit file was replaced or deleted while the log was being read".into(),
+    }
+}
+
+#[async_trait]
+impl TableFormat for DeltaFormat {
+    fn get_name(&self) -> &'static str {
+        "Delta Lake"
+    }
+
+    fn reuses_snapshot_ids(&self) -> bool {
+        true
+    }
+
+    async fn list_manifests(
+        &self,
+        _: &Storage,
+        snapshot: &Snapshot,
+    ) -> Result<Vec<ManifestFile>, TableError> {
+        let files = self
+            .load_version(snapshot.snapshot_id.cast_unsigned())
+            .await?;
+        // Some writers replace a table by a commit with another id. The new one was empty until then.
+        let is_own = *files.table_id == *self.definition.get_table_id();
+        let groups = files.groups.iter().filter(|_| is_own);
+        Ok(groups.flat_map(FileGroup::iter_manifests).collect())
+    }
+
+    fn stream_manifests(
+        &self,
+        _: &Storage,
+        _: &TableState,
+        manifests: Vec<ManifestFile>,
+        _: Vec<i32>,
+    ) -> ManifestStream {
+        let read_manifest = |manifest: ManifestFile| async move {
+            tokio::task::consume_budget().await;
+            let group = manifest.content.as_ref().and_then(|it| it.downcast_ref());
+            let group: &FileGroup = group.expect("`list_manifests` has returned the manifest");
+            let entries = group.list_entries(manifest.holds_deletes);
+            Ok((manifest, entries))
+        };
+        stream::iter(manifests).then(read_manifest).boxed()
+    }
+
+    async fn load_history(
+        &self,
+        _: &Storage,
+        _: &TableState,
+        is_sufficient: HistoryPredicate<'_>,
+    ) -> Result<(History, HashMap<i64, Snapshot>), TableError> {
+        let (mut history, mut snapshots) = (History::default(), HashMap::new());
+        let (mut commits, mut listed_version) = (CommitTimes::new(), Version::MAX);
+        loop {
+            let known_count = snapshots.len();
+            for snapshot in self.iter_snapshots(&commits).skip(known_count) {
+                let id = snapshot.snapshot_id;
+                history.complete_after = snapshot.sequence_number - 1;
+                history.earlier_state_count += usize::from(known_count > 0);
+                history
+                    .snapshots
+                    .insert(id, self.describe_snapshot(&snapshot));
+                snapshots.insert(id, snapshot);
+            }
+            let count = snapshots.len() as u64;
+            let oldest_version = self.head.version + 1 - count;
+            let is_exhausted =
+                oldest_version == self.first_version || oldest_version > listed_version;
+            if is_exhausted || is_sufficient(&history) {
+                return Ok((history, snapshots));
+            }
+            listed_version = oldest_version.saturating_sub(count * HISTORY_GROWTH_FACTOR);
+            commits = self.log.list_from(listed_version).await?.commits;
+        }
+    }
+
+    async fn check_file_access(&self, storage: &Storage, _: &TableState) -> Result<(), TableError> {
+        let (log, version) = (&self.log, self.head.version);
+        let listing = log
+            .list_for_version(Some(version), LISTED_VERSION_COUNT)
+            .await?;
+        let read = log.run_kernel(&log.location, &listing, HashMap::new(), move |engine| {
+            let mut paths = Vec::new();
+            visit_live_files(engine, read_definition(engine, version)?.0, |action| {
+                paths.push(engine.get_log().resolve_path(&action.uri).into());
+                Ok(match paths.len() < MAX_CHECKED_FILE_COUNT {
+                    true => ControlFlow::Continue(()),
+                    false => ControlFlow::Break(()),
+                })
+            })?;
+            Ok(paths)
+        });
+        let mut first_error = None;
+        match probe_file_access(storage, read.await?, &mut first_error).await? {
+            true => Ok(()),
+            false => first_error.map_or(Ok(()), Err),
+        }
+    }
+
+    fn classify_object(&self, url: &str) -> Option<ObjectKind> {
+        metadata_search::classify_object(url)
+    }
+
+    async fn search_metadata_file(
+        &self,
+        searcher: &MetadataSearcher,
+        url: &str,
+    ) -> Result<MetadataContent, TableError> {
+        metadata_search::search_file(self, searcher, url).await
+    }
+}

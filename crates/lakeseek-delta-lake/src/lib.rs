@@ -1,0 +1,19 @@
+//! A read-only [`lakeseek_source::TableSource`] for Delta Lake tables.
+//!
+//! delta-kernel-rs reads the log, through the `engine` of this crate. `source` follows its newest
+//! commit. `versions` keeps the live files of recent versions as the `manifests` that the ledger and
+//! the file tracker compare. A snapshot's id is its Delta version.
+
+mod actions;
+mod definition;
+mod engine;
+mod format;
+mod log;
+mod manifests;
+mod metadata_search;
+mod partition;
+mod schema;
+mod source;
+mod versions;
+
+pub use source::DeltaSource;

@@ -1,0 +1,206 @@
+//! Finds the files of a table's `_delta_log`, and relates the kernel's URLs to those of the store.
+
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+
+use delta_kernel::path::ParsedLogPath;
+use delta_kernel::{FileMeta, Version};
+use futures::future::try_join_all;
+use lakeseek_source::TableError;
+use lakeseek_storage::{Storage, join_url};
+use percent_encoding::percent_decode_str;
+use url::Url;
+
+/// The kernel sees every table here, so that no character of a location needs an escape.
+pub(crate) static KERNEL_ROOT: LazyLock<Url> =
+    LazyLock::new(|| Url::parse("memory://delta-table/").expect("the URL is valid"));
+pub(crate) const LOG_DIRECTORY: &str = "_delta_log";
+const MAX_PROBE_COUNT: u64 = 32;
+
+/// By version, the modification time of each commit file by the store's clock.
+pub(crate) type CommitTimes = BTreeMap<Version, i64>;
+
+/// The commits and checkpoints from some version on. It omits the optional files, namely checksums
+/// and compacted commits, because writers get them wrong and a restored log can keep outdated ones.
+#[derive(Clone, Default)]
+pub(crate) struct LogListing {
+    pub commits: CommitTimes,
+    pub checkpoints: Vec<ParsedLogPath>,
+}
+
+impl LogListing {
+    /// Returns the files in the order of their names, as the kernel requires.
+    pub fn list_files(&self) -> Vec<FileMeta> {
+        let commits = self.commits.iter().map(|(version, time_ms)| {
+            let path = format!("{LOG_DIRECTORY}/{version:020}.json");
+            let url = KERNEL_ROOT.join(&path).expect("the path is valid");
+            // Commits are read whole, so only the size of an empty one would matter.
+            FileMeta::new(url, *time_ms, 1)
+        });
+        let checkpoints = self.checkpoints.iter().map(|file| file.location.clone());
+        let mut files = Vec::from_iter(commits.chain(checkpoints));
+        files.sort_by(|left, right| left.location.cmp(&right.location));
+        files
+    }
+
+    /// Returns the oldest version whose files follow from this listing.
+    pub fn find_first_readable_version(&self) -> Option<Version> {
+        let checkpoints = self.checkpoints.iter().map(|file| file.version);
+        checkpoints.chain(self.commits.get(&0).map(|_| 0)).min()
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct DeltaLog {
+    pub storage: Storage,
+    /// The table's directory, without a trailing slash.
+    pub location: String,
+}
+
+impl DeltaLog {
+    pub fn build_directory_url(&self) -> String {
+        join_url(&self.location, LOG_DIRECTORY)
+    }
+
+    pub fn build_commit_url(&self, version: Version) -> String {
+        format!("{}/{version:020}.json", self.build_directory_url())
+    }
+
+    /// Converts a URI of the log, which is percent-encoded and may be relative, to a literal path.
+    pub fn resolve_path(&self, uri: &str) -> String {
+        let uri = uri.strip_prefix(KERNEL_ROOT.as_str()).unwrap_or(uri);
+        let path = percent_decode_str(uri).decode_utf8_lossy();
+        let has_scheme = uri.split_once(":/").is_some_and(|(scheme, _)| {
+            let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"+-.".contains(&byte);
+            scheme.bytes().all(is_allowed)
+        });
+        match self.location.split_once("://") {
+            _ if has_scheme => path.into(),
+            _ if !uri.starts_with('/') => format!("{}/{path}", self.location),
+            Some((scheme, rest)) => {
+                let (authority, _) = rest.split_once('/').unwrap_or((rest, ""));
+                format!("{scheme}://{authority}{path}")
+            }
+            None => path.into(),
+        }
+    }
+
+    /// Lists the log from `first_version` on.
+    pub async fn list_from(&self, first_version: Version) -> Result<LogListing, TableError> {
+        let (directory, offset) = (self.build_directory_url(), format!("{first_version:020}"));
+        let objects = self.storage.list_from(&directory, Some(&offset)).await;
+        let mut listing = LogListing::default();
+        for object in objects.map_err(|error| TableError::storage(&directory, error))? {
+            let name = object.url[directory.len()..].trim_start_matches('/');
+            let time_ms = self.truncate_time(object.last_modified.timestamp_millis());
+            let url = KERNEL_ROOT.join(&format!("{LOG_DIRECTORY}/{name}")).ok();
+            let file = url
+                .filter(|_| !name.contains('/'))
+                .and_then(|url| ParsedLogPath::new(FileMeta::new(url, time_ms, object.size)))
+                .filter(|file| file.version >= first_version);
+            match file {
+                Some(file) if file.is_commit() => _ = listing.commits.insert(file.version, time_ms),
+                Some(file) if file.is_checkpoint() && object.size > 0 => {
+                    listing.checkpoints.push(file)
+                }
+                _ => {}
+            }
+        }
+        Ok(listing)
+    }
+
+    /// Lists enough of the log to read `version`, or else the newest one. The listing starts up to
+    /// `history_count` versions earlier.
+    pub async fn list_for_version(
+        &self,
+        version: Option<Version>,
+        history_count: u64,
+    ) -> Result<LogListing, TableError> {
+        let hint = self.read_checkpoint_hint().await?;
+        let first_version = hint
+            .min(version.unwrap_or(hint))
+            .saturating_sub(history_count);
+        let listing = self.list_from(first_version).await?;
+        let readable = listing.find_first_readable_version();
+        match readable.is_some_and(|first| version.is_none_or(|version| first <= version)) {
+            false if first_version > 0 => self.list_from(0).await,
+            _ => Ok(listing),
+        }
+    }
+
+    /// Returns the version in `_last_checkpoint`, or 0. That file can be outdated or incomplete.
+    async fn read_checkpoint_hint(&self) -> Result<Version, TableError> {
+        let url = format!("{}/_last_checkpoint", self.build_directory_url());
+        let bytes = match self.storage.get_if_changed(&url, None).await {
+            Err(error) if error.is_not_found() => None,
+            result => result.map_err(|error| TableError::storage(&url, error))?,
+        };
+        let (bytes, _) = bytes.unwrap_or_default();
+        let hint: serde_json::Value = serde_json::from_slice(&bytes).unwrap_or_default();
+        Ok(hint["version"].as_u64().unwrap_or(0))
+    }
+
+    /// Returns the consecutive commits from `first_version` on, or at least `max_count` of them.
+    /// Unlike a listing, which Azure cannot start at an offset, it costs no more in a longer log.
+    pub async fn probe_commits(
+        &self,
+        first_version: Version,
+        max_count: usize,
+    ) -> Result<CommitTimes, TableError> {
+        let (mut commits, mut start) = (CommitTimes::new(), first_version);
+        while commits.len() < max_count {
+            let end = start + (commits.len() as u64).clamp(1, MAX_PROBE_COUNT);
+            let probes = (start..end).map(|version| self.find_commit_time(version));
+            for (version, time_ms) in (start..end).zip(try_join_all(probes).await?) {
+                let Some(time_ms) = time_ms else {
+                    return Ok(commits);
+                };
+                commits.insert(version, time_ms);
+            }
+            start = end;
+        }
+        Ok(commits)
+    }
+
+    async fn find_commit_time(&self, version: Version) -> Result<Option<i64>, TableError> {
+        let url = self.build_commit_url(version);
+        match self.storage.get_modified_time(&url).await {
+            Ok(time) => Ok(Some(self.truncate_time(time.timestamp_millis()))),
+            Err(error) if error.is_not_found() => Ok(None),
+            Err(error) => Err(TableError::storage(&url, error)),
+        }
+    }
+
+    /// A commit's time is part of its identity. A listing can have milliseconds, but
+    /// `Last-Modified` has none.
+    fn truncate_time(&self, time_ms: i64) -> i64 {
+        match self.storage.is_local(&self.location) {
+            true => time_ms,
+            false => time_ms - time_ms.rem_euclid(1000),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn paths_are_decoded_once_and_resolved_against_the_location() {
+        for (location, uri, expected) in [
+            ("s3://b/t%41", "a=x%253Ay/f%20g", "s3://b/t%41/a=x%3Ay/f g"),
+            ("s3://b/t", "time=10:30:/f", "s3://b/t/time=10:30:/f"),
+            ("s3://b/t", "gs://other/f%2B", "gs://other/f+"),
+            ("s3://b/t", "/u/f", "s3://b/u/f"),
+            ("/data/t", "file:/data/u/f", "file:/data/u/f"),
+            ("file:///data/t", "/data/u/f", "file:///data/u/f"),
+            ("/data/t", "memory://delta-table/x/v.bin", "/data/t/x/v.bin"),
+        ] {
+            let log = DeltaLog {
+                storage: Storage::in_memory(),
+                location: location.into(),
+            };
+            assert_eq!(log.resolve_path(uri), expected);
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! Keeps the manifests of the recently used versions of one log.
+//!
+//! The ledger asks for each version in turn, which costs one read of its commit. Any other version
+//! needs the kernel's replay from a checkpoint. Only the leader and commands ask for versions, so
+//! the other nodes hold no files.
+
+use std::collections::{BTreeMap, HashMap};
+use std::ops::{ControlFlow, RangeInclusive};
+use std::sync::Arc;
+
+use delta_kernel::Version;
+use lakeseek_source::TableError;
+use lakeseek_storage::StorageError;
+
+use crate::actions::{list_commits, read_commit, read_definition, visit_live_files};
+use crate::log::DeltaLog;
+use crate::manifests::{FileGroups, LiveFiles};
+
+/// How many commits are requested at once, and read ahead of the caller.
+const COMMIT_BATCH_COUNT: u64 = 32;
+/// A longer distance takes a replay from a checkpoint instead.
+const MAX_APPLIED_COMMIT_COUNT: u64 = 1024;
+const MAX_KEPT_VERSION_COUNT: usize = 128;
+/// A listing starts this many versions before the one to read, to find a checkpoint.
+pub(crate) const LISTED_VERSION_COUNT: u64 = 1024;
+
+#[derive(Clone)]
+pub(crate) struct VersionFiles {
+    pub table_id: Arc<str>,
+    pub groups: FileGroups,
+}
+
+/// A position in the log.
+struct Replay {
+    version: Version,
+    files: LiveFiles,
+}
+
+impl Replay {
+    fn to_version_files(&self) -> (Version, VersionFiles) {
+        let files = VersionFiles {
+            table_id: self.files.definition.get_table_id().into(),
+            groups: self.files.groups.clone(),
+        };
+        (self.version, files)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct VersionCache {
+    /// Each with the value of `use_count` at its last use.
+    versions: BTreeMap<Version, (VersionFiles, u64)>,
+    use_count: u64,
+    newest: Option<Replay>,
+}
+
+impl VersionCache {
+    pub fn get_version(&mut self, version: Version) -> Option<VersionFiles> {
+        let (files, last_use) = self.versions.get_mut(&version)?;
+        self.use_count += 1;
+        *last_use = self.use_count;
+        Some(files.clone())
+    }
+
+    /// Reads `version`, which is missing from the cache and not later than `head`.
+    pub async fn load_version(
+        &mut self,
+        log: &DeltaLog,
+        version: Version,
+        head: Version,
+    ) -> Result<VersionFiles, TableError> {
+        self.evict_versions();
+        let newest = self.newest.as_ref().map(|replay| replay.version);
+        if newest.is_some_and(|newest| version <= newest) {
+            // A search of the history goes on to ever older versions. Tripling the distance from
+            // `head` makes the number of replays logarithmic.
+            let count = (2 * (head - version) + 8).min(MAX_APPLIED_COMMIT_COUNT);
+            let replay = replay_log(log, version.saturating_sub(count)..=version).await?;
+            self.advance_replay(log, replay, version, version).await?;
+        } else {
+            let is_near = |replay: &Replay| version - replay.version <= MAX_APPLIED_COMMIT_COUNT;
+            let replay = match self.newest.take().filter(is_near) {
+                Some(replay) => replay,
+                None => replay_log(log, version..=version).await?,
+            };
+            let last_version = head.min(version + COMMIT_BATCH_COUNT - 1);
+            self.newest = self
+                .advance_replay(log, replay, version, last_version)
+                .await?;
+        }
+        Ok(self.get_version(version).expect("the replay has passed it"))
+    }
+
+    /// Caches the versions from that of `replay` to `version`, and then to `last_version` if that
+    /// takes no replay of the log. Returns `None` if it does.
+    async fn advance_replay(
+        &mut self,
+        log: &DeltaLog,
+        mut replay: Replay,
+        version: Version,
+        last_version: Version,
+    ) -> Result<Option<Replay>, TableError> {
+        self.insert_versions(vec![replay.to_version_files()]);
+        while replay.version < version {
+            let first = replay.version + 1;
+            let last = last_version.min(replay.version + COMMIT_BATCH_COUNT);
+            let (passed, next) = match apply_commits(log, replay, first..=last).await {
+                Err(error) if error.blocking_file().is_some() => (Vec::new(), None),
+                result => result?,
+            };
+            let unread = first + passed.len() as u64;
+            self.insert_versions(passed);
+            replay = match next {
+                Some(next) => next,
+                None if unread > version => return Ok(None),
+                // The commit may be missing or invalid, while `version` is readable.
+                None => match replay_log(log, unread..=version).await {
+                    Err(error) if error.blocking_file().is_some() && unread < version => {
+                        replay_log(log, version..=version).await?
+                    }
+                    result => result?,
+                },
+            };
+            self.insert_versions(vec![replay.to_version_files()]);
+        }
+        Ok(Some(replay))
+    }
+
+    fn insert_versions(&mut self, versions: Vec<(Version, VersionFiles)>) {
+        for (version, files) in versions {
+            self.use_count += 1;
+            self.versions.insert(version, (files, self.use_count));
+        }
+    }
+
+    fn evict_versions(&mut self) {
+        let mut uses = Vec::from_iter(self.versions.values().map(|(_, last_use)| *last_use));
+        uses.sort_unstable();
+        if let Some(oldest_kept) = uses.iter().nth_back(MAX_KEPT_VERSION_COUNT) {
+            self.versions
+                .retain(|_, (_, last_use)| *last_use >= *oldest_kept);
+        }
+    }
+}
+
+/// Returns the files of the first of `versions` that the log still has.
+async fn replay_log(
+    log: &DeltaLog,
+    versions: RangeInclusive<Version>,
+) -> Result<Replay, TableError> {
+    let (first, last) = versions.into_inner();
+    let listing = log
+        .list_for_version(Some(first), LISTED_VERSION_COUNT)
+        .await?;
+    let readable = listing
+        .find_first_readable_version()
+        .map(|it| it.max(first));
+    let Some(version) = readable.filter(|version| *version <= last) else {
+        let url = format!("a checkpoint for version {last}");
+        return Err(TableError::storage(
+            &log.build_commit_url(last),
+            StorageError::NotFound { url },
+        ));
+    };
+    let path = log.build_commit_url(version);
+    log.run_kernel(&path, &listing, HashMap::new(), move |engine| {
+        let (snapshot, definition) = read_definition(engine, version)?;
+        let mut files = LiveFiles::new(definition);
+        visit_live_files(engine, snapshot, |action| {
+            files.add_file(engine, action).map(ControlFlow::Continue)
+        })?;
+        files.regroup_files();
+        Ok(Replay { version, files })
+    })
+    .await
+}
+
+/// Returns the files after each commit that it has applied, and `replay` if it has applied all.
+/// A replay of the log then reports why it has not.
+async fn apply_commits(
+    log: &DeltaLog,
+    mut replay: Replay,
+    versions: RangeInclusive<Version>,
+) -> Result<(Vec<(Version, VersionFiles)>, Option<Replay>), TableError> {
+    let contents = log.fetch_commits(versions.clone()).await?;
+    let listing = list_commits(versions.clone());
+    log.run_kernel(&log.location, &listing, contents, move |engine| {
+        let mut passed = Vec::new();
+        for version in versions {
+            let result = read_commit(engine, version)
+                .and_then(|commit| replay.files.apply_commit(engine, commit));
+            if !result.unwrap_or(false) {
+                return Ok((passed, None));
+            }
+            replay.version = version;
+            passed.push(replay.to_version_files());
+        }
+        Ok((passed, Some(replay)))
+    })
+    .await
+}
