@@ -103,6 +103,7 @@ def parse_options() -> argparse.Namespace:
     add("action", choices=("credentials", "plan", "run", "report"))
     add("hosts", type=Path, help="the hosts file")
     add("--workload", type=shlex.split, default="main", help="a scenario and its table's options")
+    add("--synthesize-index", action="store_true", help="compute the base index of ravel")
     add("--rate", type=float, default=120_000, help="lookups per second of all load hosts")
     add("--seconds", type=int, default=300, help="length of the measured period")
     add("--settle-seconds", type=int, default=30, help="idle time before the warm-up")

@@ -64,6 +64,7 @@ class Plan:
             "primary": (("primary",), self.build_store_start),
             "replicas": (("replica",), self.build_store_start),
             "writer": (("primary",), self.build_writer_start),
+            "synthesize": (ROLES, self.build_synthesis),
             "index": (NODE_ROLES, self.build_leader_start),
             "serve": (("serve",), self.build_node_start),
             "measure": (ROLES, self.build_measurement),
@@ -91,7 +92,7 @@ class Plan:
         return scripts
 
     def build_configuration(self, host: Host) -> list[str]:
-        lines = ["rm -rf node results/* token"]
+        lines = ["rm -rf node results/* token start-changes"]
         if directory := self.options.credentials:
             for name in CREDENTIAL_FILES:
                 lines += format_file(name, (directory / name).read_text())
@@ -110,6 +111,9 @@ class Plan:
                 for name in names
             ]
         endpoint = f"{self.fleet.scheme}://{store_name}:{self.options.store_port}"
+        return lines + format_file("lakeseek.toml", self.format_node_settings(host, endpoint))
+
+    def format_node_settings(self, host: Host, endpoint: str) -> str:
         scenario = self.options.workload[0]
         key_column = "track_id" if scenario == "second-key" else "listener_id"
         config = [
@@ -124,7 +128,7 @@ class Plan:
             *(self.options.index_setting or [SCENARIO_INDEX_SETTINGS.get(scenario, "")]),
             TLS_SETTINGS if self.options.credentials else "",
         ]
-        return lines + format_file("lakeseek.toml", "\n".join(config))
+        return "\n".join(config)
 
     def build_resolver_cleanup(self) -> list[str]:
         # The file is overwritten in place, because a container's cannot be replaced.
@@ -164,9 +168,29 @@ class Plan:
         table_url = f"{url}/_catalog/v1/namespaces/ravel/tables/history"
         return [
             f"start_job writer {self.bench} write --endpoint {url} --catalog-uri {url}/_catalog"
-            " --duration 24h --output results/commits.json",
+            " --duration 24h --output results/commits.json"
+            + " --start-file start-changes"
+            * self.options.synthesize_index,
             # The writer of a table without live changes exits after its first commit.
             f"time_phase table_created wait_for_text store {table_url} manifest-list",
+        ]
+
+    def build_synthesis(self, host: Host) -> list[str]:
+        """Every host computes a share of the index. The primary coordinates."""
+        fleet = self.fleet
+        if not self.options.synthesize_index:
+            return []
+        hosts = [*fleet.stores, *(other for other in fleet.hosts if other not in fleet.stores)]
+        part_index = hosts.index(host)
+        endpoint = fleet.get_store_url(fleet.stores[part_index % len(fleet.stores)])
+        return [
+            *format_file("synthesis.toml", self.format_node_settings(host, endpoint)),
+            f"start_job synthesis {self.bench} synthesize --config synthesis.toml"
+            f" --nodes {len(fleet.by_role['serve'])} --startup-timeout {self.options.timeout}s"
+            f" --part-index {part_index} --part-count {len(hosts)} --output results/synthesis.json",
+            "time_phase synthesize wait_for_job synthesis",
+            "grep -q 'Stored .* of segments' results/synthesis.log || fail_job synthesis",
+            *(["[ -f results/synthesis.json ] || fail_job synthesis"] * (part_index == 0)),
         ]
 
     def build_leader_start(self, host: Host) -> list[str]:
@@ -204,6 +228,8 @@ class Plan:
     def build_measurement(self, host: Host) -> list[str]:
         options, fleet = self.options, self.fleet
         lines = ["rm -f results/load.json* results/samples*"]
+        if host.role == "primary":
+            lines += ["touch start-changes"]
         commands = self.faults.list_commands(host)
         if host.role == "load":
             sample_arguments = "load"

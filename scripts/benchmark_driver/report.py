@@ -48,6 +48,7 @@ def print_report(plan: Plan) -> None:
     options, fleet = plan.options, plan.fleet
     with tempfile.TemporaryDirectory() as directory:
         paths = list(options.results.glob(f"{fleet.primary.name}/commits.json"))
+        paths += options.results.glob(f"{fleet.primary.name}/synthesis.json")
         for host in fleet.by_role["load"]:
             paths.append(Path(directory, host.name + ".json"))
             content = (options.results / host.name / "load.json.gz").read_bytes()

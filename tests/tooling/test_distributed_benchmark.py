@@ -224,6 +224,22 @@ def test_driver_runs_ravel_over_tls_through_a_zone_outage(tmp_path: Path) -> Non
     assert 0 < breakdown["peak_rss_bytes"] < 1 << 34
 
 
+@pytest.mark.skipif(sys.platform != "linux", reason="the hosts run Linux")
+def test_driver_serves_and_changes_a_synthesized_index(tmp_path: Path) -> None:
+    workload = "ravel --table-size 200MB --rows-per-listener 2000 --buckets 6 --compared-percent 50"
+    options = ["--workload", workload, "--synthesize-index", "--remote-command", "sh"]
+    options += ["--rate", 200, "--seconds", 8, "--settle-seconds", 1]
+    with reserve_port() as store_port, reserve_port() as node_port:
+        options += ["--store-port", store_port, "--node-port", node_port]
+        result = run_driver(tmp_path, "run", *options, index_host_count=0)
+    assert result.returncode == 0, result.stderr
+    report = json.loads(result.stdout)
+    assert report["wrong_answers"] == 0 < report["checked_answers"]
+    assert 0 < report["scanned_table_bytes"] < report["synthesized_table_bytes"]
+    logs = "".join(path.read_text() for path in tmp_path.glob("results/*/node.log"))
+    assert "building the index" not in logs
+
+
 def test_driver_plan_runs_nothing_and_its_scripts_run_alone(tmp_path: Path) -> None:
     plan = run_driver(tmp_path, "plan", "--kill-at", 140).stdout
     assert [path.name for path in tmp_path.iterdir()] == ["hosts"]

@@ -44,4 +44,4 @@ pub use replication::Replication;
 pub use server::{Emulator, EmulatorConfig, EmulatorError};
 pub use throttle::RateLimit;
 pub use tls::TlsFiles;
-pub use virtual_objects::{VirtualObject, VirtualObjectSource};
+pub use virtual_objects::{VirtualObject, VirtualObjectSource, format_virtual_etag};

@@ -11,7 +11,7 @@ use std::time::SystemTime;
 use parking_lot::RwLock;
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::store::{ObjectHeaders, StoreError, format_etag};
+use crate::store::{ObjectHeaders, StoreError};
 
 /// The immutable content of one path.
 pub trait VirtualObject: Send + Sync {
@@ -31,6 +31,11 @@ pub trait VirtualObjectSource: Debug + Send + Sync {
     fn needs_preparation(&self, path: &str) -> bool;
 
     fn open_object(&self, path: &str) -> io::Result<Arc<dyn VirtualObject>>;
+}
+
+/// As after a multipart upload, the ETag of a virtual object is not the MD5 of its content.
+pub fn format_virtual_etag(path: &str) -> String {
+    format!("\"{:032x}-1\"", xxh3_128(path.as_bytes()))
 }
 
 /// The objects of a source that have not been deleted.
@@ -56,9 +61,7 @@ impl VirtualObjects {
             return Err(StoreError::NoSuchKey(path.to_owned()));
         }
         let object = self.source.open_object(path)?;
-        // As after a multipart upload, the ETag is not the MD5 of the content.
-        let etag = format_etag(path_hash.to_be_bytes());
-        let etag = format!("{}-1\"", etag.trim_end_matches('"'));
+        let etag = format_virtual_etag(path);
         let headers = ObjectHeaders::new(object.get_size(), etag, object.get_modified_time());
         Ok((headers, object))
     }

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::BenchOptions;
 use super::report::{LoadReport, Report};
+use super::synthesis::SynthesisReport;
 use crate::load::{CheckCounts, LoadStatistics, find_quantile};
 use crate::model::CommitTimes;
 use crate::scenario::Workload;
@@ -25,6 +26,8 @@ pub enum PartRecord {
     Commits(CommitTimes),
     #[serde(rename = "load_v1")]
     Load(Box<LoadRecord>),
+    #[serde(rename = "synthesis_v1")]
+    Synthesis(SynthesisReport),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -41,6 +44,9 @@ pub struct LoadRecord {
 pub struct MergeReport {
     pub generators: usize,
     pub worst_generator_p99_ms: f64,
+    /// Known only if the index was synthesized.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub scanned_table_bytes: Option<u64>,
     /// Commits during the measured period. With none, the freshness is 0.
     pub commits: usize,
     pub freshness_median_seconds: f64,
@@ -102,10 +108,11 @@ impl LoadRecord {
 pub fn merge_records(options: &BenchOptions, workload: &Workload) -> Result<Report> {
     let mut commit_times = CommitTimes::new();
     let mut total: Option<LoadRecord> = None;
-    let mut generator_p99s_ms = Vec::new();
+    let (mut generator_p99s_ms, mut synthesis) = (Vec::new(), None);
     for path in &options.parts.input_paths {
         match PartRecord::load(path)? {
             PartRecord::Commits(times) => commit_times.extend(times),
+            PartRecord::Synthesis(report) => synthesis = Some(report),
             PartRecord::Load(record) => {
                 generator_p99s_ms
                     .push(record.statistics.build_distribution().get_quantile_ms(0.99));
@@ -132,11 +139,13 @@ pub fn merge_records(options: &BenchOptions, workload: &Workload) -> Result<Repo
         merge: Some(MergeReport {
             generators: generator_p99s_ms.len(),
             worst_generator_p99_ms: generator_p99s_ms.into_iter().fold(0.0, f64::max),
+            scanned_table_bytes: synthesis.as_ref().map(|it| it.compared_table_bytes),
             commits: delays_ms.len(),
             freshness_median_seconds: find_delay_seconds(0.5),
             freshness_p99_seconds: find_delay_seconds(0.99),
             freshness_max_seconds: find_delay_seconds(1.0),
         }),
+        synthesis,
         ..Report::new(options, workload, total.answers, load)
     })
 }

@@ -11,6 +11,7 @@ mod options;
 mod parts;
 mod rate_search;
 mod report;
+mod synthesis;
 mod timeliness;
 mod usage;
 
@@ -33,6 +34,7 @@ use gates::GateReport;
 pub use options::BenchOptions;
 pub use report::Report;
 use report::{ClusterReport, divide_counts};
+pub use synthesis::{IndexSynthesizer, SynthesisReport, SynthesisSpec};
 use usage::UsageSample;
 
 /// The caches of all nodes together hold this share of the table.
@@ -52,7 +54,10 @@ const PROBED_SEGMENTS_METRIC: &str = "lakeseek_probe_segments_max";
 
 /// Runs a benchmark. The current executable must be `lakeseek`, and the calling thread its main
 /// thread. Returns no report for the parts that send no lookups.
-pub fn run_benchmark(options: &BenchOptions) -> Result<Option<Report>> {
+pub fn run_benchmark(
+    options: &BenchOptions,
+    synthesizer: IndexSynthesizer,
+) -> Result<Option<Report>> {
     let workload = options.workload.build_workload()?;
     let has_optimizer = workload.optimize_interval.is_some();
     if !has_optimizer && !options.cluster.optimize_arguments.is_empty() {
@@ -93,8 +98,8 @@ pub fn run_benchmark(options: &BenchOptions) -> Result<Option<Report>> {
         .clone()
         .unwrap_or_else(std::env::temp_dir);
     let run = async |context: &RunContext| match options.parts.part {
-        Some(part) => parts::run_part(context, options, &workload, part).await,
-        None => run_all_parts(context, options, &workload, &cpu_plan)
+        Some(part) => parts::run_part(context, options, &workload, part, synthesizer).await,
+        None => run_all_parts(context, options, &workload, &cpu_plan, synthesizer)
             .await
             .map(Some),
     };
@@ -107,6 +112,7 @@ async fn run_all_parts(
     options: &BenchOptions,
     workload: &Workload,
     cpu_plan: &CpuPlan,
+    synthesizer: IndexSynthesizer,
 ) -> Result<Report> {
     let is_virtual = workload.schedule.virtual_table.is_some();
     let limits = ResourceLimits {
@@ -149,7 +155,22 @@ async fn run_all_parts(
     )
     .await?;
     let table = LiveTable::create(&context.writer_runtime, workload, &deployment.endpoints).await?;
-    let mut cluster = measure_backfill(options, cpu_plan, &deployment).await?;
+    let mut synthesis = None;
+    if options.synthesis.synthesize_index {
+        let (config_path, node_count) = (&deployment.config_path, cpu_plan.nodes.len());
+        let spec = SynthesisSpec::new(options, workload, config_path, node_count)?;
+        pin_current_process(
+            &[
+                &cpu_plan.nodes.concat()[..],
+                &cpu_plan.emulator,
+                &cpu_plan.load,
+            ]
+            .concat(),
+        )?;
+        synthesis = spec.run(synthesizer).await?;
+        pin_current_process(&cpu_plan.load)?;
+    }
+    let mut cluster = measure_backfill(options, cpu_plan, &deployment, synthesis.as_ref()).await?;
     if is_virtual {
         wait_for_merges(&deployment, options).await?;
     }
@@ -197,6 +218,7 @@ async fn run_all_parts(
     let mut report = Report {
         cost: Some(measurement.cost),
         cluster: Some(cluster),
+        synthesis,
         ..Report::new(
             options,
             workload,
@@ -300,11 +322,12 @@ fn build_deployment_spec(
     })
 }
 
-/// Starts the nodes and times the indexing of the base table.
+/// Starts the nodes and times the indexing of the base table, or the loading of a synthesized index.
 async fn measure_backfill(
     options: &BenchOptions,
     cpu_plan: &CpuPlan,
     deployment: &Deployment,
+    synthesis: Option<&SynthesisReport>,
 ) -> Result<ClusterReport> {
     let count_table_bytes = |traffic: StoreTraffic| traffic.get_bytes - traffic.index_get_bytes;
     let start_traffic = deployment.emulator.fetch_traffic().await?;
@@ -320,11 +343,11 @@ async fn measure_backfill(
         .await?
         .table_bytes;
     tracing::info!(
-        "Indexed the table in {backfill_seconds:.1} s, with {cpu_seconds:.1} s of CPU; status page: {}/",
+        "The nodes are ready after {backfill_seconds:.1} s, with {cpu_seconds:.1} s of CPU; status page: {}/",
         deployment.nodes[0].get_url()
     );
     let backfill_read_bytes = count_table_bytes(usage.traffic) - count_table_bytes(start_traffic);
-    let megabytes = table_bytes as f64 / 1e6;
+    let megabytes = synthesis.map_or(table_bytes as f64 / 1e6, |_| 0.0);
     Ok(ClusterReport {
         profile: options.cluster.profile.clone(),
         nodes: cpu_plan.nodes.len(),
@@ -332,7 +355,9 @@ async fn measure_backfill(
         zones: options.cluster.zones,
         table_bytes,
         backfill_read_bytes,
-        scanned_table_bytes: backfill_read_bytes.min(table_bytes),
+        scanned_table_bytes: synthesis.map_or(backfill_read_bytes.min(table_bytes), |it| {
+            it.compared_table_bytes
+        }),
         backfill_seconds,
         backfill_megabytes_per_second_per_core: megabytes
             / backfill_seconds

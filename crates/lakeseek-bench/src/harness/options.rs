@@ -11,6 +11,7 @@ use super::cpu_plan::CpuList;
 use super::fault_plans::FaultPlan;
 use super::faults::Fault;
 use super::parts::PartOptions;
+use super::synthesis::SynthesisOptions;
 use crate::load::{ClientKind, TransportSpec};
 use crate::oracle::ResponseFormat;
 use crate::scenario::{LATENCY_TARGET, Scenario, WorkloadOptions};
@@ -60,6 +61,8 @@ pub struct BenchOptions {
     pub cluster: ClusterOptions,
     #[command(flatten)]
     pub parts: PartOptions,
+    #[command(flatten)]
+    pub synthesis: SynthesisOptions,
 }
 
 #[derive(Clone, Debug, clap::Args)]

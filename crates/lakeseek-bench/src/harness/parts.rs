@@ -14,12 +14,15 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::BenchOptions;
 use super::merge::{LoadRecord, PartRecord, merge_records};
 use super::report::{LoadReport, Report};
+use super::synthesis::{IndexSynthesizer, SynthesisSpec};
 use crate::deployment::{INDEX_BUCKET, STORE_DIRECTORY, TlsCredentials};
 use crate::load::LoadGenerator;
 use crate::model::ChangeSchedule;
 use crate::run_context::RunContext;
 use crate::scenario::Workload;
 use crate::table::{LiveTable, TableEndpoints, generate_base_files};
+
+const START_FILE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 pub enum Part {
@@ -29,6 +32,8 @@ pub enum Part {
     Credentials,
     /// Create the table from the base files in the store, then commit changes for --duration
     Write,
+    /// Compute ravel's base index, after `write` has created the table and before the nodes start
+    Synthesize,
     /// Send --rate lookups per second to a running cluster, and check the answers
     Load,
     /// Combine the --output files of a writer and of simultaneous load generators into one report
@@ -45,6 +50,8 @@ pub struct PartOptions {
         ("credentials", "urls"),
         ("write", "endpoint"),
         ("write", "catalog_uri"),
+        ("synthesize", "config_path"),
+        ("synthesize", "nodes"),
         ("load", "urls"),
         ("load", "rate"),
         ("merge", "input_paths"),
@@ -70,7 +77,10 @@ pub struct PartOptions {
     /// When the changes of `write` or the measured period of `load` begin, such as 2030-01-31T12:00:00Z
     #[arg(long = "start-at", requires = "part", value_name = "TIME", value_parser = humantime::parse_rfc3339)]
     pub start_time: Option<SystemTime>,
-    /// Where `write` or `load` saves its measurements for `merge`
+    /// The changes of `write` also wait until this file exists
+    #[arg(long = "start-file", requires = "part", value_name = "FILE")]
+    pub start_path: Option<PathBuf>,
+    /// Where `write`, `synthesize` or `load` saves its measurements for `merge`
     #[arg(long = "output", requires = "part", value_name = "FILE")]
     pub output_path: Option<PathBuf>,
     /// The files to combine, for `merge`
@@ -84,11 +94,15 @@ pub async fn run_part(
     options: &BenchOptions,
     workload: &Workload,
     part: Part,
+    synthesizer: IndexSynthesizer,
 ) -> Result<Option<Report>> {
     match part {
         Part::Generate => generate_store(options, workload).await.map(|()| None),
         Part::Credentials => write_credentials(&options.parts).map(|()| None),
         Part::Write => write_table(context, options, workload).await.map(|()| None),
+        Part::Synthesize => synthesize_part(options, workload, synthesizer)
+            .await
+            .map(|()| None),
         Part::Load => send_load(options, workload).await.map(Some),
         Part::Merge => merge_records(options, workload).map(Some),
     }
@@ -146,6 +160,9 @@ async fn write_table(
     tracing::info!("Created the table");
     if workload.has_live_changes {
         sleep_until_time(options.parts.start_time, Duration::ZERO).await;
+        while (options.parts.start_path.as_ref()).is_some_and(|path| !path.exists()) {
+            sleep(START_FILE_POLL_INTERVAL).await;
+        }
         table.start_changes();
     }
     let deadline = Instant::now() + options.get_duration();
@@ -156,6 +173,24 @@ async fn write_table(
         }
         if let Some(path) = &options.parts.output_path {
             PartRecord::Commits(table.list_commit_times()).save(path)?;
+        }
+    }
+    Ok(())
+}
+
+async fn synthesize_part(
+    options: &BenchOptions,
+    workload: &Workload,
+    synthesizer: IndexSynthesizer,
+) -> Result<()> {
+    let config_path = options.synthesis.config_path.as_deref();
+    let (config_path, node_count) =
+        (config_path.zip(options.cluster.nodes)).context("--config and --nodes are required")?;
+    let spec = SynthesisSpec::new(options, workload, config_path, node_count)?;
+    if let Some(report) = spec.run(synthesizer).await? {
+        tracing::info!("Published the index: {}", serde_json::to_string(&report)?);
+        if let Some(path) = &options.parts.output_path {
+            PartRecord::Synthesis(report).save(path)?;
         }
     }
     Ok(())

@@ -10,6 +10,7 @@ use super::BenchOptions;
 use super::fault_plans::FaultPlanReport;
 use super::gates::GateReport;
 use super::merge::MergeReport;
+use super::synthesis::SynthesisReport;
 use super::timeliness::find_worst_minute_timely_percent;
 use super::usage::CostReport;
 use crate::load::{CheckCounts, ClientKind, LoadStatistics, SecondSummary};
@@ -42,6 +43,8 @@ pub struct Report {
     pub cluster: Option<ClusterReport>,
     #[serde(flatten)]
     pub merge: Option<MergeReport>,
+    #[serde(flatten)]
+    pub synthesis: Option<SynthesisReport>,
     #[serde(flatten)]
     pub gates: Option<GateReport>,
 }
@@ -115,6 +118,7 @@ pub struct ClusterReport {
     /// What the store sent from the table's bucket until all nodes served lookups.
     pub backfill_read_bytes: u64,
     /// `backfill_read_bytes`, up to the size of the base table: an indexer may read a byte twice.
+    /// With a synthesized index, the size of the files that were compared with it.
     pub scanned_table_bytes: u64,
     /// From the start of the node processes until all of them serve lookups.
     pub backfill_seconds: f64,
@@ -285,6 +289,7 @@ impl Report {
             cost: None,
             cluster: None,
             merge: None,
+            synthesis: None,
             gates: None,
         }
     }

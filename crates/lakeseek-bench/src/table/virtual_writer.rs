@@ -221,7 +221,7 @@ impl VirtualWriter {
         for number in numbers {
             let (bucket, _) = self.model.locate_change(number);
             for live in std::mem::take(&mut self.recent_files[bucket as usize]) {
-                change.removed_paths.push(self.format_url(&live.file));
+                change.removed_paths.push(live.file.format_url(&self.model));
                 dropped_deletes.extend(live.delete_urls);
             }
             let hours = 0..self.model.count_hours(bucket, commit);
@@ -237,9 +237,7 @@ impl VirtualWriter {
         change: &mut SnapshotChange,
     ) -> Result<()> {
         let model = self.model.clone();
-        let part = model
-            .archive_parts
-            .partition_point(|slots| slots.end <= model.erasable_slot);
+        let part = model.find_archive_part(model.erasable_slot);
         let mut deletes = Vec::new();
         for listener in numbers.map(|number| model.get_erased_listener(number)) {
             for archive in &self.archive_commits {
@@ -254,7 +252,7 @@ impl VirtualWriter {
             for file in live_files.map(|live| &live.file).chain([&archive_file]) {
                 deletes.push((
                     file.clone(),
-                    self.format_url(file),
+                    file.format_url(&self.model),
                     file.locate_rows(&model, listener),
                 ));
             }
@@ -312,13 +310,9 @@ impl VirtualWriter {
         }
     }
 
-    fn format_url(&self, file: &VirtualFile) -> String {
-        format!("s3://{}", file.format_path(&self.model))
-    }
-
     /// Asks the emulator for the size of the first file of each shape.
     async fn describe_file(&mut self, file: &VirtualFile) -> Result<NewFile> {
-        let url = self.format_url(file);
+        let url = file.format_url(&self.model);
         if !self.sizes_by_shape.contains_key(&file.shape) {
             let size = self.table.storage().get_size(&url).await;
             let size =

@@ -3,13 +3,14 @@
 use std::ops::Range;
 
 use lakeseek_layout::writer::{ColumnSummary, FileSummary};
+use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use crate::model::{Column, Partitioning, SLOT_COUNT, VirtualListener, VirtualTable};
 use crate::table::format_file_path;
 
 /// Files of one shape have the same size, and differ only in their patched values.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum FileShape {
     /// The archived rows of one of [`VirtualTable::archive_parts`], for one cohort.
     Archive { part: usize },
@@ -21,7 +22,7 @@ pub enum FileShape {
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VirtualFile {
     pub bucket: u32,
     pub first_cohort: u32,
@@ -47,6 +48,10 @@ impl VirtualFile {
         let hash = hash_description(table, self.bucket, &description);
         let stem = format!("{hash:032x}-{description}");
         format_file_path(Partitioning::Bucket, self.bucket as i32, &stem)
+    }
+
+    pub fn format_url(&self, table: &VirtualTable) -> String {
+        format!("s3://{}", self.format_path(table))
     }
 
     /// The inverse of [`Self::format_path`].

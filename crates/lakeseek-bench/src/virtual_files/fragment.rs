@@ -1,5 +1,7 @@
 //! Bytes that many files share, with the positions at which the files differ.
 
+use std::ops::Range;
+
 use lakeseek_types::varint::encode_zigzag;
 
 use crate::model::compute_duration_mask;
@@ -28,11 +30,18 @@ impl Patch {
     }
 }
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub struct Fragment {
     pub bytes: Vec<u8>,
     /// By ascending offset. They do not overlap.
     patches: Vec<(u32, Patch)>,
+}
+
+impl From<Vec<u8>> for Fragment {
+    fn from(bytes: Vec<u8>) -> Self {
+        let patches = Vec::new();
+        Self { bytes, patches }
+    }
 }
 
 impl Fragment {
@@ -47,6 +56,17 @@ impl Fragment {
         self.bytes.resize(self.bytes.len() + patch.count_bytes(), 0);
     }
 
+    /// Iterates over the patches that overlap `range`, with their offsets.
+    pub fn iter_patches(&self, range: Range<usize>) -> impl Iterator<Item = (usize, Patch)> {
+        let first_index = self.patches.partition_point(|(offset, patch)| {
+            *offset as usize + patch.count_bytes() <= range.start
+        });
+        let patches = self.patches[first_index..].iter();
+        patches
+            .map(|&(offset, patch)| (offset as usize, patch))
+            .take_while(move |(offset, _)| *offset < range.end)
+    }
+
     /// Fills `output` with the bytes from `start`, for the block at the file offset `block_start`.
     pub fn read_bytes(
         &self,
@@ -57,14 +77,7 @@ impl Fragment {
     ) {
         let end = start + output.len();
         output.copy_from_slice(&self.bytes[start..end]);
-        let first_index = self
-            .patches
-            .partition_point(|(offset, patch)| *offset as usize + patch.count_bytes() <= start);
-        for &(offset, patch) in &self.patches[first_index..] {
-            let offset = offset as usize;
-            if offset >= end {
-                break;
-            }
+        for (offset, patch) in self.iter_patches(start..end) {
             let skipped_bytes = start.saturating_sub(offset);
             let target_end = end.min(offset + patch.count_bytes());
             let target = &mut output[offset + skipped_bytes - start..target_end - start];

@@ -7,6 +7,7 @@ use anyhow::Result;
 
 use super::block::Block;
 use super::footer::{MAGIC, encode_envelope};
+use super::fragment::{Fragment, Patch};
 
 /// One copy of `block` for each of `cohorts`, which are relative to the file's first cohort.
 #[derive(Clone, Debug)]
@@ -17,7 +18,7 @@ pub struct BlockRun {
 
 #[derive(Debug)]
 enum Section {
-    Constant(Vec<u8>),
+    Constant(Fragment),
     Data(BlockRun),
     /// The footer entries of the run whose data starts at `data_start`.
     Footer {
@@ -29,7 +30,7 @@ enum Section {
 impl Section {
     fn count_bytes(&self) -> u64 {
         (match self {
-            Self::Constant(bytes) => bytes.len(),
+            Self::Constant(fragment) => fragment.bytes.len(),
             Self::Data(run) => run.cohorts.len() * run.block.data.bytes.len(),
             Self::Footer { run, .. } => run.cohorts.len() * run.block.footer.bytes.len(),
         }) as u64
@@ -41,12 +42,14 @@ pub struct Layout {
     /// With their file offsets.
     sections: Vec<(u64, Section)>,
     pub size: u64,
+    /// The offset at which the data ends and the footer starts.
+    pub footer_start: u64,
 }
 
 impl Layout {
-    pub fn new(runs: &[BlockRun]) -> Result<Self> {
+    pub(super) fn new(runs: &[BlockRun]) -> Result<Self> {
         let mut layout = Self::default();
-        layout.push_section(Section::Constant(MAGIC.into()));
+        layout.push_section(Section::Constant(MAGIC.to_vec().into()));
         let mut footers = Vec::new();
         for run in runs {
             footers.push(Section::Footer {
@@ -55,6 +58,7 @@ impl Layout {
             });
             layout.push_section(Section::Data(run.clone()));
         }
+        layout.footer_start = layout.size;
         let sum_blocks = |count: fn(&Block) -> u64| {
             runs.iter()
                 .map(|run| run.cohorts.len() as u64 * count(&run.block))
@@ -65,11 +69,11 @@ impl Layout {
             sum_blocks(|block| block.row_group_count),
             footers.iter().map(Section::count_bytes).sum(),
         )?;
-        layout.push_section(Section::Constant(head));
+        layout.push_section(Section::Constant(head.into()));
         footers
             .into_iter()
             .for_each(|section| layout.push_section(section));
-        layout.push_section(Section::Constant(tail));
+        layout.push_section(Section::Constant(tail.into()));
         Ok(layout)
     }
 
@@ -87,39 +91,55 @@ impl Layout {
         get_listener_id: impl Fn(u32, usize) -> i64,
     ) {
         while !output.is_empty() {
-            let length = self.read_part(offset, output, &get_listener_id);
-            offset += length as u64;
-            output = &mut output[length..];
+            let part = self.find_part(offset, output.len());
+            let target = (output.split_off_mut(..part.range.len())).expect("`part` fits `output`");
+            part.fragment
+                .read_bytes(part.range.start, target, part.block_start, |slot| {
+                    get_listener_id(part.cohort, slot)
+                });
+            offset += target.len() as u64;
         }
     }
 
-    /// Reads from the one fragment or constant at `offset`, and returns the number of bytes.
-    fn read_part(
-        &self,
-        offset: u64,
-        output: &mut [u8],
-        get_listener_id: impl Fn(u32, usize) -> i64,
-    ) -> usize {
+    /// Passes `visit` each patch that overlaps `range`, after its file offset and its cohort.
+    pub fn visit_patches(&self, mut range: Range<u64>, mut visit: impl FnMut(u64, u32, Patch)) {
+        while !range.is_empty() {
+            let part = self.find_part(range.start, (range.end - range.start) as usize);
+            let fragment_start = range.start - part.range.start as u64;
+            for (offset, patch) in part.fragment.iter_patches(part.range.clone()) {
+                visit(fragment_start + offset as u64, part.cohort, patch);
+            }
+            range.start += part.range.len() as u64;
+        }
+    }
+
+    /// Returns up to `max_length` bytes of the fragment at `offset`.
+    fn find_part(&self, offset: u64, max_length: usize) -> FragmentPart<'_> {
         let index = self.sections.partition_point(|(start, _)| *start <= offset) - 1;
         let (section_start, section) = &self.sections[index];
-        let section_offset = (offset - section_start) as usize;
         let (run, fragment, data_start) = match section {
-            Section::Constant(bytes) => {
-                let length = output.len().min(bytes.len() - section_offset);
-                output[..length].copy_from_slice(&bytes[section_offset..][..length]);
-                return length;
-            }
-            Section::Data(run) => (run, &run.block.data, section_start),
-            Section::Footer { run, data_start } => (run, &run.block.footer, data_start),
+            Section::Constant(fragment) => (None, fragment, section_start),
+            Section::Data(run) => (Some(run), &run.block.data, section_start),
+            Section::Footer { run, data_start } => (Some(run), &run.block.footer, data_start),
         };
+        let section_offset = (offset - section_start) as usize;
         let copy_index = section_offset / fragment.bytes.len();
         let start = section_offset % fragment.bytes.len();
-        let length = output.len().min(fragment.bytes.len() - start);
-        let block_start = data_start + (copy_index * run.block.data.bytes.len()) as u64;
-        let cohort = run.cohorts.start + copy_index as u32;
-        fragment.read_bytes(start, &mut output[..length], block_start, |slot| {
-            get_listener_id(cohort, slot)
-        });
-        length
+        let block_bytes = run.map_or(0, |run| run.block.data.bytes.len());
+        FragmentPart {
+            fragment,
+            range: start..fragment.bytes.len().min(start + max_length),
+            block_start: data_start + (copy_index * block_bytes) as u64,
+            cohort: run.map_or(0, |run| run.cohorts.start) + copy_index as u32,
+        }
     }
+}
+
+/// Consecutive bytes of one copy of `fragment`.
+struct FragmentPart<'a> {
+    fragment: &'a Fragment,
+    range: Range<usize>,
+    /// The file offset of the data of the copy's block.
+    block_start: u64,
+    cohort: u32,
 }

@@ -26,7 +26,9 @@ use quick_cache::sync::Cache;
 use crate::model::{SLOT_COUNT, TimeRange, VirtualTable};
 use block::Block;
 pub use file::{FileShape, VirtualFile};
-use layout::{BlockRun, Layout};
+pub use fragment::Patch;
+use layout::BlockRun;
+pub use layout::Layout;
 
 /// The live files of a table have at most about ten layouts, which share about six blocks of 4 MB.
 const CACHE_CAPACITY: usize = 64;
@@ -71,7 +73,7 @@ impl VirtualFiles {
         })
     }
 
-    fn get_layout(&self, shape: &FileShape) -> Result<Arc<Layout>> {
+    pub fn get_layout(&self, shape: &FileShape) -> Result<Arc<Layout>> {
         let (hours, erased_count) = match shape {
             FileShape::Archive { part } => return Ok(self.archive_layouts[*part].clone()),
             FileShape::Recent {

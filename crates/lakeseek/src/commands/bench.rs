@@ -8,7 +8,7 @@ use crate::memory::delay_memory_release;
 /// Fails, after printing the report, if any answer was wrong.
 pub fn run(arguments: &Arguments) -> anyhow::Result<()> {
     delay_memory_release();
-    let Some(report) = run_benchmark(arguments)? else {
+    let Some(report) = run_benchmark(arguments, lakeseek_synthesis::synthesize_index)? else {
         return Ok(());
     };
     if let Some(reason) = &report.void_reason {

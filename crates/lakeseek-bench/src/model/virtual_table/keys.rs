@@ -34,6 +34,18 @@ pub fn compute_duration_mask(listener_id: i64) -> u32 {
 
 impl VirtualTable {
     pub fn get_listener_id(&self, listener: VirtualListener) -> i64 {
+        let (high, hash) = self.sample_high_half_and_hash(listener);
+        (u64::from(high) << 32 | u64::from(find_low_half(high, hash))) as i64
+    }
+
+    /// Returns the hash that Iceberg's bucket transform gives the id of `listener`.
+    #[inline]
+    pub fn get_bucket_hash(&self, listener: VirtualListener) -> u32 {
+        self.sample_high_half_and_hash(listener).1
+    }
+
+    #[inline]
+    fn sample_high_half_and_hash(&self, listener: VirtualListener) -> (u32, u32) {
         let position = u64::from(listener.cohort) * POSITIONS_PER_COHORT + listener.slot as u64;
         let (bucket, bucket_count) = (u64::from(listener.bucket), u64::from(self.bucket_count));
         let mut random = Random::new(self.seed, Stream::ListenerId, bucket << 32 | position);
@@ -41,7 +53,7 @@ impl VirtualTable {
         // Inverting the sign bit keeps the order of the positions among signed ids.
         let high = (position * stride + random.sample_below(stride)) as u32 ^ 1 << 31;
         let hash = bucket + bucket_count * random.sample_below((1 << 31) / bucket_count);
-        (u64::from(high) << 32 | u64::from(find_low_half(high, hash as u32))) as i64
+        (high, hash as u32)
     }
 }
 

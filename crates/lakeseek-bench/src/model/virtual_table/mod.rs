@@ -122,6 +122,11 @@ impl VirtualTable {
         (self.count_rows() as f64 * BYTES_PER_ROW) as u64
     }
 
+    /// Returns the index in `archive_parts` of the part that has `slot`.
+    pub fn find_archive_part(&self, slot: usize) -> usize {
+        (self.archive_parts).partition_point(|slots| slots.end <= slot)
+    }
+
     pub fn get_hourly_rows(&self, slot: usize) -> f64 {
         self.hourly_rows[slot]
     }

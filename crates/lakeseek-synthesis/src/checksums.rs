@@ -1,0 +1,124 @@
+//! The checksums of a virtual file, as linear functions of its listeners' ids.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use lakeseek_bench::model::{SLOT_COUNT, compute_duration_mask};
+use lakeseek_bench::virtual_files::{Layout, Patch};
+
+use crate::polynomial::{ONE, compute_byte_shift, multiply, shift_by_word};
+
+/// Numbers the listeners of a file: the cohort within the file times [`SLOT_COUNT`], plus the slot.
+pub type ListenerNumber = u32;
+
+/// All that a checksum depends on for one listener: its id modulo the CRC's generator, and its mask
+/// of `ms_played`.
+#[derive(Clone, Copy)]
+pub struct ListenerInputs([u32; 2]);
+
+impl ListenerInputs {
+    pub fn new(listener_id: i64) -> Self {
+        let residue = shift_by_word(listener_id as u32) ^ (listener_id >> 32) as u32;
+        Self([residue, compute_duration_mask(listener_id)])
+    }
+}
+
+/// The CRC-32 of one byte range in every file of a shape.
+pub struct RangeChecksum {
+    constant: u32,
+    /// The factors of each listener's [`ListenerInputs`].
+    terms: Box<[(ListenerNumber, [u32; 2])]>,
+}
+
+impl RangeChecksum {
+    /// `checksum` is that of `range` in a file whose listeners have the inputs of `get_inputs`.
+    pub fn new(
+        layout: &Layout,
+        range: Range<u64>,
+        checksum: u32,
+        get_inputs: impl Fn(ListenerNumber) -> ListenerInputs,
+    ) -> Self {
+        let mut factors = BTreeMap::<_, [u32; 2]>::new();
+        layout.visit_patches(range.clone(), |offset, cohort, patch| {
+            let (slot, input_index, last_word_index, word_count) = match patch {
+                Patch::ListenerId { slot } => (slot, 0, 1, 1),
+                Patch::Durations { slot, value_count } => (slot, 1, value_count - 1, value_count),
+                Patch::FileOffset { .. } => return,
+            };
+            let last_word = compute_byte_shift(range.end - offset - 4 * u64::from(last_word_index));
+            let factor = (0..word_count).fold(0, |sum, _| shift_by_word(sum) ^ last_word);
+            let number = cohort * SLOT_COUNT as u32 + u32::from(slot);
+            factors.entry(number).or_default()[input_index] ^= factor;
+        });
+        let mut formula = Self {
+            constant: checksum,
+            terms: factors.into_iter().collect(),
+        };
+        formula.constant = formula.evaluate(get_inputs);
+        formula
+    }
+
+    #[inline]
+    pub fn evaluate(&self, get_inputs: impl Fn(ListenerNumber) -> ListenerInputs) -> u32 {
+        (self.terms.iter()).fold(self.constant, |sum, &(number, factors)| {
+            let ListenerInputs(inputs) = get_inputs(number);
+            sum ^ multiply(inputs[0], factors[0]) ^ multiply(inputs[1], factors[1])
+        })
+    }
+}
+
+/// `FileFingerprint::content_checksum` in every file of a shape: the CRC-32 of the footer, followed
+/// by the big-endian checksum of each row group.
+pub struct ContentChecksum {
+    constant: u32,
+    /// The change that each bit of a listener's [`ListenerInputs`] makes.
+    matrices: BTreeMap<ListenerNumber, [[u32; 32]; 2]>,
+}
+
+impl ContentChecksum {
+    /// `checksum` and `get_inputs` are those of one file, as in [`RangeChecksum::new`].
+    pub fn new<'a>(
+        layout: &Layout,
+        row_groups: impl DoubleEndedIterator<Item = &'a RangeChecksum>,
+        checksum: u32,
+        get_inputs: impl Fn(ListenerNumber) -> ListenerInputs,
+    ) -> Self {
+        let mut matrices = BTreeMap::<_, [[u32; 32]; 2]>::new();
+        let mut add_terms = |part: &RangeChecksum, reorder: fn(u32) -> u32, shift: u32| {
+            for (number, factors) in &part.terms {
+                for (columns, factor) in
+                    matrices.entry(*number).or_default().iter_mut().zip(factors)
+                {
+                    for (bit, column) in columns.iter_mut().enumerate() {
+                        *column ^= multiply(reorder(multiply(1 << bit, *factor)), shift);
+                    }
+                }
+            }
+        };
+        let mut shift = ONE;
+        for row_group in row_groups.rev() {
+            shift = shift_by_word(shift);
+            add_terms(row_group, u32::swap_bytes, shift);
+        }
+        let footer = RangeChecksum::new(layout, layout.footer_start..layout.size, 0, &get_inputs);
+        add_terms(&footer, std::convert::identity, shift);
+        let mut formula = Self {
+            constant: checksum,
+            matrices,
+        };
+        formula.constant = formula.evaluate(get_inputs);
+        formula
+    }
+
+    pub fn evaluate(&self, get_inputs: impl Fn(ListenerNumber) -> ListenerInputs) -> u32 {
+        let mut sum = self.constant;
+        for (number, matrix) in &self.matrices {
+            for (columns, input) in matrix.iter().zip(get_inputs(*number).0) {
+                for (bit, column) in columns.iter().enumerate() {
+                    sum ^= if input & 1 << bit == 0 { 0 } else { *column };
+                }
+            }
+        }
+        sum
+    }
+}
