@@ -226,9 +226,10 @@ def test_driver_runs_ravel_over_tls_through_a_zone_outage(tmp_path: Path) -> Non
 
 @pytest.mark.skipif(sys.platform != "linux", reason="the hosts run Linux")
 def test_driver_serves_and_changes_a_synthesized_index(tmp_path: Path) -> None:
-    workload = "ravel --table-size 200MB --rows-per-listener 2000 --buckets 6 --compared-percent 50"
+    workload = "ravel --table-size 400MB --rows-per-listener 8000 --buckets 6 --compared-percent 50"
     options = ["--workload", workload, "--synthesize-index", "--remote-command", "sh"]
     options += ["--rate", 200, "--seconds", 8, "--settle-seconds", 1]
+    options += ["--setting", "row_groups_per_range = 2"]
     with reserve_port() as store_port, reserve_port() as node_port:
         options += ["--store-port", store_port, "--node-port", node_port]
         result = run_driver(tmp_path, "run", *options, index_host_count=0)

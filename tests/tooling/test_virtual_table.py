@@ -102,8 +102,8 @@ def test_engines_read_consistent_rows_through_every_kind_of_commit(emulator):
     for task in table.scan().plan_files():
         check_file(emulator, task.file)
 
-    # The first snapshot has only a part of the base table.
-    (_, base_id), *changes = list_operations(table)[1:]
+    # The first two snapshots have only parts of the base table.
+    (_, base_id), *changes = list_operations(table)[2:]
     rows = read_sorted_rows(table, base_id)
     assert len(rows["listener_id"].unique()) == LISTENER_COUNT
     # Listeners that share a template still have different rows.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lakeseek_types::{Entry, FileRecord, Key, KeyDelete, Location, RowDelete};
+use lakeseek_types::{Entry, FileId, FileRecord, Key, KeyDelete, Location, RowDelete};
 use roaring::RoaringTreemap;
 
 use crate::codec::{Decoder, Encoder, find_subslice_range};
@@ -14,6 +14,7 @@ use crate::key_merger::KeyMerger;
 use crate::key_records::{Deletes, KeyRecords};
 use crate::metadata::{BOUNDARY_FORMAT_VERSION, FORMAT_VERSION, SegmentInfo};
 use crate::position::{Position, compute_position};
+use crate::run_copy::StoredRun;
 use crate::run_formation::RunOptions;
 use crate::writer::SegmentWriter;
 
@@ -89,6 +90,30 @@ impl SegmentBuilder {
         self.add_record(key.as_ref(), |arena| {
             KeyRecords::write_single_entry(arena, entry, is_paged)
         });
+    }
+
+    /// Adds copies of `runs` in the file `file_id`, whose ranges have `checksums`. The builder must
+    /// have run options.
+    pub fn add_run_copies(
+        &mut self,
+        key: &Key,
+        file_id: FileId,
+        runs: &[StoredRun],
+        mut checksums: impl Iterator<Item = u32>,
+    ) {
+        assert!(self.runs.is_some(), "the builder has no run options");
+        if runs.is_empty() {
+            return;
+        }
+        let copies = runs
+            .iter()
+            .map(|run| (0, run.copy_to_file(file_id, &mut checksums)));
+        let mut records = KeyRecords {
+            runs: copies.collect(),
+            ..KeyRecords::default()
+        };
+        self.referenced_files.insert(file_id);
+        self.add_record(key.as_bytes(), |arena| records.write_body(arena));
     }
 
     /// Makes the row group of `entry` the one whose references are counted.

@@ -40,6 +40,8 @@ pub(crate) struct DecodedRun<'a> {
     /// Order bounds are rounded outwards to multiples of `2^cell_bits`.
     pub cell_bits: u8,
     pub ranges: Vec<RunRange<'a>>,
+    /// Where the payload has the checksums of the ranges.
+    pub checksum_offset: usize,
     row_groups_per_range: usize,
     /// The columns, then the row count of each row group.
     columns: Vec<i64>,
@@ -135,6 +137,7 @@ impl Run {
             read_packed(&mut input, count, &mut columns)?;
         }
         read_packed(&mut input, row_groups_per_range * count, &mut columns)?;
+        let checksum_offset = self.payload.len() - input.0.len();
         let checksums = input.0.split_off(..4 * count).ok_or(TRUNCATED)?;
         let row_counts = columns[COLUMN_COUNT * count..].chunks_exact(row_groups_per_range);
         let (mut row, mut cell) = (self.rows.start, self.order_bounds.min >> cell_bits);
@@ -172,6 +175,7 @@ impl Run {
             file_id: self.file_id,
             cell_bits,
             ranges,
+            checksum_offset,
             row_groups_per_range,
             columns,
         })

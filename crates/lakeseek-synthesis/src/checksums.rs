@@ -77,15 +77,14 @@ pub struct ContentChecksum {
 
 impl ContentChecksum {
     /// `checksum` and `get_inputs` are those of one file, as in [`RangeChecksum::new`].
-    pub fn new<'a>(
+    pub fn new(
         layout: &Layout,
-        row_groups: impl DoubleEndedIterator<Item = &'a RangeChecksum>,
         checksum: u32,
         get_inputs: impl Fn(ListenerNumber) -> ListenerInputs,
     ) -> Self {
         let mut matrices = BTreeMap::<_, [[u32; 32]; 2]>::new();
-        let mut add_terms = |part: &RangeChecksum, reorder: fn(u32) -> u32, shift: u32| {
-            for (number, factors) in &part.terms {
+        let mut add_terms = |range: Range<u64>, reorder: fn(u32) -> u32, shift: u32| {
+            for (number, factors) in &RangeChecksum::new(layout, range, 0, &get_inputs).terms {
                 for (columns, factor) in
                     matrices.entry(*number).or_default().iter_mut().zip(factors)
                 {
@@ -96,12 +95,15 @@ impl ContentChecksum {
             }
         };
         let mut shift = ONE;
-        for row_group in row_groups.rev() {
+        for row_group in layout.list_row_groups().into_iter().rev() {
             shift = shift_by_word(shift);
             add_terms(row_group, u32::swap_bytes, shift);
         }
-        let footer = RangeChecksum::new(layout, layout.footer_start..layout.size, 0, &get_inputs);
-        add_terms(&footer, std::convert::identity, shift);
+        add_terms(
+            layout.footer_start..layout.size,
+            std::convert::identity,
+            shift,
+        );
         let mut formula = Self {
             constant: checksum,
             matrices,

@@ -39,7 +39,7 @@ use lakeseek_storage::Storage;
 
 use exchange::{Exchange, retry_until_timeout};
 use part::{Part, PartResult};
-use plan::Plan;
+use plan::{FileList, Plan};
 use publication::Leader;
 use scanner::{Scanner, Templates};
 use synthesizer::Synthesizer;
@@ -77,7 +77,13 @@ pub fn synthesize_index(spec: &SynthesisSpec) -> Result<Option<SynthesisReport>>
             ..IndexDefinition::default()
         };
         let thread_count = runtime.metrics().num_workers();
-        let scanner = Scanner::start(files, state.schema.clone(), definition, thread_count)?;
+        let scanner = Scanner::start(
+            files,
+            state.schema.clone(),
+            definition,
+            config.get_run_options(),
+            thread_count,
+        )?;
         let run = Run {
             spec,
             templates: scanner.build_templates(&spec.table).await?.into(),
@@ -132,7 +138,7 @@ impl Run<'_> {
             tracking::track_files(&reader, &state, &spec.table, &self.templates, probability),
             Leader::start(&self.config, storage)
         )?;
-        let synthesizer = Synthesizer::new(spec.table.clone(), self.templates.clone(), &files);
+        let synthesizer = self.create_synthesizer(&files);
         let definition = self.scanner.indexer.definition.clone();
         let size = self.choose_size(&synthesizer)?;
         let manifest = (leader.plan_version(&state, definition, &tracker, size)).await?;
@@ -202,7 +208,7 @@ impl Run<'_> {
             spec.part_index < part_count,
             "part 0 has --part-count {part_count}"
         );
-        let synthesizer = Synthesizer::new(spec.table.clone(), self.templates.clone(), &plan.files);
+        let synthesizer = self.create_synthesizer(&plan.files);
         let result = self.run_part(synthesizer, plan.into()).await;
         let outcome: PartOutcome = (
             result.map_err(|it| format!("{it:#}")),
@@ -210,6 +216,11 @@ impl Run<'_> {
         );
         (exchange.send_message(&format_result_message(spec.part_index), &outcome)).await?;
         outcome.0.map(drop).map_err(anyhow::Error::msg)
+    }
+
+    fn create_synthesizer(&self, files: &FileList) -> Synthesizer {
+        let (table, runs) = (self.spec.table.clone(), self.config.get_run_options());
+        Synthesizer::new(table, self.templates.clone(), runs, files)
     }
 
     async fn run_part(&self, synthesizer: Synthesizer, plan: Arc<Plan>) -> Result<PartResult> {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 /// Archive files whose numbers and ids are both consecutive, as those of one manifest are.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct ArchiveRange {
-    /// See [`compute_archive_number`].
+    /// See [`VirtualTable::find_archive_number`].
     pub first_number: u64,
     pub first_file_id: FileId,
     pub file_count: u64,
@@ -61,12 +61,6 @@ impl Plan {
         let assignments = owners.cycle().zip(items);
         (assignments.filter_map(|(owner, item)| (owner == part_index).then_some(item))).collect()
     }
-}
-
-/// Numbers the archive files in the order in which the writer commits them.
-pub fn compute_archive_number(table: &VirtualTable, bucket: u32, cohort: u32, part: usize) -> u64 {
-    let cohort_number = u64::from(cohort) * u64::from(table.bucket_count) + u64::from(bucket);
-    cohort_number * table.archive_parts.len() as u64 + part as u64
 }
 
 impl TrackedFile {

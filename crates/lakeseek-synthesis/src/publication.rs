@@ -95,6 +95,7 @@ impl Leader {
             unreadable_files: Default::default(),
             reindexing,
             vended_hash: None,
+            bucket_view: Default::default(),
             nonce: Some(rand::random()),
             ancestor_nonces: Vec::new(),
         })

@@ -9,6 +9,7 @@ use lakeseek_bench::model::{INITIAL_HOUR_COUNT, VirtualTable};
 use lakeseek_bench::table::TABLE_BUCKET;
 use lakeseek_bench::virtual_files::{FileShape, VirtualFile, VirtualFiles};
 use lakeseek_emulator::{Emulator, EmulatorConfig};
+use lakeseek_index::RunOptions;
 use lakeseek_indexer::SingleFileIndexer;
 use lakeseek_metadata::IndexDefinition;
 use lakeseek_source::{DataFile, TableSchema};
@@ -32,6 +33,7 @@ impl Scanner {
         files: VirtualFiles,
         schema: Arc<TableSchema>,
         definition: IndexDefinition,
+        runs: RunOptions,
         thread_count: usize,
     ) -> Result<Self> {
         let (files, directory) = (Arc::new(files), TempDir::new()?);
@@ -46,6 +48,7 @@ impl Scanner {
                 temporary_url: format!("s3://{TABLE_BUCKET}/segments"),
                 schema,
                 definition,
+                runs: Some(runs),
             },
             files,
             _emulator: emulator,

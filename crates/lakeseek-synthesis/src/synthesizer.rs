@@ -5,11 +5,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use lakeseek_bench::model::{SLOT_COUNT, VirtualListener, VirtualTable};
-use lakeseek_bench::virtual_files::{FileShape, VirtualFile};
-use lakeseek_index::{MergeOptions, Segment, SegmentBuilder, SegmentInfo, merge_segments};
+use lakeseek_bench::virtual_files::VirtualFile;
+use lakeseek_index::{
+    MergeOptions, RunOptions, Segment, SegmentBuilder, SegmentInfo, merge_segments,
+};
 use lakeseek_types::{FileRecord, Shard};
 
-use crate::plan::{ArchiveRange, FileList, compute_archive_number};
+use crate::plan::{ArchiveRange, FileList};
 use crate::scanner::Templates;
 
 /// A small builder stays in the processor's caches.
@@ -18,6 +20,7 @@ const MAX_BUILDER_BYTES: usize = 4 << 20;
 pub struct Synthesizer {
     pub table: Arc<VirtualTable>,
     templates: Arc<Templates>,
+    runs: RunOptions,
     /// Ascending.
     archive_ranges: Vec<ArchiveRange>,
     /// By bucket.
@@ -25,7 +28,12 @@ pub struct Synthesizer {
 }
 
 impl Synthesizer {
-    pub fn new(table: Arc<VirtualTable>, templates: Arc<Templates>, files: &FileList) -> Self {
+    pub fn new(
+        table: Arc<VirtualTable>,
+        templates: Arc<Templates>,
+        runs: RunOptions,
+        files: &FileList,
+    ) -> Self {
         let mut recent_files = vec![Vec::new(); table.bucket_count as usize];
         for tracked in &files.recent_files {
             let file = tracked.file.clone();
@@ -40,6 +48,7 @@ impl Synthesizer {
         Self {
             table,
             templates,
+            runs,
             archive_ranges,
             recent_files,
         }
@@ -49,6 +58,7 @@ impl Synthesizer {
     pub fn write_shard(&self, shard: Shard, output: impl Write) -> Result<SegmentInfo> {
         let options = MergeOptions {
             shard: Some(shard),
+            runs: Some(self.runs),
             ..MergeOptions::default()
         };
         let segments = self.build_segments(self.iter_listeners(shard))?;
@@ -60,7 +70,7 @@ impl Synthesizer {
         &self,
         listeners: impl Iterator<Item = VirtualListener>,
     ) -> Result<Vec<Segment>> {
-        let (mut builder, mut segments) = (SegmentBuilder::default(), Vec::new());
+        let (mut builder, mut segments) = (SegmentBuilder::new(Some(self.runs)), Vec::new());
         let mut listeners = listeners.peekable();
         while let Some(listener) = listeners.next() {
             let archive_file = self.find_archive_file(listener)?;
@@ -101,20 +111,14 @@ impl Synthesizer {
         listener: VirtualListener,
     ) -> Result<(VirtualFile, Arc<FileRecord>)> {
         let (table, ranges) = (&*self.table, &self.archive_ranges);
-        let part = table.find_archive_part(listener.slot);
-        let number = compute_archive_number(table, listener.bucket, listener.cohort, part);
+        let number = table.find_archive_number(listener);
         let range = ranges[..ranges.partition_point(|range| range.first_number <= number)]
             .last()
             .filter(|range| number < range.first_number + range.file_count);
         let (range, (_, recent)) = range
             .zip(self.recent_files[listener.bucket as usize].first())
             .with_context(|| format!("the table lacks a file of {listener:?}"))?;
-        let file = VirtualFile {
-            bucket: listener.bucket,
-            first_cohort: listener.cohort,
-            shape: FileShape::Archive { part },
-            written_unix_ms: range.written_unix_ms,
-        };
+        let file = VirtualFile::from_archive_number(table, number, range.written_unix_ms);
         let record = FileRecord {
             file_id: range.first_file_id + number - range.first_number,
             path: file.format_url(table).into(),

@@ -1,23 +1,26 @@
 //! The real indexer's entries of one file, from which those of every file of its shape follow.
 
-use std::collections::BTreeMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use lakeseek_bench::model::{SLOT_COUNT, VirtualListener, VirtualTable};
 use lakeseek_bench::virtual_files::{FileShape, Layout, VirtualFile};
 use lakeseek_emulator::format_virtual_etag;
 use lakeseek_index::{
     FileCache, LiveFileSet, ProbeLimits, ProbeQuery, ProbeTarget, Segment, SegmentBuilder,
-    probe_segments,
+    StoredRun, probe_segments,
 };
 use lakeseek_source::FileFingerprint;
 use lakeseek_types::varint::read_varint;
-use lakeseek_types::{Entry, FileId, Key, Location, OrderRange, ProbeHit, SmallRowGroup};
+use lakeseek_types::{
+    ByteRange, Entry, FileId, Key, Location, OrderRange, ProbeHit, SmallRowGroup,
+};
 
 use crate::checksums::{ContentChecksum, ListenerInputs, ListenerNumber, RangeChecksum};
 
+/// A row group that has entries outside runs.
 struct RowGroupTemplate {
     checksum: RangeChecksum,
     /// The checksum of each column boundary, after its offset in `SmallRowGroup::chunk_ranges`.
@@ -25,11 +28,20 @@ struct RowGroupTemplate {
     entry_count: usize,
 }
 
+#[derive(Default)]
+struct ListenerTemplate {
+    runs: Vec<StoredRun>,
+    /// Of each range of `runs`.
+    run_checksums: Vec<RangeChecksum>,
+    /// The other entries, each after its index in `FileTemplate::row_groups`.
+    entries: Vec<(usize, Entry)>,
+}
+
 pub struct FileTemplate {
     pub physical_schema: Bytes,
     row_groups: Vec<RowGroupTemplate>,
-    /// By [`ListenerNumber`], the entries in file order, each after its index in `row_groups`.
-    entries: Vec<Vec<(usize, Entry)>>,
+    /// By [`ListenerNumber`].
+    listeners: Vec<ListenerTemplate>,
     content_checksum: ContentChecksum,
     /// The indexer reads no ETag of a small file.
     has_etag: bool,
@@ -79,9 +91,15 @@ fn compute_inputs(table: &VirtualTable, file: &VirtualFile, number: u32) -> List
     ListenerInputs::new(table.get_listener_id(get_listener(file, number)))
 }
 
+fn get_row_group(entry: &Entry) -> Result<&SmallRowGroup> {
+    match &entry.location {
+        Location::RowGroup(group) => Ok(group),
+        Location::Pages(_) => bail!("a row group of the virtual table is read by page"),
+    }
+}
+
 impl FileTemplate {
-    /// `segments` and `fingerprint` are the indexer's results for `file` under the id 0, with one
-    /// entry for each key and row group.
+    /// `segments` and `fingerprint` are the indexer's results for `file` under the id 0.
     pub fn new(
         table: &VirtualTable,
         file: &VirtualFile,
@@ -90,58 +108,84 @@ impl FileTemplate {
         fingerprint: FileFingerprint,
     ) -> Result<Self> {
         let get_inputs = |number| compute_inputs(table, file, number);
-        let (mut physical_schema, mut groups) = (None, BTreeMap::new());
-        let mut entries = Vec::new();
-        for number in 0..list_listener_numbers(table, &file.shape).end {
-            let listener_id = table.get_listener_id(get_listener(file, number));
-            let mut hits = probe_file(segments, listener_id, 0)?;
-            hits.sort_by_key(|hit| hit.entry.location.first_row());
-            for hit in &hits {
-                let Location::RowGroup(group) = &hit.entry.location else {
-                    bail!("a row group of {file:?} is read by page");
-                };
-                physical_schema.get_or_insert_with(|| hit.file.physical_schema.clone());
-                let (_, entry_count) = groups.entry(group.first_row).or_insert((group.clone(), 0));
-                *entry_count += 1;
-            }
-            entries.push(hits);
-        }
-        let build_row_group = |(group, entry_count): &(SmallRowGroup, usize)| {
-            let start = group.range.offset;
-            let derive =
-                |end, checksum| RangeChecksum::new(layout, start..end, checksum, get_inputs);
-            let boundaries = list_boundaries(group).context("invalid column boundaries")?;
-            Ok(RowGroupTemplate {
-                checksum: derive(group.range.end(), group.range.checksum),
-                boundaries: (boundaries.into_iter())
-                    .map(|it| (it.checksum_offset, derive(start + it.length, it.checksum)))
-                    .collect(),
-                entry_count: *entry_count,
-            })
+        let derive_checksum = |offset: u64, length: u32, checksum| {
+            RangeChecksum::new(
+                layout,
+                offset..offset + u64::from(length),
+                checksum,
+                get_inputs,
+            )
         };
-        let row_groups: Vec<_> = groups
-            .values()
-            .map(build_row_group)
-            .collect::<Result<_>>()?;
-        let first_rows = Vec::from_iter(groups.into_keys());
-        let number_entry = |ProbeHit { entry, .. }| {
-            let index = first_rows.partition_point(|row| *row < entry.location.first_row());
-            (index, entry)
-        };
-        Ok(Self {
-            physical_schema: physical_schema.with_context(|| format!("{file:?} has no entry"))?,
-            entries: (entries.into_iter())
-                .map(|hits| hits.into_iter().map(number_entry).collect())
-                .collect(),
+        let mut template = Self {
+            physical_schema: Bytes::new(),
+            row_groups: Vec::new(),
+            listeners: Vec::new(),
             content_checksum: ContentChecksum::new(
                 layout,
-                row_groups.iter().map(|group| &group.checksum),
                 fingerprint.content_checksum,
                 get_inputs,
             ),
-            row_groups,
             has_etag: fingerprint.etag_checksum != 0,
-        })
+        };
+        let mut indexes_by_row = HashMap::new();
+        for number in 0..list_listener_numbers(table, &file.shape).end {
+            let listener_id = table.get_listener_id(get_listener(file, number));
+            let (mut listener, mut run_rows) = (ListenerTemplate::default(), HashSet::new());
+            for segment in segments {
+                (listener.runs).extend(segment.list_runs(&Key::from_i64(listener_id))?);
+            }
+            for run in &listener.runs {
+                for entry in run.list_entries()? {
+                    let group = get_row_group(&entry)?;
+                    ensure!(
+                        group.count_boundary_bytes() == 0,
+                        "a run has column boundaries"
+                    );
+                    let ByteRange {
+                        offset,
+                        length,
+                        checksum,
+                    } = group.range;
+                    (listener.run_checksums).push(derive_checksum(offset, length, checksum));
+                    run_rows.insert(group.first_row);
+                }
+            }
+            for ProbeHit { file, entry } in probe_file(segments, listener_id, 0)? {
+                template.physical_schema = file.physical_schema.clone();
+                let group = get_row_group(&entry)?;
+                if run_rows.contains(&group.first_row) {
+                    continue;
+                }
+                let row_groups = &mut template.row_groups;
+                let index = *indexes_by_row
+                    .entry(group.first_row)
+                    .or_insert(row_groups.len());
+                if index == row_groups.len() {
+                    let ByteRange {
+                        offset,
+                        length,
+                        checksum,
+                    } = group.range;
+                    let boundaries = list_boundaries(group).context("invalid column boundaries")?;
+                    row_groups.push(RowGroupTemplate {
+                        checksum: derive_checksum(offset, length, checksum),
+                        boundaries: (boundaries.into_iter())
+                            .map(|it| {
+                                (
+                                    it.checksum_offset,
+                                    derive_checksum(offset, it.length, it.checksum),
+                                )
+                            })
+                            .collect(),
+                        entry_count: 0,
+                    });
+                }
+                row_groups[index].entry_count += 1;
+                listener.entries.push((index, entry));
+            }
+            template.listeners.push(listener);
+        }
+        Ok(template)
     }
 
     /// `url` is that of `file`, whose shape is this template's.
@@ -175,7 +219,10 @@ impl FileTemplate {
             true => own_inputs,
             false => compute_inputs(table, file, number),
         };
-        for (index, entry) in &self.entries[own_number as usize] {
+        let own = &self.listeners[own_number as usize];
+        let checksums = own.run_checksums.iter().map(|it| it.evaluate(get_inputs));
+        builder.add_run_copies(&key, file_id, &own.runs, checksums);
+        for (index, entry) in &own.entries {
             let (template, mut entry) = (&self.row_groups[*index], entry.clone());
             entry.file_id = file_id;
             if let Location::RowGroup(group) = &mut entry.location {
@@ -197,7 +244,7 @@ impl FileTemplate {
 
 /// A prefix of a row group.
 struct Boundary {
-    length: u64,
+    length: u32,
     checksum: u32,
     /// Where `SmallRowGroup::chunk_ranges` holds `checksum`.
     checksum_offset: usize,
@@ -209,7 +256,7 @@ fn list_boundaries(group: &SmallRowGroup) -> Option<Vec<Boundary>> {
     let (mut boundaries, mut length) = (Vec::new(), 0);
     while !input.is_empty() {
         let _leaf_count = read_varint(&mut input)?;
-        length += read_varint(&mut input)?;
+        length += read_varint(&mut input)? as u32;
         boundaries.push(Boundary {
             length,
             checksum_offset: end_offset - input.len(),

@@ -12,7 +12,7 @@ use lakeseek_source::{
 };
 use tokio::task::spawn_blocking;
 
-use crate::plan::{ArchiveRange, FileList, TrackedFile, compute_archive_number};
+use crate::plan::{ArchiveRange, FileList, TrackedFile};
 use crate::scanner::Templates;
 
 /// Each diff reads the manifest list again, and its tasks take about 500 bytes for each file.
@@ -104,7 +104,8 @@ fn describe_files(
         }
         match file.shape {
             FileShape::Archive { part } => files.add_archive_range(ArchiveRange {
-                first_number: compute_archive_number(table, file.bucket, file.first_cohort, part),
+                first_number: table
+                    .find_archive_number(file.get_listener(0, table.archive_parts[part].start)),
                 first_file_id: file_id,
                 file_count: 1,
                 sequence_number: tracked.sequence_number,

@@ -1,5 +1,6 @@
 //! Writes the model as an Iceberg table: base files on disk, then live changes through S3.
 
+mod archive_manifests;
 mod base;
 mod batch;
 mod contents;

@@ -12,12 +12,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use chrono::Utc;
 use futures::{StreamExt, TryStreamExt, stream};
-use iceberg::spec::ManifestList;
+use iceberg::spec::{ManifestFile, ManifestList, Snapshot};
 use lakeseek_layout::commit::{
     CommittedSnapshot, FileContent, FileKind, Literal, NewFile, SnapshotChange, TableUpdate,
     TableWriter,
 };
 
+use super::archive_manifests::ArchiveManifests;
 use super::create::define_table;
 use super::upload::Uploader;
 use super::{TABLE_NAME, TableEndpoints};
@@ -27,8 +28,6 @@ use crate::model::{
 use crate::scenario::Workload;
 use crate::virtual_files::{FileShape, VirtualFile};
 
-/// Bounds the manifest entries that the creation of the table holds in memory.
-const ARCHIVE_FILES_PER_COMMIT: u32 = 50_000;
 /// A listener has up to three delete files. That of its archive file takes 100 MB to encode.
 const DELETE_CONCURRENCY: usize = 12;
 
@@ -36,12 +35,6 @@ const DELETE_CONCURRENCY: usize = 12;
 struct LiveFile {
     file: VirtualFile,
     delete_urls: Vec<String>,
-}
-
-/// The archive files of `cohorts` in all buckets, which one commit added.
-struct ArchiveCommit {
-    cohorts: Range<u32>,
-    manifest_paths: HashSet<String>,
 }
 
 struct RetainedSnapshot {
@@ -56,8 +49,9 @@ pub struct VirtualWriter {
     schedule: ChangeSchedule,
     table: TableWriter,
     uploader: Uploader,
-    created_unix_ms: u64,
-    archive_commits: Vec<ArchiveCommit>,
+    archive: Arc<ArchiveManifests>,
+    /// In the order of [`ArchiveManifests::find_manifest`].
+    archive_manifest_paths: Vec<String>,
     /// By bucket: the file of the newest days, then the appended file if there is one.
     recent_files: Vec<Vec<LiveFile>>,
     sizes_by_shape: HashMap<FileShape, u64>,
@@ -83,8 +77,12 @@ impl VirtualWriter {
             },
             schedule: workload.schedule,
             table,
-            created_unix_ms: Utc::now().timestamp_millis() as u64,
-            archive_commits: Vec::new(),
+            archive: Arc::new(ArchiveManifests {
+                model: model.clone(),
+                written_unix_ms: Utc::now().timestamp_millis() as u64,
+                first_number: model.archive_parts.len() as u64,
+            }),
+            archive_manifest_paths: Vec::new(),
             recent_files: (0..model.bucket_count).map(|_| Vec::new()).collect(),
             sizes_by_shape: HashMap::new(),
             snapshots: VecDeque::new(),
@@ -104,31 +102,21 @@ impl VirtualWriter {
         Ok(writer)
     }
 
+    /// Commits one file of each shape in the usual way, and then all others at once.
     async fn commit_archive(&mut self) -> Result<()> {
-        let model = self.model.clone();
-        let part_count = model.archive_parts.len();
-        let step = ARCHIVE_FILES_PER_COMMIT.div_ceil(model.bucket_count * part_count as u32);
-        for start in (0..model.cohorts_per_bucket).step_by(step as usize) {
-            let cohorts = start..model.cohorts_per_bucket.min(start + step);
-            let mut change = SnapshotChange::default();
-            for cohort in cohorts.clone() {
-                for bucket in 0..model.bucket_count {
-                    for part in 0..part_count {
-                        let file = self.get_archive_file(bucket, cohort, part);
-                        change.added_files.push(self.describe_file(&file).await?);
-                    }
-                }
-            }
-            let earlier_paths = self.manifest_paths.clone();
-            self.commit_change(&change, Vec::new()).await?;
-            // A manifest that merges earlier ones has existing files, and stays unattributed.
-            let manifest_paths = self.read_manifest_paths(true).await?;
-            self.archive_commits.push(ArchiveCommit {
-                cohorts,
-                manifest_paths: &manifest_paths - &earlier_paths,
-            });
+        let mut change = SnapshotChange::default();
+        for number in 0..self.archive.first_number {
+            let file = self.archive.get_file(number);
+            change.added_files.push(self.describe_file(&file).await?);
         }
-        Ok(())
+        self.commit_change(&change, Vec::new()).await?;
+        if self.archive.first_number == self.model.count_archive_files() {
+            return Ok(());
+        }
+        let template = self.read_manifests().await?.pop().context("no manifest")?;
+        let commit = (self.archive).commit_files(&mut self.table, template, &self.sizes_by_shape);
+        self.archive_manifest_paths = commit.await?;
+        self.record_snapshot(Vec::new()).await
     }
 
     /// Returns false if `commit` is unused. Call it for every commit number, in order.
@@ -180,13 +168,9 @@ impl VirtualWriter {
     }
 
     fn start_change(&self, commit: CommitNumber) -> SnapshotChange {
-        let archive_paths = self
-            .archive_commits
-            .iter()
-            .flat_map(|archive| &archive.manifest_paths);
         SnapshotChange {
             snapshot_id: Some(self.schedule.get_snapshot_id(commit)),
-            unaffected_manifests: archive_paths.cloned().collect(),
+            unaffected_manifests: self.archive_manifest_paths.iter().cloned().collect(),
             ..SnapshotChange::default()
         }
     }
@@ -237,17 +221,13 @@ impl VirtualWriter {
         change: &mut SnapshotChange,
     ) -> Result<()> {
         let model = self.model.clone();
-        let part = model.find_archive_part(model.erasable_slot);
         let mut deletes = Vec::new();
         for listener in numbers.map(|number| model.get_erased_listener(number)) {
-            for archive in &self.archive_commits {
-                if archive.cohorts.contains(&listener.cohort) {
-                    change
-                        .unaffected_manifests
-                        .retain(|path| !archive.manifest_paths.contains(path));
-                }
+            let number = model.find_archive_number(listener);
+            if let Some(index) = self.archive.find_manifest(number) {
+                (change.unaffected_manifests).remove(&self.archive_manifest_paths[index]);
             }
-            let archive_file = self.get_archive_file(listener.bucket, listener.cohort, part);
+            let archive_file = self.archive.get_file(number);
             let live_files = self.recent_files[listener.bucket as usize].iter();
             for file in live_files.map(|live| &live.file).chain([&archive_file]) {
                 deletes.push((
@@ -301,15 +281,6 @@ impl VirtualWriter {
         Ok(())
     }
 
-    fn get_archive_file(&self, bucket: u32, cohort: u32, part: usize) -> VirtualFile {
-        VirtualFile {
-            bucket,
-            first_cohort: cohort,
-            shape: FileShape::Archive { part },
-            written_unix_ms: self.created_unix_ms,
-        }
-    }
-
     /// Asks the emulator for the size of the first file of each shape.
     async fn describe_file(&mut self, file: &VirtualFile) -> Result<NewFile> {
         let url = file.format_url(&self.model);
@@ -329,40 +300,38 @@ impl VirtualWriter {
         change: &SnapshotChange,
         dropped_deletes: Vec<String>,
     ) -> Result<()> {
-        let snapshot = self.table.commit(change).await?;
-        let manifest_paths = self.read_manifest_paths(false).await?;
+        self.table.commit(change).await?;
+        (self.record_snapshot([change.removed_paths.clone(), dropped_deletes].concat())).await
+    }
+
+    /// `removed_paths` are the files that the current snapshot has removed.
+    async fn record_snapshot(&mut self, removed_paths: Vec<String>) -> Result<()> {
+        let manifests = self.read_manifests().await?.into_iter();
+        let manifest_paths = HashSet::from_iter(manifests.map(|it| it.manifest_path));
         if let Some(parent) = self.snapshots.back_mut() {
             let paths = &mut parent.exclusive_paths;
             paths.extend(self.manifest_paths.difference(&manifest_paths).cloned());
-            paths.extend(change.removed_paths.iter().cloned().chain(dropped_deletes));
+            paths.extend(removed_paths);
         }
         self.manifest_paths = manifest_paths;
+        let snapshot = self.get_current_snapshot()?;
         self.snapshots.push_back(RetainedSnapshot {
-            snapshot,
-            exclusive_paths: vec![self.get_manifest_list_path()?.to_owned()],
+            snapshot: snapshot.into(),
+            exclusive_paths: vec![snapshot.manifest_list().to_owned()],
         });
         Ok(())
     }
 
-    fn get_manifest_list_path(&self) -> Result<&str> {
+    fn get_current_snapshot(&self) -> Result<&Snapshot> {
         let snapshot = self.table.metadata().current_snapshot();
-        Ok(snapshot
-            .context("the table has no snapshot")?
-            .manifest_list())
+        Ok(snapshot.context("the table has no snapshot")?)
     }
 
-    async fn read_manifest_paths(&self, skips_merged: bool) -> Result<HashSet<String>> {
-        let bytes = self
-            .table
-            .storage()
-            .get(self.get_manifest_list_path()?)
-            .await?;
+    async fn read_manifests(&self) -> Result<Vec<ManifestFile>> {
+        let list_path = self.get_current_snapshot()?.manifest_list();
+        let bytes = self.table.storage().get(list_path).await?;
         let list =
             ManifestList::parse_with_version(&bytes, self.table.metadata().format_version())?;
-        let manifests = list.entries().iter();
-        Ok(manifests
-            .filter(|manifest| !(skips_merged && manifest.has_existing_files()))
-            .map(|manifest| manifest.manifest_path.clone())
-            .collect())
+        Ok(list.consume_entries().into_iter().collect())
     }
 }

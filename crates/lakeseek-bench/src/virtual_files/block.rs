@@ -1,5 +1,7 @@
 //! Turns the clustered writer's encoding of one cohort into row groups that fit every cohort.
 
+use std::ops::Range;
+
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use lakeseek_layout::writer::{ColumnEncoding, ColumnOptions, Compression};
@@ -19,7 +21,8 @@ const NEXT_INTEGER_FIELD: u8 = 0x15;
 pub struct Block {
     pub data: Fragment,
     pub footer: Fragment,
-    pub row_group_count: u64,
+    /// The ranges of `data`.
+    pub row_groups: Vec<Range<u64>>,
     pub row_count: u64,
 }
 
@@ -44,7 +47,8 @@ impl Block {
                 .map(|(chunk, column)| block.copy_chunk(&file, chunk, column, slots))
                 .collect::<Result<Vec<_>>>()?;
             write_row_group(&mut block.footer, row_group, &locations, slots);
-            block.row_group_count += 1;
+            let start = locations[0].range.start as u64;
+            block.row_groups.push(start..block.data.bytes.len() as u64);
             block.row_count += slots.len() as u64;
         }
         Ok(block)

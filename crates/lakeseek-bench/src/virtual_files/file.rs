@@ -32,6 +32,22 @@ pub struct VirtualFile {
 }
 
 impl VirtualFile {
+    /// `number` is a result of [`VirtualTable::find_archive_number`].
+    pub fn from_archive_number(table: &VirtualTable, number: u64, written_unix_ms: u64) -> Self {
+        let (part_count, bucket_count) = (
+            table.archive_parts.len() as u64,
+            u64::from(table.bucket_count),
+        );
+        Self {
+            bucket: (number / part_count % bucket_count) as u32,
+            first_cohort: (number / part_count / bucket_count) as u32,
+            shape: FileShape::Archive {
+                part: (number % part_count) as usize,
+            },
+            written_unix_ms,
+        }
+    }
+
     /// Returns `BUCKET/KEY`. The name has 128 random bits, as the names of real writers do. They
     /// are a hash of the other parts and of `table`, so no other name is a file.
     pub fn format_path(&self, table: &VirtualTable) -> String {

@@ -66,7 +66,7 @@ impl Layout {
         };
         let (head, tail) = encode_envelope(
             sum_blocks(|block| block.row_count),
-            sum_blocks(|block| block.row_group_count),
+            sum_blocks(|block| block.row_groups.len() as u64),
             footers.iter().map(Section::count_bytes).sum(),
         )?;
         layout.push_section(Section::Constant(head.into()));
@@ -99,6 +99,21 @@ impl Layout {
                 });
             offset += target.len() as u64;
         }
+    }
+
+    /// Returns the byte range of each row group.
+    pub fn list_row_groups(&self) -> Vec<Range<u64>> {
+        let mut ranges = Vec::new();
+        for (section_start, section) in &self.sections {
+            let Section::Data(BlockRun { block, cohorts }) = section else {
+                continue;
+            };
+            for copy_index in 0..cohorts.len() {
+                let start = section_start + (copy_index * block.data.bytes.len()) as u64;
+                ranges.extend((block.row_groups.iter()).map(|it| start + it.start..start + it.end));
+            }
+        }
+        ranges
     }
 
     /// Passes `visit` each patch that overlaps `range`, after its file offset and its cohort.

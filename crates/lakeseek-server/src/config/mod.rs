@@ -201,7 +201,7 @@ impl Config {
         Ok(config)
     }
 
-    pub(crate) fn get_run_options(&self) -> RunOptions {
+    pub fn get_run_options(&self) -> RunOptions {
         RunOptions {
             row_groups_per_range: self.row_groups_per_range,
         }

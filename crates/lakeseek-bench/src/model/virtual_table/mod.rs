@@ -105,6 +105,18 @@ impl VirtualTable {
         u64::from(self.bucket_count) * u64::from(self.cohorts_per_bucket)
     }
 
+    pub fn count_archive_files(&self) -> u64 {
+        self.count_cohorts() * ARCHIVE_PART_COUNT as u64
+    }
+
+    /// Returns the number of the archive file that has the rows of `listener`. The files are
+    /// numbered by cohort, then bucket, then part.
+    pub fn find_archive_number(&self, listener: VirtualListener) -> u64 {
+        let bucket_count = u64::from(self.bucket_count);
+        let cohort_number = u64::from(listener.cohort) * bucket_count + u64::from(listener.bucket);
+        cohort_number * ARCHIVE_PART_COUNT as u64 + self.find_archive_part(listener.slot) as u64
+    }
+
     pub fn count_listeners(&self) -> u64 {
         self.count_cohorts() * SLOT_COUNT as u64
     }
@@ -123,7 +135,7 @@ impl VirtualTable {
     }
 
     /// Returns the index in `archive_parts` of the part that has `slot`.
-    pub fn find_archive_part(&self, slot: usize) -> usize {
+    fn find_archive_part(&self, slot: usize) -> usize {
         (self.archive_parts).partition_point(|slots| slots.end <= slot)
     }
 
