@@ -245,6 +245,11 @@ impl Cluster {
             .filter(|holder| holder.node.roles.index)
     }
 
+    /// The value is the last known holder of the leader object, with or without the index role.
+    pub fn subscribe_coordinator(&self) -> watch::Receiver<Option<Leader>> {
+        self.context.coordinator.subscribe()
+    }
+
     /// The value is `Some(epoch)` while this node is the leader. Two nodes can briefly both believe
     /// so; only [`Publisher`]s are exclusive.
     pub fn subscribe_leadership(&self) -> watch::Receiver<Option<u64>> {

@@ -18,6 +18,9 @@ pub struct ReplicaContext {
     pub index_names: Vec<String>,
     pub index_store: String,
     pub purge_deadline: Duration,
+    pub replica_count: usize,
+    /// How long the ranges of a node that has left wait for its return.
+    pub rereplication_delay: Duration,
     pub run_options: RunOptions,
     pub cluster: Cluster,
     pub storage: Storage,

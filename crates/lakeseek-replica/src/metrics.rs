@@ -32,6 +32,8 @@ pub(crate) struct Metrics {
     pub cache_corruptions: IntCounter,
     pub segment_bytes: IntGaugeVec,
     pub lagging_shards: IntGaugeVec,
+    pub retained_shards: IntGaugeVec,
+    pub placement_changes: IntCounter,
     max_probed_segments_gauge: IntGauge,
     max_probed_segments: AtomicUsize,
 }
@@ -99,6 +101,15 @@ impl Metrics {
                 "lakeseek_lagging_shards",
                 "Shards placed on this node that lack the active version.",
                 &["index"]
+            )?,
+            retained_shards: register_int_gauge_vec!(
+                "lakeseek_retained_shards",
+                "Shards that this node holds only until their new replicas have loaded them.",
+                &["index"]
+            )?,
+            placement_changes: register_int_counter!(
+                "lakeseek_placement_changes_total",
+                "Changes of the range table that this node made as the coordinator."
             )?,
             max_probed_segments_gauge: register_int_gauge!(
                 "lakeseek_probe_segments_max",

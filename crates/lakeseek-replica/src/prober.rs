@@ -12,9 +12,7 @@ use lakeseek_metadata::{VersionError, VersionLog, VersionState};
 use lakeseek_runtime::RetryPolicy;
 use lakeseek_storage::{HedgeCause, run_hedged};
 use lakeseek_types::wire::SegmentStatus;
-use lakeseek_types::{
-    Key, NodeInfo, OrderRange, ProbeHit, ReplicaIndexes, Shard, Version, place_shards,
-};
+use lakeseek_types::{Key, NodeInfo, OrderRange, ProbeHit, ReplicaIndexes, Shard, Version};
 use rand::seq::IndexedRandom;
 use tokio::time::{Instant, sleep};
 
@@ -186,17 +184,23 @@ impl Prober {
             .cloned()
     }
 
-    /// Returns, for each shard, the `members` to which clients should send its lookups.
-    pub fn list_replicas(
-        &self,
-        shard_bits: u8,
-        members: &Arc<Vec<NodeInfo>>,
-    ) -> Vec<ReplicaIndexes> {
+    /// Returns the `members` to which clients should send lookups, for each range of keys. The ranges
+    /// are defined like shards, and can be larger.
+    pub fn list_routes(&self, members: &[NodeInfo]) -> Option<Vec<Vec<usize>>> {
         let placement = self.placement.load();
-        match placement.list_established_replicas(shard_bits) {
-            Some(replicas) if placement.members == *members => replicas,
-            _ => place_shards(shard_bits, members),
-        }
+        let find_member = |index: usize| {
+            let id = placement.members[index].id;
+            members.binary_search_by_key(&id, |node| node.id).ok()
+        };
+        let convert_route =
+            |route: ReplicaIndexes| route.into_iter().filter_map(find_member).collect();
+        Some(
+            placement
+                .list_routes()?
+                .into_iter()
+                .map(convert_route)
+                .collect(),
+        )
     }
 
     /// A starting node that finds the index store damaged waits until it knows a replica.

@@ -9,8 +9,9 @@ use arc_swap::ArcSwap;
 use bytes::Bytes;
 use futures::FutureExt;
 use lakeseek_cluster::rpc::methods::{
-    ANNOUNCE_DAMAGE_METHOD, PRELOAD_METHOD, PROBE_METHOD, READ_VALUES_METHOD, REPAIR_SHARD_METHOD,
-    REPORT_BLOCKS_METHOD, REPORT_LOAD_METHOD, RESTORE_VERSION_METHOD,
+    ANNOUNCE_DAMAGE_METHOD, EXCHANGE_PLACEMENT_METHOD, PRELOAD_METHOD, PROBE_METHOD,
+    READ_VALUES_METHOD, REPAIR_SHARD_METHOD, REPORT_BLOCKS_METHOD, REPORT_LOAD_METHOD,
+    RESTORE_VERSION_METHOD,
 };
 use lakeseek_metadata::VersionLog;
 use lakeseek_runtime::exit_on_panic;
@@ -26,6 +27,7 @@ use crate::fetcher::SegmentFetcher;
 use crate::metrics::METRICS;
 use crate::own_files::remove_cached_index;
 use crate::peer_reads::handle_value_read;
+use crate::placement::{PlacementExchange, handle_exchange};
 use crate::preload::{handle_load_report, handle_preload, register_group_preload};
 use crate::pressure::Pressure;
 use crate::prober::Prober;
@@ -58,6 +60,7 @@ pub(crate) struct NodeResources {
     pub delta_read_count: Arc<AtomicU64>,
     pub store_prober: StoreProber,
     pub pressure: Pressure,
+    pub placement_exchange: PlacementExchange,
     pub slice_permits: Semaphore,
     pub download_permits: Semaphore,
     pub merge_permits: Semaphore,
@@ -65,7 +68,7 @@ pub(crate) struct NodeResources {
 
 /// Holds this node's shards of all indexes, and answers other nodes' requests for them.
 pub struct ReplicaService {
-    resources: Arc<NodeResources>,
+    pub(crate) resources: Arc<NodeResources>,
     probers: ArcSwap<HashMap<String, Arc<Prober>>>,
     /// By index, the tasks that maintain its shards.
     index_tasks: Mutex<HashMap<String, JoinSet<Option<()>>>>,
@@ -87,6 +90,7 @@ impl ReplicaService {
             storage,
             store_prober: StoreProber::new(context.storage.clone(), context.cache_bytes / 3 * 2),
             pressure: Pressure::default(),
+            placement_exchange: PlacementExchange::default(),
             slice_permits: Semaphore::new(MAX_CONCURRENT_SLICE_BATCHES),
             download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOADS),
             merge_permits: Semaphore::new(MAX_CONCURRENT_MERGES),
@@ -105,7 +109,11 @@ impl ReplicaService {
         service.register_handler(RESTORE_VERSION_METHOD, handle_restore);
         service.register_handler(ANNOUNCE_DAMAGE_METHOD, handle_damage_announcement);
         service.register_handler(REPORT_BLOCKS_METHOD, handle_block_report);
+        service.register_handler(EXCHANGE_PLACEMENT_METHOD, handle_exchange);
         register_group_preload(service.resources.context.cluster.rpc());
+        let resources = service.resources.clone();
+        service
+            .spawn_task(async move { resources.placement_exchange.run(&resources.context).await });
         service.spawn_task(service.clone().expire_caches());
         service.spawn_task(service.clone().sample_load(Handle::current()));
         service
@@ -147,6 +155,9 @@ impl ReplicaService {
     pub async fn close_index(&self, index_name: &str) {
         let tasks = self.index_tasks.lock().remove(index_name);
         tasks.unwrap_or_default().shutdown().await;
+        self.resources
+            .placement_exchange
+            .set_loaded_ranges(index_name, None);
         self.probers.rcu(|probers| {
             let mut probers = HashMap::clone(probers);
             probers.remove(index_name);

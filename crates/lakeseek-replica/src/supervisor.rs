@@ -1,6 +1,6 @@
 //! Starts and stops the local shards of one index as versions and membership change.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,16 +13,26 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::disk::{ShardDirectory, retain_children};
 use crate::local_shard::{Assignment, LocalShard};
+use crate::manifest::list_ancestors;
 use crate::metrics::METRICS;
 use crate::own_files::{format_generation_name, is_generation_directory};
-use crate::placement::{GenerationId, Placement};
+use crate::placement::{GenerationId, LoadedRanges, Placement, join_shards};
 use crate::prober::Prober;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A shard that has lacked the active version for this long loses its traffic.
+const MAX_REPORTED_LAG: Duration = Duration::from_secs(3);
+/// A new node that no coordinator gives a share within this time answers without one.
+const PLACEMENT_TIMEOUT: Duration = Duration::from_secs(10);
 
 struct ShardTask {
     _handle: AbortOnDropHandle<()>,
-    last_assigned: Instant,
+    /// When the shard last had a rank, and so was purged of erased keys.
+    last_ranked: Instant,
+    /// When the shard was last assigned or retained.
+    last_needed: Instant,
+    /// When the shard last had the active version.
+    last_current: Option<Instant>,
 }
 
 struct Supervisor {
@@ -41,6 +51,7 @@ pub(crate) async fn supervise_shards(prober: Arc<Prober>) {
         prober.log.subscribe(),
     );
     let mut preloads = prober.preload.request.subscribe();
+    let mut views = resources.placement_exchange.view.subscribe();
     let mut supervisor = Supervisor {
         prober: prober.clone(),
         index_directory: resources.cache_directory.join(&prober.index_name),
@@ -49,6 +60,7 @@ pub(crate) async fn supervise_shards(prober: Arc<Prober>) {
         next_sweep: Instant::now() + resources.timings.release_delay,
         started_at: Instant::now(),
     };
+    drop(views.wait_for(Option::is_some).await);
     loop {
         let ListedVersions {
             active,
@@ -69,14 +81,21 @@ pub(crate) async fn supervise_shards(prober: Arc<Prober>) {
             .into_iter()
             .flatten()
             .collect();
-        let current_members = members.borrow_and_update().clone();
+        let view = views.borrow_and_update().clone().unwrap_or_default();
+        let cluster_state = (members.borrow_and_update().clone(), view);
 
-        supervisor.placement.set_members(current_members);
+        let placement = &mut supervisor.placement;
+        placement.place_shards(&prober.index_name, cluster_state, active, &targets);
+        placement.is_placed |= placement.has_share_of(resources.context.cluster.node())
+            || supervisor.started_at.elapsed() >= PLACEMENT_TIMEOUT;
         supervisor.start_shards(&targets);
-        supervisor.placement.active = active;
         supervisor.assign_shards(&targets);
+        let lagging_count = supervisor
+            .placement
+            .list_lagging_shards()
+            .map(|shards| shards.len());
         supervisor.placement.has_caught_up |=
-            supervisor.placement.count_lagging_shards() == Some(0);
+            supervisor.placement.is_placed && lagging_count == Some(0);
         prober
             .placement
             .store(Arc::new(supervisor.placement.clone()));
@@ -85,10 +104,12 @@ pub(crate) async fn supervise_shards(prober: Arc<Prober>) {
             .started_version
             .send_replace(preloaded_version);
         supervisor.sweep_directories(!targets.is_empty());
-        supervisor.update_metrics();
+        supervisor.report_loaded_ranges();
+        supervisor.update_metrics(lagging_count.unwrap_or(0));
         prober.remote_cache.clear();
         tokio::select! {
             Ok(()) = members.changed() => {}
+            Ok(()) = views.changed() => {}
             Ok(()) = versions.changed() => {}
             Ok(()) = preloads.changed() => {}
             () = sleep(CHECK_INTERVAL) => {}
@@ -102,7 +123,7 @@ impl Supervisor {
             let node = self.prober.resources.context.cluster.node();
             for shard in self
                 .placement
-                .place_own_shards(state.manifest.shard_bits, node)
+                .list_own_shards(state.manifest.shard_bits, node)
             {
                 self.start_shard(state, shard);
             }
@@ -135,48 +156,90 @@ impl Supervisor {
                 .insert((id, shard), local.clone());
             ShardTask {
                 _handle: AbortOnDropHandle::new(tokio::spawn(exit_on_panic(local.run()))),
-                last_assigned: Instant::now(),
+                last_ranked: Instant::now(),
+                last_needed: Instant::now(),
+                last_current: None,
             }
         });
     }
 
-    /// Updates every shard's assignment, and stops those that have had none for the release delay.
+    /// Updates every shard's assignment. Stops those that have not been needed for the release delay,
+    /// in which clients and peers learn of their successors.
     fn assign_shards(&mut self, targets: &[Arc<VersionState>]) {
-        let resources = &self.prober.resources;
+        let (placement, resources) = (&self.placement, &self.prober.resources);
+        let (node, timings) = (resources.context.cluster.node(), resources.timings);
+        let lagging_shards = placement.list_lagging_shards().unwrap_or_default();
+        let lagging_ancestors = lagging_shards
+            .iter()
+            .flat_map(|local| list_ancestors(local.shard));
+        let lagging_ancestors = HashSet::<_>::from_iter(lagging_ancestors);
         self.tasks.retain(|key, task| {
-            let local = &self.placement.local_shards[key];
+            let local = &placement.local_shards[key];
             let has_shard = |state: &Arc<VersionState>| {
                 state.paths == local.paths && state.manifest.shard_bits == local.shard.bits
             };
-            let rank = self
-                .placement
-                .find_rank(local.shard, resources.context.cluster.node())
-                .filter(|_| targets.iter().any(has_shard));
+            let active = placement
+                .active
+                .as_ref()
+                .filter(|state| state.paths == local.paths);
+            let (is_listed, has_copy) =
+                (targets.iter().any(has_shard), local.state.load().is_some());
+            let is_retained = has_copy
+                && active.is_some()
+                && (placement.awaits_successor(local.shard, node)
+                    || lagging_ancestors.contains(&local.shard));
+            let holders = Vec::from_iter(placement.list_holders(local.shard));
+            let is_held =
+                is_listed && (is_retained || placement.find_rank(local.shard, node).is_some());
+            let rank = is_held.then(|| holders.iter().take_while(|it| it.id != node.id).count());
             local.set_assignment(Assignment {
                 target: targets
                     .iter()
                     .filter(|state| state.paths == local.paths)
                     .max_by_key(|state| state.manifest.version)
                     .cloned(),
-                active: self.placement.active.clone().filter(has_shard),
+                active: active.cloned().filter(has_shard),
                 rank,
-                peer_addresses: self
-                    .placement
-                    .list_replicas(local.shard)
+                peer_addresses: holders
                     .iter()
-                    .map(|index| &self.placement.members[*index])
-                    .filter(|node| node.id != resources.context.cluster.node().id)
-                    .map(|node| node.rpc_address.clone())
+                    .filter(|holder| holder.id != node.id)
+                    .map(|holder| holder.rpc_address.clone())
                     .collect(),
             });
-            if rank.is_some() {
-                task.last_assigned = Instant::now();
+            let now = Instant::now();
+            if is_held {
+                task.last_ranked = now;
             }
-            rank.is_some() || task.last_assigned.elapsed() < resources.timings.release_delay
+            // Nothing purges a shard that has been split.
+            if is_held || is_retained && now < task.last_ranked + timings.abandonment_delay {
+                task.last_needed = now;
+            }
+            if active.is_some_and(|active| local.covers_version(active.manifest.version)) {
+                task.last_current = Some(now);
+            }
+            let has_moved_unloaded = is_listed && !is_held && !has_copy;
+            !has_moved_unloaded && now < task.last_needed + timings.release_delay
         });
         self.placement
             .local_shards
             .retain(|key, _| self.tasks.contains_key(key));
+    }
+
+    fn report_loaded_ranges(&self) {
+        let loaded = self.placement.active.as_deref().map(|active| {
+            let generation = GenerationId::from(active);
+            let shards = self.tasks.iter().filter(|((id, _), task)| {
+                *id == generation
+                    && task
+                        .last_current
+                        .is_some_and(|time| time.elapsed() < MAX_REPORTED_LAG)
+            });
+            let ranges = join_shards(shards.map(|((_, shard), _)| *shard));
+            LoadedRanges { generation, ranges }
+        });
+        let loaded = loaded.filter(|loaded| !loaded.ranges.is_empty());
+        let exchange = &self.prober.resources.placement_exchange;
+        exchange.set_loaded_ranges(&self.prober.index_name, loaded);
     }
 
     /// Removes the cached segments of shards that are not running. Without a version or membership
@@ -222,7 +285,7 @@ impl Supervisor {
         });
     }
 
-    fn update_metrics(&self) {
+    fn update_metrics(&self, lagging_count: usize) {
         let labels = [&self.prober.index_name];
         METRICS
             .segment_bytes
@@ -231,6 +294,16 @@ impl Supervisor {
         METRICS
             .lagging_shards
             .with_label_values(&labels)
-            .set(self.placement.count_lagging_shards().unwrap_or(0) as i64);
+            .set(lagging_count as i64);
+        let node = self.prober.resources.context.cluster.node();
+        let shards = self.placement.local_shards.values();
+        let retained = shards.filter(|local| {
+            local.assignment.borrow().rank.is_some()
+                && self.placement.find_rank(local.shard, node).is_none()
+        });
+        METRICS
+            .retained_shards
+            .with_label_values(&labels)
+            .set(retained.count() as i64);
     }
 }

@@ -42,6 +42,8 @@ impl NodeContext {
             index_names: indexes.iter().map(|index| index.name.clone()).collect(),
             index_store: self.config.index_store.clone(),
             purge_deadline: self.config.purge_deadline,
+            replica_count: self.config.replica_count,
+            rereplication_delay: self.config.rereplication_delay,
             run_options: self.config.get_run_options(),
             cluster: self.cluster.clone(),
             storage: self.storage.clone(),

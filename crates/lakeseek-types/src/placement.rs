@@ -9,6 +9,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Key;
 
+/// The default, and the only count of release 0.3.2.
 pub const REPLICA_COUNT: usize = 3;
 /// A node holds at most this share of the mean number of shards, rounded up.
 const LOAD_LIMIT_PERCENT: usize = 110;
@@ -107,7 +108,8 @@ pub struct NodeInfo {
 /// The replicas of one shard, as indexes into a node list, in order of preference.
 pub type ReplicaIndexes = SmallVec<[usize; REPLICA_COUNT]>;
 
-/// Returns the replicas of each of the 2^`shard_bits` shards.
+/// Returns the replicas of each of the 2^`shard_bits` shards, as release 0.3.2 places them. Clusters
+/// without that release use a table of ranges instead.
 ///
 /// This is rendezvous hashing with bounded loads. A replica goes to an unused zone while there is
 /// one, and there to the node with the highest score that is below the load limit. Every shard gets

@@ -341,8 +341,10 @@ pub struct Topology {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct IndexRouting {
     pub key_type: KeyType,
+    /// The number of low bits of a key's hash that select an element of `replicas`. The index can
+    /// have more shards than that.
     pub shard_bits: u8,
-    /// For each shard, the indexes in `nodes` of its replicas.
+    /// For each range of keys, the indexes in `nodes` of the replicas that have loaded it.
     pub replicas: Vec<Vec<usize>>,
 }
 

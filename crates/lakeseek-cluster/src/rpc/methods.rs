@@ -9,6 +9,7 @@ pub const GROUP_PRELOAD_METHOD: u8 = 18;
 pub const REPAIR_SHARD_METHOD: u8 = 20;
 pub const ANNOUNCE_DAMAGE_METHOD: u8 = 21;
 pub const REPORT_BLOCKS_METHOD: u8 = 22;
+pub const EXCHANGE_PLACEMENT_METHOD: u8 = 23;
 pub const REPORT_LOAD_METHOD: u8 = 25;
 
 // Bulk methods start at 32, which is retired.

@@ -102,6 +102,8 @@ impl TestNode {
             index_names: vec![INDEX_NAME.into()],
             index_store: config.index_store.clone(),
             purge_deadline: context.purge_deadline,
+            replica_count: 3,
+            rereplication_delay: Duration::from_mins(5),
             run_options: context.run_options,
             cluster: context.cluster.clone(),
             storage: context.storage.clone(),

@@ -28,6 +28,7 @@ use roaring::RoaringTreemap;
 use crate::{Prober, ReplicaContext, ReplicaService, VersionSize, preload_version};
 
 pub const INDEX_NAME: &str = "history";
+pub const REREPLICATION_DELAY: Duration = Duration::from_secs(30);
 
 pub fn create_key(key_index: u64) -> Key {
     Key::from_bytes(format!("listener-{key_index:08}").as_bytes())
@@ -40,16 +41,17 @@ pub struct TestNode {
 }
 
 impl TestNode {
-    pub async fn start(world: &Arc<World>, root: &Path, id: u64, roles: &str) -> Self {
+    pub async fn start(world: &Arc<World>, root: &Path, id: u64, roles: &str, zone: &str) -> Self {
         let process = Process::with_exact_clock(world.clone(), id as usize);
-        let (info, storage) = (
-            process.describe_node(id, roles.parse().unwrap()),
-            process.open_storage(),
-        );
+        let mut info = process.describe_node(id, roles.parse().unwrap());
+        info.zone = zone.into();
+        let storage = process.open_storage();
         let context = Arc::new(ReplicaContext {
             index_names: vec![INDEX_NAME.into()],
             index_store: INDEX_STORE.into(),
             purge_deadline: Duration::from_secs(16),
+            replica_count: 3,
+            rereplication_delay: REREPLICATION_DELAY,
             run_options: Default::default(),
             cluster: process.join_cluster(info).await,
             storage: storage.clone(),
@@ -190,7 +192,7 @@ impl TestLeader {
     pub async fn start(shard_bits: u8) -> Self {
         let world = World::start(0);
         let (storage, directory) = (world.open_storage(), tempfile::tempdir().unwrap());
-        let node = TestNode::start(&world, directory.path(), 1000, "index").await;
+        let node = TestNode::start(&world, directory.path(), 1000, "index", "").await;
         let cluster = &node.context.cluster;
         let epoch = cluster
             .subscribe_leadership()
@@ -219,7 +221,18 @@ impl TestLeader {
     }
 
     pub async fn start_replica(&self, id: u64) -> TestNode {
-        TestNode::start(&self.node.process.world, self.directory.path(), id, "serve").await
+        self.start_zone_replica(id, "").await
+    }
+
+    pub async fn start_zone_replica(&self, id: u64, zone: &str) -> TestNode {
+        TestNode::start(
+            &self.node.process.world,
+            self.directory.path(),
+            id,
+            "serve",
+            zone,
+        )
+        .await
     }
 
     /// Writes one version per change, and publishes the last.

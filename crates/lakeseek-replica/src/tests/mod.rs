@@ -4,6 +4,7 @@ mod conversion;
 mod floor;
 mod harness;
 mod old_leader;
+mod placement;
 mod preload;
 mod repair;
 

@@ -259,7 +259,6 @@ async fn a_split_shard_does_not_fail_once_its_objects_are_collected() {
     leader.wait_until_merged().await;
     let placement = replica.prober.placement.load_full();
     let parent = placement.local_shards.values().next().unwrap();
-    let base = parent.base.borrow().clone().unwrap();
 
     leader.model.shard_bits = 1;
     leader.publish_changes(&[ADD_SMALL_FILE]).await;
@@ -267,6 +266,7 @@ async fn a_split_shard_does_not_fail_once_its_objects_are_collected() {
         parent.assignment.borrow().rank.is_none()
     })
     .await;
+    let base = parent.base.borrow().clone().unwrap();
     // With the default `purge_deadline`, the children do this within the parent's `release_delay`.
     leader
         .storage

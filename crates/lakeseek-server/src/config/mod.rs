@@ -32,6 +32,7 @@ use serde::Deserialize;
 
 /// The longest lag that an answer may have without saying that it is stale.
 const MAX_STALE_AFTER: &str = "180s";
+const MAX_REPLICA_COUNT: usize = 8;
 
 static UNEXPANDED_VARIABLE: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(r"\$\{[A-Za-z_][^{}]*\}|\{\{[^{}]+\}\}").expect("the pattern is valid")
@@ -61,6 +62,12 @@ pub struct Config {
     /// The time within which deleted keys and rows leave caches, disks and index objects.
     #[serde(default = "default_purge_deadline", with = "humantime_serde")]
     pub purge_deadline: Duration,
+    /// The nodes that hold each shard, in as many zones as possible.
+    #[serde(default = "default_replica_count")]
+    pub replica_count: usize,
+    /// How long the shards of a node that has left wait for its return, before other nodes load them.
+    #[serde(default = "default_rereplication_delay", with = "humantime_serde")]
+    pub rereplication_delay: Duration,
     /// How many row groups of a long history share one checksum, and so are always read together. 2
     /// halves the index of such histories, and is off because a time window then reads 80% more bytes.
     /// Raise it if the nodes' disks cannot hold the index; see `journal/design/run-encoding.md`.
@@ -100,6 +107,14 @@ fn default_stale_after() -> Duration {
 
 fn default_purge_deadline() -> Duration {
     Duration::from_hours(24)
+}
+
+fn default_replica_count() -> usize {
+    lakeseek_types::REPLICA_COUNT
+}
+
+fn default_rereplication_delay() -> Duration {
+    Duration::from_mins(5)
 }
 
 fn default_row_groups_per_range() -> u8 {
@@ -216,6 +231,12 @@ impl Config {
         check_duration("latency_target", self.latency_target, "1ms", "1h")?;
         check_duration("stale_after", self.stale_after, "1s", MAX_STALE_AFTER)?;
         check_duration("purge_deadline", self.purge_deadline, "1s", "1year")?;
+        ensure!(
+            (1..=MAX_REPLICA_COUNT).contains(&self.replica_count),
+            "replica_count is {}; expected 1 to {MAX_REPLICA_COUNT}",
+            self.replica_count
+        );
+        check_duration("rereplication_delay", self.rereplication_delay, "0s", "24h")?;
         check_duration("drain_delay", self.drain_delay, "0s", "1h")?;
         check_duration("drain_timeout", self.drain_timeout, "0s", "1h")?;
         ensure!(
@@ -295,6 +316,11 @@ mod tests {
                 "[catalogs",
                 "purge_deadline = '1ms'\n[catalogs",
                 "expected 1s to",
+            ),
+            (
+                "[catalogs",
+                "replica_count = 0\n[catalogs",
+                "replica_count is 0; expected 1 to 8",
             ),
             (
                 "[catalogs",

@@ -243,14 +243,14 @@ impl Api {
             }
             Route::Topology => {
                 let caller = caller?;
-                let mut topology = status::describe_topology(self, &caller).await?;
+                let mut topology = status::describe_topology(self, &caller).await;
                 if caller.is_key_scoped() {
                     topology
                         .nodes
                         .iter_mut()
                         .for_each(|node| node.rpc_address.clear());
                 }
-                Ok(response::build_json(&topology))
+                Ok(response::build_tagged_json(&topology, &head.headers))
             }
             Route::Page(asset) => Ok(asset.to_response()),
             Route::OpenApi => Ok(response::build_json(&*openapi::DOCUMENT)),

@@ -55,7 +55,11 @@ const ENDPOINTS: &[(&str, &str, &str)] = &[
         "Add an address at which nodes may load the index's table. Needs an admin token",
     ),
     ("/v1/status", "Status", "The nodes and indexes"),
-    ("/v1/topology", "Topology", "The replicas of each shard"),
+    (
+        "/v1/topology",
+        "Topology",
+        "The nodes that have loaded each range of keys. Honors If-None-Match",
+    ),
     ("/health", "Health", "Whether the process responds"),
     (
         "/ready",

@@ -2,7 +2,9 @@
 
 use bytes::buf::Chain;
 use bytes::{Buf, Bytes};
-use http::header::{CACHE_CONTROL, CONNECTION, CONTENT_TYPE, RETRY_AFTER, WWW_AUTHENTICATE};
+use http::header::{
+    CACHE_CONTROL, CONNECTION, CONTENT_TYPE, ETAG, IF_NONE_MATCH, RETRY_AFTER, WWW_AUTHENTICATE,
+};
 use http::{HeaderMap, HeaderName, HeaderValue, Response, StatusCode};
 use http_body_util::Full;
 use lakeseek_query::{ErrorCode, LookupError};
@@ -10,6 +12,7 @@ use lakeseek_types::wire::{
     ARROW_CONTENT_TYPE, ErrorDetail, ErrorResponse, Explain, SnapshotInfo, headers,
 };
 use serde::Serialize;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::request_id::RequestId;
 use crate::encode::{Format, Output};
@@ -77,6 +80,26 @@ pub(super) fn build_text(text: impl Into<Bytes>) -> HttpResponse {
 
 pub(super) fn build_json(value: &impl Serialize) -> HttpResponse {
     build_response(JSON_CONTENT_TYPE, serialize_json(value))
+}
+
+/// Adds an `ETag`, and omits the body if the request's `If-None-Match` lists that tag.
+pub(super) fn build_tagged_json(value: &impl Serialize, request: &HeaderMap) -> HttpResponse {
+    let body = serialize_json(value);
+    let tag = format!("\"{:016x}\"", xxh3_64(&body));
+    let lists = request.get_all(IF_NONE_MATCH).into_iter();
+    let mut known_tags = lists.flat_map(|list| list.to_str().unwrap_or_default().split(','));
+    // A proxy that compresses the body makes the tag weak.
+    let is_known = known_tags.any(|known| known.trim().trim_start_matches("W/") == tag);
+    let mut response = build_response(
+        JSON_CONTENT_TYPE,
+        if is_known { Bytes::new() } else { body.into() },
+    );
+    if is_known {
+        *response.status_mut() = StatusCode::NOT_MODIFIED;
+    }
+    let tag = HeaderValue::try_from(tag).expect("hexadecimal digits are valid");
+    response.headers_mut().insert(ETAG, tag);
+    response
 }
 
 pub(super) fn build_refusal(error: &LookupError, request_id: RequestId) -> HttpResponse {

@@ -13,13 +13,12 @@ use lakeseek_cluster::ClusterError;
 use lakeseek_indexer::{IndexingStatus, ROLLBACK};
 use lakeseek_metadata::{VersionManifest, VersionState};
 use lakeseek_query::{ErrorCode, IndexService, LookupError};
-use lakeseek_replica::Prober;
+use lakeseek_types::KeyType;
 use lakeseek_types::redaction::redact_urls;
 use lakeseek_types::wire::{
     BlockedStatus, ClusterStatus, ColumnInfo, IndexRouting, IndexStatus, LayoutStatus, LostNode,
     Topology, UnreadableFileStatus,
 };
-use lakeseek_types::{KeyType, NodeInfo};
 
 use super::Api;
 use crate::auth::Caller;
@@ -372,55 +371,30 @@ fn build_mismatch_status(message: &str) -> BlockedStatus {
     }
 }
 
-pub(super) async fn describe_topology(api: &Api, caller: &Caller) -> Result<Topology, LookupError> {
-    let nodes = api.context.cluster.subscribe_members().borrow().clone();
-    let states = api
+pub(super) async fn describe_topology(api: &Api, caller: &Caller) -> Topology {
+    let nodes = &api.context.cluster.subscribe_members().borrow().clone();
+    let routings = api
         .indexes
         .iter()
         .filter(|(name, _)| caller.can_inspect_index(name))
         .map(|(name, ServedIndex { service, .. })| async move {
             let state = service.versions.subscribe().borrow().active.clone()?;
             let is_served = explain_mismatch(service).await.is_none();
-            is_served.then(|| (name.clone(), service.prober.clone(), state))
+            let replicas = service.prober.list_routes(nodes).filter(|_| is_served)?;
+            let routing = IndexRouting {
+                key_type: get_key_type(&state.manifest)?,
+                shard_bits: replicas.len().ilog2() as u8,
+                replicas,
+            };
+            Some((name.clone(), routing))
         });
-    let states: Vec<_> = join_all(states).await.into_iter().flatten().collect();
-    // Placement costs shards times nodes, which is too long for a serving thread in a large cluster.
-    let build_topology = move || {
-        let indexes: BTreeMap<_, _> = states
-            .into_iter()
-            .filter_map(|(name, prober, state)| {
-                Some((name, build_routing(&prober, &state.manifest, &nodes)?))
-            })
-            .collect();
-        Topology {
-            nodes: nodes.to_vec(),
-            indexes,
-        }
-    };
-    api.context
-        .background
-        .spawn_blocking(build_topology)
-        .await
-        .map_err(|error| ErrorCode::NotReady.with_message(error))
+    Topology {
+        indexes: join_all(routings).await.into_iter().flatten().collect(),
+        nodes: nodes.to_vec(),
+    }
 }
 
 pub(super) fn get_key_type(manifest: &VersionManifest) -> Option<KeyType> {
     let field = manifest.schema.find_by_id(manifest.definition.key_field_id);
     field?.key_type()
-}
-
-fn build_routing(
-    prober: &Prober,
-    manifest: &VersionManifest,
-    nodes: &Arc<Vec<NodeInfo>>,
-) -> Option<IndexRouting> {
-    Some(IndexRouting {
-        key_type: get_key_type(manifest)?,
-        shard_bits: manifest.shard_bits,
-        replicas: prober
-            .list_replicas(manifest.shard_bits, nodes)
-            .iter()
-            .map(|replicas| replicas.to_vec())
-            .collect(),
-    })
 }
