@@ -33,6 +33,14 @@ impl PositionRange {
         self.first <= other.last && other.first <= self.last
     }
 
+    /// The ranges must overlap.
+    pub fn intersect(self, other: Self) -> Self {
+        Self {
+            first: self.first.max(other.first),
+            last: self.last.min(other.last),
+        }
+    }
+
     /// Returns the smallest shard, at any shard count, that has all of these keys.
     pub fn find_enclosing_shard(self) -> Shard {
         let bits = (self.first ^ self.last).leading_zeros().min(31);

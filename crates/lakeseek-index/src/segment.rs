@@ -14,7 +14,7 @@ use crate::included::ValueObject;
 use crate::key_merger::are_keys_equal;
 use crate::key_records::KeyRecords;
 use crate::metadata::{FORMAT_VERSION, Metadata, SegmentInfo};
-use crate::position::{Position, compute_position, compute_position_range};
+use crate::position::{Position, PositionRange, compute_position, compute_position_range};
 use crate::shared_directory::is_directory_key;
 use crate::source::{NonblockingSource, SegmentSource};
 
@@ -89,8 +89,13 @@ impl Segment {
 
     /// Returns the bytes of the key blocks that a merge restricted to `shard` reads.
     pub fn get_shard_range(&self, shard: Shard) -> Range<u64> {
+        self.get_key_range(shard.into())
+    }
+
+    /// Returns the bytes of the key blocks that can have keys at `positions`.
+    pub fn get_key_range(&self, positions: PositionRange) -> Range<u64> {
         let blocks = &self.metadata.key_blocks;
-        blocks.get_byte_range(blocks.find_blocks(&compute_position_range(shard)))
+        blocks.get_byte_range(blocks.find_blocks(&(positions.first..=positions.last)))
     }
 
     /// Returns the size of the largest key block, which a merge holds in memory.

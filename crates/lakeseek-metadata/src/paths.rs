@@ -173,7 +173,7 @@ impl IndexPaths {
             },
             (generation, "shards") => ObjectKind::Shard {
                 generation: generation.parse().ok()?,
-                shard_count: parts.next()?.rsplit('-').next()?.parse().ok()?,
+                shard_count: GenerationPaths::parse_shard_count(parts.next()?)?,
             },
             (generation, "directories") => ObjectKind::PageDirectories {
                 generation: generation.parse().ok()?,
@@ -246,6 +246,11 @@ impl GenerationPaths {
     /// The parent of a shard's objects, relative to the generation.
     pub fn build_shard_directory_name(shard: Shard) -> String {
         format!("shards/{shard}")
+    }
+
+    /// Returns the shard count in the name of a subdirectory of [`Self::shards_url`].
+    pub fn parse_shard_count(directory_name: &str) -> Option<u32> {
+        directory_name.rsplit('-').next()?.parse().ok()
     }
 
     pub fn shard_directory_url(&self, shard: Shard) -> String {

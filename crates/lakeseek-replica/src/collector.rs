@@ -21,7 +21,7 @@ use lakeseek_storage::{ObjectInfo, Storage, StorageError};
 use lakeseek_types::Version;
 use tokio::time::{Instant, sleep};
 
-use crate::manifest::read_merged_version;
+use crate::manifest::ShardFloors;
 use crate::metrics::METRICS;
 use crate::prober::Prober;
 
@@ -41,6 +41,8 @@ pub struct Roots {
     /// that no split is being published.
     pub max_shard_count: Option<u32>,
     urls: HashSet<String>,
+    /// The versions that `head` lists, the active one last.
+    versions: Vec<(Arc<VersionLog>, Arc<VersionState>)>,
     /// The generation and the files of the active version.
     active_files: Option<(Version, LiveFiles)>,
 }
@@ -50,6 +52,7 @@ pub struct Roots {
 pub struct Collection {
     /// Unreferenced, but not deleted yet. Each has its modification time, because some URLs are reused.
     remaining_objects: HashSet<(String, i64)>,
+    floors: ShardFloors,
     /// Of all listed objects.
     pub size_bytes: u64,
 }
@@ -78,16 +81,18 @@ impl Roots {
     }
 
     /// Adds what is needed to load `state` and to bring every shard up to it.
-    pub async fn add_active_version(
+    pub fn add_active_version(&mut self, log: Arc<VersionLog>, state: Arc<VersionState>) {
+        self.versions.push((log, state));
+    }
+
+    /// Adds the objects of `state`, and those of its ancestors after `merged_version`.
+    async fn add_version_objects(
         &mut self,
-        storage: &Storage,
         paths: &IndexPaths,
         log: &Arc<VersionLog>,
         state: &VersionState,
+        merged_version: Version,
     ) -> anyhow::Result<()> {
-        let merged_version = read_merged_version(storage, state)
-            .await?
-            .min(state.manifest.version);
         let unmerged = log.list_manifests(state, merged_version).await?;
         let (generation, tracker_log) = (&state.paths, &state.manifest.tracker_log);
         self.generations.insert(state.manifest.generation);
@@ -109,12 +114,20 @@ impl Roots {
 
     /// Deletes the garbage that the `previous` pass has found too.
     pub async fn collect_garbage(
-        &self,
+        mut self,
         storage: &Storage,
         paths: &IndexPaths,
         previous: &Collection,
-    ) -> Result<Collection, StorageError> {
+    ) -> anyhow::Result<Collection> {
         let objects = storage.list(paths.index_url()).await?;
+        let mut floors = ShardFloors::default();
+        for (log, state) in std::mem::take(&mut self.versions) {
+            let merged_version =
+                floors.read_merged_version(&previous.floors, storage, &state, &objects);
+            let merged_version = merged_version.await?.min(state.manifest.version);
+            self.add_version_objects(paths, &log, &state, merged_version)
+                .await?;
+        }
         let size_bytes = objects.iter().map(|object| object.size).sum();
         let (confirmed, remaining_objects): (HashSet<_>, _) = objects
             .into_iter()
@@ -128,6 +141,7 @@ impl Roots {
         delete_objects(storage, confirmed.into_iter().map(|(url, _)| url).collect()).await?;
         Ok(Collection {
             remaining_objects,
+            floors,
             size_bytes,
         })
     }
@@ -273,14 +287,10 @@ async fn run_replica_pass(
     // It stays pending while the store refuses writes, and may start a generation.
     if let Some(version) = head.and_then(|head| head.pending) {
         let pending = prober.log.load(version).await?;
-        roots
-            .add_active_version(storage, &paths, &prober.log, &pending)
-            .await?;
+        roots.add_active_version(prober.log.clone(), pending);
     }
-    roots
-        .add_active_version(storage, &paths, &prober.log, &state)
-        .await?;
-    Ok(roots.collect_garbage(storage, &paths, previous).await?)
+    roots.add_active_version(prober.log.clone(), state);
+    roots.collect_garbage(storage, &paths, previous).await
 }
 
 #[cfg(test)]

@@ -16,6 +16,7 @@ use lakeseek_types::{Key, Shard};
 use tempfile::{NamedTempFile, TempPath};
 use tokio::task::spawn_blocking;
 
+use crate::downloader::Downloader;
 use crate::error::{ReplicaError, Result, retry_corrupt_read};
 use crate::manifest::{ShardStore, get_file_name, list_ancestors};
 use crate::pressure::{Pressure, YieldingWriter};
@@ -75,6 +76,7 @@ impl ShardDirectory {
         &self,
         store: ShardStore<'_>,
         segment: &SegmentRef,
+        downloader: &Downloader,
     ) -> Result<Segment> {
         self.create_directory()?;
         let path = self.get_segment_path(segment);
@@ -97,17 +99,13 @@ impl ShardDirectory {
         retry_corrupt_read(|| async {
             // Unlinking leaves readers of an earlier copy undisturbed.
             remove_path(&path);
-            let create_file = || {
-                let file = match self.persists_segments {
-                    true => File::create_new(&path)?,
-                    false => create_unlinked_file(&self.path)?,
-                };
-                Ok((file.try_clone()?, Arc::new(file)))
+            let file = match self.persists_segments {
+                true => File::create_new(&path),
+                false => create_unlinked_file(&self.path),
             };
-            let (writer, file) = create_file().map_err(convert_error)?;
-            let download = store.storage.download_open_file(&url, writer.into());
-            self.pressure
-                .run_transfer(file.clone(), segment.info.size_bytes, download)
+            let file = Arc::new(file.map_err(|cause| self.convert_error(cause))?);
+            downloader
+                .download_segment(&url, &segment.info, &file, &self.path)
                 .await?;
             let downloaded = open_segment(file).map_err(convert_error)?;
             spawn_blocking(move || {

@@ -1,4 +1,7 @@
 //! Reads parts of segments from the index store.
+//!
+//! A node's shards are adjacent in every delta, so they share their reads: a delta costs one request
+//! for its metadata, and one for each contiguous run of shards or `MAX_SHARED_PART_BYTES` of it.
 
 use std::fs::File;
 use std::ops::Range;
@@ -9,7 +12,9 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use lakeseek_index::{IndexError, Segment, SegmentInfo, SegmentRef, SegmentSource, SlicePlan};
+use lakeseek_index::{
+    IndexError, PositionRange, Segment, SegmentInfo, SegmentRef, SegmentSource, SlicePlan,
+};
 use lakeseek_metadata::{GenerationPaths, find_read_usage};
 use lakeseek_storage::{ReadPurpose, Storage};
 use lakeseek_types::Shard;
@@ -21,11 +26,14 @@ use tokio::task::spawn_blocking;
 
 use crate::disk::create_unlinked_file;
 use crate::error::{ReplicaError, Result, retry_corrupt_read};
+use crate::manifest::list_ancestors;
 
 /// A segment up to this size is read whole, with one GET for all of a node's shards.
 pub const SMALL_SEGMENT_BYTES: u64 = 1 << 20;
 /// A larger slice of a large segment goes to an unlinked file.
 const MAX_IN_MEMORY_SLICE_BYTES: u64 = 256 << 10;
+/// Bounds a read for several shards, and the file table and metadata that they share.
+const MAX_SHARED_PART_BYTES: u64 = 1 << 20;
 /// With `PART_BYTES`, bounds the memory of a fetcher's downloads.
 const MAX_CONCURRENT_PARTS: usize = 16;
 const PART_BYTES: u64 = 4 << 20;
@@ -67,13 +75,16 @@ pub(crate) struct RemoteSegment {
     segment: Segment,
     suffix_offset: u64,
     suffix: Bytes,
+    /// The size of the key blocks that `segment` can read besides those in `suffix`.
+    part_bytes: u64,
 }
 
 impl RemoteSegment {
     /// The metadata counts twice, because it is also held in decoded form.
     pub fn memory_bytes(&self) -> u64 {
         let info = self.segment.info();
-        (self.suffix.len() + self.url.len()) as u64 + info.size_bytes - info.metadata_offset
+        (self.suffix.len() + self.url.len()) as u64 + self.part_bytes + info.size_bytes
+            - info.metadata_offset
     }
 
     /// Returns a view of the segment, with a source of its own to add more ranges to.
@@ -85,19 +96,21 @@ impl RemoteSegment {
 }
 
 #[derive(Clone)]
-struct SuffixWeighter;
+struct PartWeighter;
 
-impl Weighter<(String, u64), RemoteSegment> for SuffixWeighter {
-    fn weight(&self, (url, _): &(String, u64), remote: &RemoteSegment) -> u64 {
+/// The URL of a segment, and the bytes of one read.
+type PartKey = (String, Range<u64>);
+
+impl Weighter<PartKey, RemoteSegment> for PartWeighter {
+    fn weight(&self, (url, _): &PartKey, remote: &RemoteSegment) -> u64 {
         url.len() as u64 + remote.memory_bytes()
     }
 }
 
-/// Fetches and caches verified suffixes of segments. Each runtime has its own fetcher.
+/// Fetches and caches verified parts of segments. Each runtime has its own fetcher.
 pub struct SegmentFetcher {
     pub storage: Storage,
-    /// Keyed by URL and suffix offset.
-    suffixes: Cache<(String, u64), RemoteSegment, SuffixWeighter>,
+    parts: Cache<PartKey, RemoteSegment, PartWeighter>,
     part_permits: Semaphore,
     /// How many more bytes of large slices stay in memory instead of going to files.
     slice_budget_bytes: AtomicU64,
@@ -108,7 +121,7 @@ impl SegmentFetcher {
         // A low item estimate gives one cache partition, so a single suffix may be large.
         Self {
             storage,
-            suffixes: Cache::with_weighter(32, cache_bytes, SuffixWeighter),
+            parts: Cache::with_weighter(32, cache_bytes, PartWeighter),
             part_permits: Semaphore::new(MAX_CONCURRENT_PARTS),
             slice_budget_bytes: AtomicU64::new(0),
         }
@@ -127,12 +140,12 @@ impl SegmentFetcher {
     }
 
     pub fn set_cache_capacity(&self, cache_bytes: u64) {
-        self.suffixes.set_capacity(cache_bytes);
+        self.parts.set_capacity(cache_bytes);
     }
 
     /// Cached bytes hold keys, so they must not stay longer than `purge_deadline`.
     pub fn clear_cache(&self) {
-        self.suffixes.clear();
+        self.parts.clear();
     }
 
     /// Fetches a small segment whole, and a large one from `offset` to its end.
@@ -148,22 +161,8 @@ impl SegmentFetcher {
             offset
         };
         let read = retry_corrupt_read(|| async {
-            let suffix = match self
-                .get_storage(url)
-                .get_range(url, suffix_offset..info.size_bytes)
-                .await
-            {
-                Err(error)
-                    if !error.is_not_found()
-                        && self.get_storage(url).get_size(url).await? != info.size_bytes =>
-                {
-                    return Err(ReplicaError::from_segment(
-                        url,
-                        IndexError::Corrupt("size does not match the manifest"),
-                    ));
-                }
-                result => result?,
-            };
+            let range = suffix_offset..info.size_bytes;
+            let suffix = read_segment_range(&self.get_storage(url), url, info, range).await?;
             let source = PartialSource::default();
             source.add_extent(suffix_offset, suffix.clone());
             let segment = Segment::open(Arc::new(source), info)
@@ -178,29 +177,32 @@ impl SegmentFetcher {
                 segment,
                 suffix_offset,
                 suffix,
+                part_bytes: 0,
             })
         });
-        self.suffixes
-            .get_or_insert_async(&(url.to_owned(), suffix_offset), read)
+        self.parts
+            .get_or_insert_async(&(url.to_owned(), suffix_offset..info.size_bytes), read)
             .await
     }
 
-    /// Fetches and verifies all that a merge of `deltas` restricted to `shard` reads.
+    /// Fetches and verifies all that a merge of `deltas` restricted to `shard` reads. Other shards
+    /// within `shared_positions` get their slices from the same requests.
     pub async fn fetch_slices(
         &self,
         paths: &GenerationPaths,
         deltas: &[SegmentRef],
         shard: Shard,
+        shared_positions: Option<PositionRange>,
         temporary_directory: &Path,
     ) -> Result<Vec<Segment>> {
         try_join_all(deltas.iter().map(|SegmentRef { name, info }| async {
             let url = paths.object_url(name);
-            match is_large_slice(info, shard) {
+            match is_large_slice(info, shard, shared_positions.is_some()) {
                 true => {
                     self.download_slice(&url, info, shard, temporary_directory)
                         .await
                 }
-                false => self.fetch_slice(url, info, shard).await,
+                false => self.fetch_slice(url, info, shard, shared_positions).await,
             }
         }))
         .await
@@ -272,35 +274,83 @@ impl SegmentFetcher {
     }
 
     /// Returns a view of the segment at `url`, with the blocks that `shard` needs in memory.
-    async fn fetch_slice(&self, url: String, info: &SegmentInfo, shard: Shard) -> Result<Segment> {
+    async fn fetch_slice(
+        &self,
+        url: String,
+        info: &SegmentInfo,
+        shard: Shard,
+        shared_positions: Option<PositionRange>,
+    ) -> Result<Segment> {
         let remote = self
             .fetch_suffix(&url, info, info.file_table_offset)
             .await?;
         if remote.suffix_offset == 0 {
             return Ok(remote.segment);
         }
-        retry_corrupt_read(|| async {
+        let range = select_part(&remote.segment, shard, shared_positions);
+        let read = retry_corrupt_read(|| async {
             let (segment, source) = remote.create_view();
-            let range = segment.get_shard_range(shard);
-            source.add_extent(
-                range.start,
-                self.get_storage(&url)
-                    .get_range(&url, range.clone())
-                    .await?,
-            );
+            let storage = self.get_storage(&url);
+            source.add_extent(range.start, storage.get_range(&url, range.clone()).await?);
             segment
-                .verify_checksums(range)
+                .verify_checksums(range.clone())
                 .map_err(|cause| ReplicaError::from_segment(&url, cause))?;
-            Ok(segment)
-        })
-        .await
+            Ok(RemoteSegment {
+                segment,
+                part_bytes: range.end - range.start,
+                ..remote.clone()
+            })
+        });
+        let part = match shared_positions {
+            Some(_) => {
+                self.parts
+                    .get_or_insert_async(&(url.clone(), range.clone()), read)
+                    .await
+            }
+            None => read.await,
+        };
+        Ok(part?.segment)
     }
 }
 
+/// Returns the key blocks of `shard`, extended to as many shards within `shared_positions` as fit a
+/// part. All of those select the same bytes.
+fn select_part(
+    segment: &Segment,
+    shard: Shard,
+    shared_positions: Option<PositionRange>,
+) -> Range<u64> {
+    let positions = shared_positions.filter(|positions| positions.contains_range(shard.into()));
+    let ancestors = list_ancestors(shard).into_iter();
+    ancestors
+        .map_while(|ancestor| Some(segment.get_key_range(positions?.intersect(ancestor.into()))))
+        .take_while(|range| range.end - range.start <= MAX_SHARED_PART_BYTES)
+        .last()
+        .unwrap_or_else(|| segment.get_shard_range(shard))
+}
+
 /// Returns whether `fetch_slices` may store the slice in a file.
-fn is_large_slice(info: &SegmentInfo, shard: Shard) -> bool {
+fn is_large_slice(info: &SegmentInfo, shard: Shard, is_shared: bool) -> bool {
+    let suffix_bytes = info.size_bytes - info.file_table_offset;
+    let shared_bytes = suffix_bytes.min(MAX_SHARED_PART_BYTES) * u64::from(is_shared);
     info.size_bytes > SMALL_SEGMENT_BYTES
-        && info.estimate_slice_bytes(shard) > MAX_IN_MEMORY_SLICE_BYTES
+        && info.estimate_slice_bytes(shard) - shared_bytes > MAX_IN_MEMORY_SLICE_BYTES
+}
+
+/// Reads `range` of the segment at `url`. An object that is too short for it is corrupt.
+pub(crate) async fn read_segment_range(
+    storage: &Storage,
+    url: &str,
+    info: &SegmentInfo,
+    range: Range<u64>,
+) -> Result<Bytes> {
+    match storage.get_range(url, range).await {
+        Err(error) if !error.is_not_found() && storage.get_size(url).await? != info.size_bytes => {
+            let cause = IndexError::Corrupt("size does not match the manifest");
+            Err(ReplicaError::from_segment(url, cause))
+        }
+        result => Ok(result?),
+    }
 }
 
 /// Returns the parts of `ranges`, each with its offset in their concatenation.

@@ -11,10 +11,12 @@
 
 #![forbid(unsafe_code)]
 
+mod announcement;
 mod collector;
 mod context;
 mod damage;
 mod disk;
+mod downloader;
 mod error;
 mod fetcher;
 mod file_records;

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
 use lakeseek_index::included::ValueBlock;
-use lakeseek_index::{FileCache, IndexError, ProbeOutput, ProbeQuery, Segment, probe_segments};
+use lakeseek_index::{
+    FileCache, IndexError, PositionRange, ProbeOutput, ProbeQuery, Segment, probe_segments,
+};
 use lakeseek_metadata::{GenerationPaths, VersionLog, VersionState};
 use lakeseek_runtime::RetryPolicy;
 use lakeseek_types::{Shard, Version};
@@ -16,7 +18,7 @@ use tokio::sync::{Notify, watch};
 use crate::damage::RepairOrder;
 use crate::disk::ShardDirectory;
 use crate::error::{ProbeError, ReplicaError};
-use crate::manifest::{ResolvedManifest, ShardStore};
+use crate::manifest::{ResolvedManifest, ShardStore, StoredShardCounts};
 use crate::merger::Merger;
 use crate::metrics::METRICS;
 use crate::prober::ProbeAttempt;
@@ -105,6 +107,11 @@ pub(crate) struct Assignment {
     pub rank: Option<usize>,
     /// The shard's other replicas.
     pub peer_addresses: Vec<String>,
+    /// The contiguous run of this node's shards that includes this one.
+    pub adjacent_positions: Option<PositionRange>,
+    /// The number of this node's shards of the index, if replicas announce their commits. Polls are
+    /// then spaced for the node as a whole.
+    pub polled_shard_count: usize,
 }
 
 pub(crate) struct LocalShard {
@@ -114,6 +121,7 @@ pub(crate) struct LocalShard {
     pub paths: GenerationPaths,
     pub shard: Shard,
     pub directory: ShardDirectory,
+    pub stored_counts: Arc<StoredShardCounts>,
     pub assignment: watch::Sender<Assignment>,
     pub base: watch::Sender<Option<Arc<Base>>>,
     pub state: ArcSwapOption<ShardState>,
@@ -153,6 +161,15 @@ impl LocalShard {
             let previous = std::mem::replace(assignment, next);
             list_versions(&previous) != list_versions(assignment)
         });
+    }
+
+    /// Returns the time until the next run of routine work that a node with few shards does every
+    /// `interval`.
+    pub fn choose_poll_delay(&self, interval: Duration) -> Duration {
+        let shard_count = self.assignment.borrow().polled_shard_count;
+        self.resources
+            .timings
+            .stretch_interval(interval, shard_count)
     }
 
     /// Returns whether only versions with more shards are active or pending.

@@ -1,18 +1,60 @@
 //! Shard manifests: `shards/SHARD/manifest` lists the merged segments `shards/SHARD/SEQUENCE-*.seg`.
 
+use std::collections::{BTreeSet, HashMap};
 use std::iter::successors;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lakeseek_metadata::{
     Gap, GenerationPaths, ShardManifest, StoredFormat, VersionError, VersionState,
     read_intact_object,
 };
-use lakeseek_storage::{PutCondition, PutOutcome, Storage};
+use lakeseek_storage::{ObjectInfo, PutCondition, PutOutcome, Storage};
 use lakeseek_types::{Shard, Version};
+use tokio::sync::Mutex;
+use tokio::time::Instant;
 
 use crate::error::{Result, retry_corrupt_read};
 
 const READ_CONCURRENCY: usize = 32;
+/// So few shards read their ancestors' manifests faster than a listing shows which exist.
+const MAX_UNLISTED_ANCESTOR_COUNT: usize = 5;
+const LISTING_LIFETIME: Duration = Duration::from_secs(5);
+
+/// The shard counts of which a generation has objects. One listing saves each shard without a
+/// manifest a read for each of its ancestors.
+#[derive(Default)]
+pub(crate) struct StoredShardCounts(Mutex<Option<CountListing>>);
+
+struct CountListing {
+    paths: GenerationPaths,
+    listed_at: Instant,
+    /// `None` if the listing has failed.
+    counts: Option<BTreeSet<u32>>,
+}
+
+impl StoredShardCounts {
+    async fn list_counts(&self, store: ShardStore<'_>) -> Option<BTreeSet<u32>> {
+        let mut listing = self.0.lock().await;
+        listing
+            .take_if(|it| it.paths != *store.paths || it.listed_at.elapsed() >= LISTING_LIFETIME);
+        if listing.is_none() {
+            let names = store
+                .storage
+                .list_subdirectories(&store.paths.shards_url())
+                .await;
+            let parse_count = |name: &String| GenerationPaths::parse_shard_count(name);
+            *listing = Some(CountListing {
+                paths: store.paths.clone(),
+                listed_at: Instant::now(),
+                counts: names
+                    .ok()
+                    .map(|names| names.iter().filter_map(parse_count).collect()),
+            });
+        }
+        listing.as_ref()?.counts.clone()
+    }
+}
 
 /// The manifest that applies to a shard.
 #[derive(Clone, Debug, PartialEq)]
@@ -58,11 +100,33 @@ impl ShardStore<'_> {
     /// Returns the shard's own manifest, else that of the nearest shard that it was split from, else
     /// the empty manifest, whose tail is every delta of the generation.
     pub async fn resolve_manifest(self) -> Result<ResolvedManifest> {
+        match self.read_own_manifest().await? {
+            Some(resolved) => Ok(resolved),
+            None => self.inherit_manifest(list_ancestors(self.shard)).await,
+        }
+    }
+
+    /// Like [`Self::resolve_manifest`], but can miss an ancestor's very first manifest. Its deltas may
+    /// then be missing, so the result is no evidence of damage.
+    pub async fn poll_manifest(
+        self,
+        stored_counts: &StoredShardCounts,
+    ) -> Result<ResolvedManifest> {
         if let Some(resolved) = self.read_own_manifest().await? {
             return Ok(resolved);
         }
+        let mut ancestors = list_ancestors(self.shard);
+        if ancestors.len() > MAX_UNLISTED_ANCESTOR_COUNT
+            && let Some(counts) = stored_counts.list_counts(self).await
+        {
+            ancestors.retain(|shard| counts.contains(&(1 << shard.bits)));
+        }
+        self.inherit_manifest(ancestors).await
+    }
+
+    async fn inherit_manifest(self, ancestors: Vec<Shard>) -> Result<ResolvedManifest> {
         let mut manifest = ShardManifest::default();
-        for shard in list_ancestors(self.shard) {
+        for shard in ancestors {
             if let Some(resolved) = (Self { shard, ..self }).read_own_manifest().await? {
                 manifest = resolved.manifest;
                 break;
@@ -199,15 +263,51 @@ pub async fn read_gaps(
     reads.buffered(READ_CONCURRENCY).try_concat().await
 }
 
-/// Returns the version up to which every shard of `state` has merged its deltas, or 0.
-pub(crate) async fn read_merged_version(
-    storage: &Storage,
-    state: &VersionState,
-) -> Result<Version> {
-    let root = ShardStore {
-        storage,
-        paths: &state.paths,
-        shard: Shard { bits: 0, index: 0 },
-    };
-    root.read_lowest_floor(state.manifest.shard_bits).await
+/// The floors that one garbage collector has read, so that it reads only manifests that changed.
+#[derive(Default)]
+pub(crate) struct ShardFloors {
+    /// By the manifest's URL and its tag in a listing.
+    floors: HashMap<(String, String), Version>,
+}
+
+impl ShardFloors {
+    /// Returns the version up to which every shard of `state` has merged its deltas, or 0. `objects`
+    /// is a listing that includes the shards. It records the floors, and reuses those of `previous`.
+    pub async fn read_merged_version(
+        &mut self,
+        previous: &Self,
+        storage: &Storage,
+        state: &VersionState,
+        objects: &[ObjectInfo],
+    ) -> Result<Version> {
+        let read_floor = |shard| async move {
+            let store = ShardStore {
+                storage,
+                paths: &state.paths,
+                shard,
+            };
+            let url = store.manifest_url();
+            let Ok(index) = objects.binary_search_by(|object| object.url.cmp(&url)) else {
+                return Ok((None, 0));
+            };
+            let key = objects[index].etag.clone().map(|etag| (url, etag));
+            let floor = match key.as_ref().and_then(|key| previous.floors.get(key)) {
+                Some(floor) => Some(*floor),
+                None => store.read_own_manifest().await?.map(|it| it.manifest.floor),
+            };
+            Result::<_>::Ok((key.filter(|_| floor.is_some()), floor.unwrap_or(0)))
+        };
+        let reads = stream::iter(Shard::list_all(state.manifest.shard_bits)).map(read_floor);
+        let floors: Vec<_> = reads
+            .buffer_unordered(READ_CONCURRENCY)
+            .try_collect()
+            .await?;
+        let merged_version = floors.iter().map(|(_, floor)| *floor).min();
+        self.floors.extend(
+            floors
+                .into_iter()
+                .filter_map(|(key, floor)| Some((key?, floor))),
+        );
+        Ok(merged_version.unwrap_or(0))
+    }
 }

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use lakeseek_index::evict_pages;
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
@@ -27,6 +28,10 @@ const MAX_CACHED_OUTPUT_BYTES: u64 = 16 << 20;
 const WINDOW_BYTES: u64 = 1 << 20;
 /// Limits a merge to 16 MiB/s, which rewrites 170 GiB in half of the default purge interval.
 const MAX_WINDOW_PAUSE: Duration = Duration::from_millis(64);
+/// While a node answers probes. Two cores then load 15 GB in 4 minutes.
+const DOWNLOAD_BYTES_PER_CORE_SECOND: u64 = 32 << 20;
+/// Downloads can run this far ahead of their rate.
+const DOWNLOAD_BURST: Duration = Duration::from_millis(250);
 const TRANSFER_EVICTION_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The node's load, as of the last sample.
@@ -35,6 +40,10 @@ pub(crate) struct Pressure {
     pub is_cache_scarce: Arc<AtomicBool>,
     is_serving_busy: Arc<AtomicBool>,
     window_pause_us: Arc<AtomicU64>,
+    /// 0 is no limit.
+    download_bytes_per_second: Arc<AtomicU64>,
+    /// The time up to which downloads have used their rate.
+    downloads_paced_until: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Pressure {
@@ -73,6 +82,15 @@ impl Pressure {
                 self.window_pause_us
                     .store(pause.as_micros() as u64, Ordering::Relaxed);
             }
+            // Each purge makes a replica download all of its segments again.
+            let purge_rate = 2.0 * sum_segment_bytes() as f64 / purge_interval.as_secs_f64();
+            let core_count = serving.metrics().num_workers() as u64;
+            let download_rate =
+                (core_count * DOWNLOAD_BYTES_PER_CORE_SECOND).max(purge_rate as u64);
+            self.download_bytes_per_second.store(
+                download_rate * u64::from(probe_count > 0),
+                Ordering::Relaxed,
+            );
             self.is_cache_scarce.store(is_scarce, Ordering::Relaxed);
             let busy_fraction = end
                 .2
@@ -82,6 +100,26 @@ impl Pressure {
                 is_scarce && busy_fraction >= MIN_BUSY_FRACTION,
                 Ordering::Relaxed,
             );
+        }
+    }
+
+    /// Waits until a download of `size_bytes` may start.
+    pub async fn pace_download(&self, size_bytes: u64) {
+        let (rate, now) = (
+            self.download_bytes_per_second.load(Ordering::Relaxed),
+            Instant::now(),
+        );
+        if rate == 0 {
+            return;
+        }
+        let backlog = {
+            let mut paced_until = self.downloads_paced_until.lock();
+            let start = paced_until.map_or(now, |time| time.max(now));
+            *paced_until = Some(start + Duration::from_secs_f64(size_bytes as f64 / rate as f64));
+            start - now
+        };
+        if backlog > DOWNLOAD_BURST {
+            sleep(backlog - DOWNLOAD_BURST).await;
         }
     }
 
@@ -153,6 +191,20 @@ mod tests {
     use lakeseek_index::{ProbedFile, SegmentSource};
 
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn downloads_keep_their_rate_after_a_burst() {
+        let (pressure, started_at) = (Pressure::default(), Instant::now());
+        pressure.pace_download(1 << 40).await;
+        pressure
+            .download_bytes_per_second
+            .store(1000, Ordering::Relaxed);
+        futures::future::join_all((0..11).map(|_| pressure.pace_download(500))).await;
+        assert_eq!(
+            started_at.elapsed(),
+            Duration::from_secs(5) - DOWNLOAD_BURST
+        );
+    }
 
     #[test]
     fn bytes_survive_the_eviction_of_written_and_scanned_pages() {

@@ -27,7 +27,7 @@ use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{ReplicaError, Result, retry_corrupt_read};
-use crate::fetcher::PartialSource;
+use crate::fetcher::{PartialSource, read_segment_range};
 use crate::local_shard::{Base, LocalShard};
 use crate::manifest::{ResolvedManifest, ShardStore};
 use crate::placement::GenerationId;
@@ -286,15 +286,7 @@ async fn verify_window(
         false => start + WINDOW_BYTES,
     };
     let url = store.paths.object_url(name);
-    let bytes = match store.storage.get_range(&url, range.clone()).await {
-        Err(error)
-            if !error.is_not_found() && store.storage.get_size(&url).await? != info.size_bytes =>
-        {
-            let cause = lakeseek_index::IndexError::Corrupt("size does not match the manifest");
-            return Err(ReplicaError::from_segment(&url, cause));
-        }
-        result => result?,
-    };
+    let bytes = read_segment_range(store.storage, &url, info, range.clone()).await?;
     let source = Arc::new(PartialSource::default());
     source.add_extent(start, bytes);
     let stored = match has_metadata {

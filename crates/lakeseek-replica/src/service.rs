@@ -9,9 +9,9 @@ use arc_swap::ArcSwap;
 use bytes::Bytes;
 use futures::FutureExt;
 use lakeseek_cluster::rpc::methods::{
-    ANNOUNCE_DAMAGE_METHOD, EXCHANGE_PLACEMENT_METHOD, PRELOAD_METHOD, PROBE_METHOD,
-    READ_VALUES_METHOD, REPAIR_SHARD_METHOD, REPORT_BLOCKS_METHOD, REPORT_LOAD_METHOD,
-    RESTORE_VERSION_METHOD,
+    ANNOUNCE_COMMIT_METHOD, ANNOUNCE_DAMAGE_METHOD, EXCHANGE_PLACEMENT_METHOD, PRELOAD_METHOD,
+    PROBE_METHOD, READ_VALUES_METHOD, REPAIR_SHARD_METHOD, REPORT_BLOCKS_METHOD,
+    REPORT_LOAD_METHOD, RESTORE_VERSION_METHOD,
 };
 use lakeseek_metadata::VersionLog;
 use lakeseek_runtime::exit_on_panic;
@@ -22,7 +22,9 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use crate::ReplicaContext;
+use crate::announcement::handle_commit_announcement;
 use crate::collector::collect_as_replica;
+use crate::downloader::Downloader;
 use crate::fetcher::SegmentFetcher;
 use crate::metrics::METRICS;
 use crate::own_files::remove_cached_index;
@@ -42,7 +44,7 @@ use crate::timings::Timings;
 
 /// Each batch of delta slices holds some tens of MiB in memory.
 const MAX_CONCURRENT_SLICE_BATCHES: usize = 4;
-const MAX_CONCURRENT_DOWNLOADS: usize = 4;
+const MAX_CONCURRENT_FIRST_LOADS: usize = 4;
 /// All nodes load a new version at the same moment, and each read in flight needs a connection.
 const MAX_CONCURRENT_READS: usize = 8;
 const MAX_CONCURRENT_MERGES: usize = 2;
@@ -53,7 +55,7 @@ pub(crate) struct NodeResources {
     pub cache_directory: PathBuf,
     /// Whether cached segments get names, and so outlast the process.
     pub persists_segments: bool,
-    /// For all shard maintenance. It applies `MAX_CONCURRENT_READS`.
+    /// For all shard maintenance but downloads. It applies `MAX_CONCURRENT_READS`.
     pub storage: Storage,
     pub background_fetcher: SegmentFetcher,
     /// Counts the successful reads of `background_fetcher`, which shows the leader that loading advances.
@@ -62,7 +64,8 @@ pub(crate) struct NodeResources {
     pub pressure: Pressure,
     pub placement_exchange: PlacementExchange,
     pub slice_permits: Semaphore,
-    pub download_permits: Semaphore,
+    pub first_load_permits: Semaphore,
+    pub downloader: Downloader,
     pub merge_permits: Semaphore,
 }
 
@@ -81,6 +84,7 @@ impl ReplicaService {
         let storage = context.storage.with_read_limit(MAX_CONCURRENT_READS);
         let delta_read_count = Arc::<AtomicU64>::default();
         let delta_storage = storage.with_range_read_counter(delta_read_count.clone());
+        let pressure = Pressure::default();
         let resources = Arc::new(NodeResources {
             timings: Timings::new(context.purge_deadline),
             cache_directory: context.data_directory.join("segments"),
@@ -89,10 +93,11 @@ impl ReplicaService {
             delta_read_count,
             storage,
             store_prober: StoreProber::new(context.storage.clone(), context.cache_bytes / 3 * 2),
-            pressure: Pressure::default(),
+            downloader: Downloader::new(context.storage.clone(), pressure.clone()),
+            pressure,
             placement_exchange: PlacementExchange::default(),
             slice_permits: Semaphore::new(MAX_CONCURRENT_SLICE_BATCHES),
-            download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOADS),
+            first_load_permits: Semaphore::new(MAX_CONCURRENT_FIRST_LOADS),
             merge_permits: Semaphore::new(MAX_CONCURRENT_MERGES),
             context,
         });
@@ -110,6 +115,7 @@ impl ReplicaService {
         service.register_handler(ANNOUNCE_DAMAGE_METHOD, handle_damage_announcement);
         service.register_handler(REPORT_BLOCKS_METHOD, handle_block_report);
         service.register_handler(EXCHANGE_PLACEMENT_METHOD, handle_exchange);
+        service.register_handler(ANNOUNCE_COMMIT_METHOD, handle_commit_announcement);
         register_group_preload(service.resources.context.cluster.rpc());
         let resources = service.resources.clone();
         service

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use lakeseek_cluster::FormatLevel;
 use lakeseek_metadata::{ListedVersions, VersionState};
 use lakeseek_runtime::exit_on_panic;
 use lakeseek_types::Shard;
@@ -13,7 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::disk::{ShardDirectory, retain_children};
 use crate::local_shard::{Assignment, LocalShard};
-use crate::manifest::list_ancestors;
+use crate::manifest::{StoredShardCounts, list_ancestors};
 use crate::metrics::METRICS;
 use crate::own_files::{format_generation_name, is_generation_directory};
 use crate::placement::{GenerationId, LoadedRanges, Placement, join_shards};
@@ -40,6 +41,7 @@ struct Supervisor {
     index_directory: PathBuf,
     placement: Placement,
     tasks: HashMap<(GenerationId, Shard), ShardTask>,
+    stored_counts: Arc<StoredShardCounts>,
     next_sweep: Instant,
     started_at: Instant,
 }
@@ -57,6 +59,7 @@ pub(crate) async fn supervise_shards(prober: Arc<Prober>) {
         index_directory: resources.cache_directory.join(&prober.index_name),
         placement: Placement::default(),
         tasks: HashMap::new(),
+        stored_counts: Arc::default(),
         next_sweep: Instant::now() + resources.timings.release_delay,
         started_at: Instant::now(),
     };
@@ -146,6 +149,7 @@ impl Supervisor {
                     self.prober.resources.persists_segments,
                     self.prober.resources.pressure.clone(),
                 ),
+                stored_counts: self.stored_counts.clone(),
                 assignment: Default::default(),
                 base: Default::default(),
                 state: Default::default(),
@@ -173,6 +177,9 @@ impl Supervisor {
             .iter()
             .flat_map(|local| list_ancestors(local.shard));
         let lagging_ancestors = HashSet::<_>::from_iter(lagging_ancestors);
+        let runs = join_shards(self.tasks.keys().map(|(_, shard)| *shard));
+        let has_announcements = resources.context.cluster.get_format_level() >= FormatLevel::V0_4;
+        let polled_shard_count = self.tasks.len() * usize::from(has_announcements);
         self.tasks.retain(|key, task| {
             let local = &placement.local_shards[key];
             let has_shard = |state: &Arc<VersionState>| {
@@ -205,6 +212,11 @@ impl Supervisor {
                     .filter(|holder| holder.id != node.id)
                     .map(|holder| holder.rpc_address.clone())
                     .collect(),
+                adjacent_positions: runs
+                    .iter()
+                    .copied()
+                    .find(|run| run.contains_range(local.shard.into())),
+                polled_shard_count,
             });
             let now = Instant::now();
             if is_held {

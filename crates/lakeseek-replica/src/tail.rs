@@ -139,11 +139,18 @@ async fn extend_tail(
         0..=MAX_IN_MEMORY_BYTES => None,
         _ => Some(shard.resources.slice_permits.acquire().await),
     };
+    let positions = shard.assignment.borrow().adjacent_positions;
     for deltas in deltas.chunks(MAX_MERGED_SLICE_COUNT) {
         let slices = shard
             .resources
             .background_fetcher
-            .fetch_slices(&shard.paths, deltas, shard.shard, &shard.directory.path)
+            .fetch_slices(
+                &shard.paths,
+                deltas,
+                shard.shard,
+                positions,
+                &shard.directory.path,
+            )
             .await?;
         let are_slices_large = deltas
             .iter()

@@ -2,6 +2,9 @@
 
 use std::time::Duration;
 
+/// A node with more shards of an index polls each less often, and so sends no more requests.
+const MAX_FREQUENTLY_POLLED_SHARDS: usize = 32;
+
 /// Scaled so that a deleted entry leaves every object, disk and cache within `purge_deadline`, even
 /// if the first two replicas of its shard fail to merge.
 #[derive(Clone, Copy)]
@@ -9,11 +12,16 @@ pub(crate) struct Timings {
     /// How often a changed shard commits its tail. Each commit costs two PUTs and a LIST, and a
     /// restart reads the deltas since the last one.
     pub flush_interval: Duration,
+    /// How often a shard commits an empty tail, which only lets deltas be deleted. The versions of
+    /// this time fit the cache of manifests.
+    pub empty_flush_interval: Duration,
     /// How often a changed shard is merged in full.
     pub purge_interval: Duration,
     /// How often a shard without commits looks for objects that interrupted work left behind.
     pub collection_interval: Duration,
     pub manifest_poll_interval: Duration,
+    /// Bounds [`Self::stretch_interval`].
+    max_poll_interval: Duration,
     /// How often a shard that has merged every version looks for due work.
     pub idle_check_interval: Duration,
     /// How long a superseded version or segment stays readable for requests in flight.
@@ -36,15 +44,31 @@ impl Timings {
         };
         Self {
             flush_interval: scale(8, 120),
+            empty_flush_interval: scale(8, 600),
             purge_interval: purge_deadline / 4,
             collection_interval: scale(8, 1800),
             manifest_poll_interval: scale(16, 30),
+            max_poll_interval: purge_deadline / 16,
             idle_check_interval: scale(256, 15),
             retirement_delay: scale(16, 5),
             value_retirement_delay: scale(6, 90),
             release_delay: scale(8, 60),
             abandonment_delay: purge_deadline / 2,
             loss_confirmation_delay: scale(8, 10),
+        }
+    }
+
+    /// Returns a delay for work that is due every `interval` on a node with few shards. For a larger
+    /// `shard_count` it is longer, and random, so that the shards spread out.
+    pub fn stretch_interval(&self, interval: Duration, shard_count: usize) -> Duration {
+        let factor = shard_count as f64 / MAX_FREQUENTLY_POLLED_SHARDS as f64;
+        // The mean delay is `factor` times `interval`.
+        let max_delay = interval
+            .mul_f64((2.0 * factor - 1.0).max(1.0))
+            .min(self.max_poll_interval);
+        match max_delay > interval {
+            true => lakeseek_runtime::random_range(interval..max_delay),
+            false => interval,
         }
     }
 }

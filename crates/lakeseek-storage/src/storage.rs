@@ -58,6 +58,8 @@ pub struct ObjectInfo {
     pub url: String,
     pub size: u64,
     pub last_modified: DateTime<Utc>,
+    /// Changes with the content. It is not for [`Storage::put_if`].
+    pub etag: Option<String>,
 }
 
 /// A handle to object storage. Cheap to clone, and usable from several runtimes.
@@ -530,6 +532,7 @@ impl Storage {
                     url: to_prefix(directory_url) + relative_path,
                     size: object.size,
                     last_modified: object.last_modified,
+                    etag: object.e_tag,
                 });
             }
         }

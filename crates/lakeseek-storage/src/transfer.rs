@@ -50,16 +50,11 @@ impl Storage {
     /// Downloads an immutable object to `destination_path` and returns its size. The file is not
     /// synced, and is incomplete after an error.
     pub async fn download_file(&self, url: &str, destination_path: &Path) -> Result<u64> {
-        let file = tokio::fs::File::create(destination_path)
+        let mut file = tokio::fs::File::create(destination_path)
             .await
             .map_err(|error| {
                 StorageError::unavailable(&destination_path.to_string_lossy(), error)
             })?;
-        self.download_open_file(url, file).await
-    }
-
-    /// Like [`Self::download_file`], but writes to `file` from its current position.
-    pub async fn download_open_file(&self, url: &str, mut file: tokio::fs::File) -> Result<u64> {
         let convert_error = |error| StorageError::unavailable(url, error);
         let size = self.get_size(url).await?;
         let mut parts = stream::iter((0..size).step_by(TRANSFER_PART_BYTES))

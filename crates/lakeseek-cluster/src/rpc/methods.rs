@@ -10,6 +10,7 @@ pub const REPAIR_SHARD_METHOD: u8 = 20;
 pub const ANNOUNCE_DAMAGE_METHOD: u8 = 21;
 pub const REPORT_BLOCKS_METHOD: u8 = 22;
 pub const EXCHANGE_PLACEMENT_METHOD: u8 = 23;
+pub const ANNOUNCE_COMMIT_METHOD: u8 = 24;
 pub const REPORT_LOAD_METHOD: u8 = 25;
 
 // Bulk methods start at 32, which is retired.

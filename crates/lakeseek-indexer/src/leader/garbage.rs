@@ -64,11 +64,9 @@ impl GarbageCollector {
                 let state = log.load(version).await?;
                 roots.max_shard_count =
                     (!has_pending_version).then_some(1 << state.manifest.shard_bits);
-                roots
-                    .add_active_version(&storage, &paths, &log, &state)
-                    .await?;
+                roots.add_active_version(log, state);
             }
-            anyhow::Ok(roots.collect_garbage(&storage, &paths, &previous).await?)
+            roots.collect_garbage(&storage, &paths, &previous).await
         };
         let name = writer.index.config.name.clone();
         let interval = compute_interval(writer.context.purge_deadline);

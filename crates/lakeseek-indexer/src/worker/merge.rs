@@ -54,7 +54,7 @@ pub(super) async fn merge_deltas(
     // Slices beyond their budget go to unlinked files.
     let slices = SegmentFetcher::new(storage.clone(), reserved_bytes / 8)
         .with_slice_budget(reserved_bytes / 2)
-        .fetch_slices(&paths, &inputs, shard, temporary_directory)
+        .fetch_slices(&paths, &inputs, shard, None, temporary_directory)
         .await?;
     let cleared_columns = purge.as_ref().map(|purge| purge.cleared_columns.clone());
     let floor = purge.map(|purge| {

@@ -63,6 +63,7 @@ pub(crate) struct Merger<'a> {
     attempted: Option<ResolvedManifest>,
     next_poll: Instant,
     next_collection: Instant,
+    collection_delay: Duration,
     collector: ShardCollector,
     next_verification: Instant,
     verifier: SegmentVerifier,
@@ -76,6 +77,7 @@ pub(crate) struct Merger<'a> {
     confirmed_at: Option<Instant>,
     /// Shortened at random, so that shards do not all merge at once.
     flush_interval: Duration,
+    empty_flush_interval: Duration,
     purge_interval: Duration,
 }
 
@@ -107,6 +109,7 @@ impl<'a> Merger<'a> {
             attempted: None,
             next_poll: Instant::now(),
             next_collection: Instant::now() + timings.retirement_delay,
+            collection_delay: timings.collection_interval,
             collector: ShardCollector::new(
                 timings.value_retirement_delay,
                 timings.abandonment_delay,
@@ -118,6 +121,7 @@ impl<'a> Merger<'a> {
             unconfirmed_since: None,
             confirmed_at: None,
             flush_interval: timings.flush_interval.mul_f64(jitter),
+            empty_flush_interval: timings.empty_flush_interval.mul_f64(jitter),
             purge_interval: timings.purge_interval.mul_f64(jitter),
         }
     }
@@ -175,10 +179,9 @@ impl<'a> Merger<'a> {
         }
         self.run_requested_repair().await?;
         // The other replicas collect less often, in case the first one lacks the store.
-        let interval = self.shard.resources.timings.collection_interval;
-        let is_collection_due = self
-            .get_merger_rank()
-            .is_some_and(|rank| self.next_collection + interval * rank as u32 <= Instant::now());
+        let is_collection_due = self.get_merger_rank().is_some_and(|rank| {
+            self.next_collection + self.collection_delay * rank as u32 <= Instant::now()
+        });
         // A merge or a collection fails on an outdated base, so the manifest is read first.
         if self.next_poll <= Instant::now()
             || self.plan_merge().is_some()
@@ -188,7 +191,11 @@ impl<'a> Merger<'a> {
             self.attempted = None;
             self.unconfirmed_since.get_or_insert_with(Instant::now);
             let started_at = Instant::now();
-            let resolved = self.shard.store().resolve_manifest().await?;
+            let resolved = self
+                .shard
+                .store()
+                .poll_manifest(&self.shard.stored_counts)
+                .await?;
             self.attempted = Some(resolved.clone());
             self.shard.check_floor(&resolved)?;
             let is_inherited = resolved.is_inherited();
@@ -211,8 +218,9 @@ impl<'a> Merger<'a> {
         {
             self.collect_segments().await?;
             collect_ancestors(self.shard.store()).await?;
-            self.next_collection =
-                Instant::now() + self.shard.resources.timings.collection_interval;
+            let interval = self.shard.resources.timings.collection_interval;
+            self.collection_delay = self.shard.choose_poll_delay(interval);
+            self.next_collection = Instant::now() + self.collection_delay;
         }
         self.verify_suspect_blocks().await
     }
@@ -269,8 +277,7 @@ impl<'a> Merger<'a> {
             return Ok(());
         }
         self.verifier.run_round(self.shard.store(), &base).await?;
-        self.next_verification =
-            Instant::now() + self.shard.resources.timings.manifest_poll_interval;
+        self.next_verification = self.choose_next_poll();
         Ok(())
     }
 
@@ -298,7 +305,11 @@ impl<'a> Merger<'a> {
             .is_none_or(|base| base.resolved != resolved)
         {
             shard.directory.retain_segments(&resolved.manifest.segments);
-            let _permit = shard.resources.download_permits.acquire().await;
+            // First loads take turns, so that ranges become complete. They must not delay the others.
+            let _permit = match previous {
+                None => Some(shard.resources.first_load_permits.acquire().await),
+                Some(_) => None,
+            };
             let open_segments: Vec<_> = previous
                 .iter()
                 .flat_map(|base| base.resolved.manifest.segments.iter().zip(&base.segments))
@@ -307,7 +318,12 @@ impl<'a> Merger<'a> {
             let segments = try_join_all(resolved.manifest.segments.iter().map(|segment| async {
                 match open_segments.iter().find(|(known, _)| **known == *segment) {
                     Some((_, open)) => Ok(Segment::clone(open)),
-                    None => shard.directory.load_segment(shard.store(), segment).await,
+                    None => {
+                        shard
+                            .directory
+                            .load_segment(shard.store(), segment, &shard.resources.downloader)
+                            .await
+                    }
                 }
             }))
             .await?;
@@ -321,8 +337,13 @@ impl<'a> Merger<'a> {
             let mut order = shard.signals.repair_order.lock();
             (order.has_lost_values, order.values_damaged_since) = (false, None);
         }
-        self.next_poll = Instant::now() + shard.resources.timings.manifest_poll_interval;
+        self.next_poll = self.choose_next_poll();
         Ok(())
+    }
+
+    fn choose_next_poll(&self) -> Instant {
+        let interval = self.shard.resources.timings.manifest_poll_interval;
+        Instant::now() + self.shard.choose_poll_delay(interval)
     }
 
     fn get_merger_rank(&self) -> Option<usize> {
@@ -378,8 +399,12 @@ impl<'a> Merger<'a> {
         if has_delta_values || exceeds_inline_budget(state, self.shard.shard) {
             return Some(MergeKind::Values);
         }
+        let flush_interval = match state.tail().is_empty() {
+            true => self.empty_flush_interval,
+            false => self.flush_interval,
+        };
         let is_flush_due = version > manifest.floor
-            && compute_age(manifest.committed_at_unix_ms) >= self.flush_interval;
+            && compute_age(manifest.committed_at_unix_ms) >= flush_interval;
         (is_flush_due || list_sizes(state.tail()).iter().sum::<u64>() >= MAX_TAIL_BYTES)
             .then_some(MergeKind::Tiered)
     }
@@ -485,6 +510,7 @@ impl<'a> Merger<'a> {
             return Ok(false);
         };
         METRICS.merges.inc();
+        self.shard.announce_commit();
         self.adopt_manifest(committed, merged).await?;
         if start < previous.manifest.segments.len() {
             sleep(self.shard.resources.timings.retirement_delay).await;

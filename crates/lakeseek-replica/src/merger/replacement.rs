@@ -126,6 +126,7 @@ impl Merger<'_> {
             gaps: Vec::from_iter((gap.file_id_limit > 0).then_some(gap)),
         };
         if let Some(committed) = store.commit_manifest(&previous, manifest).await? {
+            shard.announce_commit();
             self.adopt_manifest(committed, None).await?;
             self.collect_segments().await?;
         }

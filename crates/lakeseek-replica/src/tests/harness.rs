@@ -315,10 +315,12 @@ impl TestLeader {
     pub async fn wait_until_merged(&self) {
         let state = self.node.load_state(&self.model).await;
         wait_until("every shard is merged", async || {
-            crate::manifest::read_merged_version(&self.storage, &state)
-                .await
-                .ok()
-                == self.model.version
+            let root = crate::manifest::ShardStore {
+                storage: &self.storage,
+                paths: &state.paths,
+                shard: lakeseek_types::Shard { bits: 0, index: 0 },
+            };
+            root.read_lowest_floor(state.manifest.shard_bits).await.ok() == self.model.version
         })
         .await;
     }

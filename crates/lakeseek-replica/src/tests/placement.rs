@@ -49,12 +49,13 @@ async fn start_blocked_nodes(leader: &TestLeader, ids: Range<NodeId>) -> Vec<Tes
 fn block_downloads(node: &TestNode) {
     node.prober
         .resources
-        .download_permits
+        .downloader
+        .part_permits
         .forget_permits(usize::MAX);
 }
 
 fn allow_downloads(node: &TestNode) {
-    node.prober.resources.download_permits.add_permits(1);
+    node.prober.resources.downloader.part_permits.add_permits(1);
 }
 
 /// Returns the nodes to which `node` routes each shard with `shard_bits`.
