@@ -174,7 +174,10 @@ impl Connection {
         fault: Option<Fault>,
         uptime: Duration,
     ) -> Delivery {
-        let bytes_per_second = profile.bytes_per_second.map(NonZeroU64::get);
+        let bytes_per_second = match fault {
+            Some(Fault::Bandwidth { bytes_per_second }) => Some(bytes_per_second.get()),
+            _ => profile.bytes_per_second.map(NonZeroU64::get),
+        };
         let upload_seconds =
             bytes_per_second.map_or(0.0, |rate| request.body.len() as f64 / rate as f64);
         let mut latency = profile.sample_latency(&mut rand::rng(), &request.path, self.id, uptime)

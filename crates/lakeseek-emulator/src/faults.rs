@@ -1,5 +1,6 @@
 //! Rules that select requests and make them fail.
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -33,6 +34,8 @@ pub enum Fault {
     DelayReply { delay_ms: u32 },
     /// Multiplies the latency that the profile gives the request.
     Slow { factor: u16 },
+    /// Replaces the profile's speed of the request and response bodies.
+    Bandwidth { bytes_per_second: NonZeroU64 },
     /// Executes the request at once and replies when the rule is removed.
     HoldReply,
 }

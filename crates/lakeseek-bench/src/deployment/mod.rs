@@ -14,7 +14,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use futures::future::{join_all, select_ok};
 use lakeseek_client::ClientConfig;
-use lakeseek_types::wire::{ClusterStatus, IndexStatus, Topology};
+use lakeseek_types::wire::{ClusterStatus, IndexStatus};
 use tokio::time::{Instant, sleep};
 
 use crate::model::Column;
@@ -53,6 +53,8 @@ pub struct DeploymentSpec {
     pub emulator_cpus: Vec<usize>,
     /// One list per node. An empty list leaves a process unpinned.
     pub node_cpus: Vec<Vec<usize>>,
+    /// This many of the last nodes are not started with the others.
+    pub spare_node_count: usize,
     pub cache_bytes_per_node: u64,
     pub settings: Vec<toml::Table>,
     /// Nodes reach the store over HTTPS, and require TLS and a JWT of their clients.
@@ -74,6 +76,7 @@ pub struct Deployment {
     pub emulator: EmulatorGroup,
     pub endpoints: TableEndpoints,
     pub config_path: PathBuf,
+    spare_node_count: usize,
     tls: Option<TlsCredentials>,
     http_client: reqwest::Client,
 }
@@ -148,6 +151,7 @@ impl Deployment {
             emulator,
             endpoints,
             config_path,
+            spare_node_count: spec.spare_node_count,
             tls,
             http_client,
         };
@@ -177,7 +181,11 @@ impl Deployment {
     }
 
     pub fn list_urls(&self) -> Vec<String> {
-        self.nodes.iter().map(Node::get_url).collect()
+        self.split_spare_nodes()
+            .0
+            .iter()
+            .map(Node::get_url)
+            .collect()
     }
 
     pub fn build_client_config(&self) -> ClientConfig {
@@ -191,12 +199,19 @@ impl Deployment {
         }
     }
 
-    /// Starts the nodes, and waits until each knows all the others and can answer lookups.
+    /// Returns the initial nodes and the spare ones.
+    pub fn split_spare_nodes(&self) -> (&[Node], &[Node]) {
+        self.nodes
+            .split_at(self.nodes.len() - self.spare_node_count)
+    }
+
+    /// Starts the initial nodes, and waits until each knows all the others and can answer lookups.
     pub async fn start_nodes(&self, timeout: Duration) -> Result<()> {
-        self.nodes.iter().try_for_each(Node::start)?;
+        let (nodes, _) = self.split_spare_nodes();
+        nodes.iter().try_for_each(Node::start)?;
         let start = Instant::now();
         let mut last_log_time = start;
-        for node in &self.nodes {
+        for node in nodes {
             while let Err(reason) = self.check_ready(node).await {
                 self.check_running()?;
                 if start.elapsed() > timeout {
@@ -250,27 +265,20 @@ impl Deployment {
         !self.list_statuses(name).await.is_empty()
     }
 
-    /// Returns whether each of `nodes` has loaded as many shards as the placement gives it.
+    /// Returns whether each of `nodes` has shards, and all of them have the active version.
     pub async fn has_loaded_shards(&self, nodes: &[&Node]) -> bool {
+        let metric = format!("lakeseek_lagging_shards{{index=\"{INDEX_NAME}\"}} 0");
         let checks = nodes.iter().map(async |node| {
-            let topology: Topology = self
-                .fetch_path(node, "/v1/topology")
+            let status = self.fetch_index_status(node).await.ok()?;
+            let page = self
+                .fetch_path(node, "/metrics")
                 .await
                 .ok()?
-                .json()
+                .text()
                 .await
                 .ok()?;
-            let status = self.fetch_index_status(node).await.ok()?;
-            let node_index = topology
-                .nodes
-                .iter()
-                .position(|info| info.url == node.get_url())?;
-            let replicas = topology.indexes.get(INDEX_NAME)?.replicas.iter();
-            let shard_count = replicas
-                .filter(|indexes| indexes.contains(&node_index))
-                .count();
-            (shard_count > 0 && status.segments.local_shard_count >= shard_count as u64)
-                .then_some(())
+            let is_current = page.lines().any(|line| line == metric);
+            (is_current && status.segments.local_shard_count > 0).then_some(())
         });
         join_all(checks).await.iter().all(Option::is_some)
     }
@@ -340,12 +348,9 @@ impl Deployment {
 
     async fn check_ready(&self, node: &Node) -> Result<()> {
         let status = self.fetch_status(node).await?;
-        if status.nodes.len() < self.nodes.len() {
-            bail!(
-                "{} of {} nodes have joined",
-                status.nodes.len(),
-                self.nodes.len()
-            );
+        let node_count = self.split_spare_nodes().0.len();
+        if status.nodes.len() < node_count {
+            bail!("{} of {node_count} nodes have joined", status.nodes.len());
         }
         for index in status.indexes.iter().filter(|index| !index.ready) {
             if let Some(blocked) = &index.blocked {

@@ -308,6 +308,9 @@ fn build_deployment_spec(
             }
             _ => cpu_plan.nodes.clone(),
         },
+        spare_node_count: cluster
+            .fault_plan
+            .map_or(0, |plan| plan.count_spare_nodes(cpu_plan.nodes.len())),
         uses_tls: options.cluster.tls,
         cache_bytes_per_node: cache_bytes.clamp(MIN_CACHE_BYTES_PER_NODE, max_cache_bytes),
         uses_listener_tokens: cluster.token_per_listener,

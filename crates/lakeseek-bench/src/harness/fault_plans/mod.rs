@@ -1,5 +1,6 @@
 //! Named sequences of faults, which run beside the measured load. The load lasts until they end.
 
+mod growth;
 mod node_faults;
 mod service_faults;
 mod zone_outage;
@@ -48,6 +49,10 @@ pub enum FaultPlan {
     IndexStoreOutage,
     /// One commit rewrites the table, and the earlier snapshots expire at once
     CompactionWithExpiry,
+    /// Half of the nodes join, while each request for a segment gets 1 MB/s
+    AddNodes,
+    /// The last node joins and makes the shards split, while each request for a segment gets 1 MB/s
+    SplitShards,
 }
 
 /// One fault, as an interval of the measured run.
@@ -86,6 +91,15 @@ struct PlanRun<'a> {
 }
 
 impl FaultPlan {
+    /// Returns how many of `node_count` nodes the plan itself starts.
+    pub fn count_spare_nodes(self, node_count: usize) -> usize {
+        match self {
+            Self::AddNodes => node_count / 2,
+            Self::SplitShards => 1,
+            _ => 0,
+        }
+    }
+
     pub fn validate(
         self,
         options: &BenchOptions,
@@ -99,6 +113,14 @@ impl FaultPlan {
         ensure!(
             node_count > 1,
             "--fault-plan needs at least 2 nodes, but --nodes is {node_count}"
+        );
+        ensure!(
+            self != Self::SplitShards || (node_count - 1).is_power_of_two(),
+            "--fault-plan split-shards needs --nodes of a power of two plus 1, but it is {node_count}"
+        );
+        ensure!(
+            self.count_spare_nodes(node_count) == 0 || options.cluster.zones == 1,
+            "a --fault-plan that adds nodes takes no --zones"
         );
         ensure!(
             self != Self::CompactionWithExpiry || workload.has_live_changes,
@@ -149,6 +171,8 @@ impl FaultPlan {
             }
             Self::IndexStoreOutage => run.fail_index_store().await,
             Self::CompactionWithExpiry => run.compact_table().await,
+            Self::AddNodes => run.add_nodes("add_nodes", fault_duration).await,
+            Self::SplitShards => run.add_nodes("split_shards", fault_duration).await,
         }
         .with_context(|| format!("the fault plan {self:?} failed"))?;
         // The run includes the recovery from the last fault.
