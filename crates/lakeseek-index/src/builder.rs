@@ -171,8 +171,8 @@ impl SegmentBuilder {
         );
     }
 
-    fn add_deletes(&mut self, key: &Key, deletes: Deletes) {
-        self.add_record(key.as_bytes(), |arena| {
+    pub(crate) fn add_deletes(&mut self, key: impl AsRef<[u8]>, deletes: Deletes) {
+        self.add_record(key.as_ref(), |arena| {
             KeyRecords {
                 deletes,
                 ..KeyRecords::default()

@@ -217,6 +217,15 @@ impl KeyRecords {
         body.first().is_none_or(|byte| byte & 1 == 0)
     }
 
+    pub fn read_deletes(body: &[u8]) -> Result<Deletes> {
+        let (mut records, meter) = (Self::default(), ProbeMeter::new(ProbeLimits::NONE));
+        if !Self::has_only_entries(body) {
+            let (range, share_bytes) = (OrderRange::ALL, Bytes::copy_from_slice);
+            records.read_matching(body, share_bytes, 0, range, |_| false, &meter)?;
+        }
+        Ok(records.deletes)
+    }
+
     /// Adds every record of `body`.
     pub fn read_body(&mut self, body: &[u8], segment_index: usize) -> Result<()> {
         let meter = ProbeMeter::new(ProbeLimits::NONE);

@@ -9,7 +9,7 @@ use crate::included::{CoveringHeader, clear_covering_columns};
 use crate::run::Run;
 
 /// Which stored values a version can still use.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub struct LiveColumns {
     pub lacks_order_column: bool,
     /// For each earlier number of sums, the positions of those that remain.
@@ -19,7 +19,7 @@ pub struct LiveColumns {
 }
 
 /// A layout of covering rows.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub struct LiveLayout {
     pub id: u64,
     /// The indexes of the columns that the table has lost.

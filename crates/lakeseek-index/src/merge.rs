@@ -3,6 +3,7 @@
 //! A merge holds a few blocks per input, the records of one key, the ids of the referenced files
 //! and the metadata of its output.
 
+use std::hash::{Hash, Hasher};
 use std::io::Write;
 use std::ops::{Range, RangeInclusive};
 
@@ -10,6 +11,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use lakeseek_types::{FileId, Shard, Version};
 use roaring::RoaringTreemap;
+use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::codec::{Decoder, find_subslice_range};
 use crate::error::Result;
@@ -47,6 +49,15 @@ pub struct Floor<'a> {
     pub is_full_merge: bool,
 }
 
+impl Floor<'_> {
+    /// Identifies which values a merge keeps of the rows that it keeps.
+    pub fn hash_kept_values(&self) -> u64 {
+        let mut hasher = Xxh3Default::new();
+        (self.live_columns, self.first_covered_file_id).hash(&mut hasher);
+        hasher.finish()
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 pub struct MergeOptions<'a> {
     /// Keeps only the keys of this shard.
@@ -63,6 +74,17 @@ pub struct MergeOptions<'a> {
 pub fn merge_segments(
     inputs: &[Segment],
     options: MergeOptions,
+    output: impl Write,
+) -> Result<SegmentInfo> {
+    let shard_count = options.shard.map_or(1, |shard| 1 << shard.bits);
+    merge_with_copy_count(inputs, options, shard_count, output)
+}
+
+/// Drops the column boundaries of shared directories if `copy_count` copies exceed their budget.
+pub(crate) fn merge_with_copy_count(
+    inputs: &[Segment],
+    options: MergeOptions,
+    copy_count: u64,
     output: impl Write,
 ) -> Result<SegmentInfo> {
     // File ids tend to follow the order column, so that a key's entries arrive nearly sorted.
@@ -144,8 +166,7 @@ pub fn merge_segments(
             .as_ref()
             .is_none_or(|buckets| may_be_referenced(*key, item, buckets))
     });
-    let shard_count = options.shard.map_or(1, |shard| 1 << shard.bits);
-    writer.finish(items.map_ok(|(key, item)| (key, limit_directory(item, shard_count))))
+    writer.finish(items.map_ok(|(key, item)| (key, limit_directory(item, copy_count))))
 }
 
 /// Different files and rows can have the same bucket, which only keeps more directories.

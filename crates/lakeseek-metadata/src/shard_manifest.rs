@@ -18,18 +18,29 @@ pub struct ShardManifest {
     pub floor_nonce: VersionNonce,
     /// Oldest first.
     pub segments: Vec<SegmentRef>,
+    /// This many leading segments are the *parts* of the oldest one, and share no key position.
+    #[serde(default)]
+    pub part_count: usize,
     pub committed_at_unix_ms: i64,
-    /// The floor of the last full merge.
+    /// The floor of the last purge.
     pub purged_version: Version,
     pub purged_at_unix_ms: i64,
     /// How many of `IndexDefinition::list_retired_columns` have no value left in the shard.
     #[serde(default)]
     pub cleared_column_count: usize,
+    /// Identifies the columns and covering rows that the last merge of all segments kept.
+    #[serde(default)]
+    pub kept_values_hash: Option<u64>,
     #[serde(default)]
     pub gaps: Vec<Gap>,
 }
 
 impl ShardManifest {
+    /// Returns how many segments a probe never touches, because it needs one part at most.
+    pub fn count_extra_parts(&self) -> usize {
+        self.part_count.saturating_sub(1)
+    }
+
     /// Returns whether the shard lacks records that `query` needs at `version`.
     pub fn has_open_gap(&self, version: &VersionManifest, query: ProbeQuery) -> bool {
         self.gaps.iter().any(|gap| {
@@ -65,6 +76,7 @@ impl StoredFormat for ShardManifest {
     fn find_violation(&self) -> Option<&'static str> {
         (self.purged_version > self.floor)
             .then_some("purged_version exceeds floor")
+            .or((self.part_count > self.segments.len()).then_some("part_count exceeds segments"))
             .or_else(|| find_segment_violation(&self.segments))
     }
 }

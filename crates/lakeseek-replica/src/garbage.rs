@@ -1,6 +1,6 @@
 //! Deletes merged segments and value objects that no manifest lists or can come to list.
 //!
-//! A commit keeps segments of the manifest that it replaces, and adds one that is named after its
+//! A commit keeps segments of the manifest that it replaces, and adds some that are named after its
 //! own, higher sequence number. So once a manifest is stored, it has fenced every attempt with a
 //! sequence number up to its own, and such a segment that it does not list is garbage forever. That
 //! holds however long the collector pauses between reading the manifest and deleting. A value

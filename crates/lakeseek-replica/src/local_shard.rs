@@ -84,6 +84,11 @@ impl ShardState {
         }
     }
 
+    /// Returns how many segments a probe reads at most.
+    pub fn count_probed_segments(&self) -> usize {
+        self.segments.len() - self.base.resolved.manifest.count_extra_parts()
+    }
+
     pub fn tail(&self) -> &[Segment] {
         &self.segments[self.base.segments.len()..]
     }
@@ -216,7 +221,7 @@ impl LocalShard {
                     .has_open_gap(&version.manifest, query)
             })?;
         let _timer = METRICS.local_probe_seconds.start_timer();
-        METRICS.record_probed_segments(state.segments.len());
+        METRICS.record_probed_segments(state.count_probed_segments());
         let result = if memory.is_reserved() {
             let probe =
                 move |cache: &_, query: ProbeQuery| probe_segments(&state.segments, cache, query);

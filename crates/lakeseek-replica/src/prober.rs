@@ -284,7 +284,7 @@ impl Prober {
             status.segment_count += state.segments.len() as u64;
             status.max_segments_per_shard = status
                 .max_segments_per_shard
-                .max(state.segments.len() as u64);
+                .max(state.count_probed_segments() as u64);
             let value_sizes = state
                 .base
                 .segments

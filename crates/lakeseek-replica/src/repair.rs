@@ -6,7 +6,7 @@
 //! written again under its old name. Only a copy of the active version is used, so a repair cannot
 //! undo a purge.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,7 +21,6 @@ use lakeseek_cluster::rpc::methods::{
 use lakeseek_index::included::ValueBlock;
 use lakeseek_index::{Segment, SegmentInfo, SegmentRef};
 use lakeseek_metadata::{GenerationPaths, VersionError};
-use lakeseek_storage::ETag;
 use lakeseek_types::{Shard, Version};
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
@@ -212,8 +211,8 @@ pub async fn request_version_restore(
 pub(crate) struct SegmentVerifier {
     /// Selects the part of each segment that is read next.
     round: u64,
-    /// By name, for the segments that one round does not cover.
-    etags: HashMap<String, Option<ETag>>,
+    /// By URL, for the segments that one round does not cover.
+    etags: HashMap<String, Option<String>>,
 }
 
 impl SegmentVerifier {
@@ -226,36 +225,45 @@ impl SegmentVerifier {
 
     /// Records the ETags of the segments that are new in `base`.
     pub async fn record_etags(&mut self, store: ShardStore<'_>, base: &Base) -> Result<()> {
-        let segments = &base.resolved.manifest.segments;
-        self.etags
-            .retain(|name, _| segments.iter().any(|segment| segment.name == *name));
-        for SegmentRef { name, info } in segments {
-            if count_windows(info) > 1 && !self.etags.contains_key(name) {
-                let etag = store
-                    .storage
-                    .get_etag(&store.paths.object_url(name))
-                    .await?;
-                self.etags.insert(name.clone(), etag);
+        let manifest = &base.resolved.manifest;
+        let segments = manifest.segments.iter();
+        let is_partly_read =
+            |it: &&SegmentRef| manifest.part_count > 1 || count_windows(&it.info) > 1;
+        let urls = segments
+            .filter(is_partly_read)
+            .map(|it| store.paths.object_url(&it.name));
+        let urls = HashSet::<_>::from_iter(urls);
+        self.etags.retain(|url, _| urls.contains(url));
+        if self.etags.len() < urls.len() {
+            let mut listed = list_etags(store).await?;
+            for url in urls {
+                let etag = listed.remove(&url);
+                self.etags.entry(url).or_insert(etag);
             }
         }
         Ok(())
     }
 
-    /// Checks a part of each segment, so that successive rounds cover all bytes. A segment that
-    /// has been overwritten is checked whole.
+    /// Checks a window of each segment, so that successive rounds cover all bytes. The parts of the
+    /// oldest segment take turns. A segment that has been overwritten is checked whole.
     pub async fn run_round(&mut self, store: ShardStore<'_>, base: &Base) -> Result<()> {
-        for (segment, copy) in base.resolved.manifest.segments.iter().zip(&base.segments) {
+        let mut listed = match self.etags.is_empty() {
+            true => HashMap::new(),
+            false => list_etags(store).await?,
+        };
+        let manifest = &base.resolved.manifest;
+        let part_count = manifest.part_count as u64;
+        for ((segment, copy), index) in manifest.segments.iter().zip(&base.segments).zip(0..) {
             let verify =
                 |round| retry_corrupt_read(move || verify_window(store, segment, copy, round));
-            verify(self.round).await?;
-            let Some(known_etag) = self.etags.get_mut(&segment.name) else {
-                continue;
-            };
-            let etag = store
-                .storage
-                .get_etag(&store.paths.object_url(&segment.name))
-                .await?;
-            if etag != *known_etag {
+            if index >= part_count {
+                verify(self.round).await?;
+            } else if index == self.round % part_count {
+                verify(self.round / part_count).await?;
+            }
+            let url = store.paths.object_url(&segment.name);
+            let etag = listed.remove(&url);
+            if let Some(known_etag) = self.etags.get_mut(&url).filter(|known| **known != etag) {
                 let rounds = stream::iter(0..count_windows(&segment.info)).map(Ok);
                 rounds
                     .try_for_each_concurrent(WINDOW_CONCURRENCY, verify)
@@ -266,6 +274,16 @@ impl SegmentVerifier {
         self.round += 1;
         Ok(())
     }
+}
+
+/// Returns the ETags of the shard's objects, by URL.
+async fn list_etags(store: ShardStore<'_>) -> Result<HashMap<String, String>> {
+    let objects = store
+        .storage
+        .list(&store.directory_url())
+        .await?
+        .into_iter();
+    Ok(objects.filter_map(|it| Some((it.url, it.etag?))).collect())
 }
 
 /// Windows overlap by half, so that a block on the edge of one is inside the next.

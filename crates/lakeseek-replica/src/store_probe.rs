@@ -34,6 +34,7 @@ struct ShardView {
     manifest: ShardManifest,
     /// The shard's part of all small segments.
     in_memory: Segment,
+    /// Without the parts of the oldest segment, of which each probe opens only one.
     large_segments: Vec<RemoteSegment>,
 }
 
@@ -108,7 +109,10 @@ impl StoreProber {
             if view.manifest.has_open_gap(&state.manifest, attempt.query) {
                 return Err(ProbeError::OpenGap);
             }
-            retry_corrupt_read(|| probe_view(store, &view, attempt, background)).await?
+            let mut remotes = Vec::from_iter(&view.large_segments);
+            let part = Box::pin(self.open_part(&state.paths, &view.manifest, query.key)).await?;
+            remotes.extend(&part);
+            retry_corrupt_read(|| probe_view(store, &view, &remotes, attempt, background)).await?
         };
         match attempt_probe().await {
             // A merge may have replaced the view's objects.
@@ -118,6 +122,24 @@ impl StoreProber {
             }
             result => result,
         }
+    }
+
+    /// Returns the one of [`list_parts`] that can hold `key`.
+    async fn open_part(
+        &self,
+        paths: &GenerationPaths,
+        manifest: &ShardManifest,
+        key: &Key,
+    ) -> Result<Option<RemoteSegment>> {
+        let position = compute_position(key.as_bytes());
+        let has_position =
+            |it: &&SegmentRef| (it.info.first_position..=it.info.last_position).contains(&position);
+        let Some(SegmentRef { name, info }) = list_parts(manifest).iter().find(has_position) else {
+            return Ok(None);
+        };
+        let url = paths.object_url(name);
+        let part = self.fetcher.fetch_suffix(&url, info, info.metadata_offset);
+        part.await.map(Some)
     }
 
     async fn resolve_view(
@@ -144,7 +166,7 @@ impl StoreProber {
         state: &VersionState,
     ) -> Result<ShardView> {
         let mut segments = [
-            manifest.segments.clone(),
+            manifest.segments[list_parts(&manifest).len()..].to_vec(),
             log.list_tail_deltas(state, &manifest, store.shard).await?,
         ]
         .concat();
@@ -182,19 +204,25 @@ impl StoreProber {
     }
 }
 
+/// Returns the parts of the oldest segment, if it has several.
+fn list_parts(manifest: &ShardManifest) -> &[SegmentRef] {
+    match manifest.part_count {
+        1 => &[],
+        part_count => &manifest.segments[..part_count],
+    }
+}
+
 /// Repeats the probe, each time after fetching the ranges that it lacked.
 async fn probe_view(
     store: ShardStore<'_>,
     view: &ShardView,
+    remotes: &[&RemoteSegment],
     attempt: ProbeAttempt<'_>,
     background: &Handle,
 ) -> Result<Result<ProbeOutput, ProbeError>> {
     let (state, query, memory) = (attempt.state, attempt.query, attempt.memory);
-    let (mut segments, sources): (Vec<_>, Vec<_>) = view
-        .large_segments
-        .iter()
-        .map(RemoteSegment::create_view)
-        .unzip();
+    let (mut segments, sources): (Vec<_>, Vec<_>) =
+        remotes.iter().map(|remote| remote.create_view()).unzip();
     segments.push(view.in_memory.clone());
     METRICS.record_probed_segments(segments.len());
     loop {
@@ -215,18 +243,14 @@ async fn probe_view(
             }
             Err(cause) => return Err(ReplicaError::from_segment(&store.directory_url(), cause)),
         }
-        let fetches = view
-            .large_segments
-            .iter()
-            .zip(&sources)
-            .map(|(remote, source)| {
-                fetch_ranges(
-                    store.storage,
-                    &remote.url,
-                    source,
-                    source.take_missing_ranges(),
-                )
-            });
+        let fetches = remotes.iter().zip(&sources).map(|(remote, source)| {
+            fetch_ranges(
+                store.storage,
+                &remote.url,
+                source,
+                source.take_missing_ranges(),
+            )
+        });
         try_join_all(fetches).await?;
     }
 }

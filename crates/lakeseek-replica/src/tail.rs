@@ -99,7 +99,8 @@ async fn load_version(
             deltas => (Vec::new(), deltas?),
         },
     };
-    let spare_segment_count = MAX_BASE_SEGMENTS.saturating_sub(base.segments.len());
+    let spare_segment_count =
+        (MAX_BASE_SEGMENTS + manifest.count_extra_parts()).saturating_sub(base.segments.len());
     let tail = extend_tail(shard, tail, deltas, spare_segment_count).await?;
     let mut state = ShardState::new(base.clone(), target, &tail);
     state.previous_tail = previous_tail;

@@ -15,7 +15,7 @@ pub(crate) struct Timings {
     /// How often a shard commits an empty tail, which only lets deltas be deleted. The versions of
     /// this time fit the cache of manifests.
     pub empty_flush_interval: Duration,
-    /// How often a changed shard is merged in full.
+    /// How often a changed shard is purged.
     pub purge_interval: Duration,
     /// How often a shard without commits looks for objects that interrupted work left behind.
     pub collection_interval: Duration,

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use itertools::Itertools;
 use lakeseek_index::{
-    FileCache, Floor, MergeOptions, ProbeQuery, Segment, SegmentBuilder, merge_in_memory,
-    probe_segments,
+    FileCache, Floor, MergeOptions, PendingDeletes, ProbeQuery, Segment, SegmentBuilder,
+    merge_in_memory, probe_segments,
 };
 use lakeseek_types::{
     FileRecord, Key, KeyDelete, Location, OrderBounds, OrderRange, ProbeHit, RowDelete, RowSet,
@@ -238,6 +238,33 @@ fn copy_slice(bytes: &Bytes, shard: Shard) -> Segment {
     Segment::open(Arc::new(slice), &plan.info).unwrap()
 }
 
+/// Rewrites the segments that need it one by one, which must leave only live entries.
+fn purge_each_segment(model: &Model, segments: &mut [Segment], shard: Shard) {
+    let live_files = &model.snapshot.live_files;
+    let deletes = PendingDeletes::collect(segments, shard).unwrap();
+    let options = MergeOptions {
+        shard: Some(shard),
+        floor: Some(Floor {
+            version: model.version,
+            live_files,
+            first_covered_file_id: 0,
+            live_columns: lakeseek_index::LiveColumns::ALL,
+            is_full_merge: true,
+        }),
+        ..MergeOptions::default()
+    };
+    for segment in &mut *segments {
+        if deletes.needs_purge(segment, live_files).unwrap() {
+            let inputs = [segment.clone(), deletes.segment.clone()];
+            *segment = merge_in_memory(&inputs, options).unwrap();
+        }
+    }
+    for (key, hits) in &model.snapshot.hits {
+        let counts = segments.iter().map(|it| it.count_records(key).unwrap());
+        assert!(Shard::from_key(key, shard.bits) != shard || counts.sum::<usize>() == hits.len());
+    }
+}
+
 fn run_history(seed: u64) {
     let mut model = Model::new(seed);
     let mut rng = SmallRng::seed_from_u64(!seed);
@@ -278,6 +305,10 @@ fn run_history(seed: u64) {
             )
             .unwrap();
             segments.push(merged);
+        }
+        if rng.random_bool(0.1) {
+            snapshots.clear();
+            purge_each_segment(&model, &mut segments, shard);
         }
         snapshots.insert(model.version, model.snapshot.clone());
         check_probes(&mut model, &segments, shard, &snapshots);

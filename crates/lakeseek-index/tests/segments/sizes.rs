@@ -1,5 +1,7 @@
 //! Size and amplification limits.
 
+use std::sync::Arc;
+
 use lakeseek_index::{
     FileCache, Floor, IndexError, MergeOptions, ProbeQuery, ProbeTarget, Segment, SegmentBuilder,
     merge_in_memory, merge_segments, probe_segments, select_merge_start,
@@ -194,4 +196,36 @@ fn merge_policy_bounds_segment_count_and_write_amplification() {
         assert!(sizes.len() <= 5);
     }
     assert!(written_bytes < 20 * FLUSH_COUNT, "{written_bytes}");
+}
+
+#[test]
+fn a_segment_is_split_into_parts_unless_those_would_repeat_its_directories() {
+    let shard = Shard { bits: 0, index: 0 };
+    let (bytes, info) = build_clustered_index(30_000, 3).finish().unwrap();
+    let segment = Segment::from_bytes(bytes).unwrap();
+    let write_part = |part| segment.write_part(part, std::io::sink()).unwrap();
+    let parts = Vec::from_iter(
+        segment
+            .plan_parts(shard)
+            .unwrap()
+            .into_iter()
+            .map(write_part),
+    );
+    assert_eq!(parts.len(), 16);
+    assert!(parts.is_sorted_by(|left, right| left.last_position < right.first_position));
+    let entry_counts = parts.iter().map(|part| part.entry_count);
+    assert_eq!(entry_counts.sum::<u64>(), info.entry_count);
+
+    let (mut builder, mut rng) = (SegmentBuilder::default(), SmallRng::seed_from_u64(0));
+    for file_id in 0..100 {
+        builder.add_file(Arc::new(create_file(file_id)));
+        let location = create_paged_location(&mut rng, 0, 1 << 20);
+        for row in 0..1_000 {
+            let entry = create_entry(file_id, (row..row + 1).into(), location.clone(), 0, 0);
+            builder.add_entry(create_key(row), &entry);
+        }
+    }
+    let segment = Segment::from_bytes(builder.finish().unwrap().0).unwrap();
+    assert!(segment.info().size_bytes > 512 << 10);
+    assert_eq!(segment.plan_parts(shard).unwrap(), [shard]);
 }

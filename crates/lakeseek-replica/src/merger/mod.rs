@@ -5,13 +5,15 @@
 //! are safe, because a commit is a conditional write; a lost or interrupted one leaves only an
 //! unreferenced object for `garbage`.
 
+mod purge;
 mod replacement;
 mod unreadable_deletes;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, try_join_all};
+use futures::future::join;
+use futures::{StreamExt, TryStreamExt, stream};
 use lakeseek_index::included::RewriteOptions;
 use lakeseek_index::{
     FORMAT_VERSION, MergeOptions, PositionRange, RunOptions, Segment, SegmentRef,
@@ -22,7 +24,9 @@ use lakeseek_types::Shard;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
+use self::purge::hash_kept_values;
 use crate::damage::Failures;
+use crate::disk::MergedFile;
 use crate::error::Result;
 use crate::garbage::{ShardCollector, collect_ancestors, delete_uncommitted};
 use crate::local_shard::{Base, LocalShard, ShardState, list_sizes};
@@ -43,13 +47,15 @@ const VALUE_TO_INLINE_RATIO: u64 = 32;
 /// A merge holds several copies of the inline rows of one key, so no budget lets those exceed this.
 const MAX_INLINE_KEY_BYTES: u64 = 8 << 20;
 
-/// Each kind does all that the previous one does.
+/// From `Values` on, each kind does all that the previous one does.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum MergeKind {
     Tiered,
+    /// Purges what is deleted, by rewriting only the segments that hold any of it.
+    Purge,
     /// Merges all segments, and moves the included values of new rows to the shard's own objects.
     Values,
-    /// Purges what is deleted.
+    /// Purges what is deleted or dropped, by merging all segments.
     Full,
     /// Rewrites every value object.
     Copy,
@@ -199,7 +205,7 @@ impl<'a> Merger<'a> {
             self.attempted = Some(resolved.clone());
             self.shard.check_floor(&resolved)?;
             let is_inherited = resolved.is_inherited();
-            self.adopt_manifest(resolved, None).await?;
+            self.adopt_manifest(resolved, &[]).await?;
             (self.unconfirmed_since, self.confirmed_at) =
                 (None, Some(started_at).filter(|_| !is_inherited));
         }
@@ -294,7 +300,7 @@ impl<'a> Merger<'a> {
     async fn adopt_manifest(
         &mut self,
         resolved: ResolvedManifest,
-        merged: Option<(SegmentRef, Segment)>,
+        merged: &[(SegmentRef, Segment)],
     ) -> Result<()> {
         let shard = self.shard;
         self.attempted = Some(resolved.clone());
@@ -315,7 +321,7 @@ impl<'a> Merger<'a> {
                 .flat_map(|base| base.resolved.manifest.segments.iter().zip(&base.segments))
                 .chain(merged.iter().map(|(reference, open)| (reference, open)))
                 .collect();
-            let segments = try_join_all(resolved.manifest.segments.iter().map(|segment| async {
+            let loads = Vec::from_iter(resolved.manifest.segments.iter().map(|segment| async {
                 match open_segments.iter().find(|(known, _)| **known == *segment) {
                     Some((_, open)) => Ok(Segment::clone(open)),
                     None => {
@@ -325,8 +331,11 @@ impl<'a> Merger<'a> {
                             .await
                     }
                 }
-            }))
-            .await?;
+            }));
+            let segments = stream::iter(loads)
+                .buffered(MAX_BASE_SEGMENTS)
+                .try_collect()
+                .await?;
             let base = Arc::new(Base { resolved, segments });
             if let Some(previous) = previous.filter(|_| !base.resolved.is_inherited()) {
                 self.collector
@@ -389,12 +398,15 @@ impl<'a> Merger<'a> {
             self.purge_interval + self.purge_interval / 2 * u32::from(has_delta_values);
         let is_purge_due = (version > manifest.purged_version || has_retired_values(state))
             && compute_age(manifest.purged_at_unix_ms) >= purge_delay;
-        if is_purge_due
+        if is_purge_due && !self.can_purge_selectively(state)
             || self.is_conversion_due(state)
             || self.find_overdue_gap(state).is_some()
             || state.base.resolved.is_inherited()
         {
             return Some(MergeKind::Full);
+        }
+        if is_purge_due {
+            return Some(MergeKind::Purge);
         }
         if has_delta_values || exceeds_inline_budget(state, self.shard.shard) {
             return Some(MergeKind::Values);
@@ -466,7 +478,7 @@ impl<'a> Merger<'a> {
         manifest.sequence = manifest.floor.max(manifest.sequence + 1);
         manifest.committed_at_unix_ms = lakeseek_runtime::get_wall_time().timestamp_millis();
         let start = match kind {
-            MergeKind::Tiered => select_tiered_start(&state),
+            MergeKind::Tiered | MergeKind::Purge => select_tiered_start(&state),
             _ => 0,
         };
         let version = &state.version.manifest;
@@ -475,8 +487,12 @@ impl<'a> Merger<'a> {
                 .overlaps(PositionRange::from(self.shard.shard))
                 && !version.reindexing.has_closed_gap(gap)
         });
-        if kind >= MergeKind::Full || start == 0 && !includes_values(&state) {
+        let is_full = kind >= MergeKind::Full || start == 0 && !includes_values(&state);
+        if is_full {
             manifest.cleared_column_count = version.definition.list_retired_columns().len();
+            manifest.kept_values_hash = Some(hash_kept_values(&state));
+        }
+        if is_full || kind == MergeKind::Purge {
             (manifest.purged_version, manifest.purged_at_unix_ms) =
                 (manifest.floor, manifest.committed_at_unix_ms);
         }
@@ -488,20 +504,24 @@ impl<'a> Merger<'a> {
             input = self.add_gap_deletes(input, gap.clone()).await?;
             manifest.gaps.push(gap);
         }
-        let mut merged = None;
-        if start < state.segments.len() {
+        let mut merged = Vec::new();
+        if kind == MergeKind::Purge && start > 0 {
+            merged = self.purge_segments(&state, start, &mut manifest).await?;
+        } else if start < state.segments.len() {
             merged = self
-                .write_segment(input, kind, start, &mut manifest)
+                .write_segments(input, kind, start, &mut manifest)
                 .await?;
+            let references = merged.iter().map(|(reference, _)| reference.clone());
+            manifest.segments.extend(references);
         }
-        manifest
-            .segments
-            .extend(merged.iter().map(|(reference, _)| reference.clone()));
+        if start == 0 {
+            manifest.part_count = merged.len();
+        }
 
         let store = self.shard.store();
         if !self.confirm_merge(&state, &previous).await? {
-            if let Some((reference, _)) = merged {
-                delete_uncommitted(store, &reference).await?;
+            for (reference, _) in &merged {
+                delete_uncommitted(store, reference).await?;
             }
             return Ok(false);
         }
@@ -511,23 +531,25 @@ impl<'a> Merger<'a> {
         };
         METRICS.merges.inc();
         self.shard.announce_commit();
-        self.adopt_manifest(committed, merged).await?;
-        if start < previous.manifest.segments.len() {
+        let is_listed = |segment| committed.manifest.segments.contains(segment);
+        let has_garbage = !previous.manifest.segments.iter().all(is_listed);
+        self.adopt_manifest(committed, &merged).await?;
+        if has_garbage {
             sleep(self.shard.resources.timings.retirement_delay).await;
             self.collect_segments().await?;
         }
         Ok(true)
     }
 
-    /// Merges the segments from index `start` on, then uploads and caches the result unless it is empty.
+    /// Merges the segments from index `start` on, then uploads and caches the result or its parts.
     /// Adds what it loses to the gaps of `manifest`, which is to list the result.
-    async fn write_segment(
+    async fn write_segments(
         &self,
         state: Arc<ShardState>,
         kind: MergeKind,
         start: usize,
         manifest: &mut ShardManifest,
-    ) -> Result<Option<(SegmentRef, Segment)>> {
+    ) -> Result<Vec<(SegmentRef, Segment)>> {
         let (store, directory) = (self.shard.store(), &self.shard.directory);
         let permit = self.shard.resources.merge_permits.acquire().await;
         let floor = Arc::new(OwnedFloor::from_state(&state.version));
@@ -584,10 +606,31 @@ impl<'a> Merger<'a> {
             manifest.gaps.extend(gaps.filter(|_| file_id_limit > 0));
             merged = directory.open_output(output, &info)?;
         }
-        drop(permit);
         if merged.segment.info().is_empty() {
-            return Ok(None);
+            return Ok(Vec::new());
         }
+        let mut files = vec![merged];
+        if start == 0 && self.select_run_options(&state).is_some() {
+            let (directory, shard, merged) = (directory.clone(), store.shard, files.remove(0));
+            files = spawn_blocking(move || directory.split_into_parts(merged, shard)).await??;
+        }
+        drop(permit);
+        // Value objects are named after the first segment.
+        let other_names = std::iter::repeat_with(|| store.generate_segment_name(manifest.sequence));
+        let mut segments = Vec::new();
+        for (file, name) in std::iter::zip(files, std::iter::once(name).chain(other_names)) {
+            segments.push(self.upload_segment(file, name).await?);
+        }
+        Ok(segments)
+    }
+
+    /// Returns the stored segment, and its cached copy.
+    async fn upload_segment(
+        &self,
+        merged: MergedFile,
+        name: String,
+    ) -> Result<(SegmentRef, Segment)> {
+        let (store, directory) = (self.shard.store(), &self.shard.directory);
         let segment = SegmentRef {
             name,
             info: *merged.segment.info(),
@@ -598,7 +641,7 @@ impl<'a> Merger<'a> {
             .await?;
         METRICS.merged_bytes.inc_by(segment.info.size_bytes);
         let cached = directory.store_segment(merged, &segment)?;
-        Ok(Some((segment, cached)))
+        Ok((segment, cached))
     }
 }
 
@@ -611,12 +654,14 @@ fn select_tiered_start(state: &ShardState) -> usize {
     sizes.push(list_sizes(state.tail()).iter().sum());
     // Only a merge of another kind replaces a segment that lists value objects.
     let kept_count = usize::from(includes_values(state)).min(state.base.segments.len());
-    kept_count
-        + select_merge_start(
-            &sizes[kept_count..],
-            MAX_BASE_SEGMENTS - kept_count,
-            TIER_SIZE_RATIO,
-        )
+    // The parts of the oldest segment are merged all together, or not at all.
+    let extra_count = state.base.resolved.manifest.count_extra_parts();
+    sizes[0] += sizes.drain(1..1 + extra_count).sum::<u64>();
+    let max_count = MAX_BASE_SEGMENTS - kept_count;
+    match kept_count + select_merge_start(&sizes[kept_count..], max_count, TIER_SIZE_RATIO) {
+        0 => 0,
+        start => start + extra_count,
+    }
 }
 
 fn includes_values(state: &ShardState) -> bool {

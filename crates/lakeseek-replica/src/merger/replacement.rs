@@ -118,16 +118,16 @@ impl Merger<'_> {
             sequence: floor.max(previous.manifest.sequence + 1),
             floor,
             floor_nonce: active.manifest.nonce,
-            segments: Vec::new(),
             committed_at_unix_ms: now_unix_ms,
             purged_version: floor,
             purged_at_unix_ms: now_unix_ms,
             cleared_column_count: active.manifest.definition.list_retired_columns().len(),
             gaps: Vec::from_iter((gap.file_id_limit > 0).then_some(gap)),
+            ..ShardManifest::default()
         };
         if let Some(committed) = store.commit_manifest(&previous, manifest).await? {
             shard.announce_commit();
-            self.adopt_manifest(committed, None).await?;
+            self.adopt_manifest(committed, &[]).await?;
             self.collect_segments().await?;
         }
         Ok(())

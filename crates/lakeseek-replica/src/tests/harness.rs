@@ -171,6 +171,7 @@ pub enum Change {
     /// Adds a file with ten consecutive row groups for each of the first 100 keys.
     AddLongHistories,
     RemoveOldestFile,
+    RemoveNewestFile,
     DeleteKey {
         key_index: u64,
     },
@@ -383,8 +384,11 @@ impl Model {
                         });
                 }
             }
-            Change::RemoveOldestFile => {
-                let removed = self.live_files.min().unwrap();
+            Change::RemoveOldestFile | Change::RemoveNewestFile => {
+                let removed = match change {
+                    Change::RemoveOldestFile => self.live_files.min().unwrap(),
+                    _ => self.live_files.max().unwrap(),
+                };
                 self.live_files.remove(removed);
                 for hits in self.hits.values_mut() {
                     hits.retain(|hit| hit.file.file_id != removed);

@@ -6,6 +6,7 @@ mod harness;
 mod old_leader;
 mod placement;
 mod preload;
+mod purging;
 mod repair;
 
 use std::cell::Cell;

@@ -10,7 +10,7 @@ use lakeseek_test_support::wait_until;
 use lakeseek_types::{ByteRange, OrderBounds, Shard};
 use tokio::time::sleep;
 
-use super::harness::Change::DeleteKey;
+use super::harness::Change::{AddFile, DeleteKey};
 use super::harness::{INDEX_NAME, TestLeader, build_attempt, create_key};
 use super::{ADD_LARGE_FILE, ADD_SMALL_FILE};
 use crate::remote::probe_replicas;
@@ -19,7 +19,9 @@ use crate::remote::probe_replicas;
 async fn a_flipped_bit_in_a_large_segment_is_found_without_a_reader() {
     let mut leader = TestLeader::start(0).await;
     let replica = leader.start_replica(1).await;
-    leader.publish_changes(&[ADD_LARGE_FILE]).await;
+    leader
+        .publish_changes(&[AddFile { key_count: 140_000 }])
+        .await;
     leader.wait_until_merged().await;
     leader.delete_deltas().await;
     sleep(Duration::from_secs(3)).await;
@@ -27,7 +29,7 @@ async fn a_flipped_bit_in_a_large_segment_is_found_without_a_reader() {
     let url = urls.iter().find(|url| url.ends_with(".seg")).unwrap();
     let mut bytes = leader.storage.get(url).await.unwrap().to_vec();
     // On the edge between two verified ranges.
-    bytes[512 << 10] ^= 1;
+    bytes[256 << 10] ^= 1;
     leader.storage.put(url, bytes.into()).await.unwrap();
 
     // In simulated time: two rounds notice the new ETag, and the repair takes as long again.

@@ -1,0 +1,148 @@
+//! Purges a shard by rewriting only the segments that hold something deleted.
+//!
+//! No segment takes entries from another. So the entries of short-lived files never enter the oldest
+//! segment, whose parts are rewritten only for an erasure or for the removal of an old file.
+
+use std::sync::Arc;
+
+use lakeseek_index::{MergeOptions, PendingDeletes, RunOptions, Segment, SegmentRef};
+use lakeseek_metadata::ShardManifest;
+use lakeseek_types::Shard;
+use tokio::task::spawn_blocking;
+
+use super::{Merger, has_retired_values};
+use crate::disk::{MergedFile, ShardDirectory};
+use crate::error::Result;
+use crate::local_shard::ShardState;
+use crate::values::OwnedFloor;
+
+/// More deletes take too much memory, and affect every segment anyway.
+const MAX_DELETE_COUNT: u64 = 100_000;
+
+enum PurgedSegment {
+    /// An index in the base.
+    Kept(usize),
+    Written(MergedFile),
+}
+
+impl Merger<'_> {
+    /// Returns whether only deletes and removed files have made records of `state` obsolete.
+    pub(super) fn can_purge_selectively(&self, state: &ShardState) -> bool {
+        let delete_counts = state.segments.iter().map(|it| it.info().delete_count);
+        self.select_run_options(state).is_some()
+            && !has_retired_values(state)
+            && state.base.resolved.manifest.kept_values_hash == Some(hash_kept_values(state))
+            && delete_counts.sum::<u64>() <= MAX_DELETE_COUNT
+    }
+
+    /// Purges each segment before `start`, and merges the others. Sets the segments of `manifest`,
+    /// and returns the new ones.
+    pub(super) async fn purge_segments(
+        &self,
+        state: &Arc<ShardState>,
+        start: usize,
+        manifest: &mut ShardManifest,
+    ) -> Result<Vec<(SegmentRef, Segment)>> {
+        let purger = Purger {
+            state: state.clone(),
+            shard: self.shard.shard,
+            directory: self.shard.directory.clone(),
+            runs: self.select_run_options(state),
+        };
+        let permit = self.shard.resources.merge_permits.acquire().await;
+        let (segments, part_count) = spawn_blocking(move || purger.purge(start)).await??;
+        drop(permit);
+        (manifest.segments, manifest.part_count) = (Vec::new(), part_count);
+        let mut written = Vec::new();
+        for segment in segments {
+            manifest.segments.push(match segment {
+                PurgedSegment::Kept(index) => state.base.resolved.manifest.segments[index].clone(),
+                PurgedSegment::Written(file) => {
+                    let name = self.shard.store().generate_segment_name(manifest.sequence);
+                    let (reference, segment) = self.upload_segment(file, name).await?;
+                    written.push((reference.clone(), segment));
+                    reference
+                }
+            });
+        }
+        Ok(written)
+    }
+}
+
+/// Returns the `kept_values_hash` of a full merge of `state`.
+pub(super) fn hash_kept_values(state: &ShardState) -> u64 {
+    let floor = OwnedFloor::from_state(&state.version);
+    floor.as_floor(true).hash_kept_values()
+}
+
+struct Purger {
+    state: Arc<ShardState>,
+    shard: Shard,
+    directory: ShardDirectory,
+    runs: Option<RunOptions>,
+}
+
+impl Purger {
+    /// Returns the shard's segments and its part count.
+    fn purge(&self, start: usize) -> Result<(Vec<PurgedSegment>, usize)> {
+        let (state, directory) = (&self.state, &self.directory);
+        let convert_error = |cause| directory.convert_error(cause);
+        let deletes =
+            PendingDeletes::collect(&state.segments, self.shard).map_err(convert_error)?;
+        let floor = OwnedFloor::from_state(&state.version);
+        let merge = |inputs: &[Segment], has_filter| {
+            let options = MergeOptions {
+                shard: Some(self.shard),
+                floor: Some(floor.as_floor(true)),
+                has_filter,
+                runs: self.runs,
+            };
+            let inputs = [inputs, std::slice::from_ref(&deletes.segment)].concat();
+            let merged = directory.merge_to_file(&inputs, options)?;
+            Result::<_>::Ok(Some(merged).filter(|it| !it.segment.info().is_empty()))
+        };
+        let earlier_part_count = state.base.resolved.manifest.count_extra_parts() + 1;
+        let (mut segments, mut part_count) = (Vec::new(), 0);
+        for (index, segment) in state.segments[..start].iter().enumerate() {
+            let is_part = index < earlier_part_count;
+            let needs_purge = deletes.needs_purge(segment, &*floor.live_files);
+            if !needs_purge.map_err(convert_error)? {
+                segments.push(PurgedSegment::Kept(index));
+            } else if let Some(merged) = merge(std::slice::from_ref(segment), !is_part)? {
+                let files = match is_part && earlier_part_count == 1 {
+                    true => directory.split_into_parts(merged, self.shard)?,
+                    false => vec![merged],
+                };
+                segments.extend(files.into_iter().map(PurgedSegment::Written));
+            }
+            if is_part {
+                part_count = segments.len();
+            }
+        }
+        segments.extend(merge(&state.segments[start..], true)?.map(PurgedSegment::Written));
+        Ok((segments, part_count))
+    }
+}
+
+impl ShardDirectory {
+    /// Returns the parts of the oldest segment of `shard`, none of which is empty.
+    pub(super) fn split_into_parts(
+        &self,
+        merged: MergedFile,
+        shard: Shard,
+    ) -> Result<Vec<MergedFile>> {
+        let convert_error = |cause| self.convert_error(cause);
+        let parts = merged.segment.plan_parts(shard).map_err(convert_error)?;
+        if parts.len() == 1 {
+            return Ok(vec![merged]);
+        }
+        let mut files = Vec::new();
+        for part in parts {
+            let output = self.create_output()?;
+            let info = merged.segment.write_part(part, self.create_writer(&output));
+            files.push(self.open_output(output, &info.map_err(convert_error)?)?);
+        }
+        files.retain(|file| !file.segment.info().is_empty());
+        Ok(files)
+    }
+}

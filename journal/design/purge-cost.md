@@ -1,0 +1,1 @@
+# Purges that cost what was erased
