@@ -1,6 +1,6 @@
 """Measures the bytes that a cluster writes to the index store in one `purge_deadline`.
 
-Usage: python tests/measure_purge_cost.py [--deadline SECONDS] [--row-groups COUNT] [--server BINARY]
+Usage: python tests/measure_purge_cost.py [--deadline SECONDS] [--row-groups N] [--server BINARY]
 
 The table has long histories. It gets a small append every 5 s, and ten erasures by position. The
 result is one line of JSON. Needs a release build in LAKESEEK_BINARY.

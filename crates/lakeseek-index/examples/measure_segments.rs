@@ -4,6 +4,7 @@
 
 #![expect(clippy::disallowed_methods, reason = "this measures real time")]
 
+#[expect(dead_code, reason = "long histories have an example of their own")]
 #[path = "../tests/segments/workloads.rs"]
 mod workloads;
 

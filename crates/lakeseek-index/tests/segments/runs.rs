@@ -298,37 +298,14 @@ proptest::proptest! {
     }
 }
 
-const GROUP_ROW_COUNT: u64 = 830;
-
-/// One key's row groups of the serving layout, with column boundaries, over eight years.
 fn build_long_history(group_count: u64, runs: Option<RunOptions>) -> (History, Segment) {
     let (mut history, mut builder) = (History::new(0), SegmentBuilder::new(runs));
-    builder.add_file(Arc::new(create_file(0)));
     history.live_files.insert(0);
-    let (mut offset, mut time) = (4, FIRST_TIMESTAMP);
-    for first_row in (0..group_count).map(|index| index * GROUP_ROW_COUNT) {
-        let rng = &mut history.rng;
-        let mut group = SmallRowGroup {
-            first_row,
-            row_count: GROUP_ROW_COUNT,
-            range: ByteRange {
-                offset,
-                length: rng.random_range(24_500..25_000),
-                checksum: rng.random(),
-            },
-            ..SmallRowGroup::default()
-        };
-        group.set_boundaries(&[1; 21]);
-        offset = group.range.end();
-        let min = time + rng.random_range(1..DAY_MICROSECONDS / 200);
-        time = min + rng.random_range(3 * DAY_MICROSECONDS..4 * DAY_MICROSECONDS);
-        let rows = RowSet::from(first_row..first_row + GROUP_ROW_COUNT);
-        let mut entry = create_entry(0, rows, Location::RowGroup(group), min, time);
+    add_long_history(&mut builder, &mut history.rng, 0, 0, group_count, |entry| {
         if group_count < 100 {
             entry.sums = sum_positions(&entry.rows);
         }
-        builder.add_entry(create_key(0), &entry);
-    }
+    });
     let segment = Segment::from_bytes(builder.finish().unwrap().0).unwrap();
     (history, segment)
 }

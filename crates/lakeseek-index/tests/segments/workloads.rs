@@ -12,6 +12,7 @@ use rand::prelude::*;
 
 pub const DAY_MICROSECONDS: i64 = 86_400_000_000;
 pub const FIRST_TIMESTAMP: i64 = 17_900 * DAY_MICROSECONDS;
+pub const GROUP_ROW_COUNT: u64 = 830;
 const DAY_COUNT: u64 = 2920;
 
 pub fn create_key(key_index: u64) -> Key {
@@ -153,4 +154,37 @@ pub fn build_unsorted_index(
         }
     }
     builder
+}
+
+/// Adds one key's consecutive row groups of the serving layout. 850 of them span eight years.
+pub fn add_long_history(
+    builder: &mut SegmentBuilder,
+    rng: &mut SmallRng,
+    key_index: u64,
+    file_id: FileId,
+    group_count: u64,
+    edit_entry: impl Fn(&mut Entry),
+) {
+    builder.add_file(create_file(file_id).into());
+    let (mut offset, mut time) = (4, FIRST_TIMESTAMP);
+    for first_row in (0..group_count).map(|index| index * GROUP_ROW_COUNT) {
+        let mut group = SmallRowGroup {
+            first_row,
+            row_count: GROUP_ROW_COUNT,
+            range: ByteRange {
+                offset,
+                length: rng.random_range(24_500..25_000),
+                checksum: rng.random(),
+            },
+            ..SmallRowGroup::default()
+        };
+        group.set_boundaries(&[1; 21]);
+        offset = group.range.end();
+        let min = time + rng.random_range(1..DAY_MICROSECONDS / 200);
+        time = min + rng.random_range(3 * DAY_MICROSECONDS..4 * DAY_MICROSECONDS);
+        let rows = RowSet::from(first_row..first_row + GROUP_ROW_COUNT);
+        let mut entry = create_entry(file_id, rows, Location::RowGroup(group), min, time);
+        edit_entry(&mut entry);
+        builder.add_entry(create_key(key_index), &entry);
+    }
 }
