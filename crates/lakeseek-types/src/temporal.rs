@@ -6,7 +6,7 @@
 use std::sync::LazyLock;
 
 use chrono::format::{Item, Parsed, StrftimeItems, parse, parse_and_remainder};
-use chrono::{NaiveDate, Timelike};
+use chrono::{DateTime, NaiveDate, Timelike};
 
 pub(crate) const NANOSECONDS_PER_SECOND: i128 = 1_000_000_000;
 
@@ -43,6 +43,19 @@ pub(crate) fn parse_time(text: &str) -> Option<i128> {
 
 /// Returns nanoseconds since 1970. The default time is midnight, and the default offset is UTC.
 pub(crate) fn parse_instant(text: &str) -> Option<i128> {
+    parse_rfc3339(text).or_else(|| parse_any_instant(text))
+}
+
+/// Parses the spelling that clients send, without interpreting a format.
+fn parse_rfc3339(text: &str) -> Option<i128> {
+    // `chrono` would drop the digits past the nanosecond.
+    let fraction = text.get("2019-03-01T00:00:00.".len()..)?;
+    (count_leading_digits(fraction) <= 9).then_some(())?;
+    let time = DateTime::parse_from_rfc3339(text).ok()?;
+    Some(i128::from(time.timestamp()) * NANOSECONDS_PER_SECOND + i128::from(time.nanosecond()))
+}
+
+fn parse_any_instant(text: &str) -> Option<i128> {
     let (date, remainder) = split_date(text)?;
     let midnight = i128::from(date.to_epoch_days()) * 86_400 * NANOSECONDS_PER_SECOND;
     if remainder.is_empty() {
@@ -130,6 +143,15 @@ mod tests {
         }
         let text = "2019-03-01T00:00:00.0000000001Z";
         assert_eq!(parse_instant(text), Some(MARCH_FIRST_2019 + 1));
+    }
+
+    proptest::proptest! {
+        #[test]
+        fn the_rfc3339_parser_agrees_with_the_general_one(
+            text in r"[0-9]{4}-(0[0-9]|12)-[0-3][0-9][Tt ][0-2][0-9]:[0-5][09]:[0-6][09](\.[0-9]{0,11})?([Zz]|[+-][0-2][0-9]:[0-6][09])",
+        ) {
+            proptest::prop_assert_eq!(parse_instant(&text), parse_any_instant(&text));
+        }
     }
 
     #[test]
