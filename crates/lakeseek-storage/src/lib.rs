@@ -39,7 +39,7 @@ pub use credentials::delegated::DelegatedCredential;
 pub use error::{RejectionKind, Result, StorageError};
 pub use hedge::{HedgeCause, run_hedged};
 pub use hedging::{LatencyPrediction, LookupClass, LookupShape, predict_latency};
-pub use http::NetworkProbe;
+pub use http::{NetworkProbe, build_crypto_provider};
 pub use location::{Location, format_absolute_path, strip_file_scheme};
 pub use object_url::{Service, join_url};
 pub use reader::{

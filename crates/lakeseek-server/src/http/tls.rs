@@ -7,10 +7,10 @@ use std::sync::{Arc, LazyLock};
 
 use anyhow::{Context, anyhow, ensure};
 use arc_swap::ArcSwap;
+use lakeseek_storage::build_crypto_provider;
 use prometheus::{IntGauge, register_int_gauge};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
-use tokio_rustls::rustls::crypto::aws_lc_rs::default_provider;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::rustls::server::{ClientHello, ResolvesServerCert};
@@ -40,10 +40,11 @@ impl ResolvesServerCert for CertificateResolver {
 pub fn start_tls(config: &TlsConfig) -> anyhow::Result<TlsAcceptor> {
     let certified_key = load_certified_key(config, read_chain(config)?)?;
     let resolver = Arc::new(CertificateResolver(ArcSwap::from_pointee(certified_key)));
-    let mut server_config = ServerConfig::builder_with_provider(default_provider().into())
+    let mut server_config = ServerConfig::builder_with_provider(build_crypto_provider())
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
         .with_cert_resolver(resolver.clone());
+    server_config.ignore_client_order = true;
     server_config.alpn_protocols = vec![b"http/1.1".to_vec()];
     let config = config.clone();
     spawn_reloads("tls".into(), move || {
@@ -82,7 +83,7 @@ fn load_certified_key(
         .with_context(|| format!("cannot read tls.private_key_file {path}"))?;
     let key = PrivateKeyDer::from_pem_slice(&pem)
         .map_err(|_| anyhow!("tls.private_key_file {path} has no unencrypted PEM private key"))?;
-    let certified_key = CertifiedKey::from_der(chain, key, &default_provider())
+    let certified_key = CertifiedKey::from_der(chain, key, &build_crypto_provider())
         .with_context(|| format!("tls.private_key_file {path} does not match the certificate"))?;
     let (_, certificate) = x509_parser::parse_x509_certificate(certified_key.end_entity_cert()?)
         .context("cannot parse tls.certificate_file")?;

@@ -17,7 +17,7 @@ use tokio_util::either::Either;
 use url::Url;
 
 use super::session_store::SessionStore;
-use super::tls::TlsStream;
+use super::tls::{TlsStream, build_crypto_provider};
 use crate::{Result, StorageError};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(3100);
@@ -36,8 +36,7 @@ static OPENED_CONNECTIONS: LazyLock<IntCounter> = LazyLock::new(|| {
 static TLS_CONFIG: LazyLock<ClientConfig> = LazyLock::new(|| {
     let mut roots = rustls::RootCertStore::empty();
     roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    ClientConfig::builder_with_provider(provider)
+    ClientConfig::builder_with_provider(build_crypto_provider())
         .with_safe_default_protocol_versions()
         .expect("the default provider supports the default protocol versions")
         .with_root_certificates(roots)

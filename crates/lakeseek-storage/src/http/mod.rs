@@ -29,6 +29,7 @@ pub(crate) use self::download::Download;
 use self::pool::ConnectionPool;
 pub(crate) use self::response::{BodyTarget, Response};
 use self::signer::{LastSignature, Signer};
+pub use self::tls::build_crypto_provider;
 use crate::clients::S3Clients;
 use crate::{Result, StorageError, StoreActivity, StoreClock};
 

@@ -12,12 +12,14 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, BytesMut};
-use rustls::ClientConfig;
+use lakeseek_runtime::prefetch_value;
 use rustls::client::UnbufferedClientConnection;
+use rustls::crypto::CryptoProvider;
 use rustls::pki_types::ServerName;
 use rustls::unbuffered::{
     ConnectionState, EncodeError, EncryptError, InsufficientSizeError, UnbufferedStatus,
 };
+use rustls::{CipherSuite, ClientConfig};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 
 /// The capacity of the buffer for one read of the socket.
@@ -26,6 +28,15 @@ const RECEIVE_BYTES: usize = 64 << 10;
 const MAX_WRITE_BYTES: usize = 16 << 10;
 /// Covers a record's header, nonce, content type and tag.
 const RECORD_OVERHEAD_BYTES: usize = 32;
+
+/// Returns rustls's default algorithms, with AES-128 before AES-256 in TLS 1.3, as in browsers and
+/// at S3. It has ten rounds in place of fourteen, and its handshake's SHA-256 runs in hardware.
+pub fn build_crypto_provider() -> Arc<CryptoProvider> {
+    let mut provider = rustls::crypto::aws_lc_rs::default_provider();
+    let suites = &mut provider.cipher_suites;
+    suites.sort_by_key(|suite| suite.suite() != CipherSuite::TLS13_AES_128_GCM_SHA256);
+    Arc::new(provider)
+}
 
 pub(super) struct TlsStream<S> {
     socket: S,
@@ -163,6 +174,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> TlsStream<S> {
 
     /// Appends the socket's bytes to `ciphertext`. rustls bounds the incomplete message before them.
     fn poll_receive(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        // The state has left the CPU cache during the wait, and loads during the system call.
+        prefetch_value(&self.connection);
         let mut buffer = std::mem::take(&mut self.ciphertext);
         buffer.reserve(match buffer.len() {
             length if length < RECEIVE_BYTES / 2 => RECEIVE_BYTES - length,
