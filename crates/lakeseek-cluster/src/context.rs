@@ -77,10 +77,21 @@ impl Context {
 
     /// See [`topology::select_relay`].
     pub fn select_relay(&self, attempt: u64) -> Option<String> {
+        self.select_among_relays(topology::FAN_OUT, attempt)
+    }
+
+    /// Like [`Self::select_relay`], among the first `relay_count` members.
+    pub fn select_among_relays(&self, relay_count: usize, attempt: u64) -> Option<String> {
         let (failures, now) = (self.relay_failures.lock(), self.now());
         let has_failed = |address: &str| failures.get(address).is_some_and(|until| now < *until);
-        topology::select_relay(&self.members.borrow(), self.node.id, attempt, has_failed)
-            .map(Into::into)
+        topology::select_relay(
+            &self.members.borrow(),
+            relay_count,
+            self.node.id,
+            attempt,
+            has_failed,
+        )
+        .map(Into::into)
     }
 
     /// Makes [`Self::select_relay`] avoid `address` for a while.

@@ -6,6 +6,7 @@
 //! version that the node has just read is pending again. After a regression,
 //! the objects are from a backup too.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -103,6 +104,9 @@ impl HeadTracker {
         let started_at = self.context.now();
         let result = self.context.store.read_record(&self.path).await;
         *self.read_error.lock() = result.as_ref().err().cloned();
+        if result.is_ok() {
+            self.unanswered_poll_count.store(0, Relaxed);
+        }
         let outcome = match result {
             Ok(Stored::Valid(head, _)) if !is_regression(&head, &known) => {
                 self.record_read(head, started_at);

@@ -7,6 +7,7 @@
 //!
 //! One task starts a read at most once per batch interval, without waiting for earlier reads. Any
 //! read that started after a request arrived confirms it, so the next batch also hedges the last.
+//! In a cluster, about one node in eight makes these reads, and each other node asks two of those.
 
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -19,8 +20,8 @@ use super::protocol::{LEASE_PERIOD, Observation};
 use super::relay::{CONFIRMATION_TIMEOUT, Condition};
 use super::start_check::CheckedView;
 use super::watcher::HeadTracker;
-use crate::topology::FAN_OUT;
-use crate::{BootTime, FormatLevel};
+use crate::topology::count_readers;
+use crate::{BootTime, ClusterError, FormatLevel};
 
 /// All relays together start at most one read of a head per this interval: 3,200 a second.
 const CLUSTER_READ_INTERVAL: Duration = Duration::from_nanos(312_500);
@@ -40,9 +41,12 @@ const MAX_REQUEST_INTERVAL: Duration = Duration::from_millis(10);
 /// Without new requests, reads repeat after this delay, which doubles up to the maximum.
 const FIRST_HEDGE_DELAY: Duration = Duration::from_millis(8);
 const MAX_HEDGE_DELAY: Duration = Duration::from_millis(250);
-/// A node whose relays do not reply for this long reads the store, at most once per interval.
-const FALLBACK_DELAY: Duration = Duration::from_millis(80);
-const FALLBACK_INTERVAL: Duration = Duration::from_millis(500);
+/// A node whose relays have left its calls unanswered for this long also reads the store itself.
+const FALLBACK_DELAY: Duration = Duration::from_millis(50);
+/// All nodes together start at most one such read per this interval: 2,000 a second.
+const CLUSTER_FALLBACK_INTERVAL: Duration = Duration::from_micros(500);
+/// Each call starts the next read of its relay, so shorter intervals would confirm little sooner.
+const MIN_CALL_INTERVAL: Duration = Duration::from_millis(5);
 
 static CONFIRMATION_SECONDS: LazyLock<Histogram> = LazyLock::new(|| {
     register_histogram!(
@@ -56,13 +60,32 @@ static CONFIRMATION_SECONDS: LazyLock<Histogram> = LazyLock::new(|| {
 impl HeadTracker {
     /// Waits for an observation with which a request that arrived at `arrival` may be answered.
     pub async fn confirm_version(&self, arrival: BootTime) -> Observation {
-        if let Some(observation) = self.get_confirmed_observation(arrival) {
-            return observation;
-        }
         let find_observation = || self.get_confirmed_observation(arrival);
-        let observation = self.wait_for_result(arrival, find_observation).await;
+        self.wait_for_confirmation(arrival, find_observation).await
+    }
+
+    /// Like [`Self::confirm_version`], and fails while the index store is unavailable.
+    pub async fn try_confirm_version(&self, arrival: BootTime) -> Result<(), ClusterError> {
+        let find_result = || match self.get_confirmed_observation(arrival) {
+            Some(_) => Some(Ok(())),
+            None => self
+                .is_store_unavailable()
+                .then(|| Err(self.build_unavailable_error())),
+        };
+        self.wait_for_confirmation(arrival, find_result).await
+    }
+
+    async fn wait_for_confirmation<T>(
+        &self,
+        arrival: BootTime,
+        find_result: impl Fn() -> Option<T>,
+    ) -> T {
+        if let Some(result) = find_result() {
+            return result;
+        }
+        let result = self.wait_for_result(arrival, find_result).await;
         CONFIRMATION_SECONDS.observe(self.context.now().duration_since(arrival).as_secs_f64());
-        observation
+        result
     }
 
     /// Like [`Self::confirm_version`], and only a read of the head counts as the witness.
@@ -159,34 +182,30 @@ impl HeadTracker {
         let mut attempt = 0;
         let mut next_fallback_at = BootTime::default();
         while arrivals.changed().await.is_ok() {
-            let mut window_start = self.context.now();
             let mut hedge_delay = FIRST_HEDGE_DELAY;
             while self.has_unconfirmed_requests() {
                 arrivals.mark_unchanged();
                 if self.expects_witness() {
                     sleep(MIN_BATCH_INTERVAL).await;
                     self.observations.send_replace(());
-                    window_start = self.context.now();
                     continue;
                 }
                 attempt += 1;
                 let can_use_relays = self.can_use_relays();
-                let member_count = self.context.members.borrow().len() as u32;
-                if let Some(relay) = self
-                    .context
-                    .select_relay(attempt)
-                    .filter(|_| can_use_relays)
-                {
+                let member_count = self.context.members.borrow().len();
+                let reader_count = match can_use_relays {
+                    true => count_readers(member_count),
+                    false => member_count,
+                };
+                let select_relay = || self.context.select_among_relays(reader_count, attempt);
+                if let Some(relay) = can_use_relays.then(select_relay).flatten() {
                     self.start_relay_confirmation(relay);
-                    self.fall_back_if_due(window_start, &mut next_fallback_at);
-                    sleep(MIN_BATCH_INTERVAL.max(CLUSTER_CALL_INTERVAL * member_count)).await;
+                    self.fall_back_if_due(member_count as u32, &mut next_fallback_at);
+                    sleep(MIN_CALL_INTERVAL.max(CLUSTER_CALL_INTERVAL * member_count as u32)).await;
                 } else {
                     let started_at = self.context.now();
                     self.start_store_read();
-                    let reader_count = match can_use_relays {
-                        true => member_count.min(FAN_OUT as u32),
-                        false => member_count,
-                    };
+                    let reader_count = reader_count.min(member_count) as u32;
                     let read_interval =
                         CLUSTER_READ_INTERVAL.max(self.context.store.get_min_read_interval());
                     sleep(MIN_BATCH_INTERVAL.max(read_interval * reader_count)).await;
@@ -217,9 +236,9 @@ impl HeadTracker {
     }
 
     fn start_relay_confirmation(self: &Arc<Self>, relay: String) {
-        let tracker = self.clone();
+        let (tracker, sent_at) = (self.clone(), self.context.now());
+        self.first_unanswered_call_at.lock().get_or_insert(sent_at);
         self.context.tasks.spawn(async move {
-            let sent_at = tracker.context.now();
             let condition = match tracker.context.trusts_clocks() {
                 true => Condition::Confirmed,
                 false => Condition::Read,
@@ -228,18 +247,18 @@ impl HeadTracker {
                 .ask_peer(&relay, condition, CONFIRMATION_TIMEOUT)
                 .await;
             if reply.is_some_and(|observation| observation.covers(sent_at)) {
-                tracker
-                    .last_relay_reply_at
-                    .store(Arc::new(tracker.context.now()));
+                *tracker.first_unanswered_call_at.lock() = None;
             }
         });
     }
 
-    fn fall_back_if_due(self: &Arc<Self>, window_start: BootTime, next_fallback_at: &mut BootTime) {
-        let now = self.context.now();
-        let unresponsive_since = window_start.max(**self.last_relay_reply_at.load());
-        if now >= (unresponsive_since + FALLBACK_DELAY).max(*next_fallback_at) {
-            *next_fallback_at = now + FALLBACK_INTERVAL;
+    fn fall_back_if_due(self: &Arc<Self>, member_count: u32, next_fallback_at: &mut BootTime) {
+        let (now, unanswered_since) = (self.context.now(), *self.first_unanswered_call_at.lock());
+        if unanswered_since
+            .is_some_and(|time| now >= (time + FALLBACK_DELAY).max(*next_fallback_at))
+        {
+            let interval = CLUSTER_FALLBACK_INTERVAL * member_count;
+            *next_fallback_at = now + interval.max(CONTINUOUS_READ_INTERVAL);
             self.start_store_read();
         }
     }

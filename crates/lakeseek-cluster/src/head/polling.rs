@@ -2,6 +2,7 @@
 //! activating a version whose publisher has failed.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::sleep;
@@ -28,8 +29,15 @@ impl HeadTracker {
         for poll_count in 0.. {
             let next_poll = sleep(self.context.now().align_delay(POLL_INTERVAL));
             self.count_unleased_time(self.context.now());
-            if !self.poll_relay(poll_count).await {
+            if self.poll_relay(poll_count).await {
+                self.unanswered_poll_count.store(0, Relaxed);
+            } else {
+                self.unanswered_poll_count.fetch_add(1, Relaxed);
                 self.start_store_read();
+            }
+            if self.is_store_unavailable() {
+                // Refuses the lookups that wait.
+                self.observations.send_replace(());
             }
             next_poll.await;
         }

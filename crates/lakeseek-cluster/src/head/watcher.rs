@@ -1,6 +1,6 @@
 //! One node's view of one head, and the questions that lookups ask of it.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -26,6 +26,10 @@ const HOLD_WAIT_PERIOD: Duration = Duration::from_secs(30);
 
 /// A confirmation rarely takes longer. If the lease ends sooner, it may give the pending version.
 const CONFIRMATION_ALLOWANCE: Duration = Duration::from_millis(80);
+
+/// Polls are counted, and not timed, because a paused process starts none. These take 1.5 s and 3 s.
+const SILENT_POLL_COUNT: u32 = 3;
+const UNAVAILABLE_POLL_COUNT: u32 = 6;
 
 static IS_HELD: LazyLock<IntGaugeVec> = LazyLock::new(|| {
     register_int_gauge_vec!(
@@ -139,7 +143,10 @@ pub(super) struct HeadTracker {
     pub latest_arrival: watch::Sender<BootTime>,
     /// The latest arrival of a peer's call that needs a read.
     pub latest_call_arrival: Mutex<BootTime>,
-    pub last_relay_reply_at: ArcSwap<BootTime>,
+    /// Of the confirmations that were sent to relays since one last succeeded.
+    pub first_unanswered_call_at: Mutex<Option<BootTime>>,
+    /// The polls that have started since the index store or a relay last answered one.
+    pub unanswered_poll_count: AtomicU32,
     pub repair_requested: Notify,
     unleased_seconds: Counter,
     unleased_time_counted_until: ArcSwap<BootTime>,
@@ -172,7 +179,8 @@ impl HeadWatcher {
             observations: watch::Sender::default(),
             latest_arrival: watch::Sender::default(),
             latest_call_arrival: Mutex::default(),
-            last_relay_reply_at: ArcSwap::default(),
+            first_unanswered_call_at: Mutex::default(),
+            unanswered_poll_count: AtomicU32::default(),
             repair_requested: Notify::new(),
             unleased_seconds: UNLEASED_SECONDS.with_label_values(&[index]),
             unleased_time_counted_until: ArcSwap::default(),
@@ -206,9 +214,9 @@ impl HeadWatcher {
     }
 
     /// Returns a version that was active at some instant after `arrival`, once the start check has
-    /// passed. It retries until the future is dropped, so the caller sets the timeout.
+    /// passed. It retries until the index store counts as unavailable, so the caller sets a timeout.
     pub async fn confirm_version(&self, arrival: BootTime) -> Result<Version, ClusterError> {
-        self.0.confirm_version(arrival).await;
+        self.0.try_confirm_version(arrival).await?;
         let mut holds = None;
         loop {
             // Every later view covers `arrival` too.
@@ -245,7 +253,7 @@ impl HeadWatcher {
     /// Returns the refusal of an index whose head cannot be read, or that is held and has a version
     /// to answer with.
     pub fn get_hold_error(&self) -> Option<ClusterError> {
-        let (index, now) = (self.0.index.clone(), self.0.context.now());
+        let now = self.0.context.now();
         let is_unconfirmed = match self.0.get_checked_view() {
             Some(checked) => {
                 checked.is_in_gap(now)
@@ -257,15 +265,16 @@ impl HeadWatcher {
             }
             None => now > self.0.started_at + MAX_UNCONFIRMED_TIME,
         };
-        if !is_unconfirmed {
-            return self.0.get_held_view().map(|_| self.build_held_error());
+        match is_unconfirmed {
+            true => Some(self.0.build_unavailable_error()),
+            false => self.0.get_held_view().map(|_| self.build_held_error()),
         }
-        let cause = match self.0.read_error.lock().clone() {
-            Some(error @ ClusterError::Incompatible { .. }) => return Some(error),
-            Some(error) => error.to_string(),
-            None => "the index store does not answer".into(),
-        };
-        Some(ClusterError::StoreUnavailable { index, cause })
+    }
+
+    /// Returns whether the index store has left several polls unanswered, so that a lookup is unlikely
+    /// to be confirmed and should read no data before it is. Lock-free.
+    pub fn is_store_silent(&self) -> bool {
+        self.0.unanswered_poll_count.load(Ordering::Relaxed) >= SILENT_POLL_COUNT
     }
 
     fn build_held_error(&self) -> ClusterError {
@@ -432,6 +441,22 @@ impl HeadTracker {
     pub fn is_held(&self) -> bool {
         self.get_checked_view()
             .is_none_or(|checked| checked.held_since.is_some())
+    }
+
+    pub fn is_store_unavailable(&self) -> bool {
+        let is_in_gap = |checked: CheckedView| checked.is_in_gap(self.context.now());
+        self.unanswered_poll_count.load(Ordering::Relaxed) >= UNAVAILABLE_POLL_COUNT
+            && self.get_checked_view().is_none_or(is_in_gap)
+    }
+
+    pub fn build_unavailable_error(&self) -> ClusterError {
+        let cause = match self.read_error.lock().clone() {
+            Some(error @ ClusterError::Incompatible { .. }) => return error,
+            Some(error) => error.to_string(),
+            None => "the index store does not answer".into(),
+        };
+        let index = self.index.clone();
+        ClusterError::StoreUnavailable { index, cause }
     }
 
     pub fn get_head(&self) -> Option<Head> {

@@ -3,13 +3,15 @@
 use std::hash::Hasher;
 use std::time::Duration;
 
-use lakeseek_cluster::BootTime;
+use futures::FutureExt;
+use lakeseek_cluster::{BootTime, ClusterError};
 use lakeseek_test_support::determinism::check_seeds;
 use lakeseek_types::Roles;
 use tokio::time::{sleep, timeout};
 
+use crate::executor::ProcessState;
 use crate::nodes::{INDEX, Simulation};
-use crate::restores::interrupt_store;
+use crate::restores::{interrupt_store, set_catalog_outage};
 use crate::world::Traffic;
 
 /// Runs for `duration_s`, checks the confirmation targets, and returns that period's traffic.
@@ -63,7 +65,9 @@ fn witnesses_are_fast_and_need_few_reads_of_the_head() {
         (1, 1, 0.0, 100, 0.21),
         (3, 1, 0.8, 100, 0.1),
         (3, 5, 0.8, 30, 0.02),
-        (96, 1, 0.8, 10, 0.1),
+        (6, 1, 0.8, 20, 0.04),
+        (24, 1, 0.8, 10, 0.03),
+        (96, 1, 0.8, 10, 0.03),
     ] {
         Simulation::run(0, async |simulation| {
             simulation.workload.batch_interval_ms = 2;
@@ -86,9 +90,10 @@ fn witnesses_are_fast_and_need_few_reads_of_the_head() {
             );
             let gets_per_lookup = traffic.read_counts.values().sum::<u64>() as f64 / answer_count;
             let call_count: u64 = traffic.calls_by_receiver.values().sum();
+            let peak_head_reads = *traffic.head_reads_by_second.values().max().unwrap();
             println!(
                 "{node_count} nodes, {:.0} lookups/s, {reading_share} reading: p99 {p99:?}, {:.2}% above 60 ms, {gets_per_lookup:.3} GETs \
-                 and {:.2} calls per lookup",
+                 and {:.2} calls per lookup, peak {peak_head_reads} head GET/s",
                 answer_count / duration_s as f64,
                 late_share * 100.0,
                 call_count as f64 / answer_count,
@@ -96,13 +101,64 @@ fn witnesses_are_fast_and_need_few_reads_of_the_head() {
             assert_eq!((lookups.leased_count, lookups.refusal_count), (0, 0));
             assert!(p99 <= Duration::from_millis(55));
             assert!(gets_per_lookup <= max_gets_per_lookup);
+            // Each node's share of a prefix's 5,500 a second, among 240.
+            assert!(node_count < 24 || peak_head_reads <= 23 * node_count as u64);
         });
     }
 }
 
 #[test]
+fn lookups_are_confirmed_in_time_while_the_readers_of_the_head_are_paused() {
+    for paused_count in [1, 2] {
+        Simulation::run(0, async |simulation| {
+            simulation.workload.batch_interval_ms = 4;
+            simulation.add_nodes(6, Roles::ALL);
+            simulation.wait_until_stable().await;
+            set_catalog_outage(simulation, true);
+            sleep(Duration::from_secs(10)).await;
+            simulation.world.auditor.lock().lookups = Default::default();
+            let mut nodes = Vec::from_iter(0..6);
+            nodes.sort_by_key(|node| simulation.nodes[node].info.id);
+            for node in &nodes[..paused_count] {
+                simulation.set_node_state(*node, ProcessState::Paused);
+            }
+            sleep(Duration::from_secs(10)).await;
+            let lookups = &simulation.world.auditor.lock().lookups;
+            assert_eq!(lookups.refusal_count, 0);
+            assert!(lookups.compute_confirmation_p99() <= Duration::from_millis(60));
+        });
+    }
+}
+
+#[test]
+fn an_outage_refuses_lookups_at_once_and_stops_the_confirmations() {
+    Simulation::run(0, async |simulation| {
+        simulation.add_nodes(3, Roles::ALL);
+        simulation.wait_until_stable().await;
+        let conditions = &simulation.world.conditions;
+        conditions.lock().nodes_without_store = (0..3).collect();
+        let head = simulation.get_cluster(0).open_head(INDEX);
+        // No lease covers this arrival.
+        let confirm = || head.confirm_version(BootTime::default() + Duration::from_hours(24 * 365));
+        let result = timeout(Duration::from_secs(4), confirm()).await.unwrap();
+        assert!(matches!(result, Err(ClusterError::StoreUnavailable { .. })));
+        assert!(head.is_store_silent() && confirm().now_or_never().unwrap().is_err());
+
+        sleep(Duration::from_secs(2)).await;
+        *simulation.world.traffic.lock() = Default::default();
+        sleep(Duration::from_secs(10)).await;
+        let traffic = std::mem::take(&mut *simulation.world.traffic.lock());
+        assert!(traffic.head_reads_by_second.values().all(|it| *it < 20));
+        conditions.lock().nodes_without_store.clear();
+        let has_recovered = |_: &Simulation| !head.is_store_silent();
+        simulation.wait_until("reply", 1, has_recovered).await;
+    });
+}
+
+#[test]
 fn continuous_confirmations_stay_within_the_read_rate_of_the_store() {
-    const NODE_COUNT: usize = 32;
+    // The fewest of which 32 read the head.
+    const NODE_COUNT: usize = 129;
     for (interval_us, expected_rates) in [(0, 2_500..3_400), (500, 1_500..2_200)] {
         Simulation::run(0, async |simulation| {
             simulation.world.conditions.lock().min_read_interval =
@@ -110,7 +166,7 @@ fn continuous_confirmations_stay_within_the_read_rate_of_the_store() {
             simulation.workload.trusts_clocks = true;
             simulation.add_nodes(NODE_COUNT, Roles::ALL);
             simulation.wait_until_stable().await;
-            // No read covers this arrival, so every node confirms as often as it may.
+            // No read covers this arrival, so every reader confirms as often as it may.
             let arrival = BootTime::default() + Duration::from_hours(24 * 365);
             let confirm_on_node = async |node| {
                 let head = simulation.get_cluster(node).open_head(INDEX);
@@ -118,7 +174,9 @@ fn continuous_confirmations_stay_within_the_read_rate_of_the_store() {
                     let _ = timeout(Duration::from_millis(1), head.confirm_version(arrival)).await;
                 }
             };
-            futures::future::join_all((0..NODE_COUNT).map(confirm_on_node)).await;
+            let mut nodes = Vec::from_iter(0..NODE_COUNT);
+            nodes.sort_by_key(|node| simulation.nodes[node].info.id);
+            futures::future::join_all(nodes.into_iter().take(32).map(confirm_on_node)).await;
             let traffic = simulation.world.traffic.lock();
             let peak_rate = traffic.head_reads_by_second.values().max().unwrap();
             assert!(expected_rates.contains(peak_rate), "{peak_rate} reads/s");
