@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use lakeseek_cluster::{BootTime, HeadWatcher};
+use lakeseek_cluster::{BootTime, ClusterError, HeadWatcher};
 use lakeseek_metadata::{VersionLog, VersionState, find_read_usage};
 use lakeseek_replica::Prober;
 use lakeseek_storage::{ReadPurpose, ReadUsage};
@@ -69,7 +69,12 @@ impl IndexService {
         self.head
             .confirm_version(arrival)
             .await
-            .map_err(|error| ErrorCode::NotReady.with_message(error))
+            .map_err(|error| match error {
+                ClusterError::StoreUnavailable { .. } => {
+                    ErrorCode::VersionUnavailable.with_message(error)
+                }
+                _ => ErrorCode::NotReady.with_message(error),
+            })
     }
 
     pub(crate) async fn load_state(&self, version: Version) -> Result<Arc<VersionState>> {

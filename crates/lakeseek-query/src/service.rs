@@ -14,7 +14,7 @@ use crate::error::{ErrorCode, LookupError, Result};
 use crate::explain::build_explain;
 use crate::result::{Answer, AnswerKeys, Content, FindCached, LookupResult, Outcome};
 use crate::stage::Stage;
-use crate::version_choice::execute_at_active_version;
+use crate::version_choice::{confirm_version, execute_at_active_version};
 use crate::{IndexService, Query};
 
 impl IndexService {
@@ -28,6 +28,11 @@ impl IndexService {
         let admission = &engine.fetcher.admission;
         if self.head.is_held() {
             Box::pin(self.wait_for_start_check(query)).await?;
+        } else if self.head.is_store_silent()
+            && !matches!(self.head.choose_version(), VersionChoice::Leased(_))
+        {
+            // It takes no capacity and reads no data while it is likely to be refused.
+            Box::pin(confirm_version(self, query)).await?;
         }
         if let Some(min_version) = query.request.min_version {
             Box::pin(self.wait_for_version(query, min_version)).await?;

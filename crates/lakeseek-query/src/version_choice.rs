@@ -140,7 +140,7 @@ async fn execute_at<T: Clone + Send + Sync>(
     ))
 }
 
-async fn confirm_version(service: &IndexService, query: &Query) -> Result<Version> {
+pub(crate) async fn confirm_version(service: &IndexService, query: &Query) -> Result<Version> {
     // After waiting for `min_version`, an earlier `head` read would confirm too old a version.
     let arrival = query
         .request
