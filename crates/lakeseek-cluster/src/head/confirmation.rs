@@ -9,6 +9,7 @@
 //! read that started after a request arrived confirms it, so the next batch also hedges the last.
 //! In a cluster, about one node in eight makes these reads, and each other node asks two of those.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -64,12 +65,20 @@ impl HeadTracker {
         self.wait_for_confirmation(arrival, find_observation).await
     }
 
-    /// Like [`Self::confirm_version`], and fails while the index store is unavailable.
+    /// Like [`Self::confirm_version`], and fails while the index store is unavailable. One request at a
+    /// time first waits for two more polls, so that none is refused on an idle node after the outage.
     pub async fn try_confirm_version(&self, arrival: BootTime) -> Result<(), ClusterError> {
+        let count_polls = || self.unanswered_poll_count.load(Relaxed);
+        let trial = self
+            .is_store_silent()
+            .then(|| self.outage_trial.try_acquire().ok());
+        let min_poll_count = match trial {
+            Some(Some(_)) => count_polls() + 2,
+            _ => 0,
+        };
         let find_result = || match self.get_confirmed_observation(arrival) {
             Some(_) => Some(Ok(())),
-            None => self
-                .is_store_unavailable()
+            None => (self.is_store_unavailable() && count_polls() >= min_poll_count)
                 .then(|| Err(self.build_unavailable_error())),
         };
         self.wait_for_confirmation(arrival, find_result).await

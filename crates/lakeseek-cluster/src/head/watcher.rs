@@ -8,7 +8,7 @@ use arc_swap::{ArcSwap, ArcSwapOption};
 use lakeseek_types::{FileId, Version};
 use parking_lot::Mutex;
 use prometheus::{Counter, CounterVec, IntGaugeVec, register_counter_vec, register_int_gauge_vec};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio_util::sync::CancellationToken;
 
 use super::access::build_head_path;
@@ -147,6 +147,8 @@ pub(super) struct HeadTracker {
     pub first_unanswered_call_at: Mutex<Option<BootTime>>,
     /// The polls that have started since the index store or a relay last answered one.
     pub unanswered_poll_count: AtomicU32,
+    /// Held by the one request that waits during an outage.
+    pub outage_trial: Semaphore,
     pub repair_requested: Notify,
     unleased_seconds: Counter,
     unleased_time_counted_until: ArcSwap<BootTime>,
@@ -181,6 +183,7 @@ impl HeadWatcher {
             latest_call_arrival: Mutex::default(),
             first_unanswered_call_at: Mutex::default(),
             unanswered_poll_count: AtomicU32::default(),
+            outage_trial: Semaphore::new(1),
             repair_requested: Notify::new(),
             unleased_seconds: UNLEASED_SECONDS.with_label_values(&[index]),
             unleased_time_counted_until: ArcSwap::default(),
@@ -274,7 +277,7 @@ impl HeadWatcher {
     /// Returns whether the index store has left several polls unanswered, so that a lookup is unlikely
     /// to be confirmed and should read no data before it is. Lock-free.
     pub fn is_store_silent(&self) -> bool {
-        self.0.unanswered_poll_count.load(Ordering::Relaxed) >= SILENT_POLL_COUNT
+        self.0.is_store_silent()
     }
 
     fn build_held_error(&self) -> ClusterError {
@@ -441,6 +444,10 @@ impl HeadTracker {
     pub fn is_held(&self) -> bool {
         self.get_checked_view()
             .is_none_or(|checked| checked.held_since.is_some())
+    }
+
+    pub fn is_store_silent(&self) -> bool {
+        self.unanswered_poll_count.load(Ordering::Relaxed) >= SILENT_POLL_COUNT
     }
 
     pub fn is_store_unavailable(&self) -> bool {

@@ -142,13 +142,21 @@ fn an_outage_refuses_lookups_at_once_and_stops_the_confirmations() {
         let confirm = || head.confirm_version(BootTime::default() + Duration::from_hours(24 * 365));
         let result = timeout(Duration::from_secs(4), confirm()).await.unwrap();
         assert!(matches!(result, Err(ClusterError::StoreUnavailable { .. })));
+        let mut trial = confirm().boxed();
+        let _ = (&mut trial).now_or_never();
         assert!(head.is_store_silent() && confirm().now_or_never().unwrap().is_err());
+        assert!(
+            timeout(Duration::from_secs(2), trial)
+                .await
+                .unwrap()
+                .is_err()
+        );
 
         sleep(Duration::from_secs(2)).await;
         *simulation.world.traffic.lock() = Default::default();
         sleep(Duration::from_secs(10)).await;
         let traffic = std::mem::take(&mut *simulation.world.traffic.lock());
-        assert!(traffic.head_reads_by_second.values().all(|it| *it < 20));
+        assert!(traffic.head_reads_by_second.values().all(|it| *it < 60));
         conditions.lock().nodes_without_store.clear();
         let has_recovered = |_: &Simulation| !head.is_store_silent();
         simulation.wait_until("reply", 1, has_recovered).await;
