@@ -184,6 +184,19 @@ def test_an_overwritten_or_deleted_file_is_refused(lake: Lake, start_cluster: St
     assert_table_is_served([node], table)
 
 
+def test_a_lookup_whose_file_has_expired_waits_for_the_next_version(
+    lake: Lake, history_table: Table, start_cluster: StartCluster
+) -> None:
+    table = history_table
+    node = start_cluster(lake.build_config()).nodes[0]
+    expired_paths = [task.file.file_path for task in table.scan().plan_files()]
+    table.delete("listener_id = 4")
+    for path in expired_paths:
+        table.io.delete(path)
+    answer = node.get_rows(3, timeout_ms=60_000)
+    assert answer["snapshot_id"] == str(table.metadata.current_snapshot_id) and answer["rows"]
+
+
 def test_an_unreadable_manifest_leaves_the_last_snapshot_served(
     lake: Lake, history_table: Table, start_cluster: StartCluster
 ) -> None:

@@ -1,12 +1,13 @@
 //! What the leader tells every node about an index: its progress and what blocks it.
 
 use lakeseek_cluster::{Cluster, HeadWatcher, IndexProgress};
-use lakeseek_types::wire::{ACCESS_REVOKED, BlockedStatus, IndexingProgress, READ_RESTRICTED};
+use lakeseek_types::wire::{
+    ACCESS_REVOKED, BlockedStatus, IndexingProgress, READ_RESTRICTED, REPLICAS_LOADING,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::error::{ACCESS_DENIED, INDEXING_FAILED, IndexingError, ROLLBACK};
 
-const REPLICAS_LOADING: &str = "replicas_loading";
 /// Errors that a retry may end are reported only after this many in a row.
 const MIN_REPORTED_FAILURE_COUNT: u32 = 3;
 /// Lookups are refused once the catalog has denied access for this long. That leaves time to correct

@@ -1,8 +1,9 @@
 //! Admission control. A lookup holds one permit, which is charged its estimated CPU time.
 //!
 //! Lookups that can meet the latency target share the limit of the load controller, and wait here
-//! while it is reached. The newest goes first, because it can still be timely. A backlog that a burst
-//! or a pause left is answered late. One that grows or stands starts the shedding, and for as long as
+//! while it is reached. Indexes and callers get [fair shares](crate::fair_queue), and the newest lookup
+//! of each goes first, because it can still be timely. A backlog that a burst or a pause left
+//! is answered late. One that grows or stands starts the shedding, and for as long as
 //! that goes on, a lookup is refused as soon as it could no longer be timely. Those that had waited
 //! long before it started are still answered, because their refusal would be late too.
 //!
@@ -18,6 +19,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::cost::{BASE_COST, Cost};
 use crate::error::{ErrorCode, LookupError, Result};
+use crate::fair_queue::{FairQueue, Flow, FlowCosts};
 
 /// A long lookup waits for a quarter of its timeout, or this multiple of its own cost if that is more.
 const MAX_WAIT_PER_COST: u32 = 16;
@@ -46,8 +48,8 @@ pub(crate) struct Admission {
 /// Its costs are in microseconds.
 struct State {
     limit: u64,
-    short_cost: u64,
-    long_cost: u64,
+    short_costs: FlowCosts,
+    long_costs: FlowCosts,
     /// Of the short lookups that ended since the last sample.
     completed_cost: u64,
     /// What a lookup is charged until its probe tells its cost.
@@ -55,8 +57,10 @@ struct State {
     late_share: f64,
     pressure: Pressure,
     is_saturated: bool,
-    /// Oldest first.
-    waiters: VecDeque<(Instant, oneshot::Sender<Permit>)>,
+    waiters: FairQueue<oneshot::Sender<Permit>>,
+    /// Lookups that continue after a suspension, oldest first. They are late already, so they get only
+    /// spare capacity, and are never shed.
+    resumed_waiters: VecDeque<(Flow, oneshot::Sender<Permit>)>,
     /// When `waiters` was last empty.
     drained_at: Instant,
     /// The waiters that arrived before this are not shed.
@@ -78,6 +82,7 @@ pub(crate) enum Pressure {
 /// Charges a lookup's cost until it is dropped.
 pub(crate) struct Permit {
     admission: Arc<Admission>,
+    flow: Flow,
     admitted_at: Instant,
     charge: Mutex<Charge>,
 }
@@ -94,14 +99,15 @@ impl Admission {
         Arc::new(Self {
             state: Mutex::new(State {
                 limit: u64::MAX,
-                short_cost: 0,
-                long_cost: 0,
+                short_costs: FlowCosts::default(),
+                long_costs: FlowCosts::default(),
                 completed_cost: 0,
                 mean_cost: BASE_COST.as_micros() as f64,
                 late_share: 0.0,
                 pressure: Pressure::None,
                 is_saturated: false,
-                waiters: VecDeque::new(),
+                waiters: FairQueue::new(),
+                resumed_waiters: VecDeque::new(),
                 drained_at: Instant::now(),
                 shedding_since: Instant::now(),
                 shedding_until: Instant::now(),
@@ -113,17 +119,17 @@ impl Admission {
     }
 
     /// Admits a lookup before its probe. `deadline` is its timeout.
-    pub async fn admit_lookup(self: &Arc<Self>, deadline: Instant) -> Result<Permit> {
+    pub async fn admit_lookup(self: &Arc<Self>, flow: Flow, deadline: Instant) -> Result<Permit> {
         let (now, receiver) = {
             let (now, mut state) = (Instant::now(), self.state.lock());
-            if state.short_cost < state.limit {
-                return Ok(self.create_permit(&mut state, now));
+            if state.short_costs.get_total() < state.limit {
+                return Ok(self.create_permit(&mut state, flow, now));
             }
             let (sender, receiver) = oneshot::channel();
             if state.waiters.is_empty() {
                 state.drained_at = now;
             }
-            state.waiters.push_back((now, sender));
+            state.waiters.push_waiter(flow, now, sender);
             (now, receiver)
         };
         match Box::pin(timeout((deadline - now) / 2, receiver)).await {
@@ -164,8 +170,8 @@ impl Admission {
             ErrorCode::Timeout | ErrorCode::StorageUnavailable | ErrorCode::IndexUnavailable
         ) && Instant::now() >= deadline;
         let state = self.state.lock();
-        let has_queue =
-            state.is_saturated || error.code == ErrorCode::Timeout && state.long_cost > 0;
+        let has_queue = state.is_saturated
+            || error.code == ErrorCode::Timeout && state.long_costs.get_total() > 0;
         match may_be_caused_by_load && has_queue {
             true => {
                 ErrorCode::Overloaded.with_message(format_args!("the node is saturated: {error}"))
@@ -177,7 +183,10 @@ impl Admission {
     /// Returns the cost of the short lookups in progress, and of those that ended since the last call.
     pub fn take_costs(&self) -> (u64, u64) {
         let mut state = self.state.lock();
-        (state.short_cost, std::mem::take(&mut state.completed_cost))
+        (
+            state.short_costs.get_total(),
+            std::mem::take(&mut state.completed_cost),
+        )
     }
 
     /// Returns the share of the recent short lookups that missed the latency target once admitted.
@@ -194,9 +203,10 @@ impl Admission {
         self.state.lock().limit = limit;
         self.admit_waiters();
         let (now, mut state) = (Instant::now(), self.state.lock());
-        state.waiters.retain(|(_, sender)| !sender.is_closed());
-        let get_wait = |(enqueued_at, _): &(Instant, _)| now - *enqueued_at;
-        let backlog_cost = state.waiters.len() as u64 * state.mean_cost as u64;
+        let waiters = &mut state.waiters;
+        waiters.remove_waiters(|waiters| waiters.retain(|(_, sender)| !sender.is_closed()));
+        let max_wait = waiters.find_earliest_arrival().map(|time| now - time);
+        let backlog_cost = waiters.count_waiters() as u64 * state.mean_cost as u64;
         let backlog_factor = if now < state.quick_shedding_until {
             1
         } else if now - state.drained_at > STANDING_BACKLOG_TIME {
@@ -209,13 +219,18 @@ impl Admission {
         }
         if now < state.shedding_until
             || backlog_cost > limit.saturating_mul(backlog_factor)
-            || state.waiters.front().map(get_wait) > Some(2 * MAX_BACKLOG_WAIT)
+            || max_wait > Some(2 * MAX_BACKLOG_WAIT)
         {
-            let is_late = |waiter: &_| get_wait(waiter) > self.latency_target / 4;
-            let late_count = state.waiters.partition_point(is_late);
-            let is_kept = |(enqueued_at, _): &(Instant, _)| *enqueued_at < state.shedding_since;
-            let kept_count = state.waiters.partition_point(is_kept).min(late_count);
-            if state.waiters.drain(kept_count..late_count).count() > 0 {
+            let (shedding_since, mut shed_count) = (state.shedding_since, 0);
+            state.waiters.remove_waiters(|waiters| {
+                let late_count =
+                    waiters.partition_point(|(time, _)| now - *time > self.latency_target / 4);
+                let kept_count = waiters.partition_point(|(time, _)| *time < shedding_since);
+                shed_count += waiters
+                    .drain(kept_count.min(late_count)..late_count)
+                    .count();
+            });
+            if shed_count > 0 {
                 state.shedding_until = now + SHEDDING_PERIOD;
                 state.quick_shedding_until = now + QUICK_SHEDDING_PERIOD;
             }
@@ -226,29 +241,29 @@ impl Admission {
         state.is_saturated
     }
 
-    fn create_permit(self: &Arc<Self>, state: &mut State, now: Instant) -> Permit {
-        let cost = state.mean_cost as u64;
-        state.short_cost += cost;
+    fn create_permit(self: &Arc<Self>, state: &mut State, flow: Flow, now: Instant) -> Permit {
+        let charge = Charge::Estimated(state.mean_cost as u64);
+        state.add_charge(flow, charge, 1);
         Permit {
             admission: self.clone(),
+            flow,
             admitted_at: now,
-            charge: Mutex::new(Charge::Estimated(cost)),
+            charge: Mutex::new(charge),
         }
     }
 
     fn admit_waiters(self: &Arc<Self>) {
         loop {
             let mut state = self.state.lock();
-            if state.short_cost >= state.limit {
+            if state.short_costs.get_total() >= state.limit {
                 return;
             }
-            let (now, waiters) = (Instant::now(), &mut state.waiters);
-            let oldest = waiters.pop_front_if(|(time, _)| now - *time > MAX_BACKLOG_WAIT);
-            let Some((_, sender)) = oldest.or_else(|| waiters.pop_back()) else {
+            let now = Instant::now();
+            let Some((flow, sender)) = state.pop_waiter(now) else {
                 return;
             };
             if !sender.is_closed() {
-                let permit = self.create_permit(&mut state, now);
+                let permit = self.create_permit(&mut state, flow, now);
                 drop(state);
                 // The permit is released if its lookup has just ended.
                 let _ = sender.send(permit);
@@ -262,11 +277,19 @@ impl State {
         !self.waiters.is_empty() || now < self.shedding_until
     }
 
-    fn get_account(&mut self, charge: Charge) -> (&mut u64, u64) {
-        match charge {
-            Charge::Estimated(cost) | Charge::Short(cost) => (&mut self.short_cost, cost),
-            Charge::Long(cost) => (&mut self.long_cost, cost),
-        }
+    fn pop_waiter(&mut self, now: Instant) -> Option<(Flow, oneshot::Sender<Permit>)> {
+        let is_overdue = |arrival| now - arrival > MAX_BACKLOG_WAIT;
+        let waiter = self.waiters.pop_waiter(&self.short_costs, is_overdue);
+        waiter.or_else(|| self.resumed_waiters.pop_front())
+    }
+
+    /// `sign` is -1 to remove the charge.
+    fn add_charge(&mut self, flow: Flow, charge: Charge, sign: i64) {
+        let (costs, cost) = match charge {
+            Charge::Estimated(cost) | Charge::Short(cost) => (&mut self.short_costs, cost),
+            Charge::Long(cost) => (&mut self.long_costs, cost),
+        };
+        costs.add_cost(flow, sign * cost as i64);
     }
 }
 
@@ -275,25 +298,54 @@ impl Permit {
         matches!(*self.charge.lock(), Charge::Long(_))
     }
 
+    /// Charges nothing while `wait` runs, and then waits until the node has capacity to spare.
+    pub async fn suspend_during<T>(&self, wait: impl Future<Output = Result<T>>) -> Result<T> {
+        self.replace_charge(Charge::Estimated(0));
+        let output = wait.await?;
+        let (sender, receiver) = oneshot::channel();
+        let admission = &self.admission;
+        admission
+            .state
+            .lock()
+            .resumed_waiters
+            .push_back((self.flow, sender));
+        admission.admit_waiters();
+        if let Ok(permit) = receiver.await {
+            std::mem::swap(&mut *self.charge.lock(), &mut *permit.charge.lock());
+        }
+        Ok(output)
+    }
+
+    /// Returns the previous charge.
+    fn replace_charge(&self, charge: Charge) -> Charge {
+        let previous_charge = std::mem::replace(&mut *self.charge.lock(), charge);
+        let mut state = self.admission.state.lock();
+        state.add_charge(self.flow, charge, 1);
+        state.add_charge(self.flow, previous_charge, -1);
+        previous_charge
+    }
+
     /// Charges the lookup for its next reads and their decoding, in place of the earlier charge.
     /// Refuses a long lookup that would wait too long for `deadline`.
     pub fn charge_work(&self, deadline: Instant, cost: Cost) -> Result<()> {
         let admission = &self.admission;
         let (is_short, cost) = (admission.is_short(cost), cost.estimate_cpu_time());
-        let charge = match is_short {
-            true => Charge::Short(cost.as_micros() as u64),
-            false => Charge::Long(cost.as_micros() as u64),
-        };
-        let previous_charge = std::mem::replace(&mut *self.charge.lock(), charge);
-        let mut state = admission.state.lock();
-        let (total_cost, previous_cost) = state.get_account(previous_charge);
-        *total_cost -= previous_cost;
-        let (total_cost, own_cost) = state.get_account(charge);
-        let other_cost = std::mem::replace(total_cost, *total_cost + own_cost);
+        let own_cost = cost.as_micros() as u64;
+        let previous_charge = self.replace_charge(match is_short {
+            true => Charge::Short(own_cost),
+            false => Charge::Long(own_cost),
+        });
         // A long lookup with less work left than before is ahead of those that arrived since.
-        if is_short || matches!(previous_charge, Charge::Long(_)) && own_cost < previous_cost {
+        if is_short || matches!(previous_charge, Charge::Long(cost) if own_cost < cost) {
             return Ok(());
         }
+        // The backlog of another flow counts only as far as this flow has one.
+        let other_cost = admission
+            .state
+            .lock()
+            .long_costs
+            .sum_concurrent_costs(self.flow)
+            - own_cost;
         // Sorting and encoding take about as long as decoding.
         let wait = Duration::from_micros(2 * other_cost) / admission.thread_count;
         let remaining_time = deadline.saturating_duration_since(Instant::now());
@@ -313,8 +365,7 @@ impl Permit {
 impl Drop for Permit {
     fn drop(&mut self) {
         let (charge, mut state) = (*self.charge.get_mut(), self.admission.state.lock());
-        let (total_cost, cost) = state.get_account(charge);
-        *total_cost -= cost;
+        state.add_charge(self.flow, charge, -1);
         let cost = match charge {
             Charge::Short(cost) => cost,
             Charge::Estimated(_) | Charge::Long(_) => BASE_COST.as_micros() as u64,
@@ -324,7 +375,7 @@ impl Drop for Permit {
         let is_late = matches!(charge, Charge::Short(_))
             && self.admitted_at.elapsed() > self.admission.latency_target;
         state.late_share += (f64::from(is_late) - state.late_share) / MEAN_LOOKUP_COUNT;
-        if !state.waiters.is_empty() {
+        if !state.waiters.is_empty() || !state.resumed_waiters.is_empty() {
             drop(state);
             self.admission.admit_waiters();
         }
@@ -347,8 +398,9 @@ mod tests {
         count: usize,
     ) -> Vec<BoxFuture<'_, Result<Permit>>> {
         let deadline = Instant::now() + Duration::from_secs(5);
-        let mut lookups =
-            Vec::from_iter((0..count).map(|_| admission.admit_lookup(deadline).boxed()));
+        let mut lookups = Vec::from_iter(
+            (0..count).map(|_| admission.admit_lookup(Flow::default(), deadline).boxed()),
+        );
         for lookup in &mut lookups {
             assert!(lookup.now_or_never().is_none());
         }
@@ -358,7 +410,10 @@ mod tests {
     async fn fill_node() -> (Arc<Admission>, Permit) {
         let admission = Admission::new(1, Duration::from_millis(60));
         admission.apply_limit(LIMIT, Pressure::None);
-        let permit = admission.admit_lookup(Instant::now()).await.unwrap();
+        let permit = admission
+            .admit_lookup(Flow::default(), Instant::now())
+            .await
+            .unwrap();
         (admission, permit)
     }
 
@@ -445,7 +500,7 @@ mod tests {
             .charge_work(deadline, build_cost(Duration::from_secs(2)))
             .unwrap();
         let second = admission
-            .admit_lookup(deadline)
+            .admit_lookup(Flow::default(), deadline)
             .now_or_never()
             .unwrap()
             .unwrap();
@@ -456,6 +511,47 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn another_index_or_caller_overtakes_a_backlog_of_short_or_long_lookups() {
+        for flow in [Flow::new(1, 0), Flow::new(0, 1)] {
+            let (admission, first) = fill_node().await;
+            admission.apply_limit(2 * LIMIT, Pressure::None);
+            let deadline = Instant::now() + Duration::from_secs(5);
+            let second = admission.admit_lookup(Flow::default(), deadline).await;
+            let mut other = admission.admit_lookup(flow, deadline).boxed();
+            assert!((&mut other).now_or_never().is_none());
+            let _backlog = start_lookups(&admission, 10).await;
+            drop(second);
+            let other = other.now_or_never().unwrap().unwrap();
+            let charge = |permit: &Permit, milliseconds| {
+                permit.charge_work(deadline, build_cost(Duration::from_millis(milliseconds)))
+            };
+            charge(&first, 2_000).unwrap();
+            charge(&other, 20).unwrap();
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_suspended_lookup_takes_no_capacity_and_resumes_last_without_being_shed() {
+        let (admission, permit) = fill_node().await;
+        let (sender, receiver) = oneshot::channel();
+        let mut suspension = permit.suspend_during(receiver.map(Ok)).boxed();
+        assert!((&mut suspension).now_or_never().is_none());
+        let other = admission
+            .admit_lookup(Flow::default(), Instant::now())
+            .await;
+        sender.send(()).unwrap();
+        assert!((&mut suspension).now_or_never().is_none());
+        advance(Duration::from_secs(3)).await;
+        assert!(!admission.apply_limit(LIMIT, Pressure::None));
+        let newest = start_lookups(&admission, 1).await.remove(0);
+        drop(other);
+        assert!((&mut suspension).now_or_never().is_none());
+        newest.now_or_never().unwrap().unwrap();
+        assert!(suspension.now_or_never().is_some());
+        assert_eq!(admission.take_costs().0, LIMIT);
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_long_lookup_that_is_finishing_is_not_refused_for_newer_ones() {
         let (admission, first) = fill_node().await;
         let deadline = Instant::now() + Duration::from_secs(5);
@@ -463,7 +559,10 @@ mod tests {
             permit.charge_work(deadline, build_cost(Duration::from_millis(milliseconds)))
         };
         charge(&first, 600).unwrap();
-        let second = admission.admit_lookup(deadline).await.unwrap();
+        let second = admission
+            .admit_lookup(Flow::default(), deadline)
+            .await
+            .unwrap();
         charge(&second, 2_000).unwrap();
         charge(&first, 50).unwrap();
         assert!(charge(&first, 60).unwrap_err().code == ErrorCode::Overloaded);

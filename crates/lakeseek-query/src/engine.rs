@@ -19,7 +19,7 @@ use crate::plan::{ColumnPlan, FilePlanCache};
 use crate::plan_cache::PlanCache;
 
 pub struct QuerySettings {
-    pub latency_target: Duration,
+    pub reader: ReaderConfig,
     pub stale_after: Duration,
     pub limits: QueryLimits,
     pub memory: MemoryBudget,
@@ -38,12 +38,8 @@ pub struct QueryEngine {
 impl QueryEngine {
     /// Call it on the serving runtime. Large lookups decode on the `background` runtime.
     pub fn start(settings: QuerySettings, storage: Storage, background: Handle) -> Arc<Self> {
-        let latency_target = settings.latency_target;
-        let reader_config = ReaderConfig {
-            latency_target,
-            ..ReaderConfig::default()
-        };
-        let readers = [(); 2].map(|()| RangeReader::new(storage.clone(), reader_config.clone()));
+        let latency_target = settings.reader.latency_target;
+        let readers = [(); 2].map(|()| RangeReader::new(storage.clone(), settings.reader.clone()));
         let thread_count = Handle::current().metrics().num_workers();
         let queue = DecodeQueue::start(thread_count, latency_target);
         let admission = Admission::new(thread_count, latency_target);

@@ -73,6 +73,13 @@ pub struct LookupError {
     pub(crate) has_lost_values: bool,
 }
 
+impl LookupError {
+    pub(crate) fn is_data_file_missing(&self) -> bool {
+        let is_value_object = self.is_probe_outdated || self.has_lost_values;
+        self.code == ErrorCode::StorageUnavailable && self.is_object_missing && !is_value_object
+    }
+}
+
 pub(crate) type Result<T, E = LookupError> = std::result::Result<T, E>;
 
 impl From<StorageError> for LookupError {

@@ -12,7 +12,9 @@ use crate::aggregate::execute_aggregate;
 use crate::continuation::Continuation;
 use crate::error::{ErrorCode, Result};
 use crate::expression::Refinement;
+use crate::fair_queue::Flow;
 use crate::layout_monitor::LayoutMonitor;
+use crate::missing_files::MissingFiles;
 use crate::plan::{ColumnPlan, Selection};
 use crate::prepare::PreparedLookup;
 use crate::probing::{AttemptOptions, IndexReader};
@@ -37,6 +39,7 @@ pub struct IndexService {
     /// Separates this index's fingerprints from those of other indexes.
     fingerprint_salt: u128,
     usage: OnceLock<ReadUsage>,
+    pub(crate) missing_files: MissingFiles,
 }
 
 #[derive(Clone)]
@@ -62,7 +65,12 @@ impl IndexService {
             fingerprint_salt: lakeseek_runtime::random(),
             layout: LayoutMonitor::default(),
             usage: OnceLock::new(),
+            missing_files: MissingFiles::default(),
         }
+    }
+
+    pub(crate) fn get_flow(&self, query: &Query) -> Flow {
+        Flow::new(self.fingerprint_salt as u64, query.caller_hash)
     }
 
     pub(crate) async fn confirm_version(&self, arrival: BootTime) -> Result<Version> {

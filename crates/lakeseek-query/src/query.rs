@@ -64,6 +64,8 @@ pub struct Query {
     pub needs_first_key_column: bool,
     /// Whether the keys are bytes in Base64, if the caller has said so.
     pub has_binary_keys: Option<bool>,
+    /// Lookups of one index with the same value share a fair part of a saturated node.
+    pub caller_hash: u64,
     /// The other parameters.
     pub request: LookupRequest,
     /// The parsed `filter`.
@@ -128,6 +130,7 @@ impl Query {
             permitted_key: None,
             needs_first_key_column: false,
             has_binary_keys: None,
+            caller_hash: 0,
             condition,
             time_zone: TimeZone::from_name(request.time_zone.as_deref())?,
             arrival,
@@ -156,7 +159,7 @@ impl Query {
     pub fn record_answer(&self, settings: &QuerySettings) -> Duration {
         let now = Instant::now();
         self.timeline.end_stage_at(Stage::Encode, now);
-        self.timeline.record_answer(settings.latency_target);
+        self.timeline.record_answer(settings.reader.latency_target);
         now - self.arrival
     }
 

@@ -37,7 +37,9 @@ impl IndexService {
         if let Some(min_version) = query.request.min_version {
             Box::pin(self.wait_for_version(query, min_version)).await?;
         }
-        let permit = admission.admit_lookup(query.deadline).await?;
+        let permit = admission
+            .admit_lookup(self.get_flow(query), query.deadline)
+            .await?;
         query.permit.get_or_init(|| permit);
         query.timeline.end_stage(Stage::Queue);
         let choice = match self.head.choose_version() {

@@ -7,13 +7,14 @@
 
 use std::future::pending;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use lakeseek_cluster::{BootTime, VersionChoice};
+use lakeseek_cluster::{BootTime, HeadState, VersionChoice};
 use lakeseek_metadata::VersionState;
 use lakeseek_types::Version;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::Query;
 use crate::error::{ErrorCode, LookupError, Result};
@@ -24,6 +25,8 @@ use crate::result::{FindCached, Outcome};
 
 /// Each further attempt at one version follows a merge.
 const MAX_OUTDATED_PROBE_COUNT: usize = 2;
+/// How often a lookup that waits for a later version checks that one is still expected.
+const REPLACEMENT_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 type VersionedExecution<T> = (Arc<VersionState>, Execution<T>);
 
@@ -67,6 +70,10 @@ pub(crate) async fn execute_at_active_version<T: Clone + Send + Sync>(
             options.bypasses_replicas = true;
         } else if let Some(newer) = find_retry_version(service, version, error) {
             version = newer;
+        } else if let Some(newer) =
+            Box::pin(wait_for_replacement(service, query, version, error)).await
+        {
+            version = newer;
         } else {
             break;
         }
@@ -84,6 +91,42 @@ pub(crate) async fn execute_at_active_version<T: Clone + Send + Sync>(
 /// Such a refusal holds at any version, so it waits for no confirmation.
 fn is_shed<T>(result: &Result<T>) -> bool {
     result.as_ref().is_err_and(|error| error.is_shedding)
+}
+
+/// Waits for a later version, if `error` is that of a data file that may have expired. Returns `None`
+/// if none comes within the timeout.
+async fn wait_for_replacement(
+    service: &IndexService,
+    query: &Query,
+    version: Version,
+    error: &LookupError,
+) -> Option<Version> {
+    let may_be_replaced = || {
+        let freshness = service.head.get_freshness(version);
+        service
+            .missing_files
+            .may_be_replaced(&error.message, &freshness)
+    };
+    if !error.is_data_file_missing() || !may_be_replaced() {
+        return None;
+    }
+    query.large_slot.lock().take();
+    let mut heads = service.head.subscribe();
+    let is_replaced = |head: &Option<HeadState>| head.and_then(|it| it.active) > Some(version);
+    let wait = async {
+        while timeout(REPLACEMENT_CHECK_INTERVAL, heads.wait_for(is_replaced))
+            .await
+            .is_err()
+        {
+            if !may_be_replaced() {
+                return Err(error.clone());
+            }
+        }
+        // A hold may have begun meanwhile.
+        service.confirm_version(BootTime::now()).await
+    };
+    let resumption = timeout_at(query.deadline, query.permit.get()?.suspend_during(wait));
+    resumption.await.ok()?.ok().filter(|newer| *newer > version)
 }
 
 /// A table deletes the files of a snapshot that a blocked index still serves.

@@ -264,7 +264,7 @@ async fn start_services(
 ) -> anyhow::Result<(Api, IndexSet)> {
     let config = &context.config;
     let settings = QuerySettings {
-        latency_target: config.latency_target,
+        reader: config.get_reader_config(),
         stale_after: config.stale_after,
         memory: context.memory.clone(),
         limits: QueryLimits::new(config.limits.get_request_limits()),

@@ -14,6 +14,8 @@ use crate::{KeyType, NodeId, NodeInfo, Version};
 pub const ARROW_CONTENT_TYPE: &str = "application/vnd.apache.arrow.stream";
 /// A request header: `base64` if the caller passed its keys as bytes, and `text` if as other values.
 pub const KEY_ENCODING_HEADER: &str = "lakeseek-key-encoding";
+/// A `stale_reason`: the next version is published once replicas have loaded it.
+pub const REPLICAS_LOADING: &str = "replicas_loading";
 /// A `stale_reason` that refuses lookups: the catalog restricts reads of the table.
 pub const READ_RESTRICTED: &str = "read_restricted";
 /// A `stale_reason` that refuses lookups: the catalog has denied access for an hour.

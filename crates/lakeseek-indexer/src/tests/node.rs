@@ -144,7 +144,7 @@ impl TestNode {
         };
         Indexing::start(context.clone()).start_index(context.clone(), handle, prober.clone());
         let settings = QuerySettings {
-            latency_target: Duration::from_millis(60),
+            reader: Default::default(),
             stale_after: Duration::from_secs(180),
             limits: QueryLimits::new(LIMITS),
             memory,

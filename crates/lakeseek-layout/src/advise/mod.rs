@@ -27,7 +27,7 @@ use self::lookups::LookupModel;
 pub use self::recipes::{Recipes, SparkAdvice, SparkRecipes};
 pub use self::report::{
     Advice, IncludedReport, LayoutReport, OneReadReport, Recommendation, RowGroupReport,
-    StoreReport, TableReport, WindowReport,
+    StoreReport, TableReport, TargetReport, WindowReport,
 };
 use self::report::{Predictor, choose_recommendation, choose_row_group_bytes};
 use crate::clustering::{SHARED_ROW_GROUP_BYTES, SHARED_ROW_GROUP_PROPERTY};

@@ -22,6 +22,8 @@ const CPU_SECONDS_PER_GET: f64 = 35e-6;
 const CPU_SECONDS_PER_BYTE: f64 = 0.3e-9;
 const DOLLARS_PER_BYTE_MONTH: f64 = 0.023 / (1_u64 << 30) as f64;
 const SMALL_READ_BYTES: usize = 16 << 10;
+/// Multiples of `latency_target`: 60, 65 and 70 ms by default.
+const COMPARED_TARGET_RATIOS: [f64; 3] = [1.0, 65.0 / 60.0, 70.0 / 60.0];
 const PROBED_READ_COUNTS: [usize; 8] = [1, 2, 3, 4, 8, 16, 32, 64];
 
 #[derive(Clone, Debug, Serialize)]
@@ -146,6 +148,14 @@ impl RowGroupReport {
     }
 }
 
+/// The cost of a whole history with one value of `latency_target`.
+#[derive(Clone, Debug, Serialize)]
+pub struct TargetReport {
+    pub latency_target_ms: f64,
+    pub gets_per_lookup: f64,
+    pub dollars_per_million: f64,
+}
+
 /// A lookup of 92 days.
 #[derive(Clone, Debug, Serialize)]
 pub struct WindowReport {
@@ -208,6 +218,8 @@ pub struct LayoutReport {
     pub cpu_ms_per_lookup: f64,
     pub p99_ms: f64,
     pub dollars_per_million: f64,
+    /// For the configured target, and two looser ones.
+    pub latency_targets: Vec<TargetReport>,
     pub table_bytes: u64,
     pub storage_dollars_per_month: f64,
     pub window: Option<WindowReport>,
@@ -390,12 +402,28 @@ impl Predictor<'_> {
         })
     }
 
+    /// Predicts whole histories with `ratio` times the configured target.
+    fn predict_target(&self, layout: &Layout, ratio: f64) -> Option<TargetReport> {
+        let config = &ReaderConfig {
+            latency_target: self.config.latency_target.mul_f64(ratio),
+            ..*self.config
+        };
+        let cost = Predictor { config, ..*self }.predict_lookups(layout, &layout.keys)?;
+        Some(TargetReport {
+            latency_target_ms: to_milliseconds(config.latency_target),
+            gets_per_lookup: cost.get_count,
+            dollars_per_million: cost.dollars_per_million,
+        })
+    }
+
     /// `unmerged_count` is the mean number of runs that await a merge under frequent appends.
     pub fn predict_layout(&self, layout: &Layout, unmerged_count: f64) -> Option<LayoutReport> {
         let cost = self.predict_lookups(layout, &layout.keys)?;
         let predict_window =
             |further_count| self.predict_window(layout, layout.window_share?, further_count);
         let window = predict_window(0.0);
+        let latency_targets =
+            COMPARED_TARGET_RATIOS.map(|ratio| self.predict_target(layout, ratio));
         let table_bytes = self.table_bytes as f64 * layout.storage_ratio;
         Some(LayoutReport {
             reads_per_lookup: cost.mean.read_count,
@@ -404,6 +432,7 @@ impl Predictor<'_> {
             cpu_ms_per_lookup: cost.cpu_seconds * 1e3,
             p99_ms: cost.p99_ms,
             dollars_per_million: cost.dollars_per_million,
+            latency_targets: latency_targets.into_iter().collect::<Option<_>>()?,
             table_bytes: table_bytes as u64,
             storage_dollars_per_month: table_bytes * DOLLARS_PER_BYTE_MONTH,
             newest_window: match unmerged_count > 0.0 {

@@ -6,6 +6,7 @@ use std::sync::{Arc, LazyLock};
 use lakeseek_query::{ErrorCode, LookupError};
 use lakeseek_types::KeyType;
 use prometheus::{IntCounter, IntCounterVec, register_int_counter_vec};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::rate_limiter::SubjectLimiters;
 use super::{TokenDigest, compute_digest};
@@ -33,6 +34,7 @@ pub struct Caller {
     pub needs_first_key_column: bool,
     /// Selects the caller's limit among `rate_limiters`.
     pub(super) subject: TokenDigest,
+    name_hash: u64,
     rate_limiters: Option<Arc<SubjectLimiters>>,
     requested_keys: IntCounter,
 }
@@ -51,8 +53,17 @@ impl Caller {
             permitted_key: None,
             needs_first_key_column: false,
             subject: TokenDigest::default(),
+            name_hash: xxh3_64(name.as_bytes()),
             rate_limiters: rate.map(|rate| Arc::new(SubjectLimiters::new(rate))),
             requested_keys: REQUESTED_KEYS.with_label_values(&[name]),
+        }
+    }
+
+    /// Identifies the caller for fair shares. The key-scoped tokens of one issuer count as one caller.
+    pub fn get_share_hash(&self) -> u64 {
+        match self.is_key_scoped() {
+            true => self.name_hash,
+            false => self.name_hash ^ xxh3_64(&self.subject),
         }
     }
 

@@ -21,7 +21,7 @@ use bytesize::ByteSize;
 use lakeseek_iceberg::catalog::CatalogConfig;
 use lakeseek_index::{MAX_ROW_GROUPS_PER_RANGE, RunOptions};
 use lakeseek_indexer::IndexConfig;
-use lakeseek_storage::StorageConfig;
+use lakeseek_storage::{ReaderConfig, StorageConfig};
 use lakeseek_types::redaction::redact_serde_message;
 pub use limits::Limits;
 pub use location::check_url_spelling;
@@ -44,9 +44,12 @@ static UNEXPANDED_VARIABLE: LazyLock<Regex> = LazyLock::new(|| {
 pub struct Config {
     /// The URL prefix that holds the indexes and all cluster state.
     pub index_store: String,
-    /// The p99 that hedging aims for. It is not a timeout.
+    /// The latency that hedging aims for. It is not a timeout.
     #[serde(default = "default_latency_target", with = "humantime_serde")]
     pub latency_target: Duration,
+    /// The percentage of answers that hedging lets exceed `latency_target`.
+    #[serde(default = "default_late_percent")]
+    pub late_percent: f64,
     /// The bound on all cached table data and results.
     #[serde(default = "default_cache_size")]
     pub cache_size: ByteSize,
@@ -95,6 +98,10 @@ pub struct Config {
 
 fn default_latency_target() -> Duration {
     Duration::from_millis(60)
+}
+
+fn default_late_percent() -> f64 {
+    100.0 * ReaderConfig::default().late_share
 }
 
 fn default_cache_size() -> ByteSize {
@@ -222,6 +229,14 @@ impl Config {
         }
     }
 
+    pub fn get_reader_config(&self) -> ReaderConfig {
+        ReaderConfig {
+            latency_target: self.latency_target,
+            late_share: self.late_percent / 100.0,
+            ..ReaderConfig::default()
+        }
+    }
+
     fn validate(&self) -> anyhow::Result<()> {
         location::check_index_store_url(&self.index_store)?;
         for mapping in &self.storage.path_mappings {
@@ -229,6 +244,11 @@ impl Config {
             check_url_spelling("storage.path_mappings.to", &mapping.to)?;
         }
         check_duration("latency_target", self.latency_target, "1ms", "1h")?;
+        ensure!(
+            (0.1..=10.0).contains(&self.late_percent),
+            "late_percent is {}; expected 0.1 to 10",
+            self.late_percent
+        );
         check_duration("stale_after", self.stale_after, "1s", MAX_STALE_AFTER)?;
         check_duration("purge_deadline", self.purge_deadline, "1s", "1year")?;
         ensure!(

@@ -72,6 +72,7 @@ pub(super) async fn handle_lookup(
         request.explain = request.explain.filter(|_| format == Format::Json);
         let mut query = Query::new(operation, request, &api.engine.settings)?;
         query.permitted_key = caller.permitted_key.clone();
+        query.caller_hash = caller.get_share_hash();
         query.needs_first_key_column = caller.needs_first_key_column;
         query.has_binary_keys = head
             .headers

@@ -1,6 +1,6 @@
 //! The number of requests that preventing one late lookup is worth.
 //!
-//! It is the Lagrange multiplier of "at most 0.5% of lookups are late". Every lookup minimizes its
+//! It is the Lagrange multiplier of "at most `late_share` of the lookups are late". Every lookup minimizes its
 //! requests plus this price times its miss probability, so the allowed misses go where hedging costs
 //! most. The price follows the answers that were really late, whatever the cause.
 
@@ -16,17 +16,17 @@ const INITIAL_PRICE: f64 = 400.0;
 const MAX_PRICE: f64 = 1200.0;
 /// This many misses beyond the allowed ones multiply the price by e.
 const MISSES_PER_E_FOLD: f64 = 4.0;
-/// The rest of the 1% is slack for pauses, and for delays that a node cannot see.
-const MAX_MISS_SHARE: f64 = 0.005;
-const MIN_MISS_SHARE: f64 = 0.0035;
-/// With more unavoidable misses, the p99 is lost.
-const MAX_UNAVOIDABLE_SHARE: f64 = 0.003;
+/// The least that is allowed with little traffic, relative to `late_share`.
+const MIN_RELATIVE_MISS_SHARE: f64 = 0.7;
+/// With more unavoidable misses, relative to `late_share`, the target is lost.
+const MAX_RELATIVE_UNAVOIDABLE_SHARE: f64 = 0.6;
 /// The p99 should hold in periods of this length. An incident is made up for about as long.
 const PERIOD: Duration = Duration::from_secs(20);
 /// How far a period's misses may exceed their mean. With little traffic, this is a larger share.
 const MISS_COUNT_MARGIN: f64 = 3.0;
 
 pub(super) struct MissPrice {
+    late_share: f64,
     /// The misses beyond the allowed ones; zero at `MIN_PRICE`.
     excess_misses: f64,
     /// The misses beyond `MAX_PRICE`. They lower the allowed share until they are made up for.
@@ -39,8 +39,9 @@ pub(super) struct MissPrice {
 }
 
 impl MissPrice {
-    pub fn new() -> Self {
+    pub fn new(late_share: f64) -> Self {
         Self {
+            late_share,
             excess_misses: to_excess_misses(INITIAL_PRICE),
             miss_debt: 0.0,
             answer_count: 0.0,
@@ -65,11 +66,13 @@ impl MissPrice {
         self.answer_count = 1.0 + self.answer_count * (-idle_time.div_duration_f64(PERIOD)).exp();
         self.unavoidable_share.add_sample(is_late && !is_avoidable);
         // The other lookups then hold the target among themselves.
-        if !is_avoidable && self.unavoidable_share.value > MAX_UNAVOIDABLE_SHARE {
+        if !is_avoidable
+            && self.unavoidable_share.value > MAX_RELATIVE_UNAVOIDABLE_SHARE * self.late_share
+        {
             return;
         }
-        let allowed_share =
-            (MAX_MISS_SHARE - MISS_COUNT_MARGIN / self.answer_count).max(MIN_MISS_SHARE);
+        let allowed_share = (self.late_share - MISS_COUNT_MARGIN / self.answer_count)
+            .max(MIN_RELATIVE_MISS_SHARE * self.late_share);
         // Making up for an incident at the highest price would add load when the node can least take it.
         let repayment = (self.miss_debt / self.answer_count).min(allowed_share / 3.0);
         let excess = self.excess_misses + f64::from(is_late) - allowed_share + repayment;

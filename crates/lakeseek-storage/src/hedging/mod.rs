@@ -3,7 +3,7 @@
 //! A hedge at a fixed percentile comes too late when the latency target is less than twice the
 //! store's normal latency. So hedges are planned backwards from the target: [`model`] learns the
 //! store's latency, [`schedule`] lists the schedules that trade requests against lateness best,
-//! [`miss_price`] sets what a late lookup is worth so that 0.5% are late, and [`planner`]
+//! [`miss_price`] sets what a late lookup is worth so that the allowed share is late, and [`planner`]
 //! adds margins, budgets and backoff.
 
 mod budget;

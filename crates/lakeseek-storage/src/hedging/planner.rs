@@ -125,7 +125,7 @@ impl HedgePlanner {
         Self {
             target_seconds,
             learner: ModelLearner::new(target_seconds),
-            miss_price: MissPrice::new(),
+            miss_price: MissPrice::new(config.late_share),
             finish_times: std::array::from_fn(|_| FinishTime {
                 mean_seconds: MovingAverage::new(0.0, 64.0),
                 mean_deviation_seconds: MovingAverage::new(0.0, 64.0),

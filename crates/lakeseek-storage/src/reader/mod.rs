@@ -42,8 +42,10 @@ use crate::{ReadUsage, Result, Storage, StorageError};
 
 #[derive(Clone, Debug)]
 pub struct ReaderConfig {
-    /// The p99 lookup latency that hedging aims for. It is not a timeout.
+    /// The lookup latency that hedging aims for. It is not a timeout.
     pub latency_target: Duration,
+    /// The share of answers that hedging lets exceed `latency_target`.
+    pub late_share: f64,
     /// The most duplicates per read, on average. Zero disables hedging.
     pub hedge_budget: f64,
 }
@@ -52,6 +54,8 @@ impl Default for ReaderConfig {
     fn default() -> Self {
         Self {
             latency_target: Duration::from_millis(60),
+            // The rest of the 1% is slack for pauses, and for delays that a node cannot see.
+            late_share: 0.005,
             hedge_budget: 1.5,
         }
     }

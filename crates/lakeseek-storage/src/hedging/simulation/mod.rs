@@ -324,6 +324,22 @@ fn sends_about_the_least_requests_that_hold_the_target() {
 }
 
 #[test]
+fn a_larger_late_share_is_used_and_saves_requests() {
+    let outcomes = [0.002, 0.005, 0.008, 0.02].map(|late_share| {
+        let mut simulation = Simulation::new(Store::Uniform, Policy::Learned);
+        simulation.planner = HedgePlanner::new(&ReaderConfig {
+            late_share,
+            ..ReaderConfig::default()
+        });
+        let outcome = simulation.run_mix(&[1, 2, 3, 3], 1000, 60);
+        println!("{late_share} allowed: {outcome:?}");
+        assert!(outcome.late_share <= 1.1 * late_share, "{outcome:?}");
+        outcome.requests_per_read
+    });
+    assert!(outcomes.is_sorted_by(|left, right| left > right));
+}
+
+#[test]
 fn a_pause_of_the_node_raises_the_requests_only_slightly() {
     let mut simulation = Simulation::new(Store::Uniform, Policy::Learned);
     let calm = simulation.run_traffic(2, 2500, 20);

@@ -14,7 +14,7 @@ use lakeseek_layout::advise::{Advice, AdviseOptions, advise_table};
 use lakeseek_layout::optimize::describe_upsert_risk;
 use lakeseek_layout::writer::WriterOptions;
 use lakeseek_server::config::Config;
-use lakeseek_storage::{ReadPurpose, ReadUsage, ReaderConfig, Storage};
+use lakeseek_storage::{ReadPurpose, ReadUsage, Storage};
 
 use self::text::Report;
 use super::config_file::ConfigFile;
@@ -126,10 +126,7 @@ fn build_options(
         writer: WriterOptions::new(&index.key_column, index.order_column.as_deref()),
         shared_row_group_bytes: None,
         columns: Vec::new(),
-        reader: ReaderConfig {
-            latency_target: config.latency_target,
-            ..ReaderConfig::default()
-        },
+        reader: config.get_reader_config(),
         sample_bytes: sample_size.as_u64(),
         timed_read_count: timed_read_count as usize,
         memory_bytes: 2 << 30,

@@ -194,7 +194,23 @@ impl Report<'_> {
             0 => "Predicted, all columns",
             _ => "Predicted, named columns",
         };
-        write_table(output, &[&[title], &names[..]].concat(), rows)
+        let targets = advice.current.latency_targets.iter().enumerate();
+        let target_rows = targets.map(|(index, target)| {
+            let label = format!("Whole history, target {:.0} ms", target.latency_target_ms);
+            let cells = layouts.iter().map(|layout| {
+                let cost = &layout.latency_targets[index];
+                format!(
+                    "{:.1} GETs, ${:.2}",
+                    cost.gets_per_lookup, cost.dollars_per_million
+                )
+            });
+            Vec::from_iter([label].into_iter().chain(cells))
+        });
+        write_table(
+            output,
+            &[&[title], &names[..]].concat(),
+            rows.chain(target_rows),
+        )
     }
 
     fn describe_recommendation(&self) -> String {
