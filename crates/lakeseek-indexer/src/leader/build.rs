@@ -512,8 +512,8 @@ impl Build {
         let file_ids = later_reads.filter_map(FileTask::get_file_id).collect();
         let mut fingerprints = self.tracker.find_fingerprints(&file_ids);
         if !removed_file_ids.0.is_empty() || self.state.parent.is_none() {
-            fingerprints
-                .extend(tracker.find_fingerprints(&change.added_file_ids.clone().collect()));
+            let added_ids = change.added_file_ids.clone().collect();
+            fingerprints.extend(change.tracker_change.find_fingerprints(&added_ids));
         }
         // The parent lacks the rows of the files that earlier steps have added.
         let has_added_files = !self.state.added_files.0.is_empty();

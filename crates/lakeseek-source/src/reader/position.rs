@@ -22,6 +22,9 @@ use crate::{
 const DELETED_PATH_FIELD_ID: i32 = i32::MAX - 101;
 const DELETED_POSITION_FIELD_ID: i32 = i32::MAX - 102;
 
+/// Fewer consecutive positions are inserted one by one.
+const MIN_RANGE_LENGTH: usize = 64;
+
 /// A deletion vector does not name its data file. Its positions have this key.
 pub const VECTOR_PATH_HASH: u128 = 0;
 
@@ -55,6 +58,19 @@ impl KnownPositions {
             positions => self.positions |= positions?,
         }
         Ok(())
+    }
+}
+
+/// The erasure of a clustered key deletes up to millions of consecutive rows.
+fn insert_positions(deleted: &mut RoaringTreemap, positions: &[i64]) {
+    let is_next = |left: &i64, right: &i64| *left >= 0 && left.checked_add(1) == Some(*right);
+    for run in positions.chunk_by(is_next) {
+        match run {
+            [first, .., last] if run.len() >= MIN_RANGE_LENGTH => {
+                deleted.insert_range(first.cast_unsigned()..=last.cast_unsigned());
+            }
+            _ => deleted.extend(run.iter().map(|position| position.cast_unsigned())),
+        }
     }
 }
 
@@ -255,13 +271,34 @@ impl TableReader {
                 let deleted = by_file
                     .entry(hash_path(paths.value(run.start)))
                     .or_default();
-                deleted.extend(
-                    positions[run]
-                        .iter()
-                        .map(|position| position.cast_unsigned()),
-                );
+                insert_positions(deleted, &positions[run]);
             }
         }
         Ok(pair_with_size(by_file))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ranges_and_single_positions_give_the_same_set() {
+        let boundary = 1 << 32;
+        let ranges = [
+            5..9,
+            7..300,
+            100..101,
+            -70..70,
+            boundary - 99..boundary + 99,
+        ];
+        let last_positions = i64::MAX - 99..=i64::MAX;
+        let positions = ranges.into_iter().flatten().chain(last_positions);
+        let positions = Vec::from_iter(positions.chain([i64::MIN, 3]));
+        let mut deleted = RoaringTreemap::new();
+        insert_positions(&mut deleted, &positions);
+        let expected = positions.iter().map(|position| position.cast_unsigned());
+        let expected = std::collections::BTreeSet::from_iter(expected);
+        assert!(deleted.iter().eq(expected));
     }
 }

@@ -17,15 +17,20 @@ impl FileTracker {
         &self,
         file_ids: &RoaringTreemap,
     ) -> BTreeMap<FileId, FileFingerprint> {
-        iter_files(&self.manifests)
-            .take_while(|_| !file_ids.is_empty())
-            .filter(|file| file.has_fingerprint() && file_ids.contains(file.id))
-            .map(|file| (file.id, file.fingerprint))
-            .collect()
+        find_fingerprints(&self.manifests, file_ids)
     }
 }
 
 impl TrackerChange {
+    /// Like [`FileTracker::find_fingerprints`], but searches only the manifests that this change
+    /// writes, which have all of its new ids.
+    pub fn find_fingerprints(
+        &self,
+        file_ids: &RoaringTreemap,
+    ) -> BTreeMap<FileId, FileFingerprint> {
+        find_fingerprints(&self.inserted_manifests, file_ids)
+    }
+
     /// Makes the change rewrite the manifests of `tracker` that have any of `file_ids`.
     pub fn include_files(&mut self, tracker: &FileTracker, file_ids: &RoaringTreemap) {
         for (id, manifest) in tracker
@@ -77,6 +82,25 @@ impl TrackedFile {
     fn has_fingerprint(&self) -> bool {
         self.fingerprint != FileFingerprint::default()
     }
+}
+
+fn find_fingerprints(
+    manifests: &BTreeMap<u128, TrackedManifest>,
+    file_ids: &RoaringTreemap,
+) -> BTreeMap<FileId, FileFingerprint> {
+    if file_ids.is_empty() {
+        return BTreeMap::new();
+    }
+    // A test of the low bits spares nearly all of a large table's files the slower search.
+    let mut has_low_bits = vec![false; 1 << u16::BITS];
+    for file_id in file_ids {
+        has_low_bits[usize::from(file_id as u16)] = true;
+    }
+    iter_files(manifests)
+        .filter(|file| has_low_bits[usize::from(file.id as u16)])
+        .filter(|file| file.has_fingerprint() && file_ids.contains(file.id))
+        .map(|file| (file.id, file.fingerprint))
+        .collect()
 }
 
 fn iter_files(manifests: &BTreeMap<u128, TrackedManifest>) -> impl Iterator<Item = &TrackedFile> {
