@@ -46,7 +46,7 @@ async fn a_partial_backfill_answers_only_complete_buckets() {
     let mut table = TestTable::create().await;
     table.recreate_with_buckets(Some(BUCKET_COUNT)).await;
     table.config.indexes[0].serve_partial_backfill = true;
-    table.config.reindexed_bytes_per_slot = Some(256);
+    table.config.reindexed_bytes_per_slot = Some(48);
     let mut newest_paths = Vec::new();
     for time in 0..5 {
         let mut files = Vec::new();
@@ -83,15 +83,15 @@ async fn a_partial_backfill_answers_only_complete_buckets() {
         let removed_path = std::mem::replace(path, file.path.clone());
         table.commit_files(&[removed_path], vec![file]).await;
         models.insert(table.model.snapshot_id, table.model.clone());
-        if round == 2 || round == 4 {
+        if round == 1 || round == 3 {
             drop(node);
-            if round == 4 {
+            if round == 3 {
                 let mut objects = table.world.objects.lock();
                 let object_count = objects.len();
                 objects.retain(|path, _| !path.contains("/checkpoints/"));
                 assert!(objects.len() < object_count);
             }
-            node = TestNode::start(&table, round, "serve,index").await;
+            node = TestNode::start(&table, round + 1, "serve,index").await;
         }
         let version = state.manifest.version;
         state = node
@@ -99,7 +99,7 @@ async fn a_partial_backfill_answers_only_complete_buckets() {
             .await;
         counts.push(count_answered_keys(&node, &models).await);
         if state.manifest.bucket_view.is_none() {
-            assert!(round > 4, "{counts:?}");
+            assert!(round > 3, "{counts:?}");
             break;
         }
     }
