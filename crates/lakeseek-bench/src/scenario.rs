@@ -8,7 +8,7 @@ use crate::model::{
     BASE_PERIOD, ChangeSchedule, ChangeSpec, Column, MICROS_PER_DAY, Partitioning, Population,
     TimeRange, VirtualTable,
 };
-use crate::table::FileLayout;
+use crate::table::{FileLayout, TABLE_DIRECTORY};
 
 /// The latency within which 99% of lookups must be answered.
 pub const LATENCY_TARGET: Duration = Duration::from_millis(60);
@@ -106,6 +106,9 @@ pub struct WorkloadOptions {
     /// Erase half of the deleted listeners with equality deletes, which PyIceberg cannot read
     #[arg(long)]
     pub equality_deletes: bool,
+    /// Serve the same files and commits as a Delta Lake table, with deletion vectors
+    #[arg(long, conflicts_with_all = ["equality_deletes", "optimize_interval"])]
+    pub delta_lake: bool,
     /// Age at which snapshots expire and their files are deleted
     #[arg(long, value_parser = humantime::parse_duration, default_value = "2m")]
     pub retention: Duration,
@@ -168,6 +171,7 @@ impl WorkloadOptions {
             files_per_hour: None,
             rewrite_percent_per_hour: None,
             equality_deletes: false,
+            delta_lake: false,
             retention: Duration::from_secs(120),
             bulk_file_size: bytesize::ByteSize::mb(450),
             padding_keys: None,
@@ -195,6 +199,7 @@ impl WorkloadOptions {
                 self.rewrite_percent_per_hour.is_some(),
             ),
             ("--equality-deletes", self.equality_deletes),
+            ("--delta-lake", self.delta_lake),
             ("--padding-keys", self.padding_keys.is_some()),
             ("--optimize-interval", self.optimize_interval.is_some()),
         ] {
@@ -207,6 +212,10 @@ impl WorkloadOptions {
             self.build_population().partitioning == Partitioning::Bucket
                 || (!self.equality_deletes && self.padding_keys.is_none()),
             "--equality-deletes and --padding-keys need a scenario whose table is bucketed"
+        );
+        anyhow::ensure!(
+            self.scenario != Scenario::Hourly || !self.delta_lake,
+            "--delta-lake does not apply to hourly, whose optimizers write only Iceberg"
         );
         anyhow::ensure!(
             self.scenario != Scenario::Hourly || self.files_per_hour.is_none(),
@@ -306,14 +315,7 @@ impl WorkloadOptions {
                 Unsorted => FileLayout::Unsorted,
                 _ => FileLayout::Clustered { row_group_bytes },
             },
-            settings: match self.scenario {
-                Unsorted => {
-                    toml::toml! { index.included_columns = ["track_id", "artist_id", "ms_played"] }
-                }
-                SecondKey => toml::toml! { index.key_column = "track_id" },
-                OneRead => toml::toml! { index.covering_rows_percent = 2 },
-                _ => toml::Table::new(),
-            },
+            settings: self.build_settings(),
             queried_fraction: match self.scenario {
                 Unsorted => 0.2,
                 SecondKey => 0.05,
@@ -355,8 +357,30 @@ impl WorkloadOptions {
                 spec,
                 replace_snapshots: optimize_interval.map(|_| Default::default()),
                 virtual_table: virtual_table.map(Arc::new),
+                has_delta_log: self.delta_lake,
             },
         })
+    }
+
+    fn build_settings(&self) -> toml::Table {
+        use Scenario::*;
+        let mut settings = match self.scenario {
+            Unsorted => {
+                toml::toml! { index.included_columns = ["track_id", "artist_id", "ms_played"] }
+            }
+            SecondKey => toml::toml! { index.key_column = "track_id" },
+            OneRead => toml::toml! { index.covering_rows_percent = 2 },
+            _ => toml::Table::new(),
+        };
+        if self.delta_lake {
+            let index = settings.entry("index").or_insert(toml::Table::new().into());
+            let index = index.as_table_mut().expect("`index` is a table");
+            index.insert(
+                "delta_location".into(),
+                format!("s3://{TABLE_DIRECTORY}").into(),
+            );
+        }
+        settings
     }
 
     fn build_population(&self) -> Population {

@@ -10,9 +10,7 @@ use delta_kernel::Version;
 use futures::{StreamExt, stream};
 use lakeseek_source::inventory::{MetadataContent, MetadataSearcher, ObjectKind};
 use lakeseek_source::manifest::{MAX_CHECKED_FILE_COUNT, ManifestFile, probe_file_access};
-use lakeseek_source::table::{
-    History, HistoryPredicate, ManifestSource, ManifestStream, Parent, SnapshotInfo,
-};
+use lakeseek_source::table::{History, HistoryPredicate, ManifestSource, ManifestStream};
 use lakeseek_source::{LoadFailure, Snapshot, TableError, TableFormat, TableState};
 use lakeseek_storage::{ETag, Storage};
 use tokio::sync::Mutex;
@@ -106,36 +104,13 @@ impl DeltaFormat {
 
     async fn load_version(&self, version: Version) -> Result<VersionFiles, TableError> {
         let mut cache = self.versions.clone().lock_owned().await;
-        if let Some(files) = cache.get_version(version) {
+        if let Some(files) = cache.get_verified_version(version) {
             return Ok(files);
         }
-        let (log, mut head) = (self.log.clone(), self.head.clone());
-        // A task of its own, so that a cancelled caller neither loses a replay nor skips the check.
-        let task = tokio::spawn(async move {
-            let result = cache.load_version(&log, version, head.version).await;
-            let is_unchanged = head.verify_file(&log).await;
-            if !matches!(is_unchanged, Ok(true)) {
-                *cache = VersionCache::default();
-            }
-            match is_unchanged? {
-                true => result,
-                false => Err(build_changed_log_error(&log)),
-            }
-        });
+        let (log, head) = (self.log.clone(), self.head.clone());
+        // A task of its own, so that a cancelled caller does not lose a replay.
+        let task = tokio::spawn(async move { cache.load_version(&log, version, head).await });
         task.await?
-    }
-
-    fn describe_snapshot(&self, snapshot: &Snapshot) -> SnapshotInfo {
-        let version = snapshot.snapshot_id.cast_unsigned();
-        let url = self.log.build_commit_url(version);
-        SnapshotInfo {
-            position: snapshot.to_position(),
-            parent: snapshot.parent_snapshot_id.map_or(Parent::Root, Parent::Id),
-            is_expired: version < self.first_readable_version,
-            stated_counts: None,
-            list_path: Some(url.clone()),
-            metadata_path: url,
-        }
     }
 }
 
@@ -180,8 +155,7 @@ impl TableFormat for DeltaFormat {
     ) -> ManifestStream {
         let read_manifest = |manifest: ManifestFile| async move {
             tokio::task::consume_budget().await;
-            let group = manifest.content.as_ref().and_then(|it| it.downcast_ref());
-            let group: &FileGroup = group.expect("`list_manifests` has returned the manifest");
+            let group: &FileGroup = manifest.get_content();
             let entries = group.list_entries(manifest.holds_deletes);
             Ok((manifest, entries))
         };
@@ -199,13 +173,11 @@ impl TableFormat for DeltaFormat {
         loop {
             let known_count = snapshots.len();
             for snapshot in self.iter_snapshots(&commits).skip(known_count) {
-                let id = snapshot.snapshot_id;
-                history.complete_after = snapshot.sequence_number - 1;
+                let version = snapshot.snapshot_id.cast_unsigned();
+                let info = history.add_parent(&snapshot, &self.log.build_commit_url(version));
+                info.is_expired = version < self.first_readable_version;
                 history.earlier_state_count += usize::from(known_count > 0);
-                history
-                    .snapshots
-                    .insert(id, self.describe_snapshot(&snapshot));
-                snapshots.insert(id, snapshot);
+                snapshots.insert(snapshot.snapshot_id, snapshot);
             }
             let count = snapshots.len() as u64;
             let oldest_version = self.head.version + 1 - count;

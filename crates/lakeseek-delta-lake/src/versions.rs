@@ -13,6 +13,7 @@ use lakeseek_source::TableError;
 use lakeseek_storage::StorageError;
 
 use crate::actions::{list_commits, read_commit, read_definition, visit_live_files};
+use crate::format::{HeadCommit, build_changed_log_error};
 use crate::log::DeltaLog;
 use crate::manifests::{FileGroups, LiveFiles};
 
@@ -52,23 +53,58 @@ pub(crate) struct VersionCache {
     versions: BTreeMap<Version, (VersionFiles, u64)>,
     use_count: u64,
     newest: Option<Replay>,
+    /// Set until the log is seen to have this commit after the last read of a version.
+    unverified_head: Option<HeadCommit>,
 }
 
 impl VersionCache {
-    pub fn get_version(&mut self, version: Version) -> Option<VersionFiles> {
+    pub fn get_verified_version(&mut self, version: Version) -> Option<VersionFiles> {
+        self.get_version(version)
+            .filter(|_| self.unverified_head.is_none())
+    }
+
+    /// Reads `version`, which is not later than `head`. Fails if the log no longer has `head`.
+    pub async fn load_version(
+        &mut self,
+        log: &DeltaLog,
+        version: Version,
+        head: HeadCommit,
+    ) -> Result<VersionFiles, TableError> {
+        self.verify_head(log).await?;
+        if let Some(files) = self.get_version(version) {
+            return Ok(files);
+        }
+        let head_version = self.unverified_head.insert(head).version;
+        let result = self.read_version(log, version, head_version).await;
+        self.verify_head(log).await?;
+        result.map(|()| self.get_version(version).expect("the replay has passed it"))
+    }
+
+    /// Clears the cache if it may have versions of another log.
+    async fn verify_head(&mut self, log: &DeltaLog) -> Result<(), TableError> {
+        if let Some(head) = &mut self.unverified_head
+            && !head.verify_file(log).await?
+        {
+            *self = Self::default();
+            return Err(build_changed_log_error(log));
+        }
+        self.unverified_head = None;
+        Ok(())
+    }
+
+    fn get_version(&mut self, version: Version) -> Option<VersionFiles> {
         let (files, last_use) = self.versions.get_mut(&version)?;
         self.use_count += 1;
         *last_use = self.use_count;
         Some(files.clone())
     }
 
-    /// Reads `version`, which is missing from the cache and not later than `head`.
-    pub async fn load_version(
+    async fn read_version(
         &mut self,
         log: &DeltaLog,
         version: Version,
         head: Version,
-    ) -> Result<VersionFiles, TableError> {
+    ) -> Result<(), TableError> {
         self.evict_versions();
         let newest = self.newest.as_ref().map(|replay| replay.version);
         if newest.is_some_and(|newest| version <= newest) {
@@ -76,54 +112,59 @@ impl VersionCache {
             // `head` makes the number of replays logarithmic.
             let count = (2 * (head - version) + 8).min(MAX_APPLIED_COMMIT_COUNT);
             let replay = replay_log(log, version.saturating_sub(count)..=version).await?;
-            self.advance_replay(log, replay, version, version).await?;
-        } else {
-            let is_near = |replay: &Replay| version - replay.version <= MAX_APPLIED_COMMIT_COUNT;
-            let replay = match self.newest.take().filter(is_near) {
-                Some(replay) => replay,
-                None => replay_log(log, version..=version).await?,
-            };
-            let last_version = head.min(version + COMMIT_BATCH_COUNT - 1);
-            self.newest = self
-                .advance_replay(log, replay, version, last_version)
-                .await?;
+            return self
+                .advance_replay(log, &mut Some(replay), version, version)
+                .await;
         }
-        Ok(self.get_version(version).expect("the replay has passed it"))
+        let is_near = |replay: &Replay| version - replay.version <= MAX_APPLIED_COMMIT_COUNT;
+        let mut position = match self.newest.take().filter(is_near) {
+            None => Some(replay_log(log, version..=version).await?),
+            position => position,
+        };
+        let last_version = head.min(version + COMMIT_BATCH_COUNT - 1);
+        let result = self
+            .advance_replay(log, &mut position, version, last_version)
+            .await;
+        self.newest = position;
+        result
     }
 
-    /// Caches the versions from that of `replay` to `version`, and then to `last_version` if that
-    /// takes no replay of the log. Returns `None` if it does.
+    /// Caches the versions from that of `position` to `version`, and then to `last_version` if that
+    /// takes no replay of the log. Clears `position` if it does.
     async fn advance_replay(
         &mut self,
         log: &DeltaLog,
-        mut replay: Replay,
+        position: &mut Option<Replay>,
         version: Version,
         last_version: Version,
-    ) -> Result<Option<Replay>, TableError> {
-        self.insert_versions(vec![replay.to_version_files()]);
-        while replay.version < version {
+    ) -> Result<(), TableError> {
+        while let Some(replay) = position {
+            self.insert_versions(vec![replay.to_version_files()]);
+            if replay.version >= version {
+                break;
+            }
             let first = replay.version + 1;
             let last = last_version.min(replay.version + COMMIT_BATCH_COUNT);
-            let (passed, next) = match apply_commits(log, replay, first..=last).await {
-                Err(error) if error.blocking_file().is_some() => (Vec::new(), None),
+            let passed = match apply_commits(log, position, first..=last).await {
+                Err(error) if error.blocking_file().is_some() => {
+                    *position = None;
+                    Vec::new()
+                }
                 result => result?,
             };
             let unread = first + passed.len() as u64;
             self.insert_versions(passed);
-            replay = match next {
-                Some(next) => next,
-                None if unread > version => return Ok(None),
+            if position.is_none() && unread <= version {
                 // The commit may be missing or invalid, while `version` is readable.
-                None => match replay_log(log, unread..=version).await {
+                *position = Some(match replay_log(log, unread..=version).await {
                     Err(error) if error.blocking_file().is_some() && unread < version => {
                         replay_log(log, version..=version).await?
                     }
                     result => result?,
-                },
-            };
-            self.insert_versions(vec![replay.to_version_files()]);
+                });
+            }
         }
-        Ok(Some(replay))
+        Ok(())
     }
 
     fn insert_versions(&mut self, versions: Vec<(Version, VersionFiles)>) {
@@ -175,16 +216,17 @@ async fn replay_log(
     .await
 }
 
-/// Returns the files after each commit that it has applied, and `replay` if it has applied all.
-/// A replay of the log then reports why it has not.
+/// Returns the files after each commit that it has applied, and clears `position` unless it has
+/// applied all. A replay of the log then reports why. A failed request leaves `position` unchanged.
 async fn apply_commits(
     log: &DeltaLog,
-    mut replay: Replay,
+    position: &mut Option<Replay>,
     versions: RangeInclusive<Version>,
-) -> Result<(Vec<(Version, VersionFiles)>, Option<Replay>), TableError> {
+) -> Result<Vec<(Version, VersionFiles)>, TableError> {
     let contents = log.fetch_commits(versions.clone()).await?;
     let listing = list_commits(versions.clone());
-    log.run_kernel(&log.location, &listing, contents, move |engine| {
+    let mut replay = position.take().expect("the caller has a position");
+    let apply = log.run_kernel(&log.location, &listing, contents, move |engine| {
         let mut passed = Vec::new();
         for version in versions {
             let result = read_commit(engine, version)
@@ -196,6 +238,8 @@ async fn apply_commits(
             passed.push(replay.to_version_files());
         }
         Ok((passed, Some(replay)))
-    })
-    .await
+    });
+    let (passed, next) = apply.await?;
+    *position = next;
+    Ok(passed)
 }

@@ -92,6 +92,13 @@ fn monthly_layout_is_exact_through_changes() {
 }
 
 #[test]
+fn a_delta_lake_table_is_exact_through_changes() {
+    let report = run_scenario(&format!("main {LIVE_RUN} --rate 30 --delta-lake"));
+    assert!(report["commits"].as_u64().unwrap() > 3, "{report}");
+    assert_positive(&report, &["freshness_p99_seconds"]);
+}
+
+#[test]
 fn unsorted_layout_is_exact_through_changes_without_included_columns() {
     run_scenario(&format!(
         "unsorted {LIVE_RUN} --rate 5 --profile none --set index.included_columns=[]"

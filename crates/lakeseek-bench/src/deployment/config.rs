@@ -39,6 +39,9 @@ pub fn render_config(
     let mut indexes = Vec::from_iter(config.remove("index"));
     // An empty list is the default, and builds that lack the setting reject its key.
     for index in indexes.iter_mut().filter_map(Value::as_table_mut) {
+        if index.contains_key("delta_location") {
+            index.retain(|key, _| key != "catalog" && key != "table");
+        }
         index.retain(|_, value| !value.as_array().is_some_and(Vec::is_empty));
     }
     config.insert("indexes".into(), indexes.into());

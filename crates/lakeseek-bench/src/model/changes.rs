@@ -136,6 +136,8 @@ pub struct ChangeSchedule {
     pub replace_snapshots: Option<Arc<ReplaceSnapshots>>,
     /// If set, it defines the rows and the changes, in place of `population` and `spec`.
     pub virtual_table: Option<Arc<VirtualTable>>,
+    /// Whether the nodes read a Delta Lake log, whose versions are the commit numbers.
+    pub has_delta_log: bool,
 }
 
 impl ChangeSchedule {
@@ -166,6 +168,9 @@ impl ChangeSchedule {
 
     /// The inverse of [`Self::get_snapshot_id`], extended to the known snapshots of an optimizer.
     pub fn find_commit(&self, snapshot_id: i64) -> Option<CommitNumber> {
+        if self.has_delta_log {
+            return snapshot_id.try_into().ok();
+        }
         let commit = snapshot_id as u64 % COMMIT_NUMBER_LIMIT;
         (self.get_snapshot_id(commit) == snapshot_id)
             .then_some(commit)

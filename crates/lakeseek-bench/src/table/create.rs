@@ -15,11 +15,12 @@ use super::{TABLE_DIRECTORY, TABLE_NAME, TableEndpoints};
 use crate::model::{Column, Partitioning};
 use crate::scenario::Workload;
 
+/// Also returns the base files.
 pub async fn create_table(
     workload: &Workload,
     inventory: &Inventory,
     endpoints: &TableEndpoints,
-) -> Result<TableWriter> {
+) -> Result<(TableWriter, Vec<NewFile>)> {
     let catalog = endpoints.connect_catalog().await?;
     let objects = catalog
         .storage()
@@ -35,7 +36,7 @@ pub async fn create_table(
     };
     let mut table = TableWriter::create(&catalog, TABLE_NAME, define_table(workload)).await?;
     table.commit(&change).await?;
-    Ok(table)
+    Ok((table, change.added_files))
 }
 
 pub fn define_table(workload: &Workload) -> TableDefinition {

@@ -1,10 +1,12 @@
 //! Writes the model as an Iceberg table: base files on disk, then live changes through S3.
+//! A Delta Lake log can repeat its commits, so that both formats are measured on the same files.
 
 mod archive_manifests;
 mod base;
 mod batch;
 mod contents;
 mod create;
+mod delta_log;
 mod encode;
 mod inventory;
 mod live;
@@ -14,15 +16,16 @@ mod upload;
 mod virtual_writer;
 mod writer;
 
-use lakeseek_iceberg::catalog::{Catalog, CatalogConfig};
-use lakeseek_storage::{Storage, StorageConfig};
-
-use crate::model::{Partitioning, Population};
 pub use base::generate_base_files;
 pub use batch::{SCHEMA, build_batch};
+pub use delta_log::{DeltaChange, DeltaLogWriter};
 pub use encode::{FileLayout, build_clustered_options, encode_clustered_file, encode_file};
+use lakeseek_iceberg::catalog::{Catalog, CatalogConfig};
+use lakeseek_storage::{Storage, StorageConfig};
 pub use live::LiveTable;
 pub use writer::ChangeWriter;
+
+use crate::model::{Partitioning, Population};
 
 pub const CATALOG_NAME: &str = "lake";
 pub const TABLE_NAME: &str = "ravel.history";

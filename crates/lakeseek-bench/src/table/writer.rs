@@ -6,17 +6,18 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use lakeseek_layout::commit::{CommitError, NewFile, SnapshotChange, TableWriter};
+use lakeseek_layout::commit::{CommitError, FileContent, NewFile, SnapshotChange, TableWriter};
 use lakeseek_source::TableReader;
+use roaring::RoaringTreemap;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::TableEndpoints;
 use super::contents::FileContents;
 use super::create::create_table;
 use super::encode::FileLayout;
 use super::inventory::Inventory;
 use super::search::search_rows;
 use super::upload::Uploader;
+use super::{DeltaChange, DeltaLogWriter, TABLE_DIRECTORY, TableEndpoints};
 use crate::model::{
     Change, ChangeSchedule, CommitNumber, DeleteKind, Deletion, History, PlannedFile,
 };
@@ -24,6 +25,7 @@ use crate::scenario::Workload;
 
 const APPEND_CONCURRENCY: usize = 16;
 const REWRITE_CONCURRENCY: usize = 4;
+const VERSIONS_PER_CHECKPOINT: u64 = 100;
 
 type UploadedData = (NewFile, FileContents);
 
@@ -36,6 +38,9 @@ pub struct ChangeWriter {
     table: TableWriter,
     /// Set if an optimizer rewrites the files, so that `inventory` has only the base files.
     reader: Option<TableReader>,
+    delta_log: Option<DeltaLogWriter>,
+    /// What the commit in progress deletes from the files that stay live.
+    deleted_positions: Vec<(String, RoaringTreemap)>,
     uploader: Uploader,
     bulk_url: Option<String>,
     /// A bulk file takes many seconds to encode, so it is prepared while other commits continue.
@@ -46,8 +51,13 @@ impl ChangeWriter {
     /// Creates the table and commits its base files, which must already be in the store.
     pub async fn create(workload: Workload, endpoints: TableEndpoints) -> Result<Self> {
         let inventory = Inventory::new(&workload.schedule.population, workload.layout);
-        let table = create_table(&workload, &inventory, &endpoints).await?;
+        let (table, base_files) = create_table(&workload, &inventory, &endpoints).await?;
+        let location = format!("s3://{TABLE_DIRECTORY}");
+        let delta_log =
+            DeltaLogWriter::new(table.storage(), &location, &workload.layout.get_schema())?;
         let mut writer = Self {
+            delta_log: workload.schedule.has_delta_log.then_some(delta_log),
+            deleted_positions: Vec::new(),
             history: History::new(workload.schedule.clone()),
             reader: workload
                 .optimize_interval
@@ -63,6 +73,9 @@ impl ChangeWriter {
             bulk_url: None,
             next_bulk_upload: None,
         };
+        writer
+            .extend_delta_log(SnapshotChange::from_added_files(base_files), 0)
+            .await?;
         if writer.schedule.spec.bulk_listener_count > 0 {
             writer.prepare_bulk_file(0);
         }
@@ -90,12 +103,40 @@ impl ChangeWriter {
             match self.table.commit(&snapshot).await {
                 Err(CommitError::FileNotLive(_)) if self.reader.is_some() => {}
                 result => {
-                    return result
-                        .map(drop)
-                        .with_context(|| format!("commit {commit} failed"));
+                    result.with_context(|| format!("commit {commit} failed"))?;
+                    return self.extend_delta_log(snapshot, commit).await;
                 }
             }
         }
+    }
+
+    /// Repeats `snapshot` as version `commit`, after an empty version for each unused number.
+    async fn extend_delta_log(
+        &mut self,
+        mut snapshot: SnapshotChange,
+        commit: CommitNumber,
+    ) -> Result<()> {
+        let deleted_positions = std::mem::take(&mut self.deleted_positions);
+        let Some(log) = &mut self.delta_log else {
+            return Ok(());
+        };
+        let first_version = log.get_next_version();
+        for _ in first_version..commit {
+            log.commit_change(DeltaChange::default()).await?;
+        }
+        snapshot
+            .added_files
+            .retain(|file| file.content == FileContent::Data);
+        let change = DeltaChange {
+            added_files: snapshot.added_files,
+            removed_urls: snapshot.removed_paths,
+            deleted_positions,
+        };
+        log.commit_change(change).await?;
+        if first_version.next_multiple_of(VERSIONS_PER_CHECKPOINT) <= commit {
+            log.write_checkpoint().await?;
+        }
+        Ok(())
     }
 
     async fn write_files(
@@ -215,6 +256,10 @@ impl ChangeWriter {
             self.inventory.appended_files.remove(&url);
             snapshot.removed_paths.push(url);
         }
+        let positions = other_files
+            .iter()
+            .map(|(url, rows)| (url.clone(), rows.positions.iter().collect()));
+        self.deleted_positions = positions.collect();
         let uploads = other_files.iter().map(|(url, rows)| {
             self.uploader
                 .upload_position_deletes(rows.partition, url, rows.positions.clone())

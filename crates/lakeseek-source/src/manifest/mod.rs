@@ -41,6 +41,12 @@ pub struct ManifestFile {
 }
 
 impl ManifestFile {
+    /// Panics unless the format that has listed this manifest gave it a `T`.
+    pub fn get_content<T: Any>(&self) -> &T {
+        let content = self.content.as_ref().and_then(|it| it.downcast_ref());
+        content.expect("a format reads only the manifests that it has listed")
+    }
+
     /// Returns a lower bound, because format version 1 can omit either count.
     pub fn count_live_entries(&self) -> i64 {
         self.added_file_count

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::SnapshotPosition;
+use crate::{Snapshot, SnapshotPosition};
 
 /// Records that a snapshot became the current one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -31,6 +31,21 @@ pub struct History {
 }
 
 impl History {
+    /// Extends the history of a table without branches by the parent of its oldest snapshot.
+    /// `commit_path` names an object that was written after the files of `snapshot`.
+    pub fn add_parent(&mut self, snapshot: &Snapshot, commit_path: &str) -> &mut SnapshotInfo {
+        self.complete_after = snapshot.sequence_number - 1;
+        let info = SnapshotInfo {
+            position: snapshot.to_position(),
+            parent: snapshot.parent_snapshot_id.map_or(Parent::Root, Parent::Id),
+            is_expired: false,
+            stated_counts: None,
+            list_path: Some(commit_path.into()),
+            metadata_path: commit_path.into(),
+        };
+        self.snapshots.entry(snapshot.snapshot_id).or_insert(info)
+    }
+
     /// Iterates over `snapshot_id` and its ancestors, as far as they are known.
     pub fn iter_ancestors(&self, snapshot_id: i64) -> impl Iterator<Item = &SnapshotInfo> {
         let find_parent = |child: &&SnapshotInfo| match child.parent {

@@ -1,4 +1,4 @@
-//! The two traits that a table format implements.
+//! The two traits that a table format implements. `lakeseek-conformance` tests them.
 
 use std::collections::HashMap;
 use std::fmt::Debug;
