@@ -164,19 +164,19 @@ def test_a_log_that_reuses_versions_holds(
     erased_lake.wait_until_served(node)
 
 
-def test_cleaned_commits_hold_only_if_they_were_not_checked(
+def test_a_cleanup_holds_only_if_it_removes_the_last_checked_version(
     erased_lake: DeltaLake, start_cluster: StartCluster
 ) -> None:
     cluster = start_cluster(erased_lake.build_config())
     [node] = cluster.nodes
     node.stop(signal.SIGTERM)
-    erased_lake.open_table().delete("listener_id = 1")
     erased_lake.clean_log()
+    erased_lake.open_table().delete("listener_id = 1")
     node.start()
     erased_lake.wait_until_served(node)
     node.stop(signal.SIGTERM)
+    # The log then has no evidence that this commit follows the checked one, and not a namesake.
     erased_lake.open_table().delete("listener_id = 2")
-    erased_lake.open_table().delete("listener_id = 3")
     erased_lake.clean_log()
     node.start()
     wait_until_blocked(node, "rollback")

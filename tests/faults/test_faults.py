@@ -14,7 +14,7 @@ from history.availability import NO_FAULT
 from history.checker import check_history, find_violations
 from history.client import KIND_WEIGHTS
 from history.deployment import INCLUDED_COLUMNS, Deployment
-from history.faults import FAULT_GROUPS, disks, index_store, network, processes, run_fault
+from history.faults import FAULT_GROUPS, disks, index_store, network, processes, run_fault, storage
 from history.faults.index_store import delete_all_objects
 from history.faults.network import partition_server
 from history.faults.processes import kill_leader
@@ -55,7 +55,7 @@ def test_promises_hold_for_a_delta_lake_table(tmp_path: Path) -> None:
     with Deployment(tmp_path, seed=1, rate=OPERATIONS_PER_SECOND) as deployment:
         deployment.table_format = "delta"
         deployment.start_processes()
-        for fault in (kill_leader, processes.kill_cluster):
+        for fault in (kill_leader, storage.flip_bits):
             run_fault(deployment, fault, overlap=True)
     report = check_history(tmp_path)
     assert not report["first_violations"], report

@@ -70,13 +70,13 @@ impl Ledger {
         if (header.cursor.snapshot, header.log_entry) == (head.snapshot, head.log_entry)
             && header.last_sequence_number == head.last_sequence_number
         {
-            return self.compare_cursor(table).await;
+            return self.compare_cursor(table, false).await;
         }
         let history = load_history_since(table, header, &head).await?;
         let is_cursor_listed =
             |cursor: SnapshotPosition| cursor.sequence_number <= head.last_sequence_number;
         if header.cursor.snapshot.is_some_and(is_cursor_listed)
-            && let Some(hold) = self.compare_cursor(table).await?
+            && let Some(hold) = self.compare_cursor(table, !header.skips_gaps()).await?
         {
             return Ok(Some(hold));
         }
@@ -96,8 +96,13 @@ impl Ledger {
     }
 
     /// Returns a hold if `table` has given the cursor's id to a snapshot with other files. Later
-    /// commits could have copied the rows that such a snapshot restores.
-    async fn compare_cursor(&self, table: &dyn TableHistory) -> Result<Option<Hold>, TableError> {
+    /// commits could have copied the rows that such a snapshot restores. With `requires_files`, also returns
+    /// one if that snapshot has expired.
+    async fn compare_cursor(
+        &self,
+        table: &dyn TableHistory,
+        requires_files: bool,
+    ) -> Result<Option<Hold>, TableError> {
         let cursor = self.header.cursor.snapshot;
         let Some(cursor) = cursor.filter(|_| table.reuses_snapshot_ids()) else {
             return Ok(None);
@@ -111,7 +116,7 @@ impl Ledger {
             Ok(change) => (change.count_additions() + change.count_removals() > 0)
                 .then_some(Hold::ReusedSnapshotId { cursor_id }),
             // The expiry of the evidence must not end a hold.
-            Err(reason) => self.header.is_held.then_some(Hold::Gap {
+            Err(reason) => (requires_files || self.header.is_held).then_some(Hold::Gap {
                 snapshot_id: cursor_id,
                 reason,
             }),

@@ -6,6 +6,7 @@
 
 pub mod avro;
 mod bucket;
+pub mod calendar;
 mod error;
 mod extent;
 pub mod file_identity;

@@ -9,6 +9,7 @@ use lakeseek_index::SegmentBuilder;
 use lakeseek_index::included::EncodedRows;
 use lakeseek_metadata::{IndexDefinition, PageDirectories};
 use lakeseek_parquet::{Batches, FileScanner, ScannedRowGroup};
+use lakeseek_source::calendar::{LEGACY_CALENDAR_REASON, find_legacy_calendar_column};
 use lakeseek_source::{DataFile, Projection, SchemaError, ValueRange};
 use lakeseek_types::{Entry, FileId, FileRecord, KeyColumn, Location, Shard};
 use roaring::RoaringTreemap;
@@ -44,6 +45,22 @@ pub(super) fn check_columns(
 ) -> Result<(), TaskError> {
     load_plan(scanner, sink).map_err(|error| TaskError::in_file(&file.path, error))?;
     Ok(())
+}
+
+/// Fails if `file` has a date or time that Spark reads as another one than lakeseek.
+pub(super) async fn check_calendar(
+    scanner: &FileScanner,
+    file: &DataFile,
+    sink: &RecordSink<'_>,
+) -> Result<(), TaskError> {
+    let Some(column) = find_legacy_calendar_column(scanner, sink.thresholds.page_budget).await?
+    else {
+        return Ok(());
+    };
+    let cause = format!(
+        "column {column:?} {LEGACY_CALENDAR_REASON}; rewrite the file with the rebase mode CORRECTED"
+    );
+    Err(TaskError::in_file(&file.path, cause))
 }
 
 /// Writes the entries of the rows of `file` that have a key and are not in `deleted`. Returns the

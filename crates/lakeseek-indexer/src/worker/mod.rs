@@ -27,8 +27,7 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use lakeseek_cluster::Cluster;
 use lakeseek_index::{RunOptions, SegmentRef};
-use lakeseek_metadata::FileIdSet;
-use lakeseek_metadata::find_read_usage;
+use lakeseek_metadata::{FileIdSet, find_read_usage};
 use lakeseek_parquet::{FileScanner, StorageSource};
 use lakeseek_replica::{IndexingPriority, select_run_options};
 use lakeseek_runtime::{MemoryBudget, Reservation};
@@ -461,8 +460,12 @@ impl Worker {
                 &mut readable_scan
             )
         );
-        let scanner = scanner?.with_raw_values();
+        let scanner = scanner?;
         scan.file.check_size(scanner.size_bytes())?;
+        if sink.context.schema.allows_legacy_calendar() {
+            Box::pin(file::check_calendar(&scanner, &scan.file, sink)).await?;
+        }
+        let scanner = scanner.with_raw_values();
         if deleted.is_err() {
             // A mistyped key or order column takes precedence, because it invalidates the bounds.
             file::check_columns(&scanner, &scan.file, sink)?;

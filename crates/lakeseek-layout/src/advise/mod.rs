@@ -7,6 +7,7 @@
 //!
 //! Every prediction is for a uniformly chosen key, with all of its rows or those of 92 days.
 
+mod delta_lake;
 mod files;
 mod large_columns;
 mod layouts;
@@ -22,6 +23,7 @@ use std::collections::BTreeMap;
 use lakeseek_source::TableState;
 use lakeseek_storage::{ReaderConfig, Storage};
 
+pub use self::delta_lake::DeltaLakeRecipes;
 use self::layouts::LayoutModel;
 use self::lookups::LookupModel;
 pub use self::recipes::{Recipes, SparkAdvice, SparkRecipes};
@@ -50,6 +52,8 @@ pub struct AdviseOptions {
     /// The catalog and table names that the recipes use.
     pub catalog_name: String,
     pub table_name: String,
+    /// Set for a Delta Lake table, which has no buckets, and which lakeseek does not write.
+    pub delta_location: Option<String>,
     /// The key and order columns, and the serving layout.
     pub writer: WriterOptions,
     /// Replaces the shared layout's row group size.
@@ -173,7 +177,12 @@ pub async fn advise_table(
             .iter()
             .map(|layout| (Recommendation::Monthly, layout)),
     );
-    ways.push((Recommendation::Serving, &serving));
+    ways.extend(
+        options
+            .delta_location
+            .is_none()
+            .then_some((Recommendation::Serving, &serving)),
+    );
     let configuration = TableConfiguration {
         layout: Layout::Shared,
         row_group,
@@ -186,7 +195,7 @@ pub async fn advise_table(
         .layout_properties
         .contains_key(SHARED_ROW_GROUP_PROPERTY);
     let recommendation = match choose_recommendation(&store, &ways) {
-        way if unmerged_count < MAX_RUN_COUNT as f64 => way,
+        way if unmerged_count < MAX_RUN_COUNT as f64 || options.delta_location.is_some() => way,
         Recommendation::Keep => Recommendation::Merge,
         _ if is_configured || files.bucket_count.is_some() => Recommendation::Merge,
         way => way,

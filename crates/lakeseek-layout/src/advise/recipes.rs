@@ -3,7 +3,7 @@
 use lakeseek_source::{FieldType, TableState};
 use serde::Serialize;
 
-use super::AdviseOptions;
+use super::{AdviseOptions, DeltaLakeRecipes};
 use crate::configuration::{
     DISTRIBUTION_PROPERTY, PropertyChanges, ShortPartitions, TableConfiguration,
 };
@@ -22,6 +22,7 @@ pub struct Recipes {
 #[serde(untagged)]
 pub enum SparkAdvice {
     Scripts(SparkRecipes),
+    DeltaLake(DeltaLakeRecipes),
     /// Spark's scripts would harm the table.
     Omitted {
         spark_omission_reason: String,
@@ -47,11 +48,14 @@ impl Recipes {
         configuration: &TableConfiguration,
         bucket_count: u32,
     ) -> Self {
-        let spark = match find_spark_risk(options, table) {
-            Some(spark_omission_reason) => SparkAdvice::Omitted {
+        let spark = match (&options.delta_location, find_spark_risk(options, table)) {
+            (Some(location), _) => {
+                SparkAdvice::DeltaLake(DeltaLakeRecipes::new(options, location, configuration))
+            }
+            (None, Some(spark_omission_reason)) => SparkAdvice::Omitted {
                 spark_omission_reason,
             },
-            None => SparkAdvice::Scripts(SparkRecipes::new(options, table, configuration)),
+            (None, None) => SparkAdvice::Scripts(SparkRecipes::new(options, table, configuration)),
         };
         Self {
             bucket_count,
@@ -124,7 +128,7 @@ fn quote_identifier(name: &str) -> String {
 }
 
 /// A JSON string is also a Python string literal.
-fn quote_python_string(text: &str) -> String {
+pub(super) fn quote_python_string(text: &str) -> String {
     serde_json::Value::from(text).to_string()
 }
 

@@ -14,7 +14,6 @@
 //! # }
 //! ```
 
-mod calendar;
 mod conversion;
 mod footer_columns;
 mod identity;
@@ -29,7 +28,6 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{Schema, SchemaRef};
-use calendar::check_calendar;
 use conversion::{InputConverter, add_int96_zones, check_int96_precision};
 use footer_columns::{check_footer_columns, check_no_variant};
 use futures::{Stream, StreamExt, TryFutureExt, stream};
@@ -37,6 +35,7 @@ pub use identity::AppendIdentity;
 use identity::SourceDigest;
 use lakeseek_parquet::{FileScanner, StorageSource};
 use lakeseek_source::TableState;
+use lakeseek_source::calendar::{LEGACY_CALENDAR_REASON, find_legacy_calendar_column};
 use lakeseek_storage::Storage;
 use lakeseek_types::field_packing::has_packed_member;
 use parking_lot::Mutex;
@@ -247,7 +246,11 @@ impl<'a> ClusteredAppend<'a> {
                 scanner.arrow_schema(),
             )))?)?;
         check_int96_precision(&scanner).await?;
-        check_calendar(&scanner).await?;
+        if let Some(column) = find_legacy_calendar_column(&scanner, None).await? {
+            let reason =
+                format!("{LEGACY_CALENDAR_REASON}; export it with the rebase mode CORRECTED");
+            return Err(LayoutError::InvalidInput { column, reason });
+        }
         self.progress
             .planned_row_count
             .fetch_add(scanner.row_count(), Ordering::Relaxed);

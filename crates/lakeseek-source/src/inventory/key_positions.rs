@@ -76,6 +76,9 @@ pub async fn find_key_positions(
         if role == FileRole::Orphan && (columns.is_empty() || has_namesake) {
             return build_error("it is an orphan whose key column cannot be identified");
         }
+        if columns.is_empty() && schema.may_be_earlier_column(keys.field_id, &names) {
+            return build_error("it lacks the key column, and has a column that was dropped");
+        }
         let is_known_namesake = |index: usize| {
             table
                 .list_namesake_columns(keys.field_id)

@@ -97,6 +97,25 @@ impl TableSchema {
         ColumnMatching::from_marker(self.name_mapping.last())
     }
 
+    /// Returns whether a data file's footer can select Spark's legacy calendar. Iceberg's
+    /// specification has only one calendar.
+    pub fn allows_legacy_calendar(&self) -> bool {
+        self.get_matching() != ColumnMatching::Iceberg
+    }
+
+    /// Returns whether one of a file's `column_names` may have been column `field_id` under an
+    /// earlier schema of a Delta Lake table, which keeps only its current schema.
+    pub(crate) fn may_be_earlier_column(&self, field_id: i32, column_names: &[&str]) -> bool {
+        let is_mapped = |column: &str| {
+            let mut names = self.name_mapping.iter().flat_map(|mapped| &mapped.names);
+            names.any(|name| is_same_name(name, column))
+        };
+        let is_partition_column = MappedField::find(&self.name_mapping, field_id).0.is_empty();
+        self.get_matching() != ColumnMatching::Iceberg
+            && !is_partition_column
+            && !column_names.iter().copied().all(is_mapped)
+    }
+
     /// Builds a schema that finds its top-level columns by name in files without field ids.
     pub(crate) fn with_mapped_names(fields: Vec<Field>) -> Self {
         let map_field = |field: &Field| MappedField {

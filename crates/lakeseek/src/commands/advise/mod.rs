@@ -1,5 +1,6 @@
 //! `lakeseek advise`.
 
+mod delta_lake;
 mod text;
 
 use std::io::{self, Write};
@@ -118,11 +119,10 @@ fn build_options(
 ) -> AdviseOptions {
     AdviseOptions {
         catalog_name: get_catalog_name(config, index).to_owned(),
-        table_name: index
-            .table
-            .as_deref()
+        table_name: (index.table.as_deref().or(index.delta_location.as_deref()))
             .unwrap_or("NAMESPACE.TABLE")
             .to_owned(),
+        delta_location: index.delta_location.clone(),
         writer: WriterOptions::new(&index.key_column, index.order_column.as_deref()),
         shared_row_group_bytes: None,
         columns: Vec::new(),

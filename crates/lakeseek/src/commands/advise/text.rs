@@ -95,9 +95,14 @@ impl Report<'_> {
         writeln!(
             output,
             "A period is one of the table's {} partitions. Beside the first way, the newest 92 days\n\
-             assume frequent appends that `lakeseek optimize --interval` merges.\n\n{}\n\n\
+             assume frequent appends that {} merges.\n\n{}\n\n\
              1. Change nothing. Lookups are exact on any layout.\n",
             advice.table.partition_count,
+            if self.is_delta_lake() {
+                "a compaction"
+            } else {
+                "`lakeseek optimize --interval`"
+            },
             self.describe_recommendation()
         )?;
         self.write_shared_way(output)?;
@@ -123,6 +128,7 @@ impl Report<'_> {
         lines.push(self.describe_recommendation());
         let command = match self.advice.recommendation {
             Recommendation::Keep => return lines.join("\n"),
+            _ if self.is_delta_lake() => None,
             Recommendation::Merge => {
                 Some(self.format_command("optimize", "").trim_end().to_owned())
             }
@@ -136,6 +142,10 @@ impl Report<'_> {
             self.format_command("advise", "--columns COLUMN,...")
         ));
         lines.join("\n")
+    }
+
+    fn is_delta_lake(&self) -> bool {
+        self.options.delta_location.is_some()
     }
 
     fn format_command(&self, name: &str, options: &str) -> String {
@@ -172,8 +182,14 @@ impl Report<'_> {
             ("1. As it is", Some(&advice.current)),
             ("2. Shared", Some(&advice.ordinary_writer)),
             ("By month", advice.monthly.as_ref()),
-            ("3. Serving", Some(&advice.optimized)),
-            ("One read", Some(&advice.one_read.lookups)),
+            (
+                "3. Serving",
+                Some(&advice.optimized).filter(|_| !self.is_delta_lake()),
+            ),
+            (
+                "One read",
+                Some(&advice.one_read.lookups).filter(|_| !self.is_delta_lake()),
+            ),
             (
                 "4. Included",
                 advice.included.as_ref().map(|included| &included.lookups),
@@ -278,17 +294,18 @@ impl Report<'_> {
             ],
             rows,
         )?;
-        writeln!(
-            output,
-            "\nTrino plans as many splits for files from Spark or PyIceberg, and no table property prevents it.\n\
-             Files from lakeseek have no split offsets, so let lakeseek compact a table that Trino reads."
-        )?;
         let spark = match &recipes.spark {
+            SparkAdvice::DeltaLake(recipes) => return self.write_delta_lake_way(output, recipes),
             SparkAdvice::Scripts(scripts) => Ok(scripts),
             SparkAdvice::Omitted {
                 spark_omission_reason,
             } => Err(spark_omission_reason),
         };
+        writeln!(
+            output,
+            "\nTrino plans as many splits for files from Spark or PyIceberg, and no table property prevents it.\n\
+             Files from lakeseek have no split offsets, so let lakeseek compact a table that Trino reads."
+        )?;
         let monthly_sql = spark
             .ok()
             .and_then(|scripts| scripts.spark_monthly_sql.as_ref());
@@ -325,6 +342,9 @@ impl Report<'_> {
     }
 
     fn describe_serving_way(&self) -> String {
+        if self.is_delta_lake() {
+            return "3. Serving: needs buckets of the key, which only an Iceberg table has.".into();
+        }
         let table = &self.advice.table;
         let mut lines = vec!["3. Serving: dedicate the table to lookups, in buckets of the key and small row groups.".to_owned()];
         if table.partition_count > 1 {

@@ -1,15 +1,16 @@
-//! Refuses the dates and times that Spark has stored in its legacy calendar.
+//! Finds the dates and times that Spark has stored in its legacy calendar.
 //!
 //! That calendar is Julian before 1582-10-15, and has other time zone offsets before 1900. Only the
-//! input's footer says so. In a new file, the same numbers would mean other dates.
+//! file's footer says so. To every other reader, the same numbers mean other dates.
 
 use arrow::array::{ArrayData, AsArray, make_array};
 use arrow::compute::{cast, min};
 use arrow::datatypes::{DataType, Date32Type, TimeUnit, TimestampSecondType};
-use lakeseek_parquet::FileScanner;
+use lakeseek_parquet::{FileScanner, PageBudget, ScanError};
 
-use crate::error::{LayoutError, Result};
-
+/// Describes the column that [`find_legacy_calendar_column`] returns.
+pub const LEGACY_CALENDAR_REASON: &str =
+    "holds a date before 1582-10-15 or a time before 1900 in Spark's legacy calendar";
 /// 1582-10-15, in days since 1970.
 const MIN_DATE: i32 = -141_427;
 /// 1900-01-01T00:00:00Z, in seconds since 1970.
@@ -20,31 +21,40 @@ const SPARK_KEYS: [&str; 3] = [
     "org.apache.spark.legacyINT96",
 ];
 
-/// Fails if the file has a value that differs between its calendar and Iceberg's.
-pub(super) async fn check_calendar(scanner: &FileScanner) -> Result<()> {
+/// Returns the name of a column with a value that differs in the proleptic Gregorian calendar.
+/// `scanner` must not return raw values.
+pub async fn find_legacy_calendar_column(
+    scanner: &FileScanner,
+    page_budget: Option<PageBudget>,
+) -> Result<Option<String>, ScanError> {
     let [version, legacy_dates, legacy_int96] = scanner.read_properties(SPARK_KEYS).await?;
     let has_version = |prefix| version.as_ref().is_some_and(|it| it.starts_with(prefix));
     let includes_dates = legacy_dates.is_some() || has_version("1.") || has_version("2.");
     if !includes_dates && legacy_int96.is_none() && !has_version("3.0.") {
-        return Ok(());
+        return Ok(None);
     }
     for (index, field) in scanner.arrow_schema().fields().iter().enumerate() {
-        if !field.data_type().is_temporal() && !field.data_type().is_nested() {
+        if !has_temporal_leaf(field.data_type()) {
             continue;
         }
-        let mut reader = scanner.read(&[index], |_| true)?;
+        let mut reader = scanner
+            .read(&[index], |_| true)?
+            .with_page_budget(page_budget);
         while let Some((_, batch)) = reader.next_batch().await? {
             if has_early_value(&batch.column(0).to_data(), includes_dates) {
-                return Err(LayoutError::InvalidInput {
-                    column: field.name().clone(),
-                    reason: "holds a date before 1582-10-15 or a time before 1900 in Spark's \
-                             legacy calendar; export it with the rebase mode CORRECTED"
-                        .into(),
-                });
+                return Ok(Some(field.name().clone()));
             }
         }
     }
-    Ok(())
+    Ok(None)
+}
+
+fn has_temporal_leaf(data_type: &DataType) -> bool {
+    match data_type {
+        DataType::Struct(fields) => fields.iter().any(|it| has_temporal_leaf(it.data_type())),
+        DataType::List(field) | DataType::Map(field, _) => has_temporal_leaf(field.data_type()),
+        other => other.is_temporal() || other.is_nested(),
+    }
 }
 
 fn has_early_value(data: &ArrayData, includes_dates: bool) -> bool {

@@ -1,0 +1,165 @@
+"""Changes of the schema that neither delta-rs nor Sail can write."""
+
+import json
+import uuid
+from datetime import date, datetime
+from decimal import Decimal
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from harness.answers import assert_rows_are_served
+from harness.cluster import Cluster, Node, StartCluster
+from harness.delta_lake import DeltaLake, wait_for_version
+from harness.erasure import verify_key
+
+FEATURES = ["columnMapping", "timestampNtz", "typeWidening"]
+# The name, the type, the field id and the physical name.
+Column = tuple[str, str, int, str]
+KEY: Column = ("key", "long", 1, "key")
+
+
+class LogWriter:
+    def __init__(self, directory: Path, mode: str, partition_columns: list[str]) -> None:
+        self.lake, self.mode, self.partition_columns = DeltaLake(directory), mode, partition_columns
+        (self.lake.directory / "_delta_log").mkdir(parents=True)
+        self.table_id, self.version = str(uuid.uuid4()), -1
+        protocol = {"minReaderVersion": 3, "minWriterVersion": 7}
+        self.actions: list[Any] = [
+            {"protocol": protocol | {"readerFeatures": FEATURES, "writerFeatures": FEATURES}}
+        ]
+
+    def add_file(
+        self,
+        columns: dict[str, tuple[int, Any]],
+        partition_values: dict[str, str] | None = None,
+        footer: dict[str, str] | None = None,
+    ) -> None:
+        """`columns` has the field id and the only value of each column."""
+        arrays = {name: pa.array([value]) for name, (_, value) in columns.items()}
+        fields = [
+            pa.field(name, arrays[name].type, metadata={"PARQUET:field_id": str(field_id)})
+            for name, (field_id, _) in columns.items()
+        ]
+        path = self.lake.directory / f"{uuid.uuid4()}.parquet"
+        pq.write_table(pa.table(arrays, pa.schema(fields, footer)), path)
+        action = {"path": path.name, "size": path.stat().st_size, "modificationTime": 0}
+        action |= {"partitionValues": partition_values or {}, "dataChange": True}
+        self.actions.append({"add": action})
+
+    def commit_schema(self, *columns: Column) -> None:
+        fields = []
+        for name, type_name, field_id, physical_name in columns:
+            mapping = {"id": field_id, "physicalName": physical_name}
+            metadata = {f"delta.columnMapping.{key}": value for key, value in mapping.items()}
+            metadata = {} if self.mode == "none" else metadata
+            fields.append({"name": name, "type": type_name, "nullable": True, "metadata": metadata})
+        definition = {
+            "id": self.table_id,
+            "format": {"provider": "parquet", "options": {}},
+            "schemaString": json.dumps({"type": "struct", "fields": fields}),
+            "partitionColumns": self.partition_columns,
+            "configuration": {"delta.columnMapping.mode": self.mode},
+        }
+        self.version += 1
+        path = self.lake.directory / "commit"
+        path.write_text("\n".join(map(json.dumps, [*self.actions, {"metaData": definition}])))
+        path.rename(self.lake.directory / f"_delta_log/{self.version:020}.json")
+        self.actions = []
+
+    def start_cluster(self, start_cluster: StartCluster, **settings: Any) -> Cluster:
+        config = self.lake.build_config(key_column="key", max_included_percent=1e6, **settings)
+        del config["indexes"][0]["order_column"]
+        return start_cluster(config)
+
+    def start_node(self, start_cluster: StartCluster, **settings: Any) -> Node:
+        return self.start_cluster(start_cluster, **settings).nodes[0]
+
+    def assert_served(self, node: Node, *rows: dict[str, Any]) -> None:
+        wait_for_version(node, self.version)
+        assert_rows_are_served(node, "history", next(iter(rows[0])), list(rows), [1, 2, 3])
+
+
+@pytest.mark.parametrize(
+    "settings", [{}, {"included_columns": ["a", "b"]}, {"covering_rows_percent": 100}], ids=str
+)
+def test_physical_names_select_the_columns_whatever_their_field_ids(
+    settings: dict[str, Any], tmp_path: Path, start_cluster: StartCluster
+) -> None:
+    log = LogWriter(tmp_path, "none", [])
+    log.add_file({"B": (2, "b"), "a": (1, "a"), "key": (3, 1), "c": (4, "c")})
+    first, second = ("a", "string", 2, "a"), ("b", "string", 3, "b")
+    log.commit_schema(KEY, first, second)
+    node = log.start_node(start_cluster, **settings)
+    log.assert_served(node, {"key": 1, "a": "a", "b": "b"})
+
+    # The file has had this column all along.
+    log.commit_schema(KEY, first, second, ("c", "string", 4, "c"))
+    log.assert_served(node, {"key": 1, "a": "a", "b": "b", "c": "c"})
+    log.mode = "name"
+    log.commit_schema(("id", *KEY[1:]), ("b", *first[1:]), ("a", *second[1:]))
+    log.assert_served(node, {"id": 1, "b": "a", "a": "b"})
+    log.add_file({"key": (1, 2), "col-5": (5, "new")})
+    log.commit_schema(("id", *KEY[1:]), ("a", "string", 5, "col-5"))
+    log.assert_served(node, {"id": 1, "a": None}, {"id": 2, "a": "new"})
+
+
+def test_field_ids_select_the_columns_whatever_their_names(
+    tmp_path: Path, start_cluster: StartCluster
+) -> None:
+    log = LogWriter(tmp_path, "id", [])
+    log.add_file({"a": (1, 1), "key": (2, 2), "b": (9, 3)})
+    log.commit_schema(KEY, ("a", "long", 2, "a"), ("b", "long", 3, "b"))
+    log.assert_served(log.start_node(start_cluster), {"key": 1, "a": 2, "b": None})
+
+
+def test_partition_values_come_from_the_log_and_can_be_widened(
+    tmp_path: Path, start_cluster: StartCluster
+) -> None:
+    log = LogWriter(tmp_path, "name", ["key", "day", "price"])
+    partition = {"key": "1", "day": "2019-03-01", "price": "1.5"}
+    log.add_file({"key": (1, 2), "count": (4, pa.scalar(7, pa.int32()))}, partition)
+
+    def commit_types(*type_names: str) -> None:
+        names = enumerate(["key", "day", "price", "count"])
+        log.commit_schema(*((name, type_names[index], index + 1, name) for index, name in names))
+
+    commit_types("integer", "date", "decimal(3,1)", "integer")
+    node = log.start_node(start_cluster, included_columns=["day", "price", "count"])
+    day = datetime(2019, 3, 1)
+    log.assert_served(node, {"key": 1, "day": day.date(), "price": Decimal("1.5"), "count": 7})
+    commit_types("long", "timestamp_ntz", "decimal(6,3)", "double")
+    log.assert_served(node, {"key": 1, "day": day, "price": Decimal("1.5"), "count": 7.0})
+
+
+def test_verify_does_not_overlook_a_dropped_key_column(
+    tmp_path: Path, start_cluster: StartCluster
+) -> None:
+    log = LogWriter(tmp_path, "name", [])
+    log.add_file({"col-1": (1, 1)})
+    log.commit_schema(("key", "long", 1, "col-1"))
+    log.commit_schema(("key", "long", 2, "col-2"))
+    report = verify_key(log.start_cluster(start_cluster), "1")
+    assert report["result"] != "erased"
+    assert "a column that was dropped" in str(report["table_copies"]["errors"])
+
+
+def test_a_date_that_differs_in_the_legacy_calendar_is_refused(
+    tmp_path: Path, start_cluster: StartCluster
+) -> None:
+    log, footer = LogWriter(tmp_path, "none", []), {"org.apache.spark.legacyDateTime": ""}
+    columns = KEY, ("day", "date", 2, "day")
+    log.add_file({"key": (1, 1), "day": (2, date(1582, 10, 15))}, footer=footer)
+    log.add_file({"key": (1, 2), "day": (2, date(1000, 1, 1))})
+    log.commit_schema(*columns)
+    node = log.start_node(start_cluster)
+    rows = {"key": 1, "day": date(1582, 10, 15)}, {"key": 2, "day": date(1000, 1, 1)}
+    log.assert_served(node, *rows)
+
+    log.add_file({"key": (1, 3), "day": (2, date(1000, 1, 1))}, footer=footer)
+    log.commit_schema(*columns)
+    wait_for_version(node, log.version)
+    assert node.send_get("/v1/indexes/history/rows", key=3).status_code == 422
+    assert "legacy calendar" in str(node.get_index_status()["unreadable_files"])
