@@ -16,7 +16,7 @@ The table is for the highest rate that did not collapse, 9,000 lookups/s for 40 
 | Nodes ready, after the scan | 279 s | 279 s | 281 s | 160 s: 1 TB into 24 machines at the 260 MB/s that two cores of the tunnel carry (computed). All wait for one publication, so there is no tail |
 | An empty zone's nodes ready | 7 s | 17 s | 17 s | 3 s: 300 MB each at 130 MB/s (computed) |
 | A commit readable | 13 s | | 18 s | 6 s: 2 s of leases, and 4 s for one node to read 450 MB (computed) |
-| A lookup | 33.9 ms | | 66.9 ms for the slowest 1% | 28 and 44 ms: the faster of two reads takes 23.4 ms at the median and 39 ms at p99, and two round trips take 4.5 ms (computed) |
+| A lookup | 33.9 ms | | 66.9 ms for the slowest 1% | 27 and 42 ms: the faster of two reads takes 22.3 ms at the median and 37.7 ms at p99, and two round trips take 4.5 ms (computed) |
 | A node's lookups over 60 ms | 0.44% | 0.83% | 6.7% | |
 | A node's time in the process | 26% | 29% | 31% | 1,410 us for each lookup, indexing included, against 135-225 us for a minimal program on a faster machine |
 | In the kernel and the tunnel | 24% | 26% | 26% | 1,250 us, for 98 kB |
