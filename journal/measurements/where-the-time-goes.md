@@ -44,3 +44,7 @@ A lookup spends 30.8 ms in its node on average. The probe takes 0.5 ms. One in s
 3. **Bytes cost as much as the process.** Nearly every read is hedged, because the network leaves no time for a later hedge.
 
 **Wrong guess:** that 22% utilization on one machine meant a threefold margin at 500 lookups/s. These machines need three times the CPU time for a lookup, half of it outside the process.
+
+## The question for run 2
+
+With runs, ranges and a synthesized index, one machine holds about 40 TB. The tenth's index is 120 GB, and its three replicas fit on no single machine. Do 24 nodes load 15 GB each, keep up with 0.5 GB/s of rewrites on 2 million files, and still answer in time from an index that exceeds their memory? The cluster is that of run 1, with two more emulators for the index store's bytes and two more generators.
