@@ -48,3 +48,28 @@ A lookup spends 30.8 ms in its node on average. The probe takes 0.5 ms. One in s
 ## The question for run 2
 
 With runs, ranges and a synthesized index, one machine holds about 40 TB. The tenth's index is 120 GB, and its three replicas fit on no single machine. Do 24 nodes load 15 GB each, keep up with 0.5 GB/s of rewrites on 2 million files, and still answer in time from an index that exceeds their memory? The cluster is that of run 1, with two more emulators for the index store's bytes and two more generators.
+
+## Run 2: 900 TB on 24 nodes
+
+The build has runs, ranges, staged lookups and paced store handshakes, but still the head reads and the client connections of run 1. So the load stayed below the rate that collapsed. The table has 2.04 million files and 42.7 million keys. Its base index was **synthesized**, with two row groups in a range, and the real indexer produced the same entries for a random 2,038 files. All live commits were scanned. Machines x cores: 24 x 2 nodes, 1 x 8 and 12 x 3 emulators, 8 x 3 generators; 27 core-hours. None of 1.3 million answers was wrong or refused.
+
+At 9,000 lookups/s for 60 s, with the store's limits:
+
+| | Half | 90% | Last | Limit, and how it is counted |
+|---|---:|---:|---:|---|
+| 148 GB of index synthesized | 167 s | 187 s | 210 s | 81 s: 9,433 CPU-seconds on 116 cores. The last is the coordinator, with 48 s of planning and 67 s of publication on one machine |
+| Nodes ready, with 17.7 GB each | 172 s | 246 s | 281 s | 110 s: 425 GB from 12 emulators at 320 MB/s (computed). The fastest node took 133 s |
+| A commit readable | 17 s | | 27 s | 6 s |
+| A lookup | 35.5 ms | | 234 ms for the slowest 1% | 27 and 42 ms |
+| A node's time in the process | 22% | 24% | 28% | 1,100 us for each lookup; 2,450 us on the leader |
+| In the kernel and the tunnel | 25% | 26% | 27% | 182 kB for each lookup: 104 of data, 56 of indexing, 21 of answer |
+| Taken by the hypervisor | 6% | 14% | 39% | |
+| Waiting for the disk | 0.2% | 0.3% | 0.4% | 64% of the probes read the disk |
+| Idle | 47% | 50% | 50% | |
+
+| Mean ms in the node | Probe | Data read | Confirmation, after the read | Waiting for a version | Decoding and encoding |
+|---|---:|---:|---:|---:|---:|
+| The 92.6% of lookups that were timely | 0.9 | 27.5 | 2.6 | 0.0 | 0.4 |
+| The 7.4% that were late | 1.9 | 35.5 | **79.9** | **14.0** | 1.4 |
+
+**Why the last were last: they waited for the throttled head.** The size itself cost little: a probe of an index that is twice the node's memory takes 0.9 ms, and a node uses 1.2 GB. The clients saw 11.1% late against the nodes' 7.4%; generators that lost up to 36% of their time to the hypervisor sent 4% of all lookups late.
