@@ -51,7 +51,8 @@ pub use node_records::{
 pub use nonces::VersionNonce;
 pub use page_directories::PageDirectories;
 pub use paths::{
-    GenerationPaths, IndexPaths, ObjectKind, build_indexes_url, find_read_usage, is_index_object,
+    GenerationPaths, IndexPaths, ObjectKind, SMALL_SEGMENT_BYTES, build_indexes_url,
+    find_read_usage, is_index_object,
 };
 pub use reindexing::{Audit, Gap, Origin, Reindexing, RepairPass};
 pub use shard_manifest::ShardManifest;

@@ -10,16 +10,22 @@
 //! indexes/NAME/INCARNATION/build                            an unpublished generation
 //! indexes/NAME/INCARNATION/versions/VERSION                 version manifests
 //! indexes/NAME/INCARNATION/GENERATION/checkpoints/VERSION.* live file ids and file tracker state
-//! indexes/NAME/INCARNATION/GENERATION/deltas/VERSION-*      delta segments
+//! indexes/NAME/INCARNATION/GENERATION/deltas/[a-p/]VERSION-* delta segments
 //! indexes/NAME/INCARNATION/GENERATION/shards/...            shard manifests and merged segments
 //! indexes/NAME/INCARNATION/GENERATION/build                 an unpublished large commit
 //! indexes/NAME/INCARNATION/GENERATION/damaged               a request to rebuild
 //! indexes/NAME/INCARNATION/GENERATION/compared              files that release 0.3 has compared
 //! ```
 
+use lakeseek_index::SegmentInfo;
 use lakeseek_storage::{ReadPurpose, ReadUsage, join_url};
 use lakeseek_types::{FileId, Shard, Version};
 use serde::{Deserialize, Serialize};
+
+/// A segment up to this size is read whole, with one GET for all of a node's shards.
+pub const SMALL_SEGMENT_BYTES: u64 = 1 << 20;
+/// The first segment format that release 0.3.2 does not read.
+const FIRST_SPREAD_FORMAT: u32 = 4;
 
 /// Returns the parent of every index's directory.
 pub fn build_indexes_url(index_store: &str) -> String {
@@ -169,7 +175,7 @@ impl IndexPaths {
             },
             (generation, "deltas" | "checkpoints") => ObjectKind::Versioned {
                 generation: generation.parse().ok()?,
-                version: parts.next()?.split(['-', '.']).next()?.parse().ok()?,
+                version: parts.next_back()?.split(['-', '.']).next()?.parse().ok()?,
             },
             (generation, "shards") => ObjectKind::Shard {
                 generation: generation.parse().ok()?,
@@ -237,6 +243,18 @@ impl GenerationPaths {
             "deltas/{version}-{:016x}.seg",
             lakeseek_runtime::random::<u64>()
         )
+    }
+
+    /// Like [`Self::generate_delta_name`], for a finished segment. Each node reads a large one in
+    /// several ranges, all at the same moment, so those are spread over 16 prefixes of the store.
+    pub fn generate_spread_delta_name(version: Version, info: &SegmentInfo) -> String {
+        let name = Self::generate_delta_name(version);
+        // Release 0.3.2 collects no subdirectory, and has left once segments have this format.
+        if info.size_bytes <= SMALL_SEGMENT_BYTES || info.format_version < FIRST_SPREAD_FORMAT {
+            return name;
+        }
+        let letter = char::from(lakeseek_runtime::random_range(b'a'..b'q'));
+        name.replacen('/', &format!("/{letter}/"), 1)
     }
 
     pub fn shards_url(&self) -> String {
@@ -310,6 +328,28 @@ mod tests {
         for name in ["history", "indexes"] {
             let url = IndexPaths::new("s3://indexes/a", name, 0xff).build_url();
             assert_eq!(find_index_name(&url), Some(name));
+        }
+    }
+
+    #[test]
+    fn only_large_deltas_of_the_new_format_are_spread() {
+        let paths = IndexPaths::new("s3://bucket", "history", 1);
+        for (size_bytes, format_version, depth) in [(2 << 20, 4, 2), (2 << 20, 3, 1), (9, 4, 1)] {
+            let info = SegmentInfo {
+                size_bytes,
+                format_version,
+                ..SegmentInfo::default()
+            };
+            let name = GenerationPaths::generate_spread_delta_name(9, &info);
+            assert_eq!(name.matches('/').count(), depth, "{name}");
+            let expected = ObjectKind::Versioned {
+                generation: 7,
+                version: 9,
+            };
+            assert_eq!(
+                paths.classify_url(&paths.generation(7).object_url(&name)),
+                Some(expected)
+            );
         }
     }
 

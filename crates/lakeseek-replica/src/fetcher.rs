@@ -15,7 +15,7 @@ use futures::future::try_join_all;
 use lakeseek_index::{
     IndexError, PositionRange, Segment, SegmentInfo, SegmentRef, SegmentSource, SlicePlan,
 };
-use lakeseek_metadata::{GenerationPaths, find_read_usage};
+use lakeseek_metadata::{GenerationPaths, SMALL_SEGMENT_BYTES, find_read_usage};
 use lakeseek_storage::{ReadPurpose, Storage};
 use lakeseek_types::Shard;
 use parking_lot::Mutex;
@@ -28,8 +28,6 @@ use crate::disk::create_unlinked_file;
 use crate::error::{ReplicaError, Result, retry_corrupt_read};
 use crate::manifest::list_ancestors;
 
-/// A segment up to this size is read whole, with one GET for all of a node's shards.
-pub const SMALL_SEGMENT_BYTES: u64 = 1 << 20;
 /// A larger slice of a large segment goes to an unlinked file.
 const MAX_IN_MEMORY_SLICE_BYTES: u64 = 256 << 10;
 /// Bounds a read for several shards, and the file table and metadata that they share.

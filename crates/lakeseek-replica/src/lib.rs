@@ -54,7 +54,7 @@ pub use collector::{Collection, Roots, delete_objects, get_object_age};
 pub use context::{ReplicaContext, select_run_options};
 pub use disk::{WRITE_BUFFER_BYTES, create_unlinked_file};
 pub use error::{ProbeError, ReplicaError};
-pub use fetcher::{SMALL_SEGMENT_BYTES, SegmentFetcher};
+pub use fetcher::SegmentFetcher;
 pub use file_records::visit_file_records;
 pub use indexing_priority::IndexingPriority;
 pub use manifest::read_gaps;

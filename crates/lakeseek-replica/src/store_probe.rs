@@ -11,7 +11,9 @@ use lakeseek_index::{
     IndexError, MergeOptions, ProbeOutput, ProbeQuery, Segment, SegmentRef, compute_position,
     merge_in_memory, probe_segments,
 };
-use lakeseek_metadata::{GenerationPaths, ShardManifest, VersionLog, VersionState};
+use lakeseek_metadata::{
+    GenerationPaths, SMALL_SEGMENT_BYTES, ShardManifest, VersionLog, VersionState,
+};
 use lakeseek_storage::Storage;
 use lakeseek_types::{Key, Shard, Version};
 use quick_cache::Weighter;
@@ -20,7 +22,7 @@ use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 
 use crate::error::{ProbeError, ReplicaError, Result, retry_corrupt_read};
-use crate::fetcher::{PartialSource, RemoteSegment, SMALL_SEGMENT_BYTES, SegmentFetcher};
+use crate::fetcher::{PartialSource, RemoteSegment, SegmentFetcher};
 use crate::manifest::ShardStore;
 use crate::metrics::METRICS;
 use crate::prober::ProbeAttempt;

@@ -10,8 +10,7 @@ use std::collections::BTreeMap;
 
 use lakeseek_cluster::rpc::methods::MERGE_DELTAS_METHOD;
 use lakeseek_index::SegmentRef;
-use lakeseek_metadata::GenerationPaths;
-use lakeseek_replica::SMALL_SEGMENT_BYTES;
+use lakeseek_metadata::{GenerationPaths, SMALL_SEGMENT_BYTES};
 use lakeseek_types::{Shard, Version};
 use serde::{Deserialize, Serialize};
 

@@ -83,9 +83,9 @@ pub(super) async fn merge_deltas(
         temporary_objects.extend_from_slice(segment.value_objects());
         group.push(segment);
     }
-    let name = GenerationPaths::generate_delta_name(version);
     let inputs = groups.into_iter().flatten().collect();
     let (mut segment, mut file) = merger.merge_inputs(inputs, floor.clone()).await?;
+    let name = GenerationPaths::generate_spread_delta_name(version, segment.info());
     if (writes_values || has_large_key) && !segment.info().is_empty() {
         let cleared_columns = cleared_columns.unwrap_or_default();
         (segment, file) = merger

@@ -32,7 +32,7 @@ pub async fn store_delta(
     segment: (Bytes, SegmentInfo),
 ) -> Result<SegmentRef, StorageError> {
     let (bytes, info) = segment;
-    let name = GenerationPaths::generate_delta_name(context.version);
+    let name = GenerationPaths::generate_spread_delta_name(context.version, &info);
     storage.put(&context.paths.object_url(&name), bytes).await?;
     Ok(SegmentRef { name, info })
 }
