@@ -82,13 +82,13 @@ class ProxiedNode(Node):
         endpoint = self.storage_proxy.url if uses_proxies else deployment.emulator.url
         host = ADVERTISED_HOST if uses_proxies else "127.0.0.1"
         catalog_url = self.catalog_proxy.url
-        self.config_path.write_text(
-            tomli_w.dumps(
-                build_config(
-                    endpoint, catalog_url, deployment.index_settings, deployment.table_format
-                )
-            )
+        config = build_config(
+            endpoint, catalog_url, deployment.index_settings, deployment.table_format
         )
+        if deployment.node_program != [PREVIOUS_BINARY]:
+            # Some faults are shorter, and some longer.
+            config["rereplication_delay"] = "3s"
+        self.config_path.write_text(tomli_w.dumps(config))
         arguments = [
             "serve",
             *("--config", self.config_path, "--data-dir", self.data_directory, "--roles", roles),
@@ -97,6 +97,8 @@ class ProxiedNode(Node):
         log_path = self.data_directory.with_suffix(".log")
         # A node with an empty disk would otherwise format a lost index store.
         environment = {"LAKESEEK_FORMAT_IF_EMPTY": "false"}
+        # Lets a fault of the emulator select this node.
+        environment["AWS_ACCESS_KEY_ID"] = self.data_directory.name
         super().__init__(arguments, log_path, environment, deployment.node_program, http_port)
         deployment.callback(self.stop)
 

@@ -2,6 +2,7 @@
 
 import io
 import itertools
+import signal
 import threading
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -9,7 +10,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pyarrow as pa
 import pyarrow.parquet as pq
 import requests
+from harness.cluster import Node, StartCluster
 from harness.lake import (
+    Lake,
     assert_same_rows,
     assert_table_is_served,
     generate_history,
@@ -18,6 +21,7 @@ from harness.lake import (
 from harness.processes import wait_until
 from pyiceberg.io.pyarrow import schema_to_pyarrow
 from pyiceberg.manifest import DataFile, DataFileContent, FileFormat
+from pyiceberg.table import Table
 from pyiceberg.typedef import Record
 
 
@@ -70,6 +74,31 @@ def test_shards_split_online_as_nodes_join(tmp_path, lake, start_cluster):
     assert [len(urls) for urls in replica_urls] == [3] * 32
     for node in cluster.nodes:
         assert 0 < sum(node.url in urls for urls in replica_urls) <= 22, "the mean is 19.2"
+
+
+def test_topology_follows_the_replica_settings_and_has_an_etag(
+    lake: Lake, history_table: Table, start_cluster: StartCluster
+) -> None:
+    settings = {"replica_count": 2, "rereplication_delay": "0s"}
+    cluster = start_cluster(lake.build_config() | settings, node_count=3)
+    first, second, third = cluster.nodes
+
+    def is_placed_on(*nodes: Node) -> bool:
+        replica_urls = list_replica_urls(first)
+        urls = set().union(*replica_urls)
+        return set(map(len, replica_urls)) == {2} and urls == {node.url for node in nodes}
+
+    def get_unchanged_tag() -> str | None:
+        tag = first.send_get("/v1/topology").headers["ETag"]
+        response = first.send_get("/v1/topology", {"If-None-Match": f'"other", W/{tag}'})
+        return tag if (response.status_code, response.content) == (304, b"") else None
+
+    wait_until(lambda: is_placed_on(first, second, third), "two replicas")
+    tag = wait_until(get_unchanged_tag, "an unchanged topology")
+    third.stop(signal.SIGTERM)
+    wait_until(lambda: is_placed_on(first, second), "the re-replication")
+    assert first.send_get("/v1/topology", {"If-None-Match": tag}).status_code == 200
+    assert_table_is_served([first, second], history_table)
 
 
 def append_copies(table, emulator, rows, names):

@@ -37,6 +37,7 @@ MAX_UNAVAILABLE_NODES: dict[Fault, int] = {
     processes.kill_all_replicas_of_shard: 3,
     processes.kill_all_indexers: 2,
     processes.add_and_remove_node: 0,
+    processes.kill_server_while_ranges_move: 1,
     **dict.fromkeys(network.FAULTS, 1),
     network.block_calls_to_leader: 0,
     network.block_replies_from_followers: 0,

@@ -6,6 +6,8 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
+from harness.processes import wait_until
+
 from history.deployment import Deployment, ProxiedNode
 
 
@@ -75,10 +77,27 @@ def restart_nodes_in_turn(deployment: Deployment) -> None:
 
 
 def add_and_remove_node(deployment: Deployment) -> None:
-    """The first such node also doubles the shard count."""
+    """The first added node also doubles the shard count."""
     node = deployment.start_node("serve,index")
     deployment.wait_for_new_commit()
     node.stop()
+
+
+def kill_server_while_ranges_move(deployment: Deployment) -> None:
+    """Two nodes join, and get no segment until a node that retains their ranges has been killed."""
+    shards = wait_until(lambda: list(deployment.index_store.glob("**/shards")), "a merge")
+    for number in range(deployment.started_node_count, deployment.started_node_count + 2):
+        for directory in shards:
+            prefix = f"index/store/{directory.relative_to(deployment.index_store)}/"
+            conditions = {"prefix": prefix, "suffix": ".seg", "access_key_id": f"node-{number}"}
+            deployment.emulator.add_fault({"type": "hold_reply"}, **conditions)
+    added_nodes = [deployment.start_node("serve") for _ in range(2)]
+    deployment.wait_for_new_commit()
+    with stop_nodes(nodes := [deployment.servers[-1]]):
+        deployment.emulator.send_control("DELETE", "held")
+        deployment.wait_for_new_commit(nodes)
+    for node in added_nodes:
+        node.stop()
 
 
 FAULTS = [
@@ -86,6 +105,7 @@ FAULTS = [
     pause_leader_and_server,
     kill_all_replicas_of_shard,
     kill_all_indexers,
+    kill_server_while_ranges_move,
     add_and_remove_node,
     kill_cluster,
     pause_cluster,
