@@ -278,7 +278,12 @@ impl Prober {
     }
 
     pub fn get_segment_status(&self) -> SegmentStatus {
-        let mut status = SegmentStatus::default();
+        let (placement, node) = (self.placement.load(), self.resources.context.cluster.node());
+        let mut status = SegmentStatus {
+            lagging_shard_count: placement.list_lagging_shards().unwrap_or_default().len() as u64,
+            retained_shard_count: placement.count_retained_shards(node) as u64,
+            ..SegmentStatus::default()
+        };
         for state in self.list_shard_states() {
             status.local_shard_count += 1;
             status.segment_count += state.segments.len() as u64;

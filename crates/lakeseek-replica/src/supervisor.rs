@@ -93,12 +93,11 @@ pub(crate) async fn supervise_shards(prober: Arc<Prober>) {
             || supervisor.started_at.elapsed() >= PLACEMENT_TIMEOUT;
         supervisor.start_shards(&targets);
         supervisor.assign_shards(&targets);
-        let lagging_count = supervisor
-            .placement
-            .list_lagging_shards()
-            .map(|shards| shards.len());
-        supervisor.placement.has_caught_up |=
-            supervisor.placement.is_placed && lagging_count == Some(0);
+        let placement = &mut supervisor.placement;
+        placement.has_caught_up |= placement.is_placed
+            && placement
+                .list_lagging_shards()
+                .is_some_and(|shards| shards.is_empty());
         prober
             .placement
             .store(Arc::new(supervisor.placement.clone()));
@@ -108,7 +107,7 @@ pub(crate) async fn supervise_shards(prober: Arc<Prober>) {
             .send_replace(preloaded_version);
         supervisor.sweep_directories(!targets.is_empty());
         supervisor.report_loaded_ranges();
-        supervisor.update_metrics(lagging_count.unwrap_or(0));
+        supervisor.update_metrics();
         prober.remote_cache.clear();
         tokio::select! {
             Ok(()) = members.changed() => {}
@@ -297,25 +296,14 @@ impl Supervisor {
         });
     }
 
-    fn update_metrics(&self, lagging_count: usize) {
-        let labels = [&self.prober.index_name];
-        METRICS
-            .segment_bytes
-            .with_label_values(&labels)
-            .set(self.prober.get_segment_status().segment_bytes as i64);
-        METRICS
-            .lagging_shards
-            .with_label_values(&labels)
-            .set(lagging_count as i64);
-        let node = self.prober.resources.context.cluster.node();
-        let shards = self.placement.local_shards.values();
-        let retained = shards.filter(|local| {
-            local.assignment.borrow().rank.is_some()
-                && self.placement.find_rank(local.shard, node).is_none()
-        });
-        METRICS
-            .retained_shards
-            .with_label_values(&labels)
-            .set(retained.count() as i64);
+    fn update_metrics(&self) {
+        let (labels, status) = ([&self.prober.index_name], self.prober.get_segment_status());
+        for (gauge, value) in [
+            (&METRICS.segment_bytes, status.segment_bytes),
+            (&METRICS.lagging_shards, status.lagging_shard_count),
+            (&METRICS.retained_shards, status.retained_shard_count),
+        ] {
+            gauge.with_label_values(&labels).set(value as i64);
+        }
     }
 }

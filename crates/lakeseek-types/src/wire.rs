@@ -519,6 +519,12 @@ pub struct SegmentStatus {
     /// The size of the value objects of these shards in the index store.
     #[serde(default)]
     pub value_bytes: u64,
+    /// The node's shards that lack the active version.
+    #[serde(default)]
+    pub lagging_shard_count: u64,
+    /// The shards that the node holds only until their new replicas have loaded them.
+    #[serde(default)]
+    pub retained_shard_count: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -330,6 +330,15 @@ impl Placement {
             .collect()
     }
 
+    pub fn count_retained_shards(&self, node: &NodeInfo) -> usize {
+        let is_retained = |local: &&Arc<LocalShard>| {
+            let is_held = local.assignment.borrow().rank.is_some();
+            let is_awaited = local.is_split() && self.awaits_successor(local.shard, node);
+            is_held && self.find_rank(local.shard, node).is_none() || is_awaited
+        };
+        self.local_shards.values().filter(is_retained).count()
+    }
+
     /// Returns this node's shards that lack the active version; `None` if there is none.
     pub fn list_lagging_shards(&self) -> Option<Vec<Arc<LocalShard>>> {
         let active = self.active.as_ref()?;

@@ -8,6 +8,7 @@ mod placement;
 mod preload;
 mod purging;
 mod repair;
+mod requests;
 
 use std::cell::Cell;
 use std::fs;

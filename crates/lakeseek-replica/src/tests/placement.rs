@@ -125,6 +125,7 @@ async fn ranges_stay_on_their_nodes_until_the_successors_have_loaded_them() {
         sleep(2 * Timings::new(leader.node.context.purge_deadline).release_delay).await;
         check_routes(&leader, &Vec::from_iter(nodes.iter().chain(&new_nodes))).await;
         assert!(new_nodes.iter().all(|node| node.prober.is_loading()));
+        assert!(nodes[0].prober.get_segment_status().retained_shard_count > 0);
 
         new_nodes.iter().for_each(allow_downloads);
         nodes.extend(new_nodes);

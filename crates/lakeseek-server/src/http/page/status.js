@@ -38,7 +38,9 @@ function listIndexCells(index) {
     formatDuration(index.lag_ms),
     `${formatCount(index.file_count, "file")}, ${formatBytes(index.table_bytes)}` +
       (index.unclustered_bytes ? ` (${formatBytes(index.unclustered_bytes)} unclustered)` : ""),
-    index.shard_count,
+    index.shard_count +
+      (segments.lagging_shard_count ? `, ${segments.lagging_shard_count} loading here` : "") +
+      (segments.retained_shard_count ? `, ${segments.retained_shard_count} retained here` : ""),
     `${segments.segment_count} (${formatBytes(segments.segment_bytes)})`,
     segments.max_segments_per_shard,
   ];
