@@ -172,7 +172,7 @@ def run_benchmark(directory: Path, stack: ExitStack, options: argparse.Namespace
         "index_store": "s3://index/store",
         "storage": {"endpoint": emulator.url, "region": "us-east-1"},
         "cache_size": "1MiB",
-        "limits": {"max_memory": "6GiB"},
+        "limits": {"max_memory": options.max_memory},
     }
     cluster, start = Cluster(directory, config), time.monotonic()
     for index, role in enumerate(["index"] * 2 + ["serve"] * options.nodes):
@@ -211,6 +211,7 @@ def main() -> None:
     parser.add_argument("--idle", action="store_true", help="make no commits")
     parser.add_argument("--keys-per-file", type=int, default=25_000)
     parser.add_argument("--reads-per-second", type=int, help="the limit of each prefix")
+    parser.add_argument("--max-memory", default="6GiB", help="of each node")
     parser.add_argument("--warmup-seconds", type=int, default=60)
     parser.add_argument("--seconds", type=int, default=120)
     parser.add_argument("--server-binary", default=BINARY, help="the executable for the nodes")

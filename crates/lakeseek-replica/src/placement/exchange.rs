@@ -19,6 +19,7 @@ use lakeseek_storage::join_url;
 use lakeseek_types::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::GenerationId;
@@ -248,7 +249,18 @@ impl PlacementExchange {
                     .iter()
                     .all(|it| view.reports.contains_key(&it.node_id));
             if can_place && (placed_owners.as_ref() != Some(&present) || !expired.is_empty()) {
-                let next = table.build_next(&present, &expired, context.replica_count);
+                // Hundreds of nodes that join at once take seconds.
+                let inputs = (
+                    table.clone(),
+                    present.clone(),
+                    expired.clone(),
+                    context.replica_count,
+                );
+                let build = spawn_blocking(move || {
+                    let (table, present, expired, replica_count) = inputs;
+                    table.build_next(&present, &expired, replica_count)
+                });
+                let next = build.await.unwrap_or_else(|_| RangeTable::clone(&table));
                 if next != *table {
                     log_table(&next, expired.len());
                     (view.table, has_changed) = (Some((number, next.into())), true);

@@ -6,7 +6,7 @@
 //! until [`super::absences`] expires it, or a new node of its zone replaces it.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use lakeseek_types::{NodeId, NodeInfo, StoredFormat};
 use serde::{Deserialize, Serialize};
@@ -178,7 +178,9 @@ impl<'a> Balancer<'a> {
 
     /// Counts the neighbors of `range` that `owner` has.
     fn count_neighbors(&self, range: usize, owner: usize) -> isize {
-        let has_range = |range| isize::from(self.owners[owner].ranges.contains(&range));
+        let has_range = |range: usize| {
+            isize::from(self.ranges.get(range).is_some_and(|it| it.contains(&owner)))
+        };
         has_range(range.wrapping_sub(1)) + has_range(range + 1)
     }
 
@@ -240,7 +242,17 @@ impl<'a> Balancer<'a> {
                 self.owners[*owner].is_present && self.get_load(*owner) + 1 < self.get_load(donor)
             }));
             receivers.sort_by_key(|owner| self.get_load(*owner));
-            let find_move = |receiver| Some((receiver, self.select_range(donor, receiver)?));
+            // Most receivers can be in zones to which no range of the donor may move.
+            let mut is_zone_allowed = HashMap::new();
+            let find_move = |receiver: usize| {
+                let mut ranges = self.owners[donor].ranges.iter();
+                let is_allowed = is_zone_allowed
+                    .entry(self.owners[receiver].zone)
+                    .or_insert_with(|| {
+                        ranges.any(|range| self.keeps_zones(*range, donor, receiver))
+                    });
+                is_allowed.then(|| Some((receiver, self.select_range(donor, receiver)?)))?
+            };
             let Some((receiver, range)) = receivers.into_iter().find_map(find_move) else {
                 donors.retain(|owner| *owner != donor);
                 continue;
@@ -255,17 +267,20 @@ impl<'a> Balancer<'a> {
         has_moved
     }
 
+    /// Returns whether `range` is in as many zones after a move from `donor` to `receiver`.
+    fn keeps_zones(&self, range: usize, donor: usize, receiver: usize) -> bool {
+        self.owners[donor].zone == self.owners[receiver].zone
+            || self.count_zone_replicas(range, receiver) < self.count_zone_replicas(range, donor)
+    }
+
     /// Selects the range whose move leaves `donor` and `receiver` the fewest contiguous runs.
     fn select_range(&self, donor: usize, receiver: usize) -> Option<usize> {
-        let is_same_zone = self.owners[donor].zone == self.owners[receiver].zone;
-        let keeps_zones = |range: usize| {
-            is_same_zone
-                || self.count_zone_replicas(range, receiver)
-                    < self.count_zone_replicas(range, donor)
-        };
         let ranges = self.owners[donor].ranges.iter().copied();
         ranges
-            .filter(|range| !self.ranges[*range].contains(&receiver) && keeps_zones(*range))
+            .filter(|range| {
+                !self.ranges[*range].contains(&receiver)
+                    && self.keeps_zones(*range, donor, receiver)
+            })
             .min_by_key(|range| {
                 self.count_neighbors(*range, donor) - self.count_neighbors(*range, receiver)
             })
