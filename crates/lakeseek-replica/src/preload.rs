@@ -230,10 +230,9 @@ pub(crate) async fn handle_preload(
     let load = async {
         request_preload(&prober, version, timeout).await?;
         let state = wait_until_loaded(&prober, version).await?;
-        let shards = prober.placement.load().list_assigned_shards(&state);
         Ok(postcard::to_stdvec(&PreloadResponse {
             shard_count: 1 << state.manifest.shard_bits,
-            loaded_shards: shards.iter().map(|local| local.shard.index).collect(),
+            loaded_shards: build_report(&prober, version).loaded_shards,
         })?)
     };
     tokio::time::timeout(timeout, load).await?
@@ -294,8 +293,13 @@ async fn wait_until_loaded(prober: &Prober, version: Version) -> anyhow::Result<
         .await?;
     let state = prober.preload.find_started_state(version);
     let state = state.context("another version has replaced the preloaded one")?;
-    let shards = prober.placement.load().list_assigned_shards(&state);
-    for local in shards {
+    let placement = prober.placement.load_full();
+    let shards = [
+        placement.list_assigned_shards(&state),
+        placement.list_serving_parents(&state),
+    ];
+    drop(placement);
+    for local in shards.concat() {
         local.wait_for_version(version).await;
     }
     Ok(state)
@@ -333,6 +337,21 @@ fn build_report(prober: &Prober, version: Version) -> LoadReport {
             report.loading_shards.push(local.shard);
         }
     }
+    for parent in placement.list_serving_parents(state) {
+        if started.is_some() && parent.covers_version(version) {
+            let child_indexes = parent.shard.index..1 << state.manifest.shard_bits;
+            report
+                .loaded_shards
+                .extend(child_indexes.step_by(1 << parent.shard.bits));
+        } else {
+            report.is_complete = false;
+            report
+                .loading_shards
+                .extend((!parent.is_stuck()).then_some(parent.shard));
+        }
+    }
+    report.loaded_shards.sort_unstable();
+    report.loaded_shards.dedup();
     report
 }
 

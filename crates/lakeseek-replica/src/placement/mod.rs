@@ -330,6 +330,27 @@ impl Placement {
             .collect()
     }
 
+    /// Returns this node's shards that `state` has split, and whose children may be served by no other
+    /// copy: they have the active version, and are assigned or retained.
+    pub fn list_serving_parents(&self, state: &VersionState) -> Vec<Arc<LocalShard>> {
+        let Some(active) = self.active.as_ref().filter(|it| it.paths == state.paths) else {
+            return Vec::new();
+        };
+        let is_serving = |local: &&Arc<LocalShard>| {
+            let node = local.resources.context.cluster.node();
+            local.paths == state.paths
+                && local.shard.bits < state.manifest.shard_bits
+                && local.covers_version(active.manifest.version)
+                && (local.assignment.borrow().rank.is_some()
+                    || self.awaits_successor(local.shard, node))
+        };
+        self.local_shards
+            .values()
+            .filter(is_serving)
+            .cloned()
+            .collect()
+    }
+
     pub fn count_retained_shards(&self, node: &NodeInfo) -> usize {
         let is_retained = |local: &&Arc<LocalShard>| {
             let is_held = local.assignment.borrow().rank.is_some();

@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
+use lakeseek_cluster::rpc::methods::PRELOAD_METHOD;
 use lakeseek_test_support::wait_until;
 use lakeseek_types::{NodeId, Shard};
 use tokio::time::sleep;
 
 use super::harness::{
-    Change, REREPLICATION_DELAY, TestLeader, TestNode, build_attempt, create_key,
+    Change, INDEX_NAME, REREPLICATION_DELAY, TestLeader, TestNode, build_attempt, create_key,
 };
 use crate::remote::probe_replicas;
 use crate::timings::Timings;
@@ -143,6 +144,31 @@ async fn retained_range_is_purged_while_its_successors_cannot_load() {
         .await;
     leader.wait_until_merged().await;
     check_routes(&leader, &Vec::from_iter(nodes.iter().chain(&new_nodes))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn retained_parent_loads_versions_for_the_children_that_have_moved() {
+    let (mut leader, nodes) = start_cluster(4, 3).await;
+    let _new_nodes = start_blocked_nodes(&leader, 3..9).await;
+    leader.model.shard_bits = 6;
+    leader.publish_changes(&[ADD_FILE]).await;
+    leader.write_version(ADD_FILE).await;
+    let cluster = &leader.node.context.cluster;
+    let request = (
+        INDEX_NAME,
+        leader.model.version.unwrap(),
+        Duration::from_secs(5),
+    );
+    let mut loaded_shards = BTreeSet::new();
+    for node in &nodes {
+        let address = &node.context.cluster.node().rpc_address;
+        let call = cluster
+            .rpc()
+            .call_typed(address, PRELOAD_METHOD, &request, request.2);
+        let (_, shards): (usize, Vec<u32>) = call.await.unwrap();
+        loaded_shards.extend(shards);
+    }
+    assert_eq!(loaded_shards, (0..64).collect());
 }
 
 #[tokio::test(start_paused = true)]
