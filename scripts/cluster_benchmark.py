@@ -116,6 +116,7 @@ def parse_options() -> argparse.Namespace:
     add("--recovery-seconds", type=int, default=60, help="from the zone's return to the next fault")
     add("--restart-seconds", type=int, default=5, help="between the restarts of a zone's nodes")
     add("--credentials", type=Path, metavar="DIRECTORY", help="use TLS and a JWT, with these files")
+    add("--digested-percent", type=int, default=10, help="answers whose values are checked")
     add("--load-arguments", default="", help="more options for the load generators")
     add("--sample-seconds", type=int, default=10, help="between samples of CPU time and metrics")
     add("--profile", default="brief", help="the emulators' storage profile")

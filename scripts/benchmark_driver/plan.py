@@ -183,14 +183,24 @@ class Plan:
         hosts = [*fleet.stores, *(other for other in fleet.hosts if other not in fleet.stores)]
         part_index = hosts.index(host)
         endpoint = fleet.get_store_url(fleet.stores[part_index % len(fleet.stores)])
-        return [
+        lines = [
             *format_file("synthesis.toml", self.format_node_settings(host, endpoint)),
             f"start_job synthesis {self.bench} synthesize --config synthesis.toml"
             f" --nodes {len(fleet.by_role['serve'])} --startup-timeout {self.options.timeout}s"
             f" --part-index {part_index} --part-count {len(hosts)} --output results/synthesis.json",
             "time_phase synthesize wait_for_job synthesis",
             "grep -q 'Stored .* of segments' results/synthesis.log || fail_job synthesis",
-            *(["[ -f results/synthesis.json ] || fail_job synthesis"] * (part_index == 0)),
+        ]
+        if host != fleet.primary:
+            return lines
+        # The coordinator reads every manifest, a few at a time, while all other hosts wait.
+        profile = f"fetch_url {self.primary_url}/_control/profile"
+        return [
+            f"{profile} >profile.json",
+            f"{profile} -X PUT -d none",
+            *lines,
+            "[ -f results/synthesis.json ] || fail_job synthesis",
+            f"{profile} -X PUT -d @profile.json",
         ]
 
     def build_leader_start(self, host: Host) -> list[str]:
@@ -238,6 +248,7 @@ class Plan:
                 f"start_job load {self.bench} load --url {urls} --output results/load.json"
                 f" --rate {options.rate / len(fleet.by_role['load'])} --zones {options.zones}"
                 f" --warmup {WARMUP_SECONDS}s --duration {options.seconds}s"
+                f" --digested-percent {options.digested_percent}"
                 f" {'--credentials-dir .' if options.credentials else ''} {options.load_arguments}"
                 ' --start-at "$(date -u -d "@$start_time" +%FT%TZ)"',
             ]

@@ -235,7 +235,7 @@ def test_driver_serves_and_changes_a_synthesized_index(tmp_path: Path) -> None:
         result = run_driver(tmp_path, "run", *options, index_host_count=0)
     assert result.returncode == 0, result.stderr
     report = json.loads(result.stdout)
-    assert report["wrong_answers"] == 0 < report["checked_answers"]
+    assert report["wrong_answers"] == 0 < report["digested_answers"] < report["checked_answers"]
     assert 0 < report["scanned_table_bytes"] < report["synthesized_table_bytes"]
     logs = "".join(path.read_text() for path in tmp_path.glob("results/*/node.log"))
     assert "building the index" not in logs

@@ -1,5 +1,6 @@
 //! Builds and sends HTTP/1.1 responses.
 
+use std::cell::Cell;
 use std::fmt::{Display, Write as _};
 use std::fs::File;
 use std::io::{self, Write as _};
@@ -22,6 +23,11 @@ const WRITE_BYTES: u64 = 256 * 1024;
 /// Tokio rounds a deadline up to a millisecond tick and then sleeps for whole milliseconds, so a
 /// timer is this late on average.
 pub(crate) const MEAN_TIMER_LATENESS: Duration = Duration::from_millis(1);
+
+thread_local! {
+    /// The buffer of the thread's last write. Reusing it saves allocating and zeroing each body.
+    static SPARE_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 pub(crate) enum Source {
     Memory(Bytes),
@@ -125,30 +131,39 @@ impl Response {
         self
     }
 
-    /// Sends the response at the pace of `delivery`. A file is read on this thread, which is fast
-    /// only while it is in the page cache.
+    /// Sends the response at the pace of `delivery`.
     pub async fn send(&self, stream: &mut Stream, delivery: &Delivery) -> io::Result<()> {
         let body_bytes = delivery.count_body_bytes(self);
         let flipped_offset = (delivery.corruption == Some(Corruption::FlipBit) && body_bytes > 0)
             .then(|| rand::random_range(0..body_bytes));
-        let mut buffer = Vec::new();
         for start in (0..body_bytes.max(1)).step_by(WRITE_BYTES as usize) {
             let end = body_bytes.min(start + WRITE_BYTES);
             delivery.wait_for_byte(end).await;
-            let length = (end - start) as usize;
-            buffer.clear();
-            buffer.reserve(self.headers.len() + 128 + length);
-            if start == 0 {
-                self.write_head(&mut buffer)?;
+            let head = if start == 0 {
+                self.format_head()?
+            } else {
+                Vec::new()
+            };
+            let (mut buffer, length) = (SPARE_BUFFER.take(), head.len() + (end - start) as usize);
+            buffer.resize(buffer.len().max(length), 0);
+            buffer[..head.len()].copy_from_slice(&head);
+            let (offset, target) = (self.range.start + start, head.len()..length);
+            match &self.source {
+                // A download of a large object may wait for the disk, and must not delay small reads.
+                Source::File(file) if body_bytes > WRITE_BYTES => {
+                    let file = file.clone();
+                    let read =
+                        move || (file.read_exact_at(&mut buffer[target], offset)).map(|()| buffer);
+                    buffer = tokio::task::spawn_blocking(read).await??;
+                }
+                source => source.read_bytes(offset, &mut buffer[target])?,
             }
-            let head_length = buffer.len();
-            buffer.resize(head_length + length, 0);
-            let chunk = &mut buffer[head_length..];
-            self.read_body(start, chunk)?;
+            let chunk = &mut buffer[head.len()..length];
             if let Some(offset) = flipped_offset.filter(|offset| (start..end).contains(offset)) {
                 chunk[(offset - start) as usize] ^= 1 << rand::random_range(0..8);
             }
-            stream.write_all(&buffer).await?;
+            stream.write_all(&buffer[..length]).await?;
+            SPARE_BUFFER.set(buffer);
             stream.flush().await?;
             if end < body_bytes {
                 // A large body must not delay the other connections of this thread.
@@ -162,7 +177,8 @@ impl Response {
         self.range.end - self.range.start
     }
 
-    fn write_head(&self, buffer: &mut Vec<u8>) -> io::Result<()> {
+    fn format_head(&self) -> io::Result<Vec<u8>> {
+        let mut buffer = Vec::with_capacity(self.headers.len() + 128);
         let reason = StatusCode::from_u16(self.status)
             .ok()
             .and_then(|status| status.canonical_reason());
@@ -177,12 +193,14 @@ impl Response {
         if !matches!(self.status, 204 | 304) {
             write!(buffer, "Content-Length: {}\r\n", self.content_length())?;
         }
-        write!(buffer, "\r\n")
+        write!(buffer, "\r\n")?;
+        Ok(buffer)
     }
+}
 
-    fn read_body(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
-        let offset = self.range.start + offset;
-        match &self.source {
+impl Source {
+    fn read_bytes(&self, offset: u64, output: &mut [u8]) -> io::Result<()> {
+        match self {
             Source::File(file) => file.read_exact_at(output, offset)?,
             Source::Virtual(object) => object.read_bytes(offset, output),
             Source::Memory(bytes) => {

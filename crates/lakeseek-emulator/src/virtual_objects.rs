@@ -30,6 +30,7 @@ pub trait VirtualObjectSource: Debug + Send + Sync {
     /// Whether `open_object(path)` is slow, and so must not run on a serving thread.
     fn needs_preparation(&self, path: &str) -> bool;
 
+    /// `path` has passed [`Self::contains_path`].
     fn open_object(&self, path: &str) -> io::Result<Arc<dyn VirtualObject>>;
 }
 

@@ -8,6 +8,16 @@ use lakeseek_bench::virtual_files::{Layout, Patch};
 
 use crate::polynomial::{ONE, compute_byte_shift, multiply, shift_by_word};
 
+/// Item `[nibble][bit]` has all bits set if `nibble` has `bit`, and otherwise none.
+const NIBBLE_MASKS: [[u32; 4]; 16] = {
+    let (mut masks, mut index) = ([[0; 4]; 16], 0);
+    while index < 64 {
+        masks[index / 4][index % 4] = ((index as u32 / 4) >> (index % 4) & 1).wrapping_neg();
+        index += 1;
+    }
+    masks
+};
+
 /// Numbers the listeners of a file: the cohort within the file times [`SLOT_COUNT`], plus the slot.
 pub type ListenerNumber = u32;
 
@@ -72,7 +82,7 @@ impl RangeChecksum {
 pub struct ContentChecksum {
     constant: u32,
     /// The change that each bit of a listener's [`ListenerInputs`] makes.
-    matrices: BTreeMap<ListenerNumber, [[u32; 32]; 2]>,
+    matrices: Vec<(ListenerNumber, [[u32; 32]; 2])>,
 }
 
 impl ContentChecksum {
@@ -106,21 +116,24 @@ impl ContentChecksum {
         );
         let mut formula = Self {
             constant: checksum,
-            matrices,
+            matrices: matrices.into_iter().collect(),
         };
         formula.constant = formula.evaluate(get_inputs);
         formula
     }
 
     pub fn evaluate(&self, get_inputs: impl Fn(ListenerNumber) -> ListenerInputs) -> u32 {
-        let mut sum = self.constant;
+        let mut sums = [0; 4];
         for (number, matrix) in &self.matrices {
             for (columns, input) in matrix.iter().zip(get_inputs(*number).0) {
-                for (bit, column) in columns.iter().enumerate() {
-                    sum ^= if input & 1 << bit == 0 { 0 } else { *column };
+                // Masks from a table vectorize, where a test of each bit would be a random branch.
+                let (quads, _) = columns.as_chunks::<4>();
+                for (index, quad) in quads.iter().enumerate() {
+                    let masks = NIBBLE_MASKS[(input >> (4 * index) & 0xf) as usize];
+                    sums = std::array::from_fn(|lane| sums[lane] ^ quad[lane] & masks[lane]);
                 }
             }
         }
-        sum
+        sums.iter().fold(self.constant, |sum, lane| sum ^ lane)
     }
 }

@@ -79,6 +79,7 @@ impl LoadRecord {
         );
         self.rate += other.rate;
         self.answers.checked += other.answers.checked;
+        self.answers.counted_only += other.answers.counted_only;
         self.answers.wrong += other.answers.wrong;
         self.statistics.merge(&other.statistics);
         for (&commit, &time_ms) in &other.first_seen_times {

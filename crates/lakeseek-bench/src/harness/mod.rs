@@ -191,7 +191,7 @@ async fn run_all_parts(
             .filter(|_| options.cluster.token_per_listener),
         ..options.build_transport_spec(deployment.build_client_config())
     };
-    let generator = LoadGenerator::connect(transport_spec, workload).await?;
+    let generator = LoadGenerator::connect(transport_spec, workload, 100).await?;
     let driver = Driver {
         options,
         cpu_plan,

@@ -74,6 +74,9 @@ pub struct PartOptions {
     /// Where `credentials` writes its files. With it, `load` uses their certificate and JWT
     #[arg(long = "credentials-dir", requires = "part", value_name = "DIRECTORY")]
     pub credentials_directory: Option<PathBuf>,
+    /// The random share of answers whose values `load` checks. It checks every row count and snapshot
+    #[arg(long, requires = "part", value_name = "PERCENT", default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..=100))]
+    pub digested_percent: u32,
     /// When the changes of `write` or the measured period of `load` begin, such as 2030-01-31T12:00:00Z
     #[arg(long = "start-at", requires = "part", value_name = "TIME", value_parser = humantime::parse_rfc3339)]
     pub start_time: Option<SystemTime>,
@@ -202,7 +205,8 @@ async fn send_load(options: &BenchOptions, workload: &Workload) -> Result<Report
     if let Some(directory) = &options.parts.credentials_directory {
         config = TlsCredentials::load_client_credentials(directory, config)?;
     }
-    let generator = LoadGenerator::connect(options.build_transport_spec(config), workload).await?;
+    let spec = options.build_transport_spec(config);
+    let generator = LoadGenerator::connect(spec, workload, options.parts.digested_percent).await?;
     let start_time = options
         .parts
         .start_time

@@ -32,6 +32,8 @@ pub struct Report {
     pub client: ClientKind,
     /// Counts every phase, the warm-up and the rate search included.
     pub checked_answers: u64,
+    /// The part of `checked_answers` whose values were compared, beside the row count and snapshot.
+    pub digested_answers: u64,
     pub wrong_answers: u64,
     /// Why the figures must not be quoted.
     pub void_reason: Option<String>,
@@ -283,6 +285,7 @@ impl Report {
             format: options.format,
             client: options.client,
             checked_answers: answers.checked,
+            digested_answers: answers.checked - answers.counted_only,
             wrong_answers,
             void_reason,
             load,

@@ -1,7 +1,7 @@
 //! The open-loop load generator.
 //!
-//! A dedicated thread schedules Poisson arrivals, because the runtime's timer would add a
-//! millisecond to every lookup. Latency runs from the scheduled time to the last byte, so a late
+//! A task schedules Poisson arrivals with a [`PreciseTimer`], because the runtime's timer would add
+//! a millisecond to every lookup. Latency runs from the scheduled time to the last byte, so a late
 //! send counts against the result and never hides a stall.
 
 mod checker;
@@ -16,15 +16,17 @@ mod zones;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use lakeseek_types::wire::{KeyText, LookupRequest};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
+use tokio::task::coop::consume_budget;
 use tokio_util::sync::CancellationToken;
-use tokio_util::task::TaskTracker;
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
 use crate::model::{ChangeSchedule, Column, Listener, Random, Stream, TimeRange, VirtualListener};
 use crate::oracle::{Oracle, Query, QueryKey};
+use crate::process::PreciseTimer;
 use crate::scenario::Workload;
 use checker::UncheckedAnswer;
 pub use checker::{CheckCounts, Checker};
@@ -85,7 +87,12 @@ pub fn create_cancelled_token() -> CancellationToken {
 }
 
 impl LoadGenerator {
-    pub async fn connect(spec: TransportSpec, workload: &Workload) -> Result<Arc<Self>> {
+    /// The values of a random `digested_percent` of the answers are checked.
+    pub async fn connect(
+        spec: TransportSpec,
+        workload: &Workload,
+        digested_percent: u32,
+    ) -> Result<Arc<Self>> {
         let (schedule, format) = (workload.schedule.clone(), spec.format);
         Ok(Arc::new(Self {
             transport: Transport::connect(spec).await?,
@@ -98,7 +105,7 @@ impl LoadGenerator {
                 }
             },
             in_flight_permits: Semaphore::new(IN_FLIGHT_LIMIT),
-            checker: Checker::start(Oracle::new(schedule.clone()), format)?,
+            checker: Checker::start(Oracle::new(schedule.clone()), format, digested_percent)?,
             observer: CommitObserver::default(),
             schedule,
         }))
@@ -139,12 +146,8 @@ impl LoadGenerator {
         duration: Duration,
         extension: CancellationToken,
     ) -> Result<(LoadStatistics, Duration)> {
-        let cancellation = CancellationToken::new();
-        let _cancel_on_drop = cancellation.clone().drop_guard();
-        let generator = self.clone();
-        let schedule_arrivals =
-            move || generator.schedule_arrivals(rate, duration, &extension, &cancellation);
-        let (period, duration) = tokio::task::spawn_blocking(schedule_arrivals).await?;
+        let arrivals = tokio::spawn(self.clone().schedule_arrivals(rate, duration, extension));
+        let (period, duration) = AbortOnDropHandle::new(arrivals).await??;
         period.tasks.close();
         period.tasks.wait().await;
         Ok((std::mem::take(&mut *period.statistics.lock()), duration))
@@ -175,13 +178,13 @@ impl LoadGenerator {
         self.send_query(query, &TaskTracker::new(), |_| {}).await;
     }
 
-    fn schedule_arrivals(
+    async fn schedule_arrivals(
         self: Arc<Self>,
         rate: f64,
         mut duration: Duration,
-        extension: &CancellationToken,
-        cancellation: &CancellationToken,
-    ) -> (Arc<LoadPeriod>, Duration) {
+        extension: CancellationToken,
+    ) -> Result<(Arc<LoadPeriod>, Duration)> {
+        let timer = PreciseTimer::new().context("cannot create a timer")?;
         let mut random = Random::new(rand::random(), Stream::Traffic, 0);
         let period = Arc::new(LoadPeriod {
             start: Instant::now(),
@@ -189,23 +192,25 @@ impl LoadGenerator {
             tasks: TaskTracker::new(),
         });
         let mut offset_seconds = random.sample_exponential() / rate;
-        while !cancellation.is_cancelled() {
+        loop {
             if offset_seconds >= duration.as_secs_f64() {
                 if extension.is_cancelled() {
-                    break;
+                    return Ok((period, duration));
                 }
                 duration = Duration::from_secs(offset_seconds as u64 + 1);
             }
             let (query, key_class) = self.sampler.sample_query(&mut random);
             let offset = Duration::from_secs_f64(offset_seconds);
-            std::thread::sleep(offset.saturating_sub(period.start.elapsed()));
+            match offset.saturating_sub(period.start.elapsed()) {
+                Duration::ZERO => consume_budget().await,
+                delay => timer.sleep(delay).await?,
+            }
             period.tasks.spawn(
                 self.clone()
                     .time_lookup(period.clone(), offset, query, key_class),
             );
             offset_seconds += random.sample_exponential() / rate;
         }
-        (period, duration)
     }
 
     async fn time_lookup(

@@ -127,6 +127,10 @@ mod tests {
             };
             let limit = query.newest_row_count.unwrap_or(usize::MAX);
             let row_count = table.list_plays(listener, query.range, limit, 0).len();
+            assert_eq!(
+                table.count_plays(listener, query.range, limit, 0),
+                row_count
+            );
             let expected = if key_class == KeyClass::Absent {
                 0..1
             } else {

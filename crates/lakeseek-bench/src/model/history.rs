@@ -60,19 +60,41 @@ impl History {
         range: TimeRange,
         commit: CommitNumber,
     ) -> Vec<Play> {
+        let mut plays = Vec::new();
+        for (series, deleted) in self.iter_series(listener, commit) {
+            plays.extend(series.generate_remaining_plays(range, &deleted));
+        }
+        plays
+    }
+
+    /// Returns the length of [`Self::list_plays`]. It generates only series that have deleted rows.
+    pub fn count_plays(&self, listener: Listener, range: TimeRange, commit: CommitNumber) -> usize {
+        let count_rows = |(series, deleted): (Series, Vec<_>)| match deleted.is_empty() {
+            true => series.find_rows(range).count(),
+            false => series.generate_remaining_plays(range, &deleted).count(),
+        };
+        self.iter_series(listener, commit).map(count_rows).sum()
+    }
+
+    /// Iterates over the series of `listener` at `commit`, each with its deleted ranges.
+    fn iter_series(
+        &self,
+        listener: Listener,
+        commit: CommitNumber,
+    ) -> impl Iterator<Item = (Series, Vec<TimeRange>)> {
         let population = &self.schedule.population;
         let base =
             (listener.0 < population.listener_count).then(|| (0, population.get_series(listener)));
         let additions = self.additions.get(&listener).into_iter().flatten().copied();
         let additions = additions.chain(self.schedule.list_hourly_series(listener, commit));
-        let mut plays = Vec::new();
-        for (added_commit, series) in base.into_iter().chain(additions) {
-            if added_commit <= commit {
-                let deleted = self.list_deleted_ranges(listener, added_commit, commit);
-                plays.extend(series.generate_remaining_plays(range, &deleted));
-            }
-        }
-        plays
+        (base.into_iter().chain(additions))
+            .filter(move |(added_commit, _)| *added_commit <= commit)
+            .map(move |(added_commit, series)| {
+                (
+                    series,
+                    self.list_deleted_ranges(listener, added_commit, commit),
+                )
+            })
     }
 
     /// Returns [`Self::list_deleted_ranges`] by listener id, for the listeners that have any.

@@ -4,17 +4,51 @@ use anyhow::{Context, Result, bail, ensure};
 use arrow::array::{Array, AsArray};
 use arrow::datatypes::{DataType, Int32Type, Int64Type, TimeUnit, TimestampMicrosecondType};
 use arrow::ipc::reader::StreamReader;
+use arrow::ipc::root_as_message;
+use serde::de::IgnoredAny;
 use serde_json::Value as JsonValue;
 
 use super::ResponseFormat;
 use super::digest::Digest;
 use crate::model::{Column, Value};
 
+const CONTINUATION_MARKER: [u8; 4] = [0xff; 4];
+
 /// Fails unless the body has exactly `columns`, each with the documented type.
 pub fn digest_body(format: ResponseFormat, body: &[u8], columns: &[Column]) -> Result<Digest> {
     match format {
         ResponseFormat::Arrow => digest_arrow(body, columns),
         ResponseFormat::Json => digest_json(body, columns),
+    }
+}
+
+/// Returns the number of rows in `body`, without decoding their values.
+pub fn count_rows(format: ResponseFormat, body: &[u8]) -> Result<usize> {
+    #[derive(serde::Deserialize)]
+    struct JsonRows {
+        rows: Vec<IgnoredAny>,
+    }
+    match format {
+        ResponseFormat::Arrow => count_arrow_rows(body).context("invalid Arrow stream"),
+        ResponseFormat::Json => Ok(serde_json::from_slice::<JsonRows>(body)?.rows.len()),
+    }
+}
+
+/// Reads only the header of each message, up to the end-of-stream marker.
+fn count_arrow_rows(mut stream: &[u8]) -> Option<usize> {
+    let mut row_count = 0;
+    loop {
+        let (length, remainder) = stream
+            .strip_prefix(&CONTINUATION_MARKER)?
+            .split_first_chunk()?;
+        let (header, remainder) =
+            remainder.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+        if header.is_empty() {
+            return remainder.is_empty().then_some(row_count);
+        }
+        let message = root_as_message(header).ok()?;
+        row_count += (message.header_as_record_batch()).map_or(0, |batch| batch.length() as usize);
+        stream = remainder.get(message.bodyLength() as usize..)?;
     }
 }
 

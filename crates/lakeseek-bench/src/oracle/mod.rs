@@ -12,7 +12,7 @@ mod tracks;
 use std::sync::OnceLock;
 
 use bytes::Bytes;
-use parking_lot::RwLock;
+use parking_lot::{RwLock, RwLockReadGuard};
 
 use crate::model::{
     ChangeSchedule, Column, CommitNumber, History, Listener, Play, Population, TextBuffer,
@@ -141,20 +141,50 @@ impl Oracle {
         actual.compare(&expected, query.newest_row_count.is_some())
     }
 
+    /// Checks only that `body` has as many rows as `query` has at `commit`.
+    pub fn check_row_count(
+        &self,
+        query: &Query,
+        commit: CommitNumber,
+        format: ResponseFormat,
+        body: &[u8],
+    ) -> Result<(), Mismatch> {
+        let actual = answer::count_rows(format, body)
+            .map_err(|error| Mismatch::MalformedBody(format!("{error:#}")))?;
+        let expected = match (query.key, &self.schedule.virtual_table) {
+            (QueryKey::Virtual { listener, .. }, Some(table)) => {
+                let max_row_count = query.newest_row_count.unwrap_or(usize::MAX);
+                table.count_plays(listener, query.range, max_row_count, commit)
+            }
+            (QueryKey::Listener(listener), _) => {
+                (self.read_history(commit)).count_plays(listener, query.range, commit)
+            }
+            _ => self.list_plays(query, commit).len(),
+        };
+        match actual == expected {
+            true => Ok(()),
+            false => Err(Mismatch::RowCount { actual, expected }),
+        }
+    }
+
+    /// Returns the history, advanced to at least `commit`.
+    fn read_history(&self, commit: CommitNumber) -> RwLockReadGuard<'_, History> {
+        if self.history.read().get_last_commit() < commit {
+            self.history.write().advance_to(commit);
+        }
+        self.history.read()
+    }
+
     /// Returns the rows of `query` at `commit`, in no particular order.
     pub fn list_plays(&self, query: &Query, commit: CommitNumber) -> Vec<Play> {
         let virtual_table = self.schedule.virtual_table.as_ref();
-        if virtual_table.is_none() && self.history.read().get_last_commit() < commit {
-            self.history.write().advance_to(commit);
-        }
         match query.key {
             QueryKey::Virtual { listener, .. } => virtual_table.map_or_else(Vec::new, |table| {
                 let max_row_count = query.newest_row_count.unwrap_or(usize::MAX);
                 table.list_plays(listener, query.range, max_row_count, commit)
             }),
             QueryKey::Listener(listener) => {
-                self.history
-                    .read()
+                self.read_history(commit)
                     .list_plays(listener, query.range, commit)
             }
             QueryKey::Track(track) => self.list_track_plays(track, query.range, commit),
@@ -169,7 +199,7 @@ impl Oracle {
             postings.write().advance_to(&self.schedule, commit);
         }
         let candidates = postings.read().list_candidates(track);
-        let history = self.history.read();
+        let history = self.read_history(commit);
         candidates
             .into_iter()
             .flat_map(|(listener, instant)| history.list_plays(listener, instant, commit))

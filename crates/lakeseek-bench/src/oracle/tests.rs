@@ -34,12 +34,16 @@ fn check_plays(
     for chunk in plays.chunks(100) {
         writer.write(&build_batch(chunk).unwrap()).unwrap();
     }
-    oracle.check_rows(
-        query,
-        commit,
-        ResponseFormat::Arrow,
-        &writer.into_inner().unwrap().into(),
-    )
+    let (body, format) = (writer.into_inner().unwrap().into(), ResponseFormat::Arrow);
+    let result = oracle.check_rows(query, commit, format, &body);
+    let count_result = oracle.check_row_count(query, commit, format, &body);
+    match result {
+        Err(Mismatch::RowCount { .. }) => assert_eq!(count_result, result),
+        _ => assert_eq!(count_result, Ok(())),
+    }
+    let truncated = oracle.check_row_count(query, commit, format, &body[..body.len() - 1]);
+    assert!(matches!(truncated, Err(Mismatch::MalformedBody(_))));
+    result
 }
 
 #[test]

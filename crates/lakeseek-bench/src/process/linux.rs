@@ -1,6 +1,7 @@
 //! CPU affinity, the parent-death signal and resource accounting on Linux.
 
 use std::io;
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
@@ -10,10 +11,13 @@ use anyhow::Result;
 use nix::errno::Errno;
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
+use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
 use nix::sys::wait::{Id, WaitPidFlag, waitid};
 use nix::unistd::{Pid, getpid, getppid};
 use procfs::process::Process;
 use procfs::{Lock, LockType};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
 
 use super::{ResourceUsage, Signal};
 
@@ -114,5 +118,33 @@ fn evict_path(path: &Path) -> io::Result<()> {
     match evict() {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         result => result,
+    }
+}
+
+/// A timer of microsecond precision, which wakes a task without a thread of its own.
+pub struct PreciseTimer {
+    timer: TimerFd,
+    readiness: AsyncFd<OwnedFd>,
+}
+
+impl PreciseTimer {
+    pub fn new() -> Result<Self> {
+        let flags = TimerFlags::TFD_NONBLOCK | TimerFlags::TFD_CLOEXEC;
+        let timer = TimerFd::new(ClockId::CLOCK_MONOTONIC, flags)?;
+        let descriptor = timer.as_fd().try_clone_to_owned()?;
+        // SAFETY: `readiness` owns `descriptor`, which nothing replaces or closes before it is dropped.
+        let readiness = unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?;
+        Ok(Self { timer, readiness })
+    }
+
+    /// `delay` must not be zero, which would disarm the timer.
+    pub async fn sleep(&self, delay: Duration) -> Result<()> {
+        // Setting the timer resets its count of expirations, so the descriptor is never read.
+        (self.timer).set(
+            Expiration::OneShot(delay.into()),
+            TimerSetTimeFlags::empty(),
+        )?;
+        self.readiness.readable().await?.clear_ready();
+        Ok(())
     }
 }

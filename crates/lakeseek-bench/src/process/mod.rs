@@ -20,7 +20,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 pub use cgroup::{Cgroup, ResourceLimits};
 pub use nix::sys::signal::Signal;
-pub use platform::{evict_files, list_available_cpus, lower_thread_priority, pin_current_process};
+pub use platform::{
+    PreciseTimer, evict_files, list_available_cpus, lower_thread_priority, pin_current_process,
+};
 
 const LOG_TAIL_LINE_COUNT: usize = 15;
 

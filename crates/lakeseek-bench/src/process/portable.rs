@@ -34,3 +34,15 @@ pub fn lower_thread_priority(_niceness: i32) {}
 pub fn evict_files(_directory: &std::path::Path) -> Result<()> {
     anyhow::bail!("only Linux can evict files from the page cache")
 }
+
+pub struct PreciseTimer;
+
+impl PreciseTimer {
+    pub fn new() -> Result<Self> {
+        Ok(Self)
+    }
+
+    pub async fn sleep(&self, delay: std::time::Duration) -> Result<()> {
+        Ok(tokio::task::spawn_blocking(move || std::thread::sleep(delay)).await?)
+    }
+}

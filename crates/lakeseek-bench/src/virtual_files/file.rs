@@ -72,6 +72,11 @@ impl VirtualFile {
 
     /// The inverse of [`Self::format_path`].
     pub fn parse_path(table: &VirtualTable, path: &str) -> Option<Self> {
+        Self::parse_fields(table, path).filter(|file| file.format_path(table) == path)
+    }
+
+    /// Like [`Self::parse_path`], but checks neither the directory nor the hash.
+    pub(super) fn parse_fields(table: &VirtualTable, path: &str) -> Option<Self> {
         let (directory, name) = path.strip_suffix(".parquet")?.rsplit_once('/')?;
         let bucket = directory.rsplit_once('=')?.1.parse().ok()?;
         let mut fields = name.split('-').skip(1);
@@ -95,13 +100,12 @@ impl VirtualFile {
             ),
             _ => return None,
         };
-        let file = Self {
+        Some(Self {
             bucket,
             first_cohort,
             shape,
             written_unix_ms,
-        };
-        (file.format_path(table) == path).then_some(file)
+        })
     }
 
     /// `cohort_offset` is relative to `first_cohort`.

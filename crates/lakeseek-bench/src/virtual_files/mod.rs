@@ -147,14 +147,14 @@ impl VirtualObjectSource for VirtualFiles {
     }
 
     fn needs_preparation(&self, path: &str) -> bool {
-        VirtualFile::parse_path(&self.table, path).is_some_and(|file| {
+        VirtualFile::parse_fields(&self.table, path).is_some_and(|file| {
             matches!(file.shape, FileShape::Recent { .. })
                 && !self.recent_layouts.contains_key(&file.shape)
         })
     }
 
     fn open_object(&self, path: &str) -> io::Result<Arc<dyn VirtualObject>> {
-        let file = VirtualFile::parse_path(&self.table, path).ok_or(io::ErrorKind::NotFound)?;
+        let file = VirtualFile::parse_fields(&self.table, path).ok_or(io::ErrorKind::NotFound)?;
         Ok(Arc::new(OpenFile {
             table: self.table.clone(),
             layout: self.get_layout(&file.shape).map_err(io::Error::other)?,

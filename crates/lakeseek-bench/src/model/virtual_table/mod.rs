@@ -193,17 +193,8 @@ impl VirtualTable {
         max_row_count: usize,
         commit: CommitNumber,
     ) -> Vec<Play> {
-        if !self.has_rows(listener, commit) {
-            return Vec::new();
-        }
-        let find_hour = |time: i64| time.saturating_sub(RECENT_START).max(0) / MICROS_PER_HOUR;
-        let hour_count = self.count_hours(listener.bucket, commit);
-        let hours = find_hour(range.start)..(find_hour(range.end) + 1).min(hour_count.into());
         let id = self.get_listener_id(listener);
-        hours
-            .rev()
-            .map(|hour| self.get_hour_series(listener.slot, hour as u32))
-            .chain([self.get_archive_series(listener.slot)])
+        self.iter_series(listener, range, commit)
             .flat_map(|series| series.generate_plays(range).rev())
             .take(max_row_count)
             .map(|mut play| {
@@ -212,6 +203,43 @@ impl VirtualTable {
                 play
             })
             .collect()
+    }
+
+    /// Returns the length of [`Self::list_plays`], without generating the rows.
+    pub fn count_plays(
+        &self,
+        listener: VirtualListener,
+        range: TimeRange,
+        max_row_count: usize,
+        commit: CommitNumber,
+    ) -> usize {
+        let mut row_count = 0;
+        for series in self.iter_series(listener, range, commit) {
+            row_count += series.find_rows(range).count();
+            if row_count >= max_row_count {
+                return max_row_count;
+            }
+        }
+        row_count
+    }
+
+    /// Iterates over the series of `listener` that may overlap `range`, newest first.
+    fn iter_series(
+        &self,
+        listener: VirtualListener,
+        range: TimeRange,
+        commit: CommitNumber,
+    ) -> impl Iterator<Item = Series> {
+        let find_hour = |time: i64| time.saturating_sub(RECENT_START).max(0) / MICROS_PER_HOUR;
+        let hour_count = self.count_hours(listener.bucket, commit);
+        let hours = find_hour(range.start)..(find_hour(range.end) + 1).min(hour_count.into());
+        let series = self.has_rows(listener, commit).then(move || {
+            hours
+                .rev()
+                .map(move |hour| self.get_hour_series(listener.slot, hour as u32))
+                .chain([self.get_archive_series(listener.slot)])
+        });
+        series.into_iter().flatten()
     }
 }
 
