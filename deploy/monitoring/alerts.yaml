@@ -103,6 +103,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks the active version of {{ $value }} shards of {{ $labels.index }}."
           runbook: docs/operations.md#lakeseekshardslagging
+      - alert: LakeseekNodeOutOfService
+        expr: avg_over_time(lakeseek_node_ejected[10m]) + avg_over_time(lakeseek_node_isolated[10m]) > 0.5
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} is ejected or isolated for most of the time."
+          runbook: docs/operations.md#lakeseeknodeoutofservice
       - alert: LakeseekShardMaintenanceFailing
         expr: increase(lakeseek_shard_errors_total[5m]) > 0
         for: 30m

@@ -171,5 +171,6 @@ export interface ClusterStatus {
   leader_id: number | null;
   nodes: NodeInfo[];
   lost_nodes: { id: number; url: string; lost_at: string }[];
+  ejected_node_ids: number[];
   indexes: IndexStatus[];
 }

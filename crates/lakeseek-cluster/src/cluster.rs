@@ -256,6 +256,12 @@ impl Cluster {
         self.membership.leadership.subscribe()
     }
 
+    /// Returns whether the coordinator has dropped this node, which cannot reach it, and has kept most
+    /// other members.
+    pub fn is_isolated(&self) -> bool {
+        self.membership.is_isolated.load(Ordering::Relaxed)
+    }
+
     /// Returns the level that all members can read. Write a format, or call a method, of a level
     /// only once this has reached it. It never falls, and the leader is the first to see it rise.
     pub fn get_format_level(&self) -> FormatLevel {

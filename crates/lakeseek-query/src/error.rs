@@ -8,9 +8,20 @@ use lakeseek_replica::ProbeError;
 use lakeseek_source::SchemaError;
 use lakeseek_storage::StorageError;
 use lakeseek_types::UnsupportedColumnType;
+use serde::{Deserialize, Serialize};
 
 /// The `code` of a refusal.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr, strum::VariantArray)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    Serialize,
+    Deserialize,
+    strum::IntoStaticStr,
+    strum::VariantArray,
+)]
 #[strum(serialize_all = "snake_case")]
 pub enum ErrorCode {
     BadRequest,
@@ -55,7 +66,7 @@ impl ErrorCode {
 }
 
 /// A refusal. The message never contains a key or a row's values.
-#[derive(Clone, Debug, thiserror::Error)]
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
 #[error("{message}")]
 pub struct LookupError {
     pub code: ErrorCode,

@@ -23,7 +23,7 @@ use crate::{QueryLimits, QuerySettings};
 const DEFAULT_TIMEOUT_MS: u64 = 5_000;
 const MAX_TIMEOUT_MS: u64 = 600_000;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub enum Operation {
     Rows,
     Batch,
@@ -75,7 +75,7 @@ pub struct Query {
     pub arrival: Instant,
     pub client_round_trip: Duration,
     pub(crate) arrival_boot_time: BootTime,
-    pub(crate) deadline: Instant,
+    pub deadline: Instant,
     pub(crate) memory: LookupMemory,
     /// Set once the lookup is admitted.
     pub(crate) permit: OnceLock<Permit>,
@@ -208,7 +208,7 @@ impl Query {
     }
 
     /// Returns whether the lookup was found to be unable to meet the latency target.
-    pub(crate) fn is_long(&self) -> bool {
+    pub fn is_long(&self) -> bool {
         self.permit.get().is_some_and(Permit::is_long)
     }
 

@@ -40,6 +40,7 @@ mod remote;
 mod remote_cache;
 mod repair;
 mod service;
+mod silent_replicas;
 mod store_probe;
 mod store_probe_limit;
 mod supervisor;

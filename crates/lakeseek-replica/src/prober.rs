@@ -1,11 +1,12 @@
 //! Finds a key's entries at exactly one version: locally, else on a replica, else in the index store.
 
 use std::iter::successors;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use futures::future::Either;
+use futures::future::{Either, poll_immediate};
 use lakeseek_index::included::{ColumnSearch, KeyCounts, ValueBlock};
 use lakeseek_index::{IndexError, ProbeLimits, ProbeOutput, ProbeQuery, ProbeTarget};
 use lakeseek_metadata::{VersionError, VersionLog, VersionState};
@@ -24,11 +25,15 @@ use crate::metrics::METRICS;
 use crate::placement::Placement;
 use crate::preload::PreloadChannel;
 use crate::probe_memory::ProbeMemory;
-use crate::remote::{RoundTripEstimate, probe_replicas};
+use crate::remote::{MAX_HEDGE_DELAY, RoundTripEstimate, probe_replicas};
 use crate::remote_cache::RemoteProbeCache;
 use crate::repair::{BlockReport, request_version_restore};
 use crate::service::NodeResources;
+use crate::silent_replicas::SilentReplicas;
 
+/// How long a local probe may wait for the disk before a replica is asked as well. It allows for two
+/// rounds of reads from a network volume.
+const DISK_HEDGE_DELAY: Duration = Duration::from_millis(4);
 /// How long replicas may take to reply before the index store is probed as well.
 const STORE_FALLBACK_DELAY: Duration = Duration::from_millis(200);
 /// After this long without a reply, the index store is probed whatever the budget of hedges. It
@@ -46,6 +51,8 @@ pub struct Prober {
     pub(crate) preload: PreloadChannel,
     pub(crate) round_trip: RoundTripEstimate,
     pub(crate) replica_hedges: HedgeBudget,
+    pub(crate) silent_replicas: SilentReplicas,
+    disk_hedges: HedgeBudget,
     store_hedges: HedgeBudget,
     started_at: Instant,
     /// Lets one lookup at a time ask other nodes to restore a version.
@@ -71,6 +78,8 @@ impl Prober {
             preload: PreloadChannel::default(),
             round_trip: RoundTripEstimate::default(),
             replica_hedges: HedgeBudget::new(),
+            silent_replicas: SilentReplicas::default(),
+            disk_hedges: HedgeBudget::new(),
             store_hedges: HedgeBudget::new(),
             started_at: Instant::now(),
             restore_lock: Default::default(),
@@ -109,7 +118,18 @@ impl Prober {
 
     /// Call it on the serving runtime, with a timeout.
     pub async fn run_attempt(&self, attempt: ProbeAttempt<'_>) -> Result<ProbeOutput, ProbeError> {
-        if let Some(result) = self.probe_local(attempt).await {
+        let local_result = {
+            let mut local_probe = pin!(self.probe_local(attempt));
+            match poll_immediate(&mut local_probe).await {
+                Some(result) => result,
+                None => tokio::select! {
+                    biased;
+                    result = local_probe => result,
+                    Some(result) = Box::pin(self.hedge_disk_probe(attempt)) => Some(result),
+                },
+            }
+        };
+        if let Some(result) = local_result {
             return result;
         }
         // Boxing keeps the future of the common, local case small.
@@ -118,6 +138,28 @@ impl Prober {
                 .get_or_probe(attempt, self.probe_remote(attempt)),
         )
         .await
+    }
+
+    /// Asks the other replicas once the local probe is slow, and the budget allows it.
+    async fn hedge_disk_probe(
+        &self,
+        attempt: ProbeAttempt<'_>,
+    ) -> Option<Result<ProbeOutput, ProbeError>> {
+        self.disk_hedges.record_probe();
+        let mut delay = attempt.choose_hedge_delay(DISK_HEDGE_DELAY);
+        sleep(delay).await;
+        while !self.disk_hedges.try_spend() {
+            sleep(delay).await;
+            delay *= 2;
+        }
+        METRICS.probe_hedges.inc();
+        let start = Instant::now();
+        let result = probe_replicas(self, attempt).await?;
+        METRICS.replica_probes.inc();
+        if start.elapsed() <= MAX_HEDGE_DELAY {
+            self.disk_hedges.refund_hedge();
+        }
+        Some(result)
     }
 
     /// Reports `blocks` of `key` that a lookup found missing or corrupt. A replica of their shard

@@ -12,7 +12,7 @@ use lakeseek_index::included::FoundRow;
 use lakeseek_index::{PageLimit, ProbeOutput, ProbeQuery, ProbeTarget};
 use lakeseek_metadata::VersionNonce;
 use lakeseek_storage::{HedgeCause, run_hedged};
-use lakeseek_types::{Entry, FileRecord, Key, OrderRange, ProbeHit, Shard, Version};
+use lakeseek_types::{Entry, FileRecord, Key, NodeInfo, OrderRange, ProbeHit, Shard, Version};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
 
@@ -28,7 +28,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const LARGE_CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_MEMORY_WAIT: Duration = Duration::from_millis(250);
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(2);
-const MAX_HEDGE_DELAY: Duration = Duration::from_millis(50);
+pub(crate) const MAX_HEDGE_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Serialize, Deserialize)]
 struct ProbeRequest<'a> {
@@ -160,6 +160,11 @@ pub(crate) async fn probe_replicas(
     // A random first choice spreads a hot key over the replicas.
     let rotation = lakeseek_runtime::random_range(0..replicas.len().max(1));
     replicas.rotate_left(rotation);
+    replicas.sort_by_cached_key(|index| {
+        let replica = &placement.members[*index];
+        let is_silent = prober.silent_replicas.is_silent(replica.id);
+        (is_silent, replica.zone != cluster.node().zone)
+    });
 
     let request = ProbeRequest {
         index_name: &prober.index_name,
@@ -186,11 +191,8 @@ pub(crate) async fn probe_replicas(
             return None;
         }
         METRICS.probe_hedges.inc_by(is_hedge.into());
-        let (address, start) = (
-            &placement.members[replicas.next()?].rpc_address,
-            Instant::now(),
-        );
-        let call = call_replica(prober, attempt, address, request.clone());
+        let (replica, start) = (&placement.members[replicas.next()?], Instant::now());
+        let call = call_replica(prober, attempt, replica, request.clone());
         Some(call.map(move |result| {
             if is_hedge && result.is_some() && start.elapsed() <= 2 * delay {
                 prober.replica_hedges.refund_hedge();
@@ -206,7 +208,7 @@ pub(crate) async fn probe_replicas(
 async fn call_replica(
     prober: &Prober,
     attempt: ProbeAttempt<'_>,
-    address: &str,
+    replica: &NodeInfo,
     request: Bytes,
 ) -> Option<Result<ProbeOutput, ProbeError>> {
     let (start, is_large) = (Instant::now(), attempt.memory.is_reserved());
@@ -215,13 +217,17 @@ async fn call_replica(
         false => CALL_TIMEOUT,
     };
     let context = &prober.resources.context;
+    if !is_large {
+        prober.silent_replicas.record_call(replica.id);
+    }
     let response = context
         .cluster
         .rpc()
-        .call(address, PROBE_METHOD, request, call_timeout)
+        .call(&replica.rpc_address, PROBE_METHOD, request, call_timeout)
         .await
         .inspect_err(|error| tracing::debug!(%error, "a replica did not answer a probe"))
         .ok()?;
+    prober.silent_replicas.record_answer(replica.id);
     if !is_large {
         prober.round_trip.record_sample(start.elapsed());
         return decode_response(&response);

@@ -34,7 +34,10 @@ use crate::checks::{check_data_directory, run_startup_checks};
 use crate::cluster_record::{DiskCopy, RecordWatcher};
 use crate::config::MemoryPlan;
 use crate::context::NodeContext;
-use crate::http::{Api, ResultCache, UtilizationMeter, serve_connections, start_tls};
+use crate::http::{
+    Api, NodeHealth, ResultCache, UtilizationMeter, register_forwarding_handler, serve_connections,
+    start_health_monitor, start_tls,
+};
 use crate::indexes::{IndexSet, prepare_index};
 use crate::node_registration::register_node;
 use crate::reconfiguration::Reconfiguration;
@@ -105,6 +108,8 @@ async fn serve_until_signal(
     let (context, draining) = (api.context.clone(), api.draining.clone());
     let (api, cluster) = (Arc::new(ArcSwap::from_pointee(api)), &context.cluster);
     register_node(&api, killed_node_ids);
+    start_health_monitor(&api);
+    register_forwarding_handler(&api);
     (context.cluster_record.clone()).follow_store(context.shutdown.clone());
     let reconfiguration = Reconfiguration {
         config_path: config_path.into(),
@@ -168,17 +173,18 @@ async fn start_node(
     let tls = config.tls.as_ref().map(start_tls).transpose()?;
     let authenticator = Authenticator::start(&config, None).await?;
     run_startup_checks(&config, data_directory, &background).await?;
-    let listener = bind_listener(options.listen)
-        .with_context(|| format!("cannot listen on {}", options.listen))?;
+    let describe_error = || format!("cannot listen on {}", options.listen);
+    let socket = bind_socket(options.listen).with_context(describe_error)?;
     let rpc_address = SocketAddr::new(options.listen.ip(), options.rpc_port);
-    let rpc_listener =
-        bind_listener(rpc_address).with_context(|| format!("cannot listen on {rpc_address}"))?;
+    let rpc_listener = bind_socket(rpc_address)
+        .and_then(|socket| socket.listen(LISTEN_BACKLOG))
+        .with_context(|| format!("cannot listen on {rpc_address}"))?;
     let host = choose_advertised_host(options);
     let host_filter = build_host_filter(&config, options);
     let scheme = if tls.is_some() { "https" } else { "http" };
     let node = NodeInfo {
         id: load_node_id(data_directory),
-        url: format!("{scheme}://{host}:{}", listener.local_addr()?.port()),
+        url: format!("{scheme}://{host}:{}", socket.local_addr()?.port()),
         rpc_address: format!("{host}:{}", rpc_listener.local_addr()?.port()),
         zone: options.zone.clone(),
         roles: options.roles,
@@ -218,6 +224,8 @@ async fn start_node(
         shutdown: CancellationToken::new(),
     });
     let (api, indexes) = start_services(&context, memory_plan, authenticator, host_filter).await?;
+    // Until now, connections were refused, so that their lookups went to other nodes at once.
+    let listener = socket.listen(LISTEN_BACKLOG).with_context(describe_error)?;
     Ok((listener, tls, api, indexes))
 }
 
@@ -301,6 +309,8 @@ async fn start_services(
         authenticator: Arc::new(authenticator),
         host_filter,
         utilization: UtilizationMeter::start(),
+        health: Arc::new(NodeHealth::new(config.latency_target)),
+        forwarding_budget: Default::default(),
         has_been_ready: Default::default(),
         draining: CancellationToken::new(),
     };
@@ -314,7 +324,7 @@ fn lock_data_directory(directory: &Path) -> anyhow::Result<File> {
     Ok(file)
 }
 
-fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
+fn bind_socket(address: SocketAddr) -> std::io::Result<TcpSocket> {
     let socket = if address.is_ipv4() {
         TcpSocket::new_v4()
     } else {
@@ -322,7 +332,7 @@ fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
     }?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
-    socket.listen(LISTEN_BACKLOG)
+    Ok(socket)
 }
 
 fn choose_advertised_host(options: &NodeOptions) -> String {

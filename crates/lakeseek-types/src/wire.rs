@@ -40,7 +40,7 @@ pub mod headers {
     pub const SHEDDING: &str = "lakeseek-shedding";
     /// The value of [`SHEDDING`] if the store limits that rate, so that no other node would answer.
     pub const SHEDDING_STORE: &str = "store";
-    /// On every response of a node that should get no lookups: `starting`, `ejected` or `draining`.
+    /// From a node that should get no lookups: `starting`, `ejected`, `isolated` or `draining`.
     pub const NODE_STATE: &str = "lakeseek-node-state";
     pub const NEXT_CURSOR: &str = "lakeseek-next-cursor";
     /// On every response, so that a client can verify that an advertised address leads to that node.
@@ -362,6 +362,10 @@ pub struct ClusterStatus {
     /// The nodes that stopped without leaving in the last 24 hours, and have not been replaced.
     #[serde(default)]
     pub lost_nodes: Vec<LostNode>,
+    /// The outliers among `nodes`, which fail `/ready` and forward their lookups.
+    #[serde(default)]
+    #[schema(value_type = Vec<u64>)]
+    pub ejected_node_ids: Vec<NodeId>,
     pub indexes: Vec<IndexStatus>,
 }
 

@@ -115,6 +115,7 @@ class ClusterStatus(TypedDict):
     leader_id: int | None
     nodes: list[NodeInfo]
     lost_nodes: list[LostNode]
+    ejected_node_ids: list[int]
     indexes: list[IndexStatus]
 
 

@@ -4,6 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use lakeseek_storage::ETag;
+use lakeseek_types::NodeInfo;
 use tokio::time::{sleep, timeout};
 
 use super::{
@@ -28,6 +29,10 @@ const LIST_RESTORER_COUNT: usize = 3;
 struct LeaderObservation {
     etag: Option<ETag>,
     first_seen_at: BootTime,
+    /// The epoch that it names.
+    epoch: Option<u64>,
+    /// The renewals of that epoch that this node has seen since its last accepted heartbeat.
+    renewal_count: u32,
 }
 
 impl Membership {
@@ -44,6 +49,7 @@ impl Membership {
                 .is_some_and(|holder| self.can_preempt(holder));
             if !can_preempt && let Some(delay) = self.send_heartbeat(false).await {
                 observation = None;
+                self.is_isolated.store(false, Ordering::Relaxed);
                 self.table.lock().informed_addresses.clear();
                 sleep(MIN_HEARTBEAT_GAP).await;
                 let next_heartbeat =
@@ -155,18 +161,30 @@ impl Membership {
         let is_preempting = record
             .as_ref()
             .is_some_and(|record| self.can_preempt(&record.holder));
+        let epoch = record.as_ref().map(|record| record.holder.epoch);
+        let renewal_count = (observation.as_ref())
+            .filter(|previous| previous.epoch == epoch)
+            .map_or(0, |previous| {
+                previous.renewal_count + u32::from(previous.etag != etag)
+            });
         let previous = observation
             .take()
             .filter(|previous| is_preempting || previous.etag == etag);
         let observation = observation.insert(LeaderObservation {
             etag,
             first_seen_at: previous.map_or(now, |previous| previous.first_seen_at),
+            epoch,
+            renewal_count,
         });
         let delay = self.compute_takeover_delay(record.as_ref(), is_first_election);
         let failed_holder = record
             .as_ref()
             .filter(|_| !is_preempting)
             .map(|record| record.holder.node.id);
+        let unreachable_holder = (record.as_ref())
+            .filter(|record| !is_preempting && !record.is_released)
+            .filter(|_| renewal_count > 0)
+            .map(|record| record.holder.clone());
         if let Some(mut record) = record {
             self.take_stored_sync_times(&mut record, started_at);
             if record.is_released {
@@ -180,7 +198,26 @@ impl Membership {
             self.record_progress(record.progress);
         }
         if now < observation.first_seen_at + delay {
-            return Ok(None);
+            let Some(holder) = unreachable_holder else {
+                return Ok(None);
+            };
+            if !self.should_replace_holder(&holder, renewal_count).await {
+                self.check_isolation().await;
+                return Ok(None);
+            }
+            // It has probably renewed its term meanwhile.
+            let store = &self.context.store;
+            let (record, etag) = store
+                .read_verified_record::<LeaderRecord>(LEADER_PATH)
+                .await?;
+            if record.is_none_or(|record| record.holder != holder) {
+                return Ok(None);
+            }
+            observation.etag = etag;
+            tracing::warn!(
+                url = holder.node.url,
+                "most members cannot reach the coordinator"
+            );
         }
         let holder = Leader {
             epoch: self.context.minimum_epoch.load(Ordering::Relaxed) + 1,
@@ -213,10 +250,7 @@ impl Membership {
         }) {
             return Duration::ZERO;
         }
-        let rank = self.context.get_rank(|member| {
-            member.roles.index == node.roles.index
-                && holder.is_none_or(|holder| holder.id != member.id)
-        });
+        let rank = self.compute_candidate_rank(holder);
         let mut delay = CANDIDATE_DELAY_STEP * rank.min(MAX_CANDIDATE_RANK) as u32;
         if !node.roles.index {
             delay += SERVING_CANDIDATE_DELAY;
@@ -225,6 +259,23 @@ impl Membership {
             delay += LEADER_TIMEOUT;
         }
         delay
+    }
+
+    fn compute_candidate_rank(&self, holder: Option<&NodeInfo>) -> usize {
+        let is_indexer = self.context.get_candidate().roles.index;
+        self.context.get_rank(|member| {
+            member.roles.index == is_indexer && holder.is_none_or(|holder| holder.id != member.id)
+        })
+    }
+
+    /// `holder` has renewed its term `renewal_count` times since this node last reached it. Each
+    /// renewal admits further candidates. A node that cannot lead replaces no leader.
+    async fn should_replace_holder(&self, holder: &Leader, renewal_count: u32) -> bool {
+        let rank = self.compute_candidate_rank(Some(&holder.node));
+        rank <= MAX_CANDIDATE_RANK
+            && rank < 2 * renewal_count as usize
+            && self.context.get_candidate().roles.index == holder.node.roles.index
+            && self.is_unreachable_for_majority(&holder.node).await
     }
 
     fn can_preempt(&self, holder: &Leader) -> bool {

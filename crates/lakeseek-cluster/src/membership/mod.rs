@@ -13,10 +13,12 @@ mod follower;
 mod format_level;
 mod list;
 mod lost_members;
+mod reachability;
 mod store_check;
 mod sync_times;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -191,6 +193,7 @@ pub(crate) struct Membership {
     successor: Mutex<Option<NodeInfo>>,
     renewal_requested: Notify,
     queued_heartbeats: Mutex<Vec<QueuedHeartbeat>>,
+    pub is_isolated: AtomicBool,
     leave_requested: CancellationToken,
     left: CancellationToken,
 }
@@ -219,6 +222,7 @@ impl Membership {
             successor: Mutex::default(),
             renewal_requested: Notify::new(),
             queued_heartbeats: Mutex::default(),
+            is_isolated: false.into(),
             leave_requested: CancellationToken::new(),
             left: context.tasks.shutdown.child_token(),
             context: context.clone(),
@@ -229,6 +233,7 @@ impl Membership {
         membership.publish_members();
         membership.register_challenge_handler();
         membership.register_heartbeat_handlers();
+        membership.register_reachability_handler();
         context.tasks.spawn(membership.clone().run());
         membership
     }
@@ -237,6 +242,7 @@ impl Membership {
         let mut is_first_election = true;
         while let Some(term) = self.follow_until_elected(is_first_election).await {
             is_first_election = false;
+            self.is_isolated.store(false, Ordering::Relaxed);
             self.run_term(term).await;
         }
         self.left.cancel();

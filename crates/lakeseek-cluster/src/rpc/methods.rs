@@ -12,11 +12,14 @@ pub const REPORT_BLOCKS_METHOD: u8 = 22;
 pub const EXCHANGE_PLACEMENT_METHOD: u8 = 23;
 pub const ANNOUNCE_COMMIT_METHOD: u8 = 24;
 pub const REPORT_LOAD_METHOD: u8 = 25;
+pub const REPORT_HEALTH_METHOD: u8 = 28;
+pub const LIST_EJECTED_METHOD: u8 = 29;
 
 // Bulk methods start at 32, which is retired.
 pub const MERGE_DELTAS_METHOD: u8 = 33;
 pub const PURGE_DELTAS_METHOD: u8 = 34;
 pub const RUN_BATCH_METHOD: u8 = 35;
+pub const FORWARD_LOOKUP_METHOD: u8 = 44;
 pub const FIND_SNAPSHOT_METHOD: u8 = 50;
 pub const COMPARE_TABLE_METHOD: u8 = 51;
 // 52 to 54 are retired.

@@ -46,6 +46,7 @@ pub(crate) const SYNC_AGES_METHOD: u8 = 10;
 pub(crate) const HEAD_METHOD: u8 = 11;
 pub(crate) const REQUEST_GRANT_METHOD: u8 = 12;
 pub(crate) const CHECK_GRANT_METHOD: u8 = 13;
+pub(crate) const CHECK_ADDRESS_METHOD: u8 = 14;
 
 const NO_HANDLER: &str = "has no handler";
 

@@ -13,6 +13,7 @@ mod cost;
 mod nodes;
 mod partitions;
 mod random_faults;
+mod reachability;
 mod restores;
 mod scenarios;
 

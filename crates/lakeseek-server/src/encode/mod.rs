@@ -14,7 +14,7 @@ use json::{write_rows, write_serialized};
 /// Less spare capacity is not worth a copy.
 const MAX_SPARE_BYTES: usize = 64 << 10;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub enum Format {
     Json,
     Arrow,

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use http::request::Parts;
-use http::{HeaderName, Method};
+use http::{HeaderName, HeaderValue, Method};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use hyper::body::{Body, Incoming};
 use lakeseek_query::{
@@ -17,6 +17,7 @@ use lakeseek_types::wire::{KEY_ENCODING_HEADER, LookupRequest, headers};
 use prometheus::{HistogramVec, IntCounterVec, register_histogram_vec, register_int_counter_vec};
 
 use super::Api;
+use super::forwarding::{ForwardingCause, Lookup};
 use super::negotiation::choose_format;
 use super::request_id::RequestId;
 use super::response::{EncodedAnswer, HttpResponse, build_answer, get_status};
@@ -61,6 +62,7 @@ pub(super) async fn handle_lookup(
 ) -> Result<HttpResponse, LookupError> {
     let service = api.find_index(index)?;
     let limits = &api.config.limits;
+    let mut is_starting = false;
     let result = async {
         // It also covers the parsed request, for as long as the lookup waits.
         let mut request_memory = api.context.memory.create_empty_reservation();
@@ -81,7 +83,16 @@ pub(super) async fn handle_lookup(
         query.client_round_trip = round_trip;
         let find_key_type = || get_key_type(&*service.versions.get_last_active()?);
         caller.charge_lookups(query.iter_requested_keys().len(), find_key_type)?;
-        let answer = answer_and_encode(api, index, service, &query, format).await?;
+        let lookup = Lookup {
+            api,
+            index_name: index,
+            index: &api.indexes[index],
+            query: &query,
+            format,
+        };
+        let cause = lookup.find_forwarding_cause();
+        is_starting = cause == Some(ForwardingCause::Starting);
+        let answer = lookup.answer_or_forward(cause).await?;
         DURATION
             .with_label_values(&[index])
             .observe(query.record_answer(&api.engine.settings).as_secs_f64());
@@ -107,6 +118,10 @@ pub(super) async fn handle_lookup(
             response
                 .headers_mut()
                 .insert(name, api.utilization.get_percent().into());
+            if is_starting {
+                let value = HeaderValue::from_static("starting");
+                response.headers_mut().insert(headers::NODE_STATE, value);
+            }
             Ok(response)
         }
         Err(mut error)
@@ -126,7 +141,7 @@ pub(super) async fn handle_lookup(
     }
 }
 
-async fn answer_and_encode(
+pub(super) async fn answer_and_encode(
     api: &Api,
     index: &str,
     service: &IndexService,

@@ -2,6 +2,8 @@
 
 mod acceptance;
 mod connection;
+mod forwarding;
+mod health;
 mod listener;
 mod lookups;
 mod metrics;
@@ -31,6 +33,9 @@ use parking_lot::Mutex;
 use prometheus::{IntCounterVec, register_int_counter_vec};
 use tokio_util::sync::CancellationToken;
 
+use forwarding::ForwardingBudget;
+pub use forwarding::register_forwarding_handler;
+pub use health::{NodeHealth, start_health_monitor};
 pub use listener::serve_connections;
 use refusals::RefusalLog;
 use request_id::RequestId;
@@ -74,6 +79,8 @@ pub struct Api {
     pub authenticator: Arc<Authenticator>,
     pub host_filter: Option<HostFilter>,
     pub utilization: Arc<UtilizationMeter>,
+    pub health: Arc<NodeHealth>,
+    pub forwarding_budget: Arc<ForwardingBudget>,
     /// Whether `/ready` has succeeded.
     pub has_been_ready: Arc<AtomicBool>,
     /// Cancelled when the node begins to shut down. It still answers, but is no longer ready.
@@ -179,6 +186,10 @@ impl Api {
             const { HeaderName::from_static(headers::NODE_ID) },
             self.context.cluster.node().id.into(),
         );
+        if let Some(state) = status::find_unready_state(self) {
+            let value = HeaderValue::from_static(state.into());
+            response.headers_mut().insert(headers::NODE_STATE, value);
+        }
         if self.draining.is_cancelled() {
             // A connection that is closed while idle can race with the client's next request.
             response

@@ -21,6 +21,7 @@ use lakeseek_types::wire::{
 };
 
 use super::Api;
+use super::health::list_ejected_nodes;
 use crate::auth::Caller;
 use crate::indexes::ServedIndex;
 
@@ -62,12 +63,39 @@ async fn explain_mismatch(service: &IndexService) -> Option<LookupError> {
     })
 }
 
+/// A state in which the node answers, but should get no lookups.
+#[derive(Clone, Copy, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub(super) enum UnreadyState {
+    Draining,
+    Ejected,
+    Isolated,
+}
+
+pub(super) fn find_unready_state(api: &Api) -> Option<UnreadyState> {
+    if api.draining.is_cancelled() {
+        return Some(UnreadyState::Draining);
+    }
+    if api.context.cluster.is_isolated() {
+        return Some(UnreadyState::Isolated);
+    }
+    api.health.is_ejected().then_some(UnreadyState::Ejected)
+}
+
 /// Succeeds if some index can answer, and each other one is held or has yet to be built with this
 /// node's settings. Those can last for days and affect all nodes alike, so they must not take the
 /// others out of service. Nor does an index that a reload has started, as it may on all nodes at once.
 pub(super) async fn check_readiness(api: &Api) -> Result<(), LookupError> {
-    if api.draining.is_cancelled() {
-        return Err(ErrorCode::NotReady.with_message("the node is shutting down"));
+    if let Some(state) = find_unready_state(api) {
+        return Err(ErrorCode::NotReady.with_message(match state {
+            UnreadyState::Draining => "the node is shutting down",
+            UnreadyState::Isolated => {
+                "the node is isolated: it cannot reach the leader, as most members can"
+            }
+            UnreadyState::Ejected => {
+                "the node is ejected: far more of its lookups are late or fail than its peers'"
+            }
+        }));
     }
     let checks = api.indexes.iter().map(|(name, index)| async move {
         match check_index(api, name, index).await {
@@ -183,7 +211,11 @@ pub(super) async fn describe_cluster(api: &Api, caller: &Caller) -> ClusterStatu
             .filter(|(name, _)| caller.can_inspect_index(name))
             .map(|(name, index)| describe_index(api, caller, name, &index.service)),
     );
-    let (indexes, lost_members) = tokio::join!(indexes, cluster.list_lost_members());
+    let (indexes, lost_members, ejected_node_ids) = tokio::join!(
+        indexes,
+        cluster.list_lost_members(),
+        list_ejected_nodes(cluster)
+    );
     let nodes = cluster.subscribe_members().borrow().to_vec();
     let lost_nodes = lost_members
         .into_iter()
@@ -196,6 +228,7 @@ pub(super) async fn describe_cluster(api: &Api, caller: &Caller) -> ClusterStatu
         });
     ClusterStatus {
         lost_nodes: lost_nodes.collect(),
+        ejected_node_ids,
         node_id: cluster.node().id,
         leader_id: cluster.get_leader().map(|leader| leader.node.id),
         nodes,

@@ -107,8 +107,12 @@ function renderNodes(status) {
       ? "unknown"
       : [roles.serve && "serve", roles.index && "index", id === status.leader_id && "leader"].filter(Boolean).join(", "),
   ]);
+  const ejectedNodes = status.nodes.filter(({ id }) => status.ejected_node_ids?.includes(id));
   const notices = status.leader_id === null ? ["No node leads, so commits are not indexed."] : [];
   if (isListUnconfirmed) notices.push("Without the index store, this list can include nodes that have stopped.");
+  for (const { url } of ejectedNodes) {
+    notices.push(`${url} is ejected: far more of its lookups are late or fail than its peers'.`);
+  }
   for (const { url, lost_at: lostAt } of status.lost_nodes) {
     notices.push(`Lost ${url} at ${new Date(lostAt).toLocaleString()}.`);
   }

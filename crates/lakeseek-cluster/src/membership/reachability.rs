@@ -1,0 +1,89 @@
+//! Handles a node that reaches the index store but not the other members.
+//!
+//! Such a coordinator renews its term and would expire everyone. So a member that sees renewals while
+//! its heartbeats fail asks the others, and takes over if most of them cannot reach the coordinator
+//! either. It has then reached a majority itself, so leadership does not pass back and forth.
+//!
+//! Such a member is *isolated*: the coordinator drops it from the list, and keeps most others. It
+//! still answers exactly, but late, because it must probe the index store.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::future::join_all;
+use lakeseek_types::NodeInfo;
+
+use super::{MEMBERS_PATH, MembersRecord, Membership};
+use crate::FormatLevel;
+use crate::rpc::CHECK_ADDRESS_METHOD;
+use crate::store::Stored;
+
+/// A larger cluster is represented by evenly spaced members.
+const MAX_ASKED_MEMBER_COUNT: usize = 15;
+const PING_TIMEOUT: Duration = Duration::from_millis(300);
+const CHECK_TIMEOUT: Duration = Duration::from_millis(500);
+
+impl Membership {
+    /// The handler replies whether this node reaches the given address. Without one, it is a ping.
+    pub(super) fn register_reachability_handler(&self) {
+        let rpc = self.context.rpc.clone();
+        let check_address = move |address: Option<String>| {
+            let rpc = rpc.clone();
+            async move {
+                let Some(address) = address else {
+                    return Ok(true);
+                };
+                let ping = rpc.call_typed(
+                    &address,
+                    CHECK_ADDRESS_METHOD,
+                    &None::<String>,
+                    PING_TIMEOUT,
+                );
+                Ok(ping.await.unwrap_or(false))
+            }
+        };
+        (self.context.rpc).register_typed(CHECK_ADDRESS_METHOD, check_address);
+    }
+
+    /// Returns whether most members, counting `holder`, report that they cannot reach it.
+    pub(super) async fn is_unreachable_for_majority(&self, holder: &NodeInfo) -> bool {
+        if self.context.get_format_level() < FormatLevel::V0_4 {
+            return false;
+        }
+        let members = self.context.members.borrow().clone();
+        let step = members.len().div_ceil(MAX_ASKED_MEMBER_COUNT).max(1);
+        let (rpc, request) = (&self.context.rpc, &Some(&holder.rpc_address));
+        let calls = members.iter().step_by(step).map(async |member| {
+            let call = rpc.call_typed(
+                &member.rpc_address,
+                CHECK_ADDRESS_METHOD,
+                request,
+                CHECK_TIMEOUT,
+            );
+            member.id == holder.id || call.await.unwrap_or(true)
+        });
+        let reports = join_all(calls).await;
+        2 * reports
+            .iter()
+            .filter(|is_reachable| !**is_reachable)
+            .count()
+            > reports.len()
+    }
+
+    /// Call it while heartbeats fail to a coordinator that renews its term. A node counts as isolated
+    /// only if most of the members that it knows are still listed, so few nodes can be.
+    pub(super) async fn check_isolation(&self) {
+        let stored = self
+            .context
+            .store
+            .read_record::<MembersRecord>(MEMBERS_PATH);
+        let Ok(Stored::Valid(MembersRecord { nodes, .. }, _)) = stored.await else {
+            return;
+        };
+        let is_isolated = nodes.iter().all(|node| node.id != self.context.node.id)
+            && 2 * nodes.len() > self.context.members.borrow().len();
+        if !self.is_isolated.swap(is_isolated, Relaxed) && is_isolated {
+            tracing::warn!("isolated: this node's heartbeats do not reach the coordinator");
+        }
+    }
+}

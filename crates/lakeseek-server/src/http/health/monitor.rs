@@ -1,0 +1,210 @@
+//! The task that compares this node with its peers after each interval.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::future::ready;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use lakeseek_cluster::rpc::methods::{LIST_EJECTED_METHOD, REPORT_HEALTH_METHOD};
+use lakeseek_cluster::{Cluster, FormatLevel};
+use lakeseek_runtime::exit_on_panic;
+use lakeseek_types::NodeId;
+use lakeseek_types::outliers::{INTERVAL, OutcomeCounts};
+use prometheus::{Gauge, IntGauge, register_gauge, register_int_gauge};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, MissedTickBehavior, timeout_at};
+
+use super::ejection::{Ejection, PeerSummary};
+use super::{EJECTED_STATUS_KEY, HealthReport, NodeHealth, PeerFault, Samples, select_peers};
+use crate::http::SharedApi;
+use crate::http::forwarding::run_sample_lookup;
+
+/// A later report counts for the next interval, as it may on a node that is short of CPU.
+const REPORT_WAIT: Duration = Duration::from_millis(50);
+const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+const SAMPLE_LIFETIME: Duration = Duration::from_secs(1);
+/// Enough to show a share of misses of a few percent, and little load for a slow node.
+const MAX_SAMPLES_PER_INTERVAL: usize = 16;
+
+static IS_EJECTED: LazyLock<IntGauge> = LazyLock::new(|| {
+    register_int_gauge!(
+        "lakeseek_node_ejected",
+        "1 while this node is an outlier, fails /ready and forwards its lookups"
+    )
+    .expect("the metric name is unique")
+});
+static IS_ISOLATED: LazyLock<IntGauge> = LazyLock::new(|| {
+    register_int_gauge!(
+        "lakeseek_node_isolated",
+        "1 while this node fails /ready because it cannot reach the leader, as most members can"
+    )
+    .expect("the metric name is unique")
+});
+static SCORE: LazyLock<Gauge> = LazyLock::new(|| {
+    register_gauge!(
+        "lakeseek_outlier_score",
+        "Rises while this node has far more late or failed lookups than its peers; 4 ejects it"
+    )
+    .expect("the metric name is unique")
+});
+
+struct HealthMonitor {
+    api: SharedApi,
+    health: Arc<NodeHealth>,
+    cluster: Cluster,
+    ejection: Ejection,
+    calls: JoinSet<(NodeId, Option<HealthReport>)>,
+    /// The peers that `calls` waits for.
+    pending_ids: BTreeSet<NodeId>,
+    peer_faults: BTreeMap<NodeId, PeerFault>,
+}
+
+/// Answers the peers' requests for reports, and monitors this node until it shuts down.
+pub fn start_health_monitor(api: &SharedApi) {
+    let (context, health) = (api.load().context.clone(), api.load().health.clone());
+    let (cluster, reported_health) = (context.cluster.clone(), health.clone());
+    let rpc = context.cluster.rpc();
+    rpc.register_typed(REPORT_HEALTH_METHOD, move |needs_samples| {
+        ready(Ok(reported_health.build_report(needs_samples)))
+    });
+    rpc.register_typed(LIST_EJECTED_METHOD, move |()| {
+        let statuses = cluster.get_statuses(EJECTED_STATUS_KEY);
+        ready(Ok(Vec::from_iter(statuses.iter().map(|(id, _)| *id))))
+    });
+    IS_EJECTED.set(0);
+    IS_ISOLATED.set(0);
+    let monitor = HealthMonitor {
+        api: api.clone(),
+        health,
+        cluster: context.cluster.clone(),
+        ejection: Ejection::new(Instant::now()),
+        calls: JoinSet::new(),
+        pending_ids: BTreeSet::new(),
+        peer_faults: BTreeMap::new(),
+    };
+    let shutdown = context.shutdown.clone();
+    tokio::spawn(exit_on_panic(
+        shutdown.run_until_cancelled_owned(monitor.run_intervals()),
+    ));
+}
+
+impl HealthMonitor {
+    async fn run_intervals(mut self) {
+        let mut ticks = tokio::time::interval(INTERVAL);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            ticks.tick().await;
+            let counts = self.health.meter.finish_interval().await;
+            *self.health.last_counts.lock() = counts;
+            let has_forwarded = self.health.has_forwarded.swap(false, Relaxed);
+            let peers = if self.cluster.get_format_level() >= FormatLevel::V0_4
+                && (has_forwarded || self.ejection.needs_peers(counts))
+            {
+                self.collect_reports().await
+            } else {
+                (self.calls, self.pending_ids, self.peer_faults) = Default::default();
+                PeerSummary::default()
+            };
+            self.ejection.record_interval(counts, peers, Instant::now());
+            self.publish_state(counts, peers.counts);
+            self.drop_old_samples();
+        }
+    }
+
+    /// Asks the peers for their reports, and starts the lookups in them.
+    async fn collect_reports(&mut self) -> PeerSummary {
+        let members = self.cluster.subscribe_members().borrow().clone();
+        let peers = select_peers(&members, self.cluster.node());
+        let overdue_ids = self.pending_ids.clone();
+        for peer in peers.iter().filter(|peer| self.pending_ids.insert(peer.id)) {
+            let (rpc, id, address) = (
+                self.cluster.rpc().clone(),
+                peer.id,
+                peer.rpc_address.clone(),
+            );
+            let needs_samples = self.ejection.is_ejected();
+            self.calls.spawn(async move {
+                let call = rpc.call_typed(
+                    &address,
+                    REPORT_HEALTH_METHOD,
+                    &needs_samples,
+                    REPORT_TIMEOUT,
+                );
+                (id, call.await.ok())
+            });
+        }
+        let (mut counts, mut sample_lookups) = (OutcomeCounts::default(), Vec::new());
+        let deadline = Instant::now() + REPORT_WAIT;
+        while let Ok(Some(Ok((id, report)))) = timeout_at(deadline, self.calls.join_next()).await {
+            self.pending_ids.remove(&id);
+            match report {
+                None => self.peer_faults.insert(id, PeerFault::Silent),
+                Some(report) if report.is_ejected => {
+                    self.peer_faults.insert(id, PeerFault::Ejected)
+                }
+                Some(report) => {
+                    counts = counts + report.counts;
+                    sample_lookups.extend(report.sample_lookups);
+                    self.peer_faults.remove(&id)
+                }
+            };
+        }
+        let silent_ids = overdue_ids.intersection(&self.pending_ids);
+        self.peer_faults
+            .extend(silent_ids.map(|id| (*id, PeerFault::Silent)));
+        self.peer_faults
+            .retain(|id, _| peers.iter().any(|peer| peer.id == *id));
+        for (lookup, step) in sample_lookups.into_iter().zip(0..MAX_SAMPLES_PER_INTERVAL) {
+            // Together, they would queue behind each other.
+            let delay = INTERVAL.mul_f64(step as f64 / MAX_SAMPLES_PER_INTERVAL as f64);
+            tokio::spawn(run_sample_lookup(self.api.load_full(), lookup, delay));
+        }
+        let faults = self.peer_faults.iter();
+        let ejected_ids = faults.filter(|(_, fault)| **fault == PeerFault::Ejected);
+        let own_id = self.cluster.node().id;
+        PeerSummary {
+            counts,
+            peer_count: peers.len(),
+            ejected_count: ejected_ids.clone().count(),
+            preceding_ejected_count: ejected_ids.filter(|(id, _)| **id < own_id).count(),
+        }
+    }
+
+    fn publish_state(&self, own_counts: OutcomeCounts, peer_counts: OutcomeCounts) {
+        if *self.health.peer_faults.borrow() != self.peer_faults {
+            self.health
+                .peer_faults
+                .send_replace(self.peer_faults.clone());
+        }
+        IS_ISOLATED.set(self.cluster.is_isolated().into());
+        SCORE.set(self.ejection.get_score());
+        let is_ejected = self.ejection.is_ejected();
+        if self.health.is_ejected.swap(is_ejected, Relaxed) == is_ejected {
+            return;
+        }
+        IS_EJECTED.set(is_ejected.into());
+        if is_ejected {
+            tracing::warn!(
+                ?own_counts,
+                ?peer_counts,
+                "ejected: far more lookups are late or fail here than on the peers; forwarding them"
+            );
+            self.cluster.set_status(EJECTED_STATUS_KEY, Bytes::new());
+            self.health.ejection_started.notify_waiters();
+        } else {
+            tracing::info!("no longer ejected");
+            self.cluster.remove_status(EJECTED_STATUS_KEY);
+        }
+    }
+
+    fn drop_old_samples(&self) {
+        let mut samples = self.health.samples.lock();
+        let last_time = samples.last_request_time;
+        if last_time.is_none_or(|time| time.elapsed() > SAMPLE_LIFETIME) {
+            self.health.sample_demand.store(0, Relaxed);
+            *samples = Samples::default();
+        }
+    }
+}
