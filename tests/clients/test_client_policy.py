@@ -142,6 +142,30 @@ def test_hedges_pass_through_a_load_balancer_after_the_budget_is_spent(cluster, 
     assert {len(cluster.list_tried_nodes(key)) > 1 for key in keys} == {True}
 
 
+def test_an_attempt_that_loses_to_a_hedge_keeps_its_connection(cluster, create_client):
+    client = create_client(cluster.urls[0], routing=False, max_attempts=2)
+
+    def is_connection_reused():
+        is_released = threading.Event()
+
+        def delay_first_lookup(lookup):
+            if lookup is cluster.lookups[0]:
+                is_released.wait()
+
+        cluster.lookups.clear()
+        cluster.answer_lookup = delay_first_lookup
+        look_up_key(client, 1)
+        is_released.set()
+        cluster.answer_lookup = lambda _: time.sleep(0.02)
+        for _ in range(3):
+            client.call_method("get_rows_concurrently", "long", list(range(8)))
+        first, *others = cluster.lookups
+        return first.client_port in {lookup.client_port for lookup in others}
+
+    # Under load, the first attempt can take longer than the client waits for it.
+    assert any(is_connection_reused() for _ in range(5))
+
+
 def test_connections_to_a_node_are_limited(cluster, create_client):
     client = create_client(cluster.urls[0], routing=False, max_connections_per_node=3, **NO_HEDGING)
     cluster.answer_lookup = hold_lookups(3)

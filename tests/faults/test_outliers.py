@@ -9,7 +9,7 @@ import pytest
 import tomli_w
 from harness.cluster import ARROW_CONTENT_TYPE, Cluster, Node, StartCluster
 from harness.emulator import Emulator
-from harness.lake import Lake, assert_table_is_served, generate_history
+from harness.lake import Lake, assert_table_is_served
 from harness.processes import wait_until
 from pyiceberg.table import Table
 

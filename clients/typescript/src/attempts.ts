@@ -19,6 +19,9 @@ import { parseRefusal, type Request, type Response } from "./transport.js";
 const TIMER_SCHEDULE = [1, 1.3, 2, 6, 18, 54];
 const [HEALTH_CHECK_STAGE, UNRESPONSIVE_STAGE, BUDGETED_HEDGE_STAGE] = [0, 1, 2];
 const OUTLIER_LATENCY_RATIO = 1.5;
+const TIMER_TOLERANCE_MS = 2;
+const LAG_MULTIPLE = 4;
+const MAX_POSTPONEMENT_MS = 500;
 const MAX_PENDING_PER_LOAD_BALANCER = 3;
 const IMMEDIATE_ATTEMPT_COUNT = 4;
 const DEFAULT_RETRY_AFTER_MS = 1_000;
@@ -41,6 +44,7 @@ export class AttemptGroup {
   readonly #deadlineMs: number;
   #scheduleStartMs = performance.now();
   #stage = 0;
+  #isPostponed = false;
   /** Those of the last tried node at `HEALTH_CHECK_STAGE`. */
   #responseCounts: ResponseCounts = [0];
   #lastError?: LakeseekError;
@@ -78,7 +82,7 @@ export class AttemptGroup {
           if (response?.headers["lakeseek-shedding"] === "store") throw error;
           this.#retryRequest(attempt.node, error);
         } else if (timerMs < this.#deadlineMs) {
-          this.#runStage();
+          if (!this.#postponeStage(timerMs)) this.#runStage();
         } else {
           break;
         }
@@ -102,6 +106,16 @@ export class AttemptGroup {
       this.request.signal?.addEventListener("abort", handleAbort);
       void Promise.race(this.#pending.values()).then(endWait);
     });
+  }
+
+  /** Gives the node more time, once for each stage, if the stage's timer has fired late. */
+  #postponeStage(timerMs: number): boolean {
+    const lagMs = performance.now() - timerMs - TIMER_TOLERANCE_MS;
+    this.#isPostponed = !this.#isPostponed && lagMs > 0;
+    if (this.#isPostponed) {
+      this.#scheduleStartMs += Math.min(LAG_MULTIPLE * lagMs, MAX_POSTPONEMENT_MS) + lagMs;
+    }
+    return this.#isPostponed;
   }
 
   #runStage(): void {

@@ -65,6 +65,7 @@ export class Node {
       if (response.headers["lakeseek-node-state"]) this.beginSlowStart();
       const nodeId = String(response.headers["lakeseek-node-id"]);
       if (response.status === 200) {
+        this.#isResponsive = true;
         this.#window.recordAnswer(nodeId);
       } else if (response.headers["lakeseek-shedding"]) {
         this.#window.recordRefusal(nodeId, this.inFlightCount);
@@ -145,9 +146,11 @@ export class Node {
   async checkHealth(): Promise<void> {
     if (performance.now() < this.#nextCheckTimeMs) return;
     this.#nextCheckTimeMs = performance.now() + HEALTH_CHECK_MS;
-    const signal = AbortSignal.timeout(HEALTH_CHECK_MS);
+    const [signal, responseCount] = [AbortSignal.timeout(HEALTH_CHECK_MS), this.#responseCount];
     const response = await this.sendRequest(HEALTH_REQUEST, signal).catch(() => undefined);
-    this.#isResponsive = response !== undefined && response.status < 500;
+    // A node that has answered others meanwhile is only slow, or this process is.
+    const isOnlySlow = signal.aborted && this.#responseCount !== responseCount;
+    this.#isResponsive = response ? response.status < 500 : isOnlySlow;
     if (this.#isResponsive) {
       this.#nextCheckTimeMs = 0;
     } else {

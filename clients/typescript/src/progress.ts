@@ -12,8 +12,11 @@ export class BodyProgress {
   /** Until this time, a body counts as arriving. */
   stallTimeMs = -Infinity;
 
-  /** Reads a large answer only while no other is arriving. */
-  async readBody({ statusCode, headers, body }: Dispatcher.ResponseData): Promise<Uint8Array> {
+  /** Reads a large answer only while no other is arriving, and until `signal` is aborted. */
+  async readBody(
+    { statusCode, headers, body }: Dispatcher.ResponseData,
+    signal: AbortSignal,
+  ): Promise<Uint8Array> {
     if (statusCode !== 200 || Number(headers["content-length"]) < MIN_TRACKED_BODY_BYTES) {
       return body.bytes();
     }
@@ -22,6 +25,7 @@ export class BodyProgress {
       while (chunks.length === 0 && this.stallTimeMs > performance.now()) {
         await sleep(this.stallTimeMs - performance.now());
       }
+      signal.throwIfAborted();
       this.stallTimeMs = performance.now() + STALL_TIMEOUT_MS;
       chunks.push(chunk as Buffer);
     }

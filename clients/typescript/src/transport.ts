@@ -2,6 +2,7 @@
 
 import { Agent } from "undici";
 
+import { ConnectionGate } from "./connections.js";
 import { RefusedError, UnavailableError } from "./errors.js";
 import type { BodyProgress } from "./progress.js";
 import { maskCredentials, type Settings } from "./settings.js";
@@ -32,6 +33,8 @@ export class Transport {
   readonly #agent: Agent;
   /** A health check that waited behind slow requests would make the node seem unresponsive. */
   readonly #healthAgent: Agent;
+  /** By origin. */
+  readonly #gates = new Map<string, ConnectionGate>();
   readonly #token: Settings["token"];
 
   constructor(settings: Settings) {
@@ -44,6 +47,8 @@ export class Transport {
       keepAliveTimeout: 50_000,
     };
     this.#agent = new Agent({ ...options, connections: settings.maxConnectionsPerNode });
+    this.#agent.on("connect", (url) => this.#getGate(url).addOpenConnections(1));
+    this.#agent.on("disconnect", (url) => this.#getGate(url).addOpenConnections(-1));
     this.#healthAgent = new Agent(options);
   }
 
@@ -63,13 +68,31 @@ export class Transport {
       const { origin, pathname: path } = new URL(url + request.path);
       const { body } = request;
       const method = body ? "POST" : "GET";
-      const agent = request.path === HEALTH_PATH ? this.#healthAgent : this.#agent;
-      const reply = await agent.request({ origin, path, method, headers, body, signal });
-      const bytes = await (request.progress?.readBody(reply) ?? reply.body.bytes());
-      return { nodeUrl, status: reply.statusCode, headers: reply.headers, body: bytes };
+      const exchange = async (agent: Agent, abortSignal: AbortSignal) => {
+        const reply = await agent.request({
+          origin,
+          path,
+          method,
+          headers,
+          body,
+          signal: abortSignal,
+        });
+        const bytes = await (request.progress?.readBody(reply, signal) ?? reply.body.bytes());
+        return { nodeUrl, status: reply.statusCode, headers: reply.headers, body: bytes };
+      };
+      if (request.path === HEALTH_PATH) return await exchange(this.#healthAgent, signal);
+      const gate = this.#getGate(origin);
+      return await gate.runExchange(signal, (drainSignal) => exchange(this.#agent, drainSignal));
     } catch (cause) {
       throw new UnavailableError(`cannot reach ${nodeUrl}: ${String(cause)}`, { cause });
     }
+  }
+
+  #getGate(url: URL | string): ConnectionGate {
+    const origin = typeof url === "string" ? url : url.origin;
+    const gate = this.#gates.get(origin) ?? new ConnectionGate();
+    this.#gates.set(origin, gate);
+    return gate;
   }
 
   async close(): Promise<void> {

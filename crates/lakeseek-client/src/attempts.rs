@@ -35,6 +35,11 @@ const BUDGETED_HEDGE_STAGE: usize = 2;
 /// A later hedge counts as a failover from this many times the mean latency. It comes earlier only
 /// if the timeout caps the hedge delay, and would then end too late anyway.
 const OUTLIER_LATENCY_RATIO: f64 = 1.5;
+/// A timer that fires later than this shows that the process is short of CPU, or was paused.
+const TIMER_TOLERANCE: Duration = Duration::from_millis(2);
+/// A response passes through the event loop about this many times, and is as late each time.
+const LAG_MULTIPLE: u32 = 4;
+const MAX_POSTPONEMENT: Duration = Duration::from_millis(500);
 /// Each request through a load balancer may reach another node.
 const MAX_PENDING_PER_LOAD_BALANCER: usize = 3;
 /// Later attempts back off.
@@ -67,6 +72,7 @@ pub(crate) struct AttemptGroup<'a> {
     /// For each failed attempt, its node and when that may get the request again.
     retry_times: Vec<(Arc<Node>, Instant)>,
     stage: usize,
+    is_postponed: bool,
     schedule_start: Instant,
     /// Those of the last tried node at `HEALTH_CHECK_STAGE`.
     response_counts: ResponseCounts,
@@ -89,6 +95,7 @@ impl<'a> AttemptGroup<'a> {
             tried_nodes: NodeList::new(),
             retry_times: Vec::new(),
             stage: 0,
+            is_postponed: false,
             schedule_start: now,
             response_counts: ResponseCounts::default(),
         };
@@ -127,7 +134,9 @@ impl<'a> AttemptGroup<'a> {
                 }
                 Ok(Some((node, Err(error)))) => (node, error, None),
                 Err(_) if stage_time.is_some() => {
-                    self.run_stage();
+                    if !self.postpone_stage(timer) {
+                        self.run_stage();
+                    }
                     continue;
                 }
                 Ok(None) | Err(_) => return Err(last_error),
@@ -140,6 +149,17 @@ impl<'a> AttemptGroup<'a> {
                 last_error = error;
             }
         }
+    }
+
+    /// Gives the node more time, once for each stage, if the stage's `timer` has fired late. The
+    /// client's own slowness must not look like the node's. Returns whether it did.
+    fn postpone_stage(&mut self, timer: Instant) -> bool {
+        let lag = timer.elapsed().saturating_sub(TIMER_TOLERANCE);
+        self.is_postponed = !self.is_postponed && !lag.is_zero();
+        if self.is_postponed {
+            self.schedule_start += (lag * LAG_MULTIPLE).min(MAX_POSTPONEMENT) + lag;
+        }
+        self.is_postponed
     }
 
     fn run_stage(&mut self) {

@@ -12,12 +12,13 @@ use lakeseek_types::NodeId;
 use lakeseek_types::redaction::redact_secrets;
 use lakeseek_types::wire::headers;
 use parking_lot::Mutex;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout};
 
 use crate::ejection::EjectionState;
 use crate::response::parse_header;
 use crate::transport::progress::BodyProgress;
-use crate::transport::{ApiRequest, ConnectionPool, HEALTH_PATH, Transport};
+use crate::transport::{ApiRequest, Endpoint, HEALTH_PATH, Transport};
 use crate::window::SendWindow;
 use crate::zone::Zone;
 use crate::{ClientError, Result};
@@ -46,7 +47,7 @@ pub(crate) struct Node {
     last_response_time: Mutex<Instant>,
     slow_start_time: Mutex<Option<Instant>>,
     window: SendWindow,
-    pool: ConnectionPool,
+    endpoint: Endpoint,
 }
 
 /// The responses so far from a node, and from its zone.
@@ -68,8 +69,10 @@ impl Drop for InFlightGuard<'_> {
 impl Node {
     /// A discovered address may belong to another cluster, so it starts as unavailable.
     pub fn new(url: &str, expected_id: Option<NodeId>, transport: &Arc<Transport>) -> Arc<Self> {
+        let url: Arc<str> = redact_secrets(url.trim_end_matches('/')).into();
         Arc::new(Self {
-            url: redact_secrets(url.trim_end_matches('/')).into(),
+            endpoint: Endpoint::new(url.clone(), transport.clone()),
+            url,
             expected_id,
             zone: ArcSwapOption::empty(),
             ejection: EjectionState::new(),
@@ -81,7 +84,6 @@ impl Node {
             last_response_time: Instant::now().into(),
             slow_start_time: None.into(),
             window: SendWindow::default(),
-            pool: ConnectionPool::new(transport.clone()),
         })
     }
 
@@ -93,13 +95,15 @@ impl Node {
     ) -> Result<Response<Bytes>> {
         self.in_flight_count.fetch_add(1, Relaxed);
         let _guard = InFlightGuard(self);
-        let _permit = self.pool.acquire_permit(&self.url, request).await?;
+        let permit = self.endpoint.acquire_permit(request).await?;
         let is_idle = self.last_response_time.lock().elapsed() > IDENTITY_LIFETIME;
         if is_idle && self.expected_id.is_some() && request.path != HEALTH_PATH {
             let health_request = ApiRequest::get(HEALTH_PATH, request.timeout);
-            Box::pin(self.send_to_expected_node(&health_request, progress)).await?;
+            Box::pin(self.send_to_expected_node(&health_request, progress, None)).await?;
         }
-        let (response, node_id) = self.send_to_expected_node(request, progress).await?;
+        let (response, node_id) = self
+            .send_to_expected_node(request, progress, permit)
+            .await?;
         self.response_count.fetch_add(1, Relaxed);
         if let Some(zone) = &*self.zone.load() {
             zone.record_response();
@@ -108,6 +112,7 @@ impl Node {
             self.begin_slow_start(Duration::ZERO);
         }
         if response.status().is_success() {
+            self.is_responsive.store(true, Relaxed);
             self.window.record_answer(node_id);
         } else if response.headers().contains_key(headers::SHEDDING) {
             self.window
@@ -124,11 +129,12 @@ impl Node {
         &self,
         request: &ApiRequest,
         progress: &BodyProgress,
+        permit: Option<OwnedSemaphorePermit>,
     ) -> Result<(Response<Bytes>, Option<NodeId>)> {
-        let result = self.pool.send_request(&self.url, request, progress).await;
+        let result = self.endpoint.send_request(request, progress, permit).await;
         let response = result.inspect_err(|_| {
             self.is_responsive.store(false, Relaxed);
-            self.pool.close_idle_connections();
+            self.endpoint.close_idle_connections();
         })?;
         let node_id = parse_header::<NodeId>(response.headers(), headers::NODE_ID).unwrap_or(None);
         if let Some(expected_id) = self.expected_id
@@ -222,17 +228,21 @@ impl Node {
 
     pub async fn check_health(self: Arc<Self>) {
         let request = ApiRequest::get(HEALTH_PATH, HEALTH_CHECK_INTERVAL);
-        let progress = BodyProgress::default();
-        if let Ok(Ok(response)) =
-            timeout(request.timeout, self.send_request(&request, &progress)).await
-            && !response.status().is_server_error()
-        {
+        let (progress, response_count) =
+            (BodyProgress::default(), self.response_count.load(Relaxed));
+        let is_healthy =
+            match timeout(request.timeout, self.send_request(&request, &progress)).await {
+                Ok(result) => result.is_ok_and(|response| !response.status().is_server_error()),
+                // A node that has answered others meanwhile is only slow, or this process is.
+                Err(_) => self.response_count.load(Relaxed) != response_count,
+            };
+        if is_healthy {
             self.is_responsive.store(true, Relaxed);
             *self.next_check_time.lock() = Instant::now();
             return;
         }
         self.is_responsive.store(false, Relaxed);
-        self.pool.close_idle_connections();
+        self.endpoint.close_idle_connections();
         self.begin_slow_start(Duration::ZERO);
     }
 }

@@ -1,35 +1,38 @@
 //! One HTTP exchange with one node, on pooled connections.
 
+mod pool;
 pub(crate) mod progress;
 
-use std::collections::VecDeque;
 use std::error::Error;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use http::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, HOST};
 use http::uri::Authority;
 use http::{HeaderValue, Method, Request, Response, Uri};
 use http_body_util::{BodyExt, Full};
-use hyper::body::Body;
+use hyper::body::{Body, Incoming};
 use hyper::client::conn::http1;
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::HttpConnector;
 use lakeseek_types::wire::ARROW_CONTENT_TYPE;
-use parking_lot::Mutex;
 use rustls::pki_types::{CertificateDer, pem::PemObject};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::runtime::Handle;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 use tower_service::Service;
 
+use self::pool::ConnectionPool;
 use self::progress::{BodyProgress, MIN_TRACKED_BODY_BYTES};
 use crate::{ClientConfig, ClientError, Format, Result};
 
 /// Needs no token, and gets none, because the server may not be the expected one.
 pub(crate) const HEALTH_PATH: &str = "/health";
-/// Shorter than that of common load balancers, so that a request does not race with their close.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(50);
+/// A request that is cancelled after it was sent keeps its connection if it ends within this time.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
 const JSON_CONTENT_TYPE: &str = "application/json";
 
 type Connection = http1::SendRequest<Full<Bytes>>;
@@ -106,23 +109,56 @@ impl Transport {
     }
 }
 
-/// The connections to one node.
-///
-/// The pool of `hyper_util` has no limit, and a limit on requests does not give it one: a request
-/// that finds no idle connection opens another, even if it then takes one that has become idle.
-pub(crate) struct ConnectionPool {
+/// Sends requests to one URL.
+pub(crate) struct Endpoint {
+    url: Arc<str>,
     transport: Arc<Transport>,
-    permits: Semaphore,
-    /// Each with the time of its last use, oldest first.
-    idle_connections: Mutex<VecDeque<(Connection, Instant)>>,
+    permits: Arc<Semaphore>,
+    pool: Arc<ConnectionPool<Connection>>,
 }
 
-impl ConnectionPool {
-    pub fn new(transport: Arc<Transport>) -> Self {
+/// A request that has a connection. If it is dropped early, a task finishes it.
+struct Exchange {
+    future: Option<BoxFuture<'static, Result<Reply, BoxError>>>,
+    permit: Option<OwnedSemaphorePermit>,
+}
+
+enum Reply {
+    Complete(Response<Bytes>),
+    /// Its body is not read yet. A cancelled request closes the connection instead.
+    Large(Response<Incoming>, Connection),
+    /// The server had closed the idle connection.
+    Unsent(Request<Full<Bytes>>),
+}
+
+impl Drop for Exchange {
+    fn drop(&mut self) {
+        if let Some(future) = self.future.take()
+            && let Ok(runtime) = Handle::try_current()
+        {
+            let permit = self.permit.take();
+            runtime.spawn(async move { drop((timeout(DRAIN_TIMEOUT, future).await, permit)) });
+        }
+    }
+}
+
+impl Endpoint {
+    pub fn new(url: Arc<str>, transport: Arc<Transport>) -> Self {
+        let (connector, base_url) = (transport.connector.clone(), url.clone());
+        let open_connection = move || {
+            let (mut connector, uri) = (connector.clone(), Uri::try_from(&*base_url));
+            let handshake = async move {
+                let (connection, driver) = http1::handshake(connector.call(uri?).await?).await?;
+                tokio::spawn(driver);
+                Ok(connection)
+            };
+            handshake.boxed()
+        };
         Self {
-            permits: Semaphore::new(transport.max_connections_per_node),
+            url,
+            permits: Arc::new(Semaphore::new(transport.max_connections_per_node)),
             transport,
-            idle_connections: Mutex::default(),
+            pool: ConnectionPool::new(Box::new(open_connection)),
         }
     }
 
@@ -130,27 +166,33 @@ impl ConnectionPool {
     /// just before its timeout and then be cancelled, so the wait ends earlier.
     pub async fn acquire_permit(
         &self,
-        url: &str,
         request: &ApiRequest,
-    ) -> Result<Option<SemaphorePermit<'_>>> {
+    ) -> Result<Option<OwnedSemaphorePermit>> {
         // A health check that waited behind slow requests would make the node seem unresponsive.
         if request.path == HEALTH_PATH {
             return Ok(None);
         }
-        let permit = timeout(request.timeout * 3 / 4, self.permits.acquire()).await;
+        let permit = timeout(
+            request.timeout * 3 / 4,
+            self.permits.clone().acquire_owned(),
+        )
+        .await;
         permit.map(Result::ok).map_err(|_| {
-            ClientError::not_sent(format!("max_connections_per_node are in use for {url}"))
+            ClientError::not_sent(format!(
+                "max_connections_per_node are in use for {}",
+                self.url
+            ))
         })
     }
 
-    /// Returns a complete response of any status. Dropping the future closes its connection.
+    /// Returns a complete response of any status.
     pub async fn send_request(
         &self,
-        url: &str,
         request: &ApiRequest,
         progress: &BodyProgress,
+        permit: Option<OwnedSemaphorePermit>,
     ) -> Result<Response<Bytes>> {
-        self.exchange_messages(url, request, progress)
+        self.exchange_messages(request, progress, permit)
             .await
             .map_err(|error| {
                 let mut cause: &dyn Error = &*error;
@@ -158,7 +200,7 @@ impl ConnectionPool {
                     cause = source;
                 }
                 ClientError::Unreachable {
-                    url: url.into(),
+                    url: self.url.to_string(),
                     reason: cause.to_string(),
                 }
             })
@@ -166,63 +208,67 @@ impl ConnectionPool {
 
     async fn exchange_messages(
         &self,
-        url: &str,
         request: &ApiRequest,
         progress: &BodyProgress,
+        permit: Option<OwnedSemaphorePermit>,
     ) -> Result<Response<Bytes>, BoxError> {
-        let uri = Uri::try_from([url, &request.path].concat())?;
+        let uri = Uri::try_from([&self.url, request.path.as_str()].concat())?;
         let mut message = self.transport.build_request(&uri, request)?;
-        let (connection, response) = loop {
-            let Some(mut connection) = self.take_idle_connection() else {
-                // Boxed, because a TLS handshake's state would enlarge every request's future.
-                let mut connection = Box::pin(self.open_connection(uri)).await?;
-                let response = connection.send_request(message).await?;
-                break (connection, response);
-            };
-            // The server may have closed an idle connection. An unsent message takes the next.
-            if connection.ready().await.is_ok() {
-                match connection.try_send_request(message).await {
-                    Ok(response) => break (connection, response),
-                    Err(mut error) => message = error.take_message().ok_or(error.into_error())?,
-                }
+        let mut exchange = Exchange {
+            future: None,
+            permit,
+        };
+        let (response, connection) = loop {
+            let is_urgent = request.path == HEALTH_PATH;
+            let (connection, was_used) = self.pool.acquire_connection(is_urgent).await?;
+            let future = receive_reply(self.pool.clone(), connection, message).boxed();
+            let reply = exchange.future.insert(future).await;
+            exchange.future = None;
+            match reply? {
+                Reply::Complete(response) => return Ok(response),
+                Reply::Large(response, connection) => break (response, connection),
+                Reply::Unsent(unsent) if was_used => message = unsent,
+                Reply::Unsent(_) => return Err("the server closed the connection".into()),
             }
         };
         let (parts, body) = response.into_parts();
-        let is_tracked = body.size_hint().exact().unwrap_or(u64::MAX) >= MIN_TRACKED_BODY_BYTES
-            && parts.status.is_success();
-        if is_tracked {
-            Box::pin(progress.start_body()).await;
-        }
-        let record_data = |_: &_| {
-            if is_tracked {
-                progress.record_data();
-            }
-        };
-        let body = body.inspect_frame(record_data).collect().await?.to_bytes();
-        let mut idle_connections = self.idle_connections.lock();
-        idle_connections.push_back((connection, Instant::now()));
+        Box::pin(progress.start_body()).await;
+        let body = body.inspect_frame(|_| progress.record_data());
+        let body = body.collect().await?.to_bytes();
+        self.pool.release_connection(connection);
         Ok(Response::from_parts(parts, body))
     }
 
-    /// A firewall that has dropped one connection has probably dropped the others too.
     pub fn close_idle_connections(&self) {
-        self.idle_connections.lock().clear();
+        self.pool.close_idle_connections();
     }
+}
 
-    fn take_idle_connection(&self) -> Option<Connection> {
-        let mut connections = self.idle_connections.lock();
-        while connections.front()?.1.elapsed() > IDLE_TIMEOUT {
-            connections.pop_front();
+/// Returns `connection` to `pool` if the reply is complete.
+async fn receive_reply(
+    pool: Arc<ConnectionPool<Connection>>,
+    mut connection: Connection,
+    message: Request<Full<Bytes>>,
+) -> Result<Reply, BoxError> {
+    if connection.ready().await.is_err() {
+        return Ok(Reply::Unsent(message));
+    }
+    let response = match connection.try_send_request(message).await {
+        Ok(response) => response,
+        Err(mut error) => {
+            return Ok(Reply::Unsent(
+                error.take_message().ok_or(error.into_error())?,
+            ));
         }
-        connections.pop_back().map(|(connection, _)| connection)
+    };
+    let byte_count = response.body().size_hint().exact().unwrap_or(u64::MAX);
+    if byte_count >= MIN_TRACKED_BODY_BYTES && response.status().is_success() {
+        return Ok(Reply::Large(response, connection));
     }
-
-    async fn open_connection(&self, uri: Uri) -> Result<Connection, BoxError> {
-        let stream = self.transport.connector.clone().call(uri).await?;
-        let (connection, driver) = http1::handshake(stream).await?;
-        tokio::spawn(driver);
-        Ok(connection)
-    }
+    let (parts, body) = response.into_parts();
+    let body = body.collect().await?.to_bytes();
+    pool.release_connection(connection);
+    Ok(Reply::Complete(Response::from_parts(parts, body)))
 }
 
 fn build_tls_config(config: &ClientConfig) -> Result<rustls::ClientConfig> {
@@ -256,10 +302,10 @@ mod tests {
         let url = "http://127.0.0.1:1";
         let mut config = ClientConfig::new([url]);
         config.max_connections_per_node = 1;
-        let pool = ConnectionPool::new(Transport::new(&config).unwrap().into());
+        let endpoint = Endpoint::new(url.into(), Transport::new(&config).unwrap().into());
         let (request, start) = (ApiRequest::get("/", Duration::from_secs(4)), Instant::now());
-        let _first = pool.acquire_permit(url, &request).await.unwrap();
-        let error = pool.acquire_permit(url, &request).await.unwrap_err();
+        let _first = endpoint.acquire_permit(&request).await.unwrap();
+        let error = endpoint.acquire_permit(&request).await.unwrap_err();
         assert_eq!(error.code(), Some("overloaded"));
         assert_eq!(start.elapsed(), Duration::from_secs(3));
     }

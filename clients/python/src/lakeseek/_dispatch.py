@@ -29,6 +29,9 @@ TOPOLOGY_REFRESH_SECONDS = 3.0
 TIMER_SCHEDULE = [1.0, 1.3, 2.0, 6.0, 18.0, 54.0, math.inf]
 HEALTH_CHECK_STAGE, UNRESPONSIVE_STAGE, BUDGETED_HEDGE_STAGE = range(3)
 OUTLIER_LATENCY_RATIO = 1.5
+TIMER_TOLERANCE_SECONDS = 0.002
+LAG_MULTIPLE = 4
+MAX_POSTPONEMENT_SECONDS = 0.5
 MAX_PENDING_PER_LOAD_BALANCER = 3
 IMMEDIATE_ATTEMPT_COUNT = 4
 DEFAULT_RETRY_AFTER_SECONDS = 1.0
@@ -39,8 +42,8 @@ class Dispatcher:
 
     def __init__(self, settings: Settings) -> None:
         self.settings = settings
-        self._transport = Transport(settings)
-        self.router = Router(self._transport)
+        self.transport = Transport(settings)
+        self.router = Router(self.transport)
         self._next_refresh_time = 0.0
         self.mean_latency_ms = 0.0
         self.budget = RetryBudget()
@@ -53,7 +56,7 @@ class Dispatcher:
         """Return the first successful response from any node."""
         if self.settings.routing and time.monotonic() >= self._next_refresh_time:
             self._next_refresh_time = time.monotonic() + TOPOLOGY_REFRESH_SECONDS
-            self._transport.start_task(self._refresh_topology())
+            self.transport.start_task(self._refresh_topology())
         return await AttemptGroup(self, request, preferred_nodes).wait_for_response()
 
     async def run_attempt(
@@ -100,7 +103,7 @@ class Dispatcher:
         return max(adaptive_delay_ms, self.settings.min_hedge_delay_ms) / 1000
 
     async def close(self) -> None:
-        await self._transport.close()
+        await self.transport.close()
 
     async def _refresh_topology(self) -> None:
         # After a failure, the previous topology stays in use.
@@ -136,6 +139,7 @@ class AttemptGroup:
         self._tried_nodes: list[Node] = []
         self._retry_times: dict[Node, float] = {}
         self._stage = 0
+        self._is_postponed = False
         # Those of the last tried node at HEALTH_CHECK_STAGE.
         self._response_counts: tuple[int, int | None] = 0, None
 
@@ -158,7 +162,8 @@ class AttemptGroup:
                 if not completed:
                     if timer >= self._deadline:
                         break
-                    self._run_stage()
+                    if not self._postpone_stage(timer):
+                        self._run_stage()
                 for task in completed:
                     error: RefusedError | UnavailableError
                     if isinstance(result := task.result(), UnavailableError):
@@ -175,10 +180,20 @@ class AttemptGroup:
                     if isinstance(error, RefusedError) or not isinstance(last_error, RefusedError):
                         last_error = error
         finally:
+            self._request.progress.is_abandoned = True
             for task in self._pending:
-                task.cancel()
+                self._dispatcher.transport.abandon_task(task)
         timeout_seconds = self._request.timeout_seconds
         raise last_error or UnavailableError(f"no node answered within {timeout_seconds} s")
+
+    def _postpone_stage(self, timer: float) -> bool:
+        """Give the node more time, once for each stage, if the stage's `timer` has fired late."""
+        lag_seconds = time.monotonic() - timer - TIMER_TOLERANCE_SECONDS
+        self._is_postponed = not self._is_postponed and lag_seconds > 0
+        if self._is_postponed:
+            extra_seconds = min(LAG_MULTIPLE * lag_seconds, MAX_POSTPONEMENT_SECONDS)
+            self._schedule_start += extra_seconds + lag_seconds
+        return self._is_postponed
 
     def _run_stage(self) -> None:
         if (stall_time := self._request.progress.stall_time) > time.monotonic():

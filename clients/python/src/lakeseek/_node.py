@@ -67,6 +67,7 @@ class Node:
             self.begin_slow_start()
         node_id = response.headers.get("lakeseek-node-id")
         if response.status == 200:
+            self._is_responsive = True
             self._window.record_answer(node_id)
         elif "lakeseek-shedding" in response.headers:
             self._window.record_refusal(node_id, self.in_flight_count)
@@ -150,12 +151,18 @@ class Node:
             self._transport.start_task(self._check_health())
 
     async def _check_health(self) -> None:
-        with suppress(UnavailableError, TimeoutError):
+        response_count = self._response_count
+        try:
             async with asyncio.timeout(HEALTH_CHECK_SECONDS):
-                response = await self.send_request(_build_health_request())
-            if response.status < 500:
-                self._is_responsive, self._next_check_time = True, 0.0
-                return
+                is_healthy = (await self.send_request(_build_health_request())).status < 500
+        except UnavailableError:
+            is_healthy = False
+        except TimeoutError:
+            # A node that has answered others meanwhile is only slow, or this process is.
+            is_healthy = self._response_count != response_count
+        if is_healthy:
+            self._is_responsive, self._next_check_time = True, 0.0
+            return
         self._is_responsive = False
         self.close_idle_connections()
         self.begin_slow_start()

@@ -15,6 +15,8 @@ class BodyProgress:
     def __init__(self) -> None:
         # Until this time, a body counts as arriving.
         self.stall_time = -math.inf
+        # Once the request has ended, a large body is not worth its connection.
+        self.is_abandoned = False
 
     async def read_body(self, response: aiohttp.ClientResponse) -> bytes:
         """Read a large answer only while no other is arriving."""
@@ -24,6 +26,8 @@ class BodyProgress:
             await asyncio.sleep(delay_seconds)
         chunks: list[bytes] = []
         while not chunks or chunks[-1]:
+            if self.is_abandoned:
+                raise asyncio.CancelledError
             self.stall_time = time.monotonic() + STALL_TIMEOUT_SECONDS
             chunks.append(await response.content.readany())
         return b"".join(chunks)

@@ -13,6 +13,7 @@ from typing import Any
 
 import aiohttp
 
+from ._connections import CONNECTED_TASKS, DRAIN_SECONDS, PacedConnector
 from ._errors import RefusedError, UnavailableError
 from ._options import Settings, mask_credentials
 from ._progress import BodyProgress
@@ -50,7 +51,7 @@ class Transport:
         self._sessions: dict[str, aiohttp.ClientSession] = {}
         # Has every open session, also those that have been replaced.
         self._request_counts: Counter[aiohttp.ClientSession] = Counter()
-        self._background_tasks: set[asyncio.Task[None]] = set()
+        self._background_tasks: set[asyncio.Task[Any]] = set()
         self._is_closed = False
 
     async def send_request(self, node_url: str, request: Request) -> Response:
@@ -83,7 +84,18 @@ class Transport:
         if self._is_closed:
             coroutine.close()
             return
-        task = asyncio.create_task(coroutine)
+        self._adopt_task(asyncio.create_task(coroutine))
+
+    def abandon_task(self, task: asyncio.Task[Any]) -> None:
+        """Cancel `task`, but first let it finish with its connection, if it has one."""
+        if task.done() or task not in CONNECTED_TASKS or self._is_closed:
+            task.cancel()
+            return
+        timer = task.get_loop().call_later(DRAIN_SECONDS, task.cancel)
+        task.add_done_callback(lambda _: timer.cancel())
+        self._adopt_task(task)
+
+    def _adopt_task(self, task: asyncio.Task[Any]) -> None:
         self._background_tasks.add(task)
         task.add_done_callback(self._background_tasks.discard)
 
@@ -107,7 +119,7 @@ class Transport:
         if (session := self._sessions.get(node_url)) is None:
             session = self._sessions[node_url] = aiohttp.ClientSession(
                 # Each `Node` has its own limit, which health checks may exceed.
-                connector=aiohttp.TCPConnector(ssl=self._tls, limit=0, keepalive_timeout=50),
+                connector=PacedConnector(ssl=self._tls, limit=0, keepalive_timeout=50),
                 cookie_jar=aiohttp.DummyCookieJar(),
                 timeout=aiohttp.ClientTimeout(),
             )
