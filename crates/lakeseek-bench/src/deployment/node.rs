@@ -1,6 +1,7 @@
 //! One `lakeseek serve` process, which can be stopped and started again.
 
 use std::net::SocketAddr;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::process::Command;
 use std::sync::OnceLock;
@@ -8,7 +9,9 @@ use std::sync::OnceLock;
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 
-use crate::process::{Cgroup, ChildProcess, ResourceUsage, Signal, evict_files};
+use crate::process::{
+    Cgroup, ChildProcess, ResourceUsage, Signal, evict_files, is_network_private,
+};
 
 /// Everything needed to start a node.
 #[derive(Debug)]
@@ -82,6 +85,11 @@ impl Node {
         format!("{scheme}://{}", self.spec.address)
     }
 
+    /// In a private network, packet rules select the node's sockets by this.
+    pub fn get_group_id(&self) -> u32 {
+        self.spec.address.port().into()
+    }
+
     pub fn start(&self) -> Result<()> {
         self.kill();
         let spec = &self.spec;
@@ -94,6 +102,9 @@ impl Node {
                 .iter()
                 .map(|path| ("SSL_CERT_FILE", path)),
         );
+        if is_network_private() {
+            command.gid(self.get_group_id());
+        }
         command.args(["serve", "--listen", &spec.address.to_string()]);
         command
             .arg("--config")

@@ -86,6 +86,9 @@ pub fn run_benchmark(
     options.validate_cluster(node_count)?;
     if let Some(plan) = options.cluster.fault_plan {
         plan.validate(options, &workload, node_count)?;
+        if plan.drops_packets() {
+            crate::process::enter_private_network()?;
+        }
     }
     let cpu_plan = CpuPlan::new(cpus, node_count, options.cluster.cores_per_node);
     let worker_count = if options.parts.part.is_some() {

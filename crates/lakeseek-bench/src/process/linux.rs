@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::Result;
 use nix::errno::Errno;
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
-use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
+use nix::sched::{CloneFlags, CpuSet, sched_getaffinity, sched_setaffinity, unshare};
 use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
 use nix::sys::wait::{Id, WaitPidFlag, waitid};
 use nix::unistd::{Pid, getpid, getppid};
@@ -61,6 +61,10 @@ pub(super) fn configure_child(command: &mut Command, cpus: &[usize]) -> Result<(
     // SAFETY: `configure` only makes system calls. It neither allocates nor takes a lock.
     unsafe { command.pre_exec(configure) };
     Ok(())
+}
+
+pub(super) fn unshare_network() -> Result<()> {
+    Ok(unshare(CloneFlags::CLONE_NEWNET)?)
 }
 
 pub(super) fn read_usage(process_id: u32) -> Result<ResourceUsage> {

@@ -5,6 +5,7 @@
 //! from the main thread, never from a thread pool.
 
 mod cgroup;
+mod network;
 #[cfg_attr(target_os = "linux", path = "linux.rs")]
 #[cfg_attr(not(target_os = "linux"), path = "portable.rs")]
 mod platform;
@@ -19,6 +20,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 pub use cgroup::{Cgroup, ResourceLimits};
+pub use network::{enter_private_network, is_network_private, set_packet_rules};
 pub use nix::sys::signal::Signal;
 pub use platform::{
     PreciseTimer, evict_files, list_available_cpus, lower_thread_priority, pin_current_process,

@@ -21,6 +21,10 @@ pub(super) fn configure_child(_command: &mut Command, cpus: &[usize]) -> Result<
     Ok(())
 }
 
+pub(super) fn unshare_network() -> Result<()> {
+    bail!("only Linux has network namespaces")
+}
+
 pub(super) fn read_usage(_process_id: u32) -> Result<ResourceUsage> {
     bail!(UNSUPPORTED)
 }

@@ -1,6 +1,7 @@
 //! Named sequences of faults, which run beside the measured load. The load lasts until they end.
 
 mod growth;
+mod network_faults;
 mod node_faults;
 mod service_faults;
 mod zone_outage;
@@ -37,6 +38,10 @@ pub enum FaultPlan {
     SlowCpu,
     /// One node's disk does 20 reads a second, and its page cache is emptied. Needs root
     SlowDisk,
+    /// One node loses 5% of its packets, in each direction. Needs root and nft
+    PacketLoss,
+    /// The leader's packets to the other nodes are dropped. Needs root and nft
+    OneWayCut,
     /// Each node restarts gracefully, as soon as the previous one is ready
     RollingRestart,
     /// A second index gets batches, of 1.25 keys for each measured lookup
@@ -129,6 +134,11 @@ impl FaultPlan {
         Ok(())
     }
 
+    /// Returns whether the run needs a network namespace of its own.
+    pub fn drops_packets(self) -> bool {
+        matches!(self, Self::PacketLoss | Self::OneWayCut)
+    }
+
     /// Injects the faults into a run of `rate` lookups a second that began at `start`.
     pub async fn inject_faults(
         self,
@@ -162,6 +172,8 @@ impl FaultPlan {
             Self::FailingDataReads => run.fail_data_reads(follower, fault_duration).await,
             Self::SlowCpu => run.slow_cpu(follower, fault_duration).await,
             Self::SlowDisk => run.slow_disk(follower, fault_duration).await,
+            Self::PacketLoss => run.lose_packets(follower, fault_duration).await,
+            Self::OneWayCut => run.cut_one_way(&nodes[leader_index], fault_duration).await,
             Self::RollingRestart => run.restart_nodes(&Vec::from_iter(nodes)).await,
             Self::OtherIndexBatches => run.send_batches(rate, fault_duration).await,
             Self::OtherIndexBackfill => run.add_index(fault_duration).await,
