@@ -48,6 +48,9 @@ const MAX_CONCURRENT_FIRST_LOADS: usize = 4;
 /// All nodes load a new version at the same moment, and each read in flight needs a connection.
 const MAX_CONCURRENT_READS: usize = 8;
 const MAX_CONCURRENT_MERGES: usize = 2;
+/// Every shard is due for its conversion at once. If all waited for a merge permit, they would delay
+/// flushes and purges, and be outdated when their turn came.
+const MAX_PENDING_CONVERSIONS: usize = 4;
 
 pub(crate) struct NodeResources {
     pub context: Arc<ReplicaContext>,
@@ -67,6 +70,7 @@ pub(crate) struct NodeResources {
     pub first_load_permits: Semaphore,
     pub downloader: Downloader,
     pub merge_permits: Semaphore,
+    pub conversion_permits: Semaphore,
 }
 
 /// Holds this node's shards of all indexes, and answers other nodes' requests for them.
@@ -99,6 +103,7 @@ impl ReplicaService {
             slice_permits: Semaphore::new(MAX_CONCURRENT_SLICE_BATCHES),
             first_load_permits: Semaphore::new(MAX_CONCURRENT_FIRST_LOADS),
             merge_permits: Semaphore::new(MAX_CONCURRENT_MERGES),
+            conversion_permits: Semaphore::new(MAX_PENDING_CONVERSIONS),
             context,
         });
         let service = Arc::new(Self {

@@ -63,7 +63,14 @@ fn compute_bounds(array: &dyn Array) -> Option<(Scalar, Scalar)> {
         }
         _ => {
             let array = read_order_values(array).ok()?;
-            [aggregate::min(&array), aggregate::max(&array)].map(|bound| bound.map(Scalar::Long))
+            // Checking the order is several times faster than both aggregates.
+            let bounds = match &array.values()[..] {
+                values @ [min, .., max] if array.null_count() == 0 && values.is_sorted() => {
+                    [Some(*min), Some(*max)]
+                }
+                _ => [aggregate::min(&array), aggregate::max(&array)],
+            };
+            bounds.map(|bound| bound.map(Scalar::Long))
         }
     };
     min.zip(max)

@@ -291,15 +291,16 @@ impl FileIndexer<'_> {
             batch = take_included_values(&self.sink.context.definition, batch, rows)
                 .map_err(|error| TaskError::in_file(path, error))?;
         }
+        let distinct_keys = drop_repeated_key(batch.column(0));
         if let Some(sample) = &mut self.key_order {
             sample
-                .add_keys(batch.column(0))
+                .add_keys(&distinct_keys)
                 .map_err(|error| TaskError::in_file(path, error))?;
         }
-        widen_shard(&mut self.key_shard, batch.column(0))
+        widen_shard(&mut self.key_shard, &distinct_keys)
             .map_err(|error| TaskError::in_file(path, error))?;
         let [keys, order_values] = &mut self.value_ranges;
-        keys.add_values(batch.column(0));
+        keys.add_values(&distinct_keys);
         if self.sink.context.definition.order_field_id.is_some() {
             order_values.add_values(batch.column(1));
         }
@@ -307,6 +308,16 @@ impl FileIndexer<'_> {
             .add_batch(sorter, &batch)
             .map_err(|error| TaskError::in_file(path, error))?;
         Ok(batch.column(0).clone())
+    }
+}
+
+/// Returns only the first of `keys` if all are equal, as in most row groups of a long history.
+fn drop_repeated_key(keys: &ArrayRef) -> ArrayRef {
+    let has_one_key =
+        |column: KeyColumn| column.get(0).is_some_and(|key| column.contains_only(&key));
+    match keys.len() > 1 && KeyColumn::new(keys).is_ok_and(has_one_key) {
+        true => keys.slice(0, 1),
+        false => keys.clone(),
     }
 }
 

@@ -21,6 +21,7 @@ use lakeseek_index::{
 };
 use lakeseek_metadata::{Gap, ShardManifest, VersionError};
 use lakeseek_types::Shard;
+use tokio::sync::SemaphorePermit;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -81,6 +82,8 @@ pub(crate) struct Merger<'a> {
     unconfirmed_since: Option<Instant>,
     /// When the shard's copy was last known to lack no purge.
     confirmed_at: Option<Instant>,
+    conversion_permit: Option<SemaphorePermit<'a>>,
+    started_at: Instant,
     /// Shortened at random, so that shards do not all merge at once.
     flush_interval: Duration,
     empty_flush_interval: Duration,
@@ -126,6 +129,8 @@ impl<'a> Merger<'a> {
             unpurged_since: None,
             unconfirmed_since: None,
             confirmed_at: None,
+            conversion_permit: None,
+            started_at: Instant::now(),
             flush_interval: timings.flush_interval.mul_f64(jitter),
             empty_flush_interval: timings.empty_flush_interval.mul_f64(jitter),
             purge_interval: timings.purge_interval.mul_f64(jitter),
@@ -142,6 +147,7 @@ impl<'a> Merger<'a> {
                 result = self.run_due_work() => result,
                 () = outage => return,
             };
+            self.conversion_permit = None;
             if let Err(error) = result {
                 self.shard
                     .handle_failure(error, self.attempted.as_ref(), &mut failures)
@@ -369,6 +375,11 @@ impl<'a> Merger<'a> {
             .load_full()
             .filter(|state| Some(&state.base.resolved) == self.attempted.as_ref())?;
         self.track_unpurged_deletes(&state);
+        let permits = &self.shard.resources.conversion_permits;
+        let permit = self.conversion_permit.take();
+        if self.is_conversion_due(&state, rank) {
+            self.conversion_permit = permit.or_else(|| permits.try_acquire().ok());
+        }
         let kind = self.select_merge_kind(&state)?;
         let due_since = self.merge_due_since.get_or_insert_with(Instant::now);
         (due_since.elapsed() >= self.shard.resources.timings.flush_interval * rank as u32)
@@ -399,7 +410,7 @@ impl<'a> Merger<'a> {
         let is_purge_due = (version > manifest.purged_version || has_retired_values(state))
             && compute_age(manifest.purged_at_unix_ms) >= purge_delay;
         if is_purge_due && !self.can_purge_selectively(state)
-            || self.is_conversion_due(state)
+            || self.conversion_permit.is_some()
             || self.find_overdue_gap(state).is_some()
             || state.base.resolved.is_inherited()
         {
@@ -426,11 +437,13 @@ impl<'a> Merger<'a> {
         self.shard.resources.context.select_run_options(definition)
     }
 
-    /// Returns whether the base has a segment from before runs, which a full merge converts.
-    fn is_conversion_due(&self, state: &ShardState) -> bool {
+    /// Returns whether the base has a segment from before runs, which a full merge converts. Later
+    /// replicas leave that to the first one for a long time, because it has many shards to convert.
+    fn is_conversion_due(&self, state: &ShardState, rank: usize) -> bool {
         let mut segments = state.base.segments.iter();
         segments.any(|segment| segment.info().format_version < FORMAT_VERSION)
             && self.select_run_options(state).is_some()
+            && self.started_at.elapsed() >= self.purge_interval * rank as u32
     }
 
     /// Returns whether `state`'s version may become the floor: it is or has been active, and
