@@ -11,7 +11,7 @@ from harness.long_histories import (
     append_long_histories,
     assert_history_is_served,
 )
-from harness.processes import wait_until
+from harness.processes import run_command, wait_until
 from harness.table_files import commit_files, compact_table, write_position_deletes
 from history.upgrade import FORMAT_LEVEL, get_format_level
 
@@ -66,3 +66,4 @@ def test_runs_serve_pages_windows_and_summaries_through_deletes(
     cluster.wait_for_snapshot(table)
     for key, history in enumerate(histories):
         assert_history_is_served(node, key, [row for row in history if row[0] not in deleted])
+    run_command("verify", "--config", cluster.config_path)

@@ -377,3 +377,23 @@ fn a_merge_clears_the_dropped_columns_of_runs() {
         assert_eq!(Sums::decode(&hit.entry.sums).unwrap().get(0), Sum::Null);
     }
 }
+
+#[test]
+fn an_open_segment_holds_under_20_bytes_for_a_long_history_and_its_file() {
+    const KEY_COUNT: u64 = 500;
+    let (mut builder, mut rng) = (
+        SegmentBuilder::new(create_options(1)),
+        SmallRng::seed_from_u64(0),
+    );
+    for index in 0..KEY_COUNT {
+        add_long_history(&mut builder, &mut rng, index, index, 850, |_| {});
+    }
+    let (bytes, mut segment) = (builder.finish().unwrap().0, None);
+    let allocations =
+        allocation_counter::measure(|| segment = Segment::from_bytes(bytes.clone()).ok());
+    assert!(segment.is_some());
+    assert!(
+        allocations.bytes_current < 20 * KEY_COUNT as i64,
+        "{allocations:?}"
+    );
+}
