@@ -40,6 +40,7 @@ pub(crate) struct OutputFile {
 /// The output of a merge.
 pub(crate) struct MergedFile {
     pub segment: Segment,
+    pressure: Pressure,
     file: Arc<File>,
     /// `None` for an unlinked file.
     path: Option<TempPath>,
@@ -57,6 +58,13 @@ impl ShardDirectory {
             persists_segments,
             pressure,
         }
+    }
+
+    /// Returns a handle for parts of the oldest segment if `is_part`, and else for other segments.
+    pub fn select_kind(&self, is_part: bool) -> Self {
+        let mut directory = self.clone();
+        directory.pressure.is_for_parts = is_part;
+        directory
     }
 
     fn get_segment_path(&self, segment: &SegmentRef) -> PathBuf {
@@ -104,8 +112,9 @@ impl ShardDirectory {
                 false => create_unlinked_file(&self.path),
             };
             let file = Arc::new(file.map_err(|cause| self.convert_error(cause))?);
-            downloader
-                .download_segment(&url, &segment.info, &file, &self.path)
+            let download = downloader.download_segment(&url, &segment.info, &file, &self.path);
+            self.pressure
+                .run_transfer(file.clone(), segment.info.size_bytes, download)
                 .await?;
             let downloaded = open_segment(file).map_err(convert_error)?;
             spawn_blocking(move || {
@@ -167,7 +176,7 @@ impl ShardDirectory {
             storage.upload_open_file(url, reader.into()),
             merged.segment.info().size_bytes,
         );
-        Ok(self
+        Ok(merged
             .pressure
             .run_transfer(merged.file.clone(), size_bytes, upload)
             .await?)
@@ -181,6 +190,7 @@ impl ShardDirectory {
             .map_err(|cause| self.convert_error(cause))?;
         Ok(MergedFile {
             segment,
+            pressure: self.pressure.clone(),
             file,
             path,
         })

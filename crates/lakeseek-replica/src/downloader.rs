@@ -56,11 +56,9 @@ impl Downloader {
             let result = spawn_blocking(move || file.write_all_at(&bytes, offset)).await?;
             result.map_err(|cause| ReplicaError::from_cache(directory, cause))
         };
-        let copy = stream::iter((0..info.size_bytes).step_by(PART_BYTES as usize))
+        stream::iter((0..info.size_bytes).step_by(PART_BYTES as usize))
             .map(Ok)
-            .try_for_each_concurrent(MAX_CONCURRENT_PARTS_PER_SEGMENT, copy_part);
-        self.pressure
-            .run_transfer(file.clone(), info.size_bytes, copy)
+            .try_for_each_concurrent(MAX_CONCURRENT_PARTS_PER_SEGMENT, copy_part)
             .await
     }
 }

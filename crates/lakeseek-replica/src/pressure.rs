@@ -38,6 +38,8 @@ const TRANSFER_EVICTION_INTERVAL: Duration = Duration::from_millis(50);
 #[derive(Clone, Default)]
 pub(crate) struct Pressure {
     pub is_cache_scarce: Arc<AtomicBool>,
+    /// Whether this handle is for parts of an oldest segment, which are cold whatever their size.
+    pub is_for_parts: bool,
     is_serving_busy: Arc<AtomicBool>,
     window_pause_us: Arc<AtomicU64>,
     /// 0 is no limit.
@@ -82,7 +84,7 @@ impl Pressure {
                 self.window_pause_us
                     .store(pause.as_micros() as u64, Ordering::Relaxed);
             }
-            // Each purge makes a replica download all of its segments again.
+            // A purge can make a replica download all of its segments again.
             let purge_rate = 2.0 * sum_segment_bytes() as f64 / purge_interval.as_secs_f64();
             let core_count = serving.metrics().num_workers() as u64;
             let download_rate =
@@ -101,6 +103,10 @@ impl Pressure {
                 Ordering::Relaxed,
             );
         }
+    }
+
+    fn get_max_cached_bytes(&self) -> u64 {
+        MAX_CACHED_OUTPUT_BYTES * u64::from(!self.is_for_parts)
     }
 
     /// Waits until a download of `size_bytes` may start.
@@ -130,7 +136,7 @@ impl Pressure {
         size_bytes: u64,
         transfer: impl Future<Output = T>,
     ) -> T {
-        if size_bytes <= MAX_CACHED_OUTPUT_BYTES {
+        if size_bytes <= self.get_max_cached_bytes() {
             return transfer.await;
         }
         let evict_periodically = async {
@@ -169,7 +175,7 @@ impl Write for YieldingWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let (start, length) = (self.written_bytes, self.file.write(bytes)?);
         self.written_bytes += length as u64;
-        if start >= MAX_CACHED_OUTPUT_BYTES
+        if start >= self.pressure.get_max_cached_bytes()
             && start / WINDOW_BYTES != self.written_bytes / WINDOW_BYTES
             && self.pressure.is_cache_scarce.load(Ordering::Relaxed)
         {

@@ -327,12 +327,14 @@ impl<'a> Merger<'a> {
                 .flat_map(|base| base.resolved.manifest.segments.iter().zip(&base.segments))
                 .chain(merged.iter().map(|(reference, open)| (reference, open)))
                 .collect();
+            let parts = &resolved.manifest.segments[..resolved.manifest.part_count];
             let loads = Vec::from_iter(resolved.manifest.segments.iter().map(|segment| async {
                 match open_segments.iter().find(|(known, _)| **known == *segment) {
                     Some((_, open)) => Ok(Segment::clone(open)),
                     None => {
                         shard
                             .directory
+                            .select_kind(parts.contains(segment))
                             .load_segment(shard.store(), segment, &shard.resources.downloader)
                             .await
                     }

@@ -90,15 +90,17 @@ impl Purger {
         let deletes =
             PendingDeletes::collect(&state.segments, self.shard).map_err(convert_error)?;
         let floor = OwnedFloor::from_state(&state.version);
-        let merge = |inputs: &[Segment], has_filter| {
+        let merge = |inputs: &[Segment], is_part: bool| {
             let options = MergeOptions {
                 shard: Some(self.shard),
                 floor: Some(floor.as_floor(true)),
-                has_filter,
+                has_filter: !is_part,
                 runs: self.runs,
             };
             let inputs = [inputs, std::slice::from_ref(&deletes.segment)].concat();
-            let merged = directory.merge_to_file(&inputs, options)?;
+            let merged = directory
+                .select_kind(is_part)
+                .merge_to_file(&inputs, options)?;
             Result::<_>::Ok(Some(merged).filter(|it| !it.segment.info().is_empty()))
         };
         let earlier_part_count = state.base.resolved.manifest.count_extra_parts() + 1;
@@ -108,7 +110,7 @@ impl Purger {
             let needs_purge = deletes.needs_purge(segment, &*floor.live_files);
             if !needs_purge.map_err(convert_error)? {
                 segments.push(PurgedSegment::Kept(index));
-            } else if let Some(merged) = merge(std::slice::from_ref(segment), !is_part)? {
+            } else if let Some(merged) = merge(std::slice::from_ref(segment), is_part)? {
                 let files = match is_part && earlier_part_count == 1 {
                     true => directory.split_into_parts(merged, self.shard)?,
                     false => vec![merged],
@@ -119,7 +121,7 @@ impl Purger {
                 part_count = segments.len();
             }
         }
-        segments.extend(merge(&state.segments[start..], true)?.map(PurgedSegment::Written));
+        segments.extend(merge(&state.segments[start..], false)?.map(PurgedSegment::Written));
         Ok((segments, part_count))
     }
 }
@@ -136,11 +138,13 @@ impl ShardDirectory {
         if parts.len() == 1 {
             return Ok(vec![merged]);
         }
-        let mut files = Vec::new();
+        let (directory, mut files) = (self.select_kind(true), Vec::new());
         for part in parts {
-            let output = self.create_output()?;
-            let info = merged.segment.write_part(part, self.create_writer(&output));
-            files.push(self.open_output(output, &info.map_err(convert_error)?)?);
+            let output = directory.create_output()?;
+            let info = merged
+                .segment
+                .write_part(part, directory.create_writer(&output));
+            files.push(directory.open_output(output, &info.map_err(convert_error)?)?);
         }
         files.retain(|file| !file.segment.info().is_empty());
         Ok(files)
