@@ -96,6 +96,7 @@ impl TestNode {
             data_directory,
             background: tokio::runtime::Handle::current(),
             indexing_priority: Default::default(),
+            scan_pacer: Arc::default(),
             shutdown: Default::default(),
         });
         let replicas = ReplicaService::start(Arc::new(ReplicaContext {
