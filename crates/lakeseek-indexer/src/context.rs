@@ -10,7 +10,7 @@ use lakeseek_parquet::{ExcessPolicy, PageBudget};
 use lakeseek_replica::IndexingPriority;
 use lakeseek_runtime::MemoryBudget;
 use lakeseek_source::TableReader;
-use lakeseek_storage::{ReadPacer, Storage};
+use lakeseek_storage::Storage;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
@@ -36,8 +36,6 @@ pub struct IndexerContext {
     /// The low-priority runtime. Its `spawn_blocking` threads have low priority too.
     pub background: Handle,
     pub indexing_priority: IndexingPriority,
-    /// Slows the scans of large files while they make this node's lookups late.
-    pub scan_pacer: Arc<ReadPacer>,
     /// Stops all work.
     pub shutdown: CancellationToken,
 }

@@ -36,11 +36,6 @@ pub struct QueryEngine {
 }
 
 impl QueryEngine {
-    /// Returns the share of the recent short lookups that missed the latency target.
-    pub fn get_late_share(&self) -> f64 {
-        self.fetcher.admission.get_late_share()
-    }
-
     /// Call it on the serving runtime. Large lookups decode on the `background` runtime.
     pub fn start(settings: QuerySettings, storage: Storage, background: Handle) -> Arc<Self> {
         let latency_target = settings.reader.latency_target;

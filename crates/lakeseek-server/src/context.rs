@@ -8,7 +8,7 @@ use lakeseek_indexer::{IndexerContext, Thresholds};
 use lakeseek_metadata::FileCache;
 use lakeseek_replica::{IndexingPriority, ReplicaContext};
 use lakeseek_runtime::{Consumer, MemoryBudget};
-use lakeseek_storage::{ReadPacer, Storage};
+use lakeseek_storage::Storage;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
@@ -31,7 +31,6 @@ pub struct NodeContext {
     /// The low-priority runtime. Its `spawn_blocking` threads have low priority too.
     pub background: Handle,
     pub indexing_priority: IndexingPriority,
-    pub scan_pacer: Arc<ReadPacer>,
     /// Cancelled after the node has drained.
     pub shutdown: CancellationToken,
 }
@@ -69,7 +68,6 @@ impl NodeContext {
             data_directory: self.data_directory.clone(),
             background: self.background.clone(),
             indexing_priority: self.indexing_priority.clone(),
-            scan_pacer: self.scan_pacer.clone(),
             shutdown,
         })
     }

@@ -19,7 +19,6 @@ mod node_registration;
 mod reconfiguration;
 mod reload;
 mod runtimes;
-mod scan_pacing;
 mod vending;
 
 pub use config::Config;

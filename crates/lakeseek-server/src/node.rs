@@ -221,7 +221,6 @@ async fn start_node(
         data_directory: data_directory.into(),
         background,
         indexing_priority: Default::default(),
-        scan_pacer: Arc::default(),
         shutdown: CancellationToken::new(),
     });
     let (api, indexes) = start_services(&context, memory_plan, authenticator, host_filter).await?;
@@ -283,8 +282,6 @@ async fn start_services(
         context.storage.clone(),
         context.background.clone(),
     );
-    let pacing = crate::scan_pacing::pace_scans(engine.clone(), context.scan_pacer.clone());
-    tokio::spawn(exit_on_panic(pacing));
     let results = Arc::new(ResultCache::new(memory_plan.cache_bytes));
     tokio::spawn(exit_on_panic(
         results.clone().run_purges(config.purge_deadline),

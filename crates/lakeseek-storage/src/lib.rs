@@ -22,7 +22,6 @@ mod http;
 mod local;
 mod location;
 mod object_url;
-mod read_pacer;
 mod reader;
 mod routes;
 mod service_signer;
@@ -43,7 +42,6 @@ pub use hedging::{LatencyPrediction, LookupClass, LookupShape, predict_latency};
 pub use http::{NetworkProbe, build_crypto_provider};
 pub use location::{Location, format_absolute_path, strip_file_scheme};
 pub use object_url::{Service, join_url};
-pub use read_pacer::ReadPacer;
 pub use reader::{
     AttemptOutcome, AttemptTrace, PendingReads, RangeReader, ReadOptions, ReadPlan, ReadRequest,
     ReadTrace, ReaderConfig, list_merged_lengths,

@@ -24,7 +24,6 @@ use crate::clients::{ErrorObserver, Retries, decode_listed_key, escape_key};
 use crate::error_response::Failure;
 use crate::http::HttpObject;
 use crate::object_url::{ObjectUrl, RemoteObject, Service};
-use crate::read_pacer::ReadPacer;
 use crate::routes::Routes;
 use crate::stall::{receive_body, retry_if_stalled};
 use crate::{ReadUsage, RejectionKind, Result, StorageConfig, StorageError, local};
@@ -73,7 +72,6 @@ pub struct Storage {
     hedger: Option<Arc<BulkHedger>>,
     usage: Option<ReadUsage>,
     range_read_count: Option<Arc<AtomicU64>>,
-    pacer: Option<Arc<ReadPacer>>,
 }
 
 #[derive(Clone)]
@@ -104,7 +102,6 @@ impl Storage {
             hedger: None,
             usage: None,
             range_read_count: None,
-            pacer: None,
         })
     }
 
@@ -119,7 +116,6 @@ impl Storage {
             hedger: None,
             usage: None,
             range_read_count: None,
-            pacer: None,
         }
     }
 
@@ -177,14 +173,6 @@ impl Storage {
         }
     }
 
-    /// Returns a handle whose `get_range` waits for `pacer`.
-    pub fn with_pacer(&self, pacer: Arc<ReadPacer>) -> Self {
-        Self {
-            pacer: Some(pacer),
-            ..self.clone()
-        }
-    }
-
     fn build_get_options(&self) -> GetOptions {
         let mut options = GetOptions::new();
         if let Some(usage) = &self.usage {
@@ -203,11 +191,6 @@ impl Storage {
 
     /// Returns exactly the bytes of `range`. A range past the end of the object is an error.
     pub async fn get_range(&self, url: &str, range: Range<u64>) -> Result<Bytes> {
-        if let Some(pacer) = &self.pacer {
-            pacer
-                .wait_for_turn(range.end.saturating_sub(range.start))
-                .await;
-        }
         let read = self.compare_reads(url, || self.get_range_once(url, range.clone()));
         let bytes = read.await?;
         if let Some(count) = &self.range_read_count {

@@ -96,7 +96,6 @@ impl TestNode {
             data_directory,
             background: tokio::runtime::Handle::current(),
             indexing_priority: Default::default(),
-            scan_pacer: Arc::default(),
             shutdown: Default::default(),
         });
         let replicas = ReplicaService::start(Arc::new(ReplicaContext {

@@ -34,7 +34,7 @@ use lakeseek_runtime::{MemoryBudget, Reservation};
 use lakeseek_source::{
     FileFingerprint, FileScan, FileTask, NewDeletes, TableReader, estimate_delete_memory,
 };
-use lakeseek_storage::{ReadPacer, ReadPurpose, Storage};
+use lakeseek_storage::{ReadPurpose, Storage};
 use lakeseek_types::{FileId, RowDelete};
 use parking_lot::Mutex;
 use prometheus::{IntCounter, register_int_counter};
@@ -110,7 +110,6 @@ pub(crate) struct Worker {
     /// Bounds the memory of the probes of [`FileComparer`].
     comparison_permits: Semaphore,
     priority: IndexingPriority,
-    scan_pacer: Arc<ReadPacer>,
 }
 
 /// What the tasks of one batch share beside their sink.
@@ -158,7 +157,6 @@ impl Worker {
             indexes: Mutex::default(),
             comparison_permits: Semaphore::new(MAX_CONCURRENT_COMPARISONS),
             priority: context.indexing_priority.clone(),
-            scan_pacer: context.scan_pacer.clone(),
         });
         worker.update_slots();
         worker.register_handler(context, Self::run_batch);
@@ -247,9 +245,8 @@ impl Worker {
         let usage = find_read_usage(request.context.paths.url(), ReadPurpose::Indexing);
         let file_storage = &self.storage.with_usage(usage);
         let slot_count = usize::from(self.slots.lock().count);
-        let large_file_storage = &file_storage
-            .with_read_limit(MAX_LARGE_READS_PER_CORE * self.core_count / slot_count)
-            .with_pacer(self.scan_pacer.clone());
+        let large_file_storage =
+            &file_storage.with_read_limit(MAX_LARGE_READS_PER_CORE * self.core_count / slot_count);
         let batch = &BatchState {
             delete_failures: DeleteFailures::default(),
             delete_filter: DeleteFilter::new(
