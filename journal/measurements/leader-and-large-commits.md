@@ -8,7 +8,7 @@ One node with two threads followed `lakeseek bench ravel --table-size 9PB --part
 
 | Step | Time |
 |---|---|
-| Creating the ledger, once | About 75 s of CPU. Its checkpoint has 462 MB |
+| Creating the ledger, once | About 80 s of CPU. Its checkpoint has 462 MB |
 | A backfill step of 100,000 files and as many batches | Planning 1.4-2.5 s, dispatch 1.1-2.5 s |
 | A checkpoint of the tracker | Up to 2.2 s. It had 247 MB at about half of the files |
 | The first poll of a restarted leader, which loads the ledger and replays 100 s of commits | 12 s |
@@ -21,7 +21,7 @@ One node with two threads followed `lakeseek bench ravel --table-size 9PB --part
 
 In the steady state the node used 5% of a core. Its peak RSS, the backfill included, was 2.35 GB, which `limits.max_memory` does not count. So the leader keeps up. The wrong guess was that an erasure reads every manifest that has its buckets: the tracker finds the files by the hashes of their paths.
 
-A first profile, at 5.2 million files and the same write rate, showed 10% of a core, and two causes of over 40% of that:
+A first profile, at 5.2 million files and the same write rate, showed 10% of a core, and two causes of about a third of that:
 
 | Cause | Change |
 |---|---|
@@ -43,6 +43,6 @@ Most late lookups were in a few seconds at the start and the end, with a p99 of 
 
 **Extrapolated to 240 nodes:** 106 s, plus 0.5 s of planning, up to 10 s for the ledger's HEAD request for each of 22,000 files, and some seconds to partition 3 GB of deltas. That is about 2 minutes. It needs the `index` role on all nodes, 3.2 Gbit/s for each, and 23,000 GETs/s beside the lookups. TLS costs more: three nodes without lookups scanned 450 MB/s each. Machines that take 7 µs of CPU for each kB of network traffic cannot reach it.
 
-Pacing halved a node's rate after each second with more late lookups than it has without a scan, down to 25 MB/s per core. It gained nothing here, where the network is nearly free, so it was removed. It may help on machines like those above.
+Pacing halved a node's rate after each second with more late lookups than it has without a scan, down to 25 MB/s per core. It gained nothing here, where the network is nearly free, so it was removed. It may help on machines like those above. The commit is `f5ee674d`.
 
 Indexing files before their commit was not built. It would not shorten the scan, and the target holds without it.
