@@ -4,13 +4,16 @@
 //! Only `PROVER` keeps a view and answers lookups, right after each of its reads. `publication`
 //! covers slow requests, so each access to the store is one step, but no writer learns the result.
 //! A version counts as served once it is activated. The store can be restored at any step.
+//!
+//! [`Extension`] is not in production: its counterexamples are the reason.
 
 use std::time::Duration;
 
 use lakeseek_cluster::BootTime;
 use lakeseek_cluster::protocol::{Activator, Head, HeadView, Observation, Publication};
-use lakeseek_cluster::start_check::{CheckedView, Evidence, Proof};
-use lakeseek_cluster::succession::{Grant, Succession, TAKEOVER_DELAY};
+use lakeseek_cluster::start_check::{CheckedView, Evidence, Gap, Proof};
+use lakeseek_cluster::succession::{Grant, MAX_PROVABLE_GAP, Succession, TAKEOVER_DELAY};
+use lakeseek_storage::MAX_SERVER_SKEW;
 use lakeseek_types::Version;
 use stateright::{Checker, Model, Property};
 
@@ -42,6 +45,17 @@ enum Defect {
     ReplacementCountsAsUnused,
 }
 
+/// A rule by which the publisher answers without a read, for [`MAX_PROVABLE_GAP`] after its last one.
+/// It has proposed no later version, and its standbys have not used their grants.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Extension {
+    ByOwnClock,
+    /// The `Date` headers of data reads bound the time since that read.
+    ByDate,
+    /// `ByDate`, also while its own proposal is pending.
+    DuringPublication,
+}
+
 /// How often each step may happen.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 struct Budget {
@@ -54,6 +68,7 @@ struct Budget {
     head_losses: u8,
     restores: u8,
     proofs: u8,
+    freezes: u8,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -63,6 +78,7 @@ struct SuccessionModel {
     /// The process that has published the first version.
     first_publisher: Option<usize>,
     defect: Option<Defect>,
+    extension: Option<Extension>,
 }
 
 const BASE_BUDGET: Budget = Budget {
@@ -75,6 +91,7 @@ const BASE_BUDGET: Budget = Budget {
     head_losses: 0,
     restores: 1,
     proofs: 1,
+    freezes: 0,
 };
 
 const DELAYS: SuccessionModel = SuccessionModel {
@@ -85,6 +102,7 @@ const DELAYS: SuccessionModel = SuccessionModel {
     process_count: 2,
     first_publisher: Some(PROVER),
     defect: None,
+    extension: None,
 };
 
 const LOST_HEAD: SuccessionModel = SuccessionModel {
@@ -150,6 +168,8 @@ type Stored = (Head, Duration);
 struct State {
     budget: Budget,
     elapsed: Duration,
+    /// What the clock of `PROVER` has missed in all, and since its last read.
+    frozen_times: (Duration, Duration),
     stored: Stored,
     backups: Vec<Stored>,
     processes: [Process; PROCESS_COUNT],
@@ -160,6 +180,7 @@ struct State {
     has_older_answer: bool,
     has_proven_gap: bool,
     has_undelayed_takeover: bool,
+    has_extended_answer: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -186,6 +207,9 @@ enum Action {
     ReadCatalog,
     StartProof,
     ContinueProof,
+    /// `PROVER` and its clock stand still for the takeover delay.
+    Freeze,
+    AnswerByExtension,
 }
 
 fn consume(count: &mut u8) -> Option<u8> {
@@ -211,7 +235,8 @@ fn propose_version(head: Head, version: Version) -> Head {
 
 impl State {
     fn now(&self, index: usize) -> BootTime {
-        read_clock(index, self.elapsed)
+        let frozen_time = self.frozen_times.0 * u32::from(index == PROVER);
+        read_clock(index, self.elapsed - frozen_time)
     }
 
     fn write_head(&mut self, head: Head) {
@@ -230,7 +255,7 @@ impl State {
         let Some(mut checked) = merged else { return };
         // Only `freezing` needs these times.
         (checked.read_at, checked.leased_at) = Default::default();
-        self.view = Some(checked);
+        (self.view, self.frozen_times.1) = (Some(checked), Duration::ZERO);
         if let Some(version) = checked.get_servable_version(now) {
             self.has_older_answer |= version < self.newest_activation;
             self.newest_activation = self.newest_activation.max(version);
@@ -344,6 +369,40 @@ impl SuccessionModel {
         Some(())
     }
 
+    fn answer_by_extension(&self, state: &mut State) -> Option<()> {
+        let (extension, checked) = (self.extension?, state.view?);
+        let head = checked.view.observation.get_effective_head();
+        let gap_duration = state.now(PROVER).duration_since(checked.confirmed_at);
+        let max_duration = match extension {
+            Extension::ByOwnClock => gap_duration,
+            _ => gap_duration + state.frozen_times.1 + Duration::from_secs(1) + MAX_SERVER_SKEW,
+        };
+        let gap = Some(Gap {
+            started_at: checked.confirmed_at,
+            publisher_id: head.publisher_id,
+        });
+        let in_gap = CheckedView { gap, ..checked };
+        let succession = &mut state.processes[PROVER].succession;
+        let Evidence::SolePublisher { newest_proposal } = succession.build_evidence(&in_gap)?
+        else {
+            return None;
+        };
+        let grants = succession.list_issued_grants(&in_gap);
+        let is_unused = |(grant, address): (Grant, String)| {
+            let standby = &state.processes[address.parse::<usize>().unwrap()];
+            standby.succession.has_unused_grant(grant)
+        };
+        let is_settled = head.pending.is_none() && newest_proposal <= head.active_version();
+        let may_answer = checked.held_since.is_none()
+            && max_duration <= MAX_PROVABLE_GAP
+            && (is_settled || extension == Extension::DuringPublication)
+            && grants.into_iter().all(is_unused);
+        let version = head.active_version().filter(|_| may_answer)?;
+        state.has_older_answer |= version < state.newest_activation;
+        state.has_extended_answer |= gap_duration > 3 * TICK;
+        Some(())
+    }
+
     /// Mirrors `prove_gap`.
     fn continue_proof(&self, state: &mut State) -> Option<()> {
         let (started_at, grants) = state.proof.as_mut()?;
@@ -375,6 +434,7 @@ impl Model for SuccessionModel {
         let mut state = State {
             budget: self.budget,
             elapsed: Duration::ZERO,
+            frozen_times: Default::default(),
             stored: (Head::create(1, Duration::ZERO, None), Duration::ZERO),
             backups: Vec::new(),
             processes: Default::default(),
@@ -384,6 +444,7 @@ impl Model for SuccessionModel {
             has_older_answer: false,
             has_proven_gap: false,
             has_undelayed_takeover: false,
+            has_extended_answer: false,
         };
         if let Some(index) = self.first_publisher {
             let (publisher_id, delay_end) = (1 << 16, BootTime::default());
@@ -407,6 +468,7 @@ impl Model for SuccessionModel {
         };
         actions.extend([Tick(false), Tick(true), Activate, LoseHead, ReadHead]);
         actions.extend([ReadCatalog, StartProof, ContinueProof]);
+        actions.extend([Action::Freeze, Action::AnswerByExtension]);
         actions.extend((state.backups.len() < state.budget.restores.into()).then_some(BackUp));
         actions.extend((0..state.backups.len()).map(Restore));
         let is_pending = state.stored.0.pending.is_some();
@@ -472,13 +534,28 @@ impl Model for SuccessionModel {
                 state.proof = Some((state.now(PROVER), grants));
             }
             Action::ContinueProof => self.continue_proof(&mut state)?,
+            Action::Freeze => {
+                consume(&mut state.budget.freezes)?;
+                state.elapsed += 4 * TICK;
+                state.frozen_times.0 += 4 * TICK;
+                state.frozen_times.1 += 4 * TICK;
+            }
+            Action::AnswerByExtension => self.answer_by_extension(&mut state)?,
         }
         Some(state)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
+        let is_monotonic = Property::always(MONOTONIC, |_, state: &State| !state.has_older_answer);
+        if self.extension.is_some() {
+            let is_extended = |_: &Self, state: &State| state.has_extended_answer;
+            return vec![
+                is_monotonic,
+                Property::sometimes("a lease is extended", is_extended),
+            ];
+        }
         vec![
-            Property::always(MONOTONIC, |_, state: &State| !state.has_older_answer),
+            is_monotonic,
             Property::sometimes("a publisher proves a gap", |_, state: &State| {
                 state.has_proven_gap
             }),
@@ -511,6 +588,36 @@ fn two_restores_within_one_gap_break_the_assumption() {
         ..SUCCESSOR
     })
     .assert_any_discovery(MONOTONIC);
+}
+
+/// See `journal/design/index-store-outage.md`.
+#[test]
+fn a_lease_extension_is_safe_only_without_a_restore_and_outside_a_publication() {
+    let build_model = |base: SuccessionModel, extension, restores, freezes| SuccessionModel {
+        budget: Budget {
+            ticks: 4,
+            takeovers: 1,
+            grants: 1,
+            restarts: 0,
+            proofs: 0,
+            restores,
+            freezes,
+            ..base.budget
+        },
+        extension: Some(extension),
+        ..base
+    };
+    for base in [DELAYS, SUCCESSOR] {
+        run_checker(build_model(base, Extension::ByDate, 0, 1)).assert_properties();
+    }
+    for model in [
+        build_model(DELAYS, Extension::ByOwnClock, 0, 1),
+        build_model(DELAYS, Extension::DuringPublication, 0, 0),
+        // The restore returns the head to the earlier publisher, which has no delay.
+        build_model(SUCCESSOR, Extension::ByDate, 1, 0),
+    ] {
+        run_checker(model).assert_any_discovery(MONOTONIC);
+    }
 }
 
 #[test]
