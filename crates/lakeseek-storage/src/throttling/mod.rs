@@ -1,10 +1,13 @@
 //! Adapts the request rate to a store that throttles. Pure computation: callers pass the time in.
 //!
-//! A store does not say which prefix its limit applies to. So a directory that gets a large share of
-//! the throttled responses has a [`RateControl`] of its own, and all other directories of a bucket
-//! share one. There is no state while nothing is throttled, and it is bounded for any number of
+//! A store does not say which prefix its limit applies to. So a directory that is throttled more than
+//! the others has a [`RateControl`] of its own. All other directories of a bucket share one, which
+//! reacts sooner because it sees more responses.
+//!
+//! There is no state while nothing is throttled, and it is bounded for any number of
 //! directories. See `journal/design/throttling.md`.
 
+mod candidates;
 mod rate_control;
 #[cfg(test)]
 mod simulation;
@@ -17,13 +20,12 @@ use foldhash::fast::FixedState;
 use prometheus::{IntGauge, register_int_gauge};
 use tokio::time::Instant;
 
+use self::candidates::Candidates;
 use self::rate_control::RateControl;
 use crate::hedging::ExtraRequest;
 
-/// The most directories with a control of their own, and the most candidates for one.
+/// The most directories with a control of their own.
 const MAX_DIRECTORY_COUNT: usize = 64;
-/// A candidate gets its control once it has this many throttled responses beyond the others' average.
-const MIN_THROTTLED_COUNT: u32 = 8;
 
 static THROTTLED_PREFIXES: LazyLock<IntGauge> = LazyLock::new(|| {
     register_int_gauge!(
@@ -36,10 +38,8 @@ static THROTTLED_PREFIXES: LazyLock<IntGauge> = LazyLock::new(|| {
 /// Its keys are hashes of prefixes.
 #[derive(Default)]
 pub(crate) struct Throttling {
-    buckets: HashMap<u64, RateControl>,
+    buckets: HashMap<u64, (RateControl, Candidates)>,
     directories: HashMap<u64, RateControl>,
-    /// A Misra-Gries summary of the throttled responses that `buckets` have counted.
-    candidates: HashMap<u64, u32>,
     reviewed_at: Option<Instant>,
     /// Of all controls, at `reviewed_at`.
     min_hedge_share: Option<f64>,
@@ -93,16 +93,24 @@ impl Throttling {
     }
 
     pub fn record_response(&mut self, now: Instant, url: &str, is_throttled: bool) {
-        if is_throttled && !self.directories.contains_key(&hash_directory(url)) {
-            let bucket = self.buckets.entry(hash_bucket(url));
-            let control = *bucket.or_insert_with(|| RateControl::new(now));
-            if self.count_candidate(hash_directory(url)) {
-                self.directories
-                    .insert(hash_directory(url), control.split(now));
-            }
+        if !is_throttled && !self.has_controls() {
+            return;
         }
-        if let Some(control) = self.find_control(url) {
+        let (directory, bucket) = (hash_directory(url), hash_bucket(url));
+        if let Some(control) = self.directories.get_mut(&directory) {
+            return control.record_response(now, is_throttled);
+        }
+        if is_throttled {
+            let create_bucket = || (RateControl::new(now), Candidates::default());
+            self.buckets.entry(bucket).or_insert_with(create_bucket);
+        }
+        if let Some((control, candidates)) = self.buckets.get_mut(&bucket) {
             control.record_response(now, is_throttled);
+            if candidates.record_response(directory, is_throttled)
+                && self.directories.len() < MAX_DIRECTORY_COUNT
+            {
+                self.directories.insert(directory, control.split(now));
+            }
         }
     }
 
@@ -120,23 +128,7 @@ impl Throttling {
             return None;
         }
         let control = self.directories.get_mut(&hash_directory(url));
-        control.or_else(|| self.buckets.get_mut(&hash_bucket(url)))
-    }
-
-    /// Counts a throttled response. Returns whether `directory` should now get its own control.
-    fn count_candidate(&mut self, directory: u64) -> bool {
-        let count = self.candidates.entry(directory).or_default();
-        *count += 1;
-        if *count >= MIN_THROTTLED_COUNT && self.directories.len() < MAX_DIRECTORY_COUNT {
-            return self.candidates.remove(&directory).is_some();
-        }
-        if self.candidates.len() > MAX_DIRECTORY_COUNT {
-            self.candidates.retain(|_, count| {
-                *count -= 1;
-                *count > 0
-            });
-        }
-        false
+        control.or_else(|| Some(&mut self.buckets.get_mut(&hash_bucket(url))?.0))
     }
 
     /// Lets the prefixes recover that get no response, removes idle controls, and sets the metrics.
@@ -148,16 +140,14 @@ impl Throttling {
             return;
         }
         self.reviewed_at = Some(now);
-        for controls in [&mut self.buckets, &mut self.directories] {
-            controls.retain(|_, control| {
-                control.end_window_if_due(now);
-                !control.is_idle(now)
-            });
-        }
-        if self.buckets.is_empty() {
-            self.candidates.clear();
-        }
-        let controls = || self.buckets.values().chain(self.directories.values());
+        let is_needed = |control: &mut RateControl| {
+            control.end_window_if_due(now);
+            !control.is_idle(now)
+        };
+        self.buckets.retain(|_, (control, _)| is_needed(control));
+        self.directories.retain(|_, control| is_needed(control));
+        let bucket_controls = || self.buckets.values().map(|(control, _)| control);
+        let controls = || bucket_controls().chain(self.directories.values());
         self.min_hedge_share = controls()
             .map(RateControl::get_hedge_share)
             .reduce(f64::min);
