@@ -16,6 +16,7 @@ use tokio::time::{Instant, timeout};
 use tokio_util::either::Either;
 use url::Url;
 
+use super::address_health::{AddressHealth, eject_outlier};
 use super::session_store::SessionStore;
 use super::tls::{TlsStream, build_crypto_provider};
 use crate::{Result, StorageError};
@@ -63,7 +64,7 @@ impl NetworkProbe {
             .max();
         let max_time = max_baseline.map_or(CONNECT_TIMEOUT, |time| time + max_delay);
         match timeout(max_time, self.0.open_socket()).await {
-            Ok(Ok((_, delay))) => delay.min(max_delay),
+            Ok(Ok((_, _, delay))) => delay.min(max_delay),
             // Requests report a store that refuses connections.
             Ok(Err(_)) => Duration::ZERO,
             Err(_) => max_baseline.map_or(Duration::ZERO, |_| max_delay),
@@ -84,6 +85,7 @@ struct Address {
     resolved_at: Instant,
     /// A store's addresses can be in zones at different distances.
     min_handshake_time: Option<Duration>,
+    health: Arc<AddressHealth>,
 }
 
 pub(super) type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
@@ -96,6 +98,8 @@ pub(super) struct Connector {
     addresses: Mutex<Vec<Address>>,
     first_resolution: tokio::sync::OnceCell<()>,
     next_address_index: AtomicUsize,
+    /// Counts the addresses that have been added.
+    address_count: AtomicUsize,
 }
 
 impl Connector {
@@ -119,6 +123,7 @@ impl Connector {
             port: url.port_or_known_default().unwrap_or(443),
             addresses: Mutex::default(),
             first_resolution: tokio::sync::OnceCell::new(),
+            address_count: AtomicUsize::default(),
             next_address_index: AtomicUsize::new(lakeseek_runtime::random::<u16>().into()),
         })
     }
@@ -143,6 +148,7 @@ impl Connector {
                     socket_address,
                     resolved_at: now,
                     min_handshake_time: None,
+                    health: AddressHealth::new(self.address_count.fetch_add(1, Relaxed)).into(),
                 }),
             }
         }
@@ -150,34 +156,45 @@ impl Connector {
         Ok(())
     }
 
-    pub async fn open_stream(&self) -> io::Result<Stream> {
-        let (socket, _) = self.open_socket().await?;
+    pub fn eject_slow_address(&self, now: Instant) {
+        let addresses = self.addresses.lock();
+        eject_outlier(&Vec::from_iter(addresses.iter().map(|it| &*it.health)), now);
+    }
+
+    pub async fn open_stream(&self) -> io::Result<(Stream, Arc<AddressHealth>)> {
+        let (socket, health, _) = self.open_socket().await?;
         socket.set_nodelay(true)?;
         OPENED_CONNECTIONS.inc();
-        Ok(match &self.tls {
+        let stream = match &self.tls {
             None => Either::Left(socket),
             Some((config, name)) => Either::Right(Box::new(
                 TlsStream::connect(config.clone(), name.clone(), socket).await?,
             )),
-        })
+        };
+        Ok((stream, health))
     }
 
-    /// Tries addresses in rotation. One that fails is removed until the next DNS query, unless it
+    /// Tries the addresses that are not ejected in rotation. One that fails is removed until the next DNS query, unless it
     /// is the last, so the list is never empty. Also returns the result of `record_handshake`.
-    async fn open_socket(&self) -> io::Result<(TcpStream, Duration)> {
+    async fn open_socket(&self) -> io::Result<(TcpStream, Arc<AddressHealth>, Duration)> {
         self.first_resolution
             .get_or_try_init(|| self.refresh_addresses())
             .await?;
         loop {
-            let address = {
-                let addresses = self.addresses.lock();
-                let index = self.next_address_index.fetch_add(1, Relaxed) % addresses.len();
-                addresses[index].socket_address
-            };
             let started_at = Instant::now();
+            let (address, health) = {
+                let addresses = self.addresses.lock();
+                let get_next =
+                    |_| &addresses[self.next_address_index.fetch_add(1, Relaxed) % addresses.len()];
+                let mut rotation = (0..addresses.len()).map(get_next);
+                let address = rotation.find(|it| !it.health.is_ejected(started_at));
+                let address = address.unwrap_or(&addresses[0]);
+                (address.socket_address, address.health.clone())
+            };
             let error = match timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await {
                 Ok(Ok(socket)) => {
-                    return Ok((socket, self.record_handshake(address, started_at.elapsed())));
+                    let delay = self.record_handshake(address, started_at.elapsed());
+                    return Ok((socket, health, delay));
                 }
                 Ok(Err(error)) => error,
                 Err(elapsed) => elapsed.into(),
@@ -221,6 +238,7 @@ mod tests {
             socket_address: near,
             resolved_at: Instant::now(),
             min_handshake_time: None,
+            health: AddressHealth::new(1).into(),
         });
         for (address, time_ms, expected_ms) in [
             (near, 1, 0),

@@ -3,6 +3,7 @@
 //! Whichever response is furthest appends, and the others skip what is already there. A later request
 //! asks only for the rest. The read's checksums cover the result, whatever its sources.
 
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -17,6 +18,8 @@ pub(crate) struct Download {
     stall_time: Duration,
     transfer_seconds_per_byte: f64,
     state: Mutex<DownloadState>,
+    /// The masks of the addresses that its requests have gone to.
+    pub(super) used_addresses: AtomicU64,
 }
 
 #[derive(Default)]
@@ -35,6 +38,7 @@ impl Download {
             stall_time,
             transfer_seconds_per_byte,
             state: Mutex::default(),
+            used_addresses: AtomicU64::default(),
         }
     }
 

@@ -3,6 +3,7 @@
 //! A small read costs one `write`, one `read` and one body allocation. With hyper, a lookup takes
 //! 9% more CPU time; see `journal/design/crate-split.md`.
 
+mod address_health;
 mod connector;
 mod download;
 mod pool;

@@ -10,6 +10,8 @@
 //! that follows the event loop's, and slow connections are replaced only while they are few. See
 //! `journal/design/connection-pool.md`.
 //!
+//! A hedge or retry prefers another of the host's addresses than its read has used.
+//!
 //! All pools of a process share a quarter of its open-file limit.
 //!
 //! Dropping a request closes its connection.
@@ -29,6 +31,7 @@ use tokio::sync::{Notify, Semaphore, SemaphorePermit, oneshot};
 use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::address_health::AddressHealth;
 use super::connector::{Connector, Stream};
 use super::response::{BodyTarget, Response, read_response};
 use crate::descriptors::get_descriptor_share;
@@ -45,6 +48,8 @@ const MAX_COUNTED_HANDSHAKE_TIME: Duration = Duration::from_millis(200);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The slow connections that are replaced in one maintenance interval, per request in flight.
 const MAX_REPLACED_SHARE: f64 = 0.02;
+/// The idle connections among which a request looks for an unused address.
+const MAX_SEARCHED_CONNECTIONS: usize = 8;
 const MIN_RESERVE_CONNECTIONS: usize = 32;
 /// The reserve has a connection for each request that a stall of this length delays.
 const COVERED_STALL_TIME: Duration = Duration::from_millis(60);
@@ -72,6 +77,7 @@ static IDLE_PERMITS: LazyLock<Semaphore> =
 
 struct Connection {
     stream: Stream,
+    address: Arc<AddressHealth>,
     idle_permit: Option<SemaphorePermit<'static>>,
     idle_since: Instant,
     expires_at: Instant,
@@ -130,12 +136,15 @@ impl ConnectionPool {
     ) -> io::Result<Response> {
         let permit = self.permits.acquire().await.map_err(io::Error::other)?;
         let _shared_permit = REQUEST_PERMITS.acquire().await;
-        let started_at = Instant::now();
-        let mut connection = match self.take_connection(started_at) {
+        let (started_at, used_addresses) = (Instant::now(), &target.download.used_addresses);
+        let mut connection = match self.take_connection(started_at, used_addresses.load(Relaxed)) {
             Ok(connection) => connection,
             Err(receiver) => receiver.await.map_err(io::Error::other)??,
         };
         connection.idle_permit = None;
+        used_addresses.fetch_or(connection.address.mask, Relaxed);
+        // The wait for a connection says nothing about its address.
+        let sent_at = Instant::now();
         loop {
             let mut may_be_stale = connection.may_be_stale;
             let exchange = async {
@@ -158,9 +167,10 @@ impl ConnectionPool {
             };
             drop(permit);
             let now = Instant::now();
-            let is_slow = now - started_at > slow_threshold;
-            let is_degraded =
-                is_slow && connection.was_last_response_slow && self.admit_replacement();
+            let is_slow = now - sent_at > slow_threshold;
+            let is_ejected = connection.address.record_response(now, is_slow);
+            let is_degraded = (is_ejected || is_slow && connection.was_last_response_slow)
+                && self.admit_replacement();
             if response.is_connection_reusable && !is_degraded && now < connection.expires_at {
                 connection.was_last_response_slow = is_slow;
                 connection.may_be_stale = true;
@@ -188,6 +198,7 @@ impl ConnectionPool {
     fn take_connection(
         &self,
         now: Instant,
+        used_addresses: u64,
     ) -> Result<Connection, oneshot::Receiver<io::Result<Connection>>> {
         let state = &mut *self.state.lock();
         state.request_count += 1;
@@ -197,10 +208,14 @@ impl ConnectionPool {
         let needs_request = connections.get(surplus_count).is_some_and(|connection| {
             (KEEP_ALIVE_INTERVAL..MAX_IDLE_TIME).contains(&(now - connection.idle_since))
         });
-        let connection = match needs_request {
-            true => connections.remove(surplus_count),
-            false => connections.pop_back(),
-        };
+        let last_index = connections.len().saturating_sub(1);
+        let newest_indexes = (0..connections.len()).rev().take(MAX_SEARCHED_CONNECTIONS);
+        let mut indexes = needs_request
+            .then_some(surplus_count)
+            .into_iter()
+            .chain(newest_indexes);
+        let index = indexes.find(|index| connections[*index].address.mask & used_addresses == 0);
+        let connection = connections.remove(index.unwrap_or(last_index));
         connection.ok_or_else(|| {
             let (sender, receiver) = oneshot::channel();
             state.waiters.push_back(sender);
@@ -307,11 +322,12 @@ impl PoolState {
 }
 
 async fn open_connection(connector: &Connector) -> io::Result<Connection> {
-    let stream = timeout(HANDSHAKE_TIMEOUT, connector.open_stream()).await??;
+    let (stream, address) = timeout(HANDSHAKE_TIMEOUT, connector.open_stream()).await??;
     let now = Instant::now();
     let lifetime = Duration::from_secs(lakeseek_runtime::random_range(LIFETIME_SECONDS));
     Ok(Connection {
         stream,
+        address,
         idle_permit: None,
         idle_since: now,
         expires_at: now + lifetime,
@@ -355,6 +371,7 @@ async fn maintain_pool(pool: Weak<ConnectionPool>) {
         let Some(pool) = pool.upgrade() else { return };
         let (now, active_count) = (Instant::now(), pool.count_active_requests());
         pool.close_idle_connections(now);
+        pool.connector.eject_slow_address(now);
         let replacement_count = MAX_REPLACED_SHARE * active_count as f64;
         pool.replacement_count
             .store(1 + replacement_count as usize, Relaxed);
@@ -398,6 +415,21 @@ mod tests {
         (ConnectionPool::start(connector), listener)
     }
 
+    async fn add_plain_connection(pool: &ConnectionPool, listener: &TcpListener, number: usize) {
+        let socket = TcpStream::connect(listener.local_addr().unwrap()).await;
+        let now = Instant::now();
+        let connection = Connection {
+            stream: Either::Left(socket.unwrap()),
+            address: AddressHealth::new(number).into(),
+            idle_permit: None,
+            idle_since: now,
+            expires_at: now,
+            may_be_stale: false,
+            was_last_response_slow: false,
+        };
+        pool.add_connection(connection, now);
+    }
+
     async fn send_one_byte(pool: &Arc<ConnectionPool>) -> Response {
         let download = &Download::new(1, Duration::MAX / 2, 0.0);
         let target = BodyTarget {
@@ -437,7 +469,7 @@ mod tests {
     #[tokio::test]
     async fn a_busy_event_loop_starts_one_handshake_in_several_turns() {
         let (pool, _listener) = start_pool("https").await;
-        let _waiters = Vec::from_iter((0..100).map(|_| pool.take_connection(Instant::now())));
+        let _waiters = Vec::from_iter((0..100).map(|_| pool.take_connection(Instant::now(), 0)));
         let count_handshakes = || Arc::strong_count(&pool) - 1;
         for _ in 0..3 * TURNS_PER_HANDSHAKE {
             yield_now().await;
@@ -446,6 +478,20 @@ mod tests {
         while count_handshakes() < MAX_CONCURRENT_HANDSHAKES {
             yield_now().await;
         }
+    }
+
+    #[tokio::test]
+    async fn a_request_takes_the_newest_connection_to_an_unused_address_or_else_any() {
+        let (pool, listener) = start_pool("http").await;
+        let start = Instant::now();
+        for number in [0, 1, 2, 2] {
+            add_plain_connection(&pool, &listener, number).await;
+        }
+        let masks = [0b100, 0b110, 0b111].map(|used_addresses| {
+            let connection = pool.take_connection(start, used_addresses).ok();
+            connection.unwrap().address.mask
+        });
+        assert_eq!(masks, [0b010, 0b001, 0b100]);
     }
 
     #[test]
@@ -460,17 +506,7 @@ mod tests {
         let (pool, listener) = start_pool("https").await;
         let serve = async {
             let _stalled_handshake = listener.accept().await.unwrap();
-            let socket = TcpStream::connect(listener.local_addr().unwrap()).await;
-            let now = Instant::now();
-            let released = Connection {
-                stream: Either::Left(socket.unwrap()),
-                idle_permit: None,
-                idle_since: now,
-                expires_at: now,
-                may_be_stale: false,
-                was_last_response_slow: false,
-            };
-            pool.add_connection(released, now);
+            add_plain_connection(&pool, &listener, 0).await;
             answer_request(&mut listener.accept().await.unwrap().0, "keep-alive").await;
         };
         let (response, ()) = tokio::join!(send_one_byte(&pool), serve);
