@@ -17,7 +17,7 @@ from harness.erasure import verify_key
 
 FEATURES = ["columnMapping", "timestampNtz", "typeWidening"]
 # The name, the type, the field id and the physical name.
-Column = tuple[str, str, int, str]
+Column = tuple[str, Any, int, str]
 KEY: Column = ("key", "long", 1, "key")
 
 
@@ -163,3 +163,20 @@ def test_a_date_that_differs_in_the_legacy_calendar_is_refused(
     wait_for_version(node, log.version)
     assert node.send_get("/v1/indexes/history/rows", key=3).status_code == 422
     assert "legacy calendar" in str(node.get_index_status()["unreadable_files"])
+
+
+@pytest.mark.parametrize("mode", ["id", "name"])
+def test_list_elements_and_map_entries_may_have_any_names_and_field_ids(
+    mode: str, tmp_path: Path, start_cluster: StartCluster
+) -> None:
+    def build_field(name: str, field_id: int, is_nullable: bool = True) -> pa.Field:
+        return pa.field(name, pa.int64(), is_nullable, {"PARQUET:field_id": str(field_id)})
+
+    log = LogWriter(tmp_path, mode, [])
+    tags = pa.scalar([7], pa.list_(build_field("item", 4)))
+    counts = pa.scalar([(8, 9)], pa.map_(build_field("a", 5, False), build_field("b", 6)))
+    log.add_file({"key": (1, 1), "tags": (2, tags), "counts": (3, counts)})
+    list_type = {"type": "array", "elementType": "long", "containsNull": True}
+    map_type = {"type": "map", "keyType": "long", "valueType": "long", "valueContainsNull": True}
+    log.commit_schema(KEY, ("tags", list_type, 2, "tags"), ("counts", map_type, 3, "counts"))
+    log.assert_served(log.start_node(start_cluster), {"key": 1, "tags": [7], "counts": [(8, 9)]})
