@@ -182,10 +182,10 @@ class Plan:
             return []
         hosts = [*fleet.stores, *(other for other in fleet.hosts if other not in fleet.stores)]
         part_index = hosts.index(host)
-        endpoint = fleet.get_store_url(fleet.stores[part_index % len(fleet.stores)])
+        peers = ",".join(map(fleet.get_store_url, fleet.stores))
         lines = [
-            *format_file("synthesis.toml", self.format_node_settings(host, endpoint)),
-            f"start_job synthesis {self.bench} synthesize --config synthesis.toml"
+            *format_file("synthesis.toml", self.format_node_settings(host, self.primary_url)),
+            f"start_job synthesis {self.bench} synthesize --config synthesis.toml --peers {peers}"
             f" --nodes {len(fleet.by_role['serve'])} --startup-timeout {self.options.timeout}s"
             f" --part-index {part_index} --part-count {len(hosts)} --output results/synthesis.json",
             "time_phase synthesize wait_for_job synthesis",

@@ -37,7 +37,7 @@ mod virtual_objects;
 
 pub use command::{Arguments, run};
 pub use faults::{Fault, FaultRule};
-pub use partitioning::Partitioning;
+pub use partitioning::{Partitioning, find_partition_owner};
 pub use profile::{Bursts, Distribution, LatencyProfile, Penalty};
 pub use recorder::{Counters, RequestCounts, RequestRecord};
 pub use replication::Replication;

@@ -32,6 +32,11 @@ pub struct Partitioning {
     pub peer_index: usize,
 }
 
+/// Returns the index of the peer that owns `path`, which is under the partitioned prefix.
+pub fn find_partition_owner(path: &str, peer_count: usize) -> usize {
+    (xxh3_64(path.as_bytes()) % peer_count as u64) as usize
+}
+
 pub(crate) struct Peers {
     prefix: String,
     clients: Vec<EmulatorClient>,
@@ -59,7 +64,7 @@ impl Peers {
         if path.starts_with(catalog::PATH_PREFIX) || !path.starts_with(&self.prefix) {
             return 0;
         }
-        (xxh3_64(path.as_bytes()) % self.clients.len() as u64) as usize
+        find_partition_owner(path, self.clients.len())
     }
 
     /// Returns `None` if this emulator executes `request` by itself.

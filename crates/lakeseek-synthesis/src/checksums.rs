@@ -6,7 +6,7 @@ use std::ops::Range;
 use lakeseek_bench::model::{SLOT_COUNT, compute_duration_mask};
 use lakeseek_bench::virtual_files::{Layout, Patch};
 
-use crate::polynomial::{ONE, compute_byte_shift, multiply, shift_by_word};
+use crate::polynomial::{Multiplier, ONE, compute_byte_shift, multiply, shift_by_word};
 
 /// Item `[nibble][bit]` has all bits set if `nibble` has `bit`, and otherwise none.
 const NIBBLE_MASKS: [[u32; 4]; 16] = {
@@ -74,6 +74,31 @@ impl RangeChecksum {
             let ListenerInputs(inputs) = get_inputs(number);
             sum ^ multiply(inputs[0], factors[0]) ^ multiply(inputs[1], factors[1])
         })
+    }
+}
+
+/// The [`RangeChecksum`]s of ranges that have the rows of only one listener, as those of runs do.
+/// Each is a constant and the factors of that listener's inputs.
+#[derive(Default)]
+pub struct RunChecksums(Vec<(u32, [u32; 2])>);
+
+impl RunChecksums {
+    pub fn push(&mut self, checksum: RangeChecksum) {
+        let [(_, factors)] = *checksum.terms else {
+            unreachable!("a range of a run has the rows of one key");
+        };
+        self.0.push((checksum.constant, factors));
+    }
+
+    pub fn evaluate(&self, ListenerInputs(inputs): ListenerInputs) -> Vec<u32> {
+        if self.0.is_empty() {
+            return Vec::new();
+        }
+        let (id, mask) = (Multiplier::new(inputs[0]), Multiplier::new(inputs[1]));
+        let checksums = self.0.iter().map(|(constant, factors)| {
+            constant ^ id.multiply(factors[0]) ^ mask.multiply(factors[1])
+        });
+        checksums.collect()
     }
 }
 

@@ -35,7 +35,7 @@ use lakeseek_metadata::IndexDefinition;
 use lakeseek_server::Config;
 use lakeseek_server::cluster_record::format_store;
 use lakeseek_source::{TableReader, TableState};
-use lakeseek_storage::Storage;
+use lakeseek_storage::{Storage, StorageConfig};
 
 use exchange::{Exchange, retry_until_timeout};
 use part::{Part, PartResult};
@@ -52,7 +52,10 @@ type PartOutcome = (Result<PartResult, String>, Duration);
 /// Runs one part on all available CPUs. Part 0 returns the report of all parts.
 pub fn synthesize_index(spec: &SynthesisSpec) -> Result<Option<SynthesisReport>> {
     let (start, start_cpu_time) = (Instant::now(), read_own_usage()?.cpu_time);
-    let config = Config::load(&spec.config_path)?;
+    let mut config = Config::load(&spec.config_path)?;
+    if let Some(url) = spec.peer_urls.iter().cycle().nth(spec.part_index) {
+        config.storage.endpoint = Some(url.clone());
+    }
     let index = config.indexes.first();
     ensure!(
         index.is_some_and(|index| index.key_column == Column::ListenerId.get_name()
@@ -224,9 +227,18 @@ impl Run<'_> {
     }
 
     async fn run_part(&self, synthesizer: Synthesizer, plan: Arc<Plan>) -> Result<PartResult> {
+        let connect_peer = |url: &String| {
+            Storage::new(StorageConfig {
+                endpoint: Some(url.clone()),
+                ..self.config.storage.clone()
+            })
+        };
         let part = Part {
             index: self.spec.part_index,
-            storage: self.storage.clone(),
+            peers: match &self.spec.peer_urls[..] {
+                [] => vec![self.storage.clone()],
+                urls => urls.iter().map(connect_peer).collect::<Result<_, _>>()?,
+            },
             indexer: self.scanner.indexer.clone(),
             synthesizer: synthesizer.into(),
             plan,

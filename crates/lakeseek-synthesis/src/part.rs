@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
+use lakeseek_emulator::find_partition_owner;
 use lakeseek_index::SegmentRef;
 use lakeseek_indexer::SingleFileIndexer;
 use lakeseek_metadata::{GenerationPaths, ShardManifest, write_object};
@@ -27,7 +28,8 @@ pub struct PartResult {
 
 pub struct Part {
     pub index: usize,
-    pub storage: Storage,
+    /// A client of each emulator that has a partition of the index store.
+    pub peers: Vec<Storage>,
     pub indexer: SingleFileIndexer,
     pub synthesizer: Arc<Synthesizer>,
     pub plan: Arc<Plan>,
@@ -113,11 +115,20 @@ impl Part {
         };
         let (file, info) = spawn_blocking(write_file).await??;
         let (paths, version) = (&self.plan.paths, self.plan.version);
-        let name = GenerationPaths::generate_segment_name(shard, version);
-        (self
-            .storage
-            .upload_open_file(&paths.object_url(&name), file.into()))
-        .await?;
+        // Random names would give the fullest of 80 peers a third more than its share. The first
+        // peer has the table's manifests, and gets segments only if there is no other.
+        let last_index = self.peers.len() - 1;
+        let peer_index = last_index - shard.index as usize % last_index.max(1);
+        let (name, url) = loop {
+            let name = GenerationPaths::generate_segment_name(shard, version);
+            let url = paths.object_url(&name);
+            if find_partition_owner(url.trim_start_matches("s3://"), self.peers.len()) == peer_index
+            {
+                break (name, url);
+            }
+        };
+        let storage = &self.peers[peer_index];
+        storage.upload_open_file(&url, file.into()).await?;
         let unix_ms = chrono::Utc::now().timestamp_millis();
         let manifest = ShardManifest {
             sequence: version,
@@ -129,7 +140,7 @@ impl Part {
             purged_at_unix_ms: unix_ms,
             ..ShardManifest::default()
         };
-        write_object(&self.storage, &paths.shard_manifest_url(shard), &manifest).await?;
+        write_object(storage, &paths.shard_manifest_url(shard), &manifest).await?;
         Ok(info.size_bytes)
     }
 }

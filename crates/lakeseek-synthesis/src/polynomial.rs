@@ -7,27 +7,47 @@ pub const ONE: u32 = 1 << 31;
 /// x^32, which is also the generator without its highest term.
 const X_POWER_32: u32 = 0xedb8_8320;
 
-/// Item `[i][b]` is the product of `b << 8 * i` and x^32.
-const WORD_SHIFT_TABLES: [[u32; 256]; 4] = {
-    let mut tables = [[0; 256]; 4];
-    let mut index = 0;
-    while index < 1024 {
-        let (mut value, mut step) = ((index as u32 % 256) << (index / 256 * 8), 0);
-        while step < 32 {
-            value = value >> 1 ^ ((value & 1) * X_POWER_32);
-            step += 1;
+static WORD_SHIFT: Multiplier = Multiplier::new(X_POWER_32);
+
+/// Multiplies many values by one factor. Item `[i][b]` is the product of `b << 8 * i`.
+pub struct Multiplier([[u32; 256]; 4]);
+
+impl Multiplier {
+    pub const fn new(factor: u32) -> Self {
+        let (mut tables, mut product, mut bit) = ([[0; 256]; 4], factor, 32);
+        while bit > 0 {
+            bit -= 1;
+            tables[bit / 8][1 << (bit % 8)] = product;
+            product = multiply_by_x(product);
         }
-        tables[index / 256][index % 256] = value;
-        index += 1;
+        while bit < 32 {
+            let (sums, others) = tables[bit / 8].split_at_mut(1 << (bit % 8));
+            let (product, mut index) = (others[0], 0);
+            while index < sums.len() {
+                others[index] = sums[index] ^ product;
+                index += 1;
+            }
+            bit += 1;
+        }
+        Self(tables)
     }
-    tables
-};
+
+    #[inline(always)]
+    pub fn multiply(&self, value: u32) -> u32 {
+        let look_up = |index: usize| self.0[index][(value >> (8 * index)) as usize & 0xff];
+        look_up(0) ^ look_up(1) ^ look_up(2) ^ look_up(3)
+    }
+}
+
+#[inline(always)]
+const fn multiply_by_x(value: u32) -> u32 {
+    value >> 1 ^ X_POWER_32 & (value & 1).wrapping_neg()
+}
 
 /// Multiplies by x^32.
 #[inline]
 pub fn shift_by_word(value: u32) -> u32 {
-    let bytes = WORD_SHIFT_TABLES.iter().zip(value.to_le_bytes());
-    bytes.fold(0, |sum, (table, byte)| sum ^ table[usize::from(byte)])
+    WORD_SHIFT.multiply(value)
 }
 
 #[inline]
@@ -35,11 +55,14 @@ pub fn multiply(left: u32, right: u32) -> u32 {
     // An integer product of every fourth bit has at most 8 terms in a position, so its carries stay
     // in the three bits between the positions.
     const MASK: u64 = 0x1111_1111_1111_1111;
-    let [left, right] = [left, right].map(|it| [0, 1, 2, 3].map(|n| u64::from(it) & MASK << n));
-    let product = (0..4).fold(0, |product, phase| {
-        let terms = (0..4).map(|index| left[index] * right[(4 + phase - index) % 4]);
-        product | terms.fold(0, |sum, term| sum ^ term) & MASK << phase
-    });
+    let (left, right, mut product) = (u64::from(left), u64::from(right), 0);
+    for phase in 0..4 {
+        let mut sum = 0;
+        for index in 0..4 {
+            sum ^= (left & MASK << index) * (right & MASK << ((4 + phase - index) % 4));
+        }
+        product |= sum & MASK << phase;
+    }
     (product >> 31) as u32 ^ shift_by_word((product << 1) as u32)
 }
 
@@ -69,6 +92,8 @@ mod tests {
                 let target = message[offset as usize..].iter_mut();
                 (target.zip(word.to_le_bytes())).for_each(|(byte, mask)| *byte ^= mask);
                 let change = multiply(word, compute_byte_shift(length - offset));
+                let shift = Multiplier::new(compute_byte_shift(length - offset));
+                assert_eq!(shift.multiply(word), change);
                 assert_eq!(crc32fast::hash(&message), original ^ change);
             }
         }

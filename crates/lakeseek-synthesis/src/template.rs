@@ -18,7 +18,9 @@ use lakeseek_types::{
     ByteRange, Entry, FileId, Key, Location, OrderRange, ProbeHit, SmallRowGroup,
 };
 
-use crate::checksums::{ContentChecksum, ListenerInputs, ListenerNumber, RangeChecksum};
+use crate::checksums::{
+    ContentChecksum, ListenerInputs, ListenerNumber, RangeChecksum, RunChecksums,
+};
 
 /// A row group that has entries outside runs.
 struct RowGroupTemplate {
@@ -32,7 +34,7 @@ struct RowGroupTemplate {
 struct ListenerTemplate {
     runs: Vec<StoredRun>,
     /// Of each range of `runs`.
-    run_checksums: Vec<RangeChecksum>,
+    run_checksums: RunChecksums,
     /// The other entries, each after its index in `FileTemplate::row_groups`.
     entries: Vec<(usize, Entry)>,
 }
@@ -220,7 +222,7 @@ impl FileTemplate {
             false => compute_inputs(table, file, number),
         };
         let own = &self.listeners[own_number as usize];
-        let checksums = own.run_checksums.iter().map(|it| it.evaluate(get_inputs));
+        let checksums = own.run_checksums.evaluate(own_inputs).into_iter();
         builder.add_run_copies(&key, file_id, &own.runs, checksums);
         for (index, entry) in &own.entries {
             let (template, mut entry) = (&self.row_groups[*index], entry.clone());

@@ -161,7 +161,10 @@ async fn run_all_parts(
     let mut synthesis = None;
     if options.synthesis.synthesize_index {
         let (config_path, node_count) = (&deployment.config_path, cpu_plan.nodes.len());
-        let spec = SynthesisSpec::new(options, workload, config_path, node_count)?;
+        let spec = SynthesisSpec {
+            peer_urls: deployment.emulator.endpoints.clone(),
+            ..SynthesisSpec::new(options, workload, config_path, node_count)?
+        };
         pin_current_process(
             &[
                 &cpu_plan.nodes.concat()[..],

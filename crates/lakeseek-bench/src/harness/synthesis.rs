@@ -28,6 +28,15 @@ pub struct SynthesisOptions {
     /// The nodes' configuration, for `--part synthesize`
     #[arg(long = "config", requires = "part", value_name = "FILE")]
     pub config_path: Option<PathBuf>,
+    /// The emulators' --peers, for `--part synthesize`. All but the first then get equal
+    /// shares of the segments, directly [default: the endpoint of --config]
+    #[arg(
+        long = "peers",
+        requires = "part",
+        value_name = "URL",
+        value_delimiter = ','
+    )]
+    pub peer_urls: Vec<String>,
     /// Which of the `--part synthesize` processes this is. Number 0 coordinates, and ends last
     #[arg(long, requires = "part", value_name = "INDEX", default_value_t = 0)]
     pub part_index: usize,
@@ -40,6 +49,8 @@ pub struct SynthesisSpec {
     pub table: Arc<VirtualTable>,
     pub schedule: ChangeSchedule,
     pub config_path: PathBuf,
+    /// If there are any, they replace the endpoint of the configuration.
+    pub peer_urls: Vec<String>,
     /// The serving nodes, on which the shard count depends.
     pub node_count: usize,
     pub part_index: usize,
@@ -89,6 +100,7 @@ impl SynthesisSpec {
             table: table.context("only the index of ravel can be synthesized")?,
             schedule: workload.schedule.clone(),
             config_path: config_path.to_owned(),
+            peer_urls: options.synthesis.peer_urls.clone(),
             node_count,
             part_index,
             part_count,
