@@ -66,4 +66,4 @@ The wait for a witness is not counted as decoding time, or hedging would reserve
 
 ## Leases through an outage of the index store
 
-A later change may let the publisher extend leases through an outage of 7 s. [Succession](succession.md) permits that: no successor activates anything for 10 s, unless it has a grant. The publisher would have to ask its standbys before each extension, and hold none back that has used its grant. This witness permits it only in part. A `Date` can prove a longer lease, but the extension comes from a peer, whose own clock then needs a witness. Answers without any data read on their node would still be refused. With `clocks_count_pauses`, nothing conflicts.
+[A later model](index-store-outage.md) shows that a `Date` can witness an extended lease, and that restores and publications rule the extension out.

@@ -67,7 +67,7 @@ export class Node {
       if (response.status === 200) {
         this.#isResponsive = true;
         this.#window.recordAnswer(nodeId);
-      } else if (response.headers["lakeseek-shedding"]) {
+      } else if ((response.headers["lakeseek-shedding"] ?? "store") !== "store") {
         this.#window.recordRefusal(nodeId, this.inFlightCount);
       }
       const utilizationPercent = Number(response.headers["lakeseek-utilization"]);

@@ -114,7 +114,10 @@ impl Node {
         if response.status().is_success() {
             self.is_responsive.store(true, Relaxed);
             self.window.record_answer(node_id);
-        } else if response.headers().contains_key(headers::SHEDDING) {
+        } else if let Some(cause) = response.headers().get(headers::SHEDDING)
+            // The node itself limits the lookups of a throttled prefix, and only those.
+            && cause != headers::SHEDDING_STORE
+        {
             self.window
                 .record_refusal(node_id, self.in_flight_count.load(Relaxed));
         }

@@ -58,9 +58,8 @@ struct State {
     pressure: Pressure,
     is_saturated: bool,
     waiters: FairQueue<oneshot::Sender<Permit>>,
-    /// Lookups that continue after a suspension, oldest first. They are late already, so they get only
-    /// spare capacity, and are never shed.
-    resumed_waiters: VecDeque<(Flow, oneshot::Sender<Permit>)>,
+    /// Lookups that are late already, oldest first. They get only spare capacity, and are never shed.
+    late_waiters: VecDeque<(Flow, oneshot::Sender<Permit>)>,
     /// When `waiters` was last empty.
     drained_at: Instant,
     /// The waiters that arrived before this are not shed.
@@ -107,7 +106,7 @@ impl Admission {
                 pressure: Pressure::None,
                 is_saturated: false,
                 waiters: FairQueue::new(),
-                resumed_waiters: VecDeque::new(),
+                late_waiters: VecDeque::new(),
                 drained_at: Instant::now(),
                 shedding_since: Instant::now(),
                 shedding_until: Instant::now(),
@@ -147,6 +146,14 @@ impl Admission {
                 "the lookup waited half of timeout_ms behind others; retry later or on another node",
             )),
         }
+    }
+
+    /// Admits a lookup that has waited for something else, once the node has capacity to spare.
+    pub async fn admit_late_lookup(self: &Arc<Self>, flow: Flow) -> Permit {
+        let (sender, receiver) = oneshot::channel();
+        self.state.lock().late_waiters.push_back((flow, sender));
+        self.admit_waiters();
+        receiver.await.expect("a late waiter is never shed")
     }
 
     /// Returns whether a lookup of `cost` can meet the latency target.
@@ -280,7 +287,7 @@ impl State {
     fn pop_waiter(&mut self, now: Instant) -> Option<(Flow, oneshot::Sender<Permit>)> {
         let is_overdue = |arrival| now - arrival > MAX_BACKLOG_WAIT;
         let waiter = self.waiters.pop_waiter(&self.short_costs, is_overdue);
-        waiter.or_else(|| self.resumed_waiters.pop_front())
+        waiter.or_else(|| self.late_waiters.pop_front())
     }
 
     /// `sign` is -1 to remove the charge.
@@ -302,17 +309,8 @@ impl Permit {
     pub async fn suspend_during<T>(&self, wait: impl Future<Output = Result<T>>) -> Result<T> {
         self.replace_charge(Charge::Estimated(0));
         let output = wait.await?;
-        let (sender, receiver) = oneshot::channel();
-        let admission = &self.admission;
-        admission
-            .state
-            .lock()
-            .resumed_waiters
-            .push_back((self.flow, sender));
-        admission.admit_waiters();
-        if let Ok(permit) = receiver.await {
-            std::mem::swap(&mut *self.charge.lock(), &mut *permit.charge.lock());
-        }
+        let permit = self.admission.admit_late_lookup(self.flow).await;
+        std::mem::swap(&mut *self.charge.lock(), &mut *permit.charge.lock());
         Ok(output)
     }
 
@@ -375,7 +373,7 @@ impl Drop for Permit {
         let is_late = matches!(charge, Charge::Short(_))
             && self.admitted_at.elapsed() > self.admission.latency_target;
         state.late_share += (f64::from(is_late) - state.late_share) / MEAN_LOOKUP_COUNT;
-        if !state.waiters.is_empty() || !state.resumed_waiters.is_empty() {
+        if !state.waiters.is_empty() || !state.late_waiters.is_empty() {
             drop(state);
             self.admission.admit_waiters();
         }

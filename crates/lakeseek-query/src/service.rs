@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use chrono::DateTime;
+use futures::FutureExt;
 use lakeseek_cluster::{BootTime, VersionChoice};
 use lakeseek_metadata::{ConfiguredDefinition, VersionState};
 use lakeseek_types::Version;
@@ -26,6 +27,7 @@ impl IndexService {
     ) -> Result<Answer<T>> {
         let engine = &self.engine;
         let admission = &engine.fetcher.admission;
+        let mut is_late = false;
         if self.head.is_held() {
             Box::pin(self.wait_for_start_check(query)).await?;
         } else if self.head.is_store_silent()
@@ -33,13 +35,19 @@ impl IndexService {
         {
             // It takes no capacity and reads no data while it is likely to be refused.
             Box::pin(confirm_version(self, query)).await?;
+            is_late = query.arrival.elapsed() > engine.settings.reader.latency_target;
         }
         if let Some(min_version) = query.request.min_version {
             Box::pin(self.wait_for_version(query, min_version)).await?;
         }
-        let permit = admission
-            .admit_lookup(self.get_flow(query), query.deadline)
-            .await?;
+        let flow = self.get_flow(query);
+        let permit = if is_late {
+            let wait = admission.admit_late_lookup(flow).map(Ok);
+            Box::pin(query.limit_to_deadline(ErrorCode::Overloaded, "waiting behind others", wait))
+                .await?
+        } else {
+            admission.admit_lookup(flow, query.deadline).await?
+        };
         query.permit.get_or_init(|| permit);
         query.timeline.end_stage(Stage::Queue);
         let choice = match self.head.choose_version() {

@@ -69,7 +69,7 @@ class Node:
         if response.status == 200:
             self._is_responsive = True
             self._window.record_answer(node_id)
-        elif "lakeseek-shedding" in response.headers:
+        elif response.headers.get("lakeseek-shedding", "store") != "store":
             self._window.record_refusal(node_id, self.in_flight_count)
         with suppress(KeyError, ValueError):
             self.utilization_percent = int(response.headers["lakeseek-utilization"])

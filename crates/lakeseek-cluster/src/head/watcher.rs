@@ -27,9 +27,10 @@ const HOLD_WAIT_PERIOD: Duration = Duration::from_secs(30);
 /// A confirmation rarely takes longer. If the lease ends sooner, it may give the pending version.
 const CONFIRMATION_ALLOWANCE: Duration = Duration::from_millis(80);
 
-/// Polls are counted, and not timed, because a paused process starts none. These take 1.5 s and 3 s.
+/// Polls are counted, and not timed, because a paused process starts none. These take 1.5 s.
 const SILENT_POLL_COUNT: u32 = 3;
-const UNAVAILABLE_POLL_COUNT: u32 = 6;
+/// These take 8 s. Lookups wait through a shorter outage, after which most can still be answered.
+const UNAVAILABLE_POLL_COUNT: u32 = 16;
 
 static IS_HELD: LazyLock<IntGaugeVec> = LazyLock::new(|| {
     register_int_gauge_vec!(

@@ -140,7 +140,7 @@ fn an_outage_refuses_lookups_at_once_and_stops_the_confirmations() {
         let head = simulation.get_cluster(0).open_head(INDEX);
         // No lease covers this arrival.
         let confirm = || head.confirm_version(BootTime::default() + Duration::from_hours(24 * 365));
-        let result = timeout(Duration::from_secs(4), confirm()).await.unwrap();
+        let result = timeout(Duration::from_secs(9), confirm()).await.unwrap();
         assert!(matches!(result, Err(ClusterError::StoreUnavailable { .. })));
         let mut trial = confirm().boxed();
         let _ = (&mut trial).now_or_never();
