@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use lakeseek_storage::StoreActivity;
 use prometheus::{Histogram, register_histogram};
+use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::protocol::{LEASE_PERIOD, Observation};
@@ -119,11 +120,26 @@ impl HeadTracker {
         self.latest_arrival
             .send_modify(|latest| *latest = arrival.max(*latest));
         loop {
+            // Registered before the check, so that no witness falls between the two.
+            let (sender, witness) = oneshot::channel();
+            self.witness_waiters.lock().push((arrival, sender));
             if let Some(result) = find_result() {
                 return result;
             }
-            let _ = observations.changed().await;
+            tokio::select! {
+                biased;
+                _ = observations.changed() => {}
+                _ = witness => {}
+            }
         }
+    }
+
+    /// Wakes only the requests that have a witness by now, because a range read notifies nobody.
+    fn wake_confirmed_requests(&self) {
+        // Dropping a sender wakes its receiver.
+        self.witness_waiters.lock().retain(|(arrival, sender)| {
+            !sender.is_closed() && self.get_confirmed_observation(*arrival).is_none()
+        });
     }
 
     pub fn get_covering_observation(&self, arrival: BootTime) -> Option<Observation> {
@@ -194,9 +210,9 @@ impl HeadTracker {
             let mut hedge_delay = FIRST_HEDGE_DELAY;
             while self.has_unconfirmed_requests() {
                 arrivals.mark_unchanged();
+                self.wake_confirmed_requests();
                 if self.expects_witness() {
                     sleep(MIN_BATCH_INTERVAL).await;
-                    self.observations.send_replace(());
                     continue;
                 }
                 attempt += 1;
@@ -228,8 +244,7 @@ impl HeadTracker {
                     hedge_delay = MAX_HEDGE_DELAY.min(hedge_delay * 2);
                 }
             }
-            // A range read notifies nobody.
-            self.observations.send_replace(());
+            self.witness_waiters.lock().clear();
         }
     }
 

@@ -8,7 +8,7 @@ use arc_swap::{ArcSwap, ArcSwapOption};
 use lakeseek_types::{FileId, Version};
 use parking_lot::Mutex;
 use prometheus::{Counter, CounterVec, IntGaugeVec, register_counter_vec, register_int_gauge_vec};
-use tokio::sync::{Notify, Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 use super::access::build_head_path;
@@ -140,6 +140,8 @@ pub(super) struct HeadTracker {
     pub stored_head: watch::Sender<Option<Head>>,
     /// Signals every accepted observation. Its receivers are the waiting confirmations.
     pub observations: watch::Sender<()>,
+    /// The arrival of each waiting request that a range read may confirm.
+    pub witness_waiters: Mutex<Vec<(BootTime, oneshot::Sender<()>)>>,
     /// The latest arrival time that has needed a confirmation.
     pub latest_arrival: watch::Sender<BootTime>,
     /// The latest arrival of a peer's call that needs a read.
@@ -180,6 +182,7 @@ impl HeadWatcher {
             state: watch::Sender::default(),
             stored_head: watch::Sender::default(),
             observations: watch::Sender::default(),
+            witness_waiters: Mutex::default(),
             latest_arrival: watch::Sender::default(),
             latest_call_arrival: Mutex::default(),
             first_unanswered_call_at: Mutex::default(),
