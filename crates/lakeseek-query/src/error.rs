@@ -52,6 +52,8 @@ pub enum ErrorCode {
 }
 
 impl ErrorCode {
+    #[cold]
+    #[inline(never)]
     pub fn with_message(self, message: impl Display) -> LookupError {
         LookupError {
             code: self,

@@ -114,6 +114,7 @@ impl StorageError {
         }
     }
 
+    #[cold]
     pub(crate) fn unavailable(url: &str, cause: impl Into<Box<dyn Error + Send + Sync>>) -> Self {
         Self::Unavailable {
             url: url.into(),
