@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
 """Write the list of functions that lookups run, which the linker places next to each other.
 
-It samples the serving thread of several benchmarks with `perf`. Use a build without link-time
-optimization, whose functions include those of every other profile:
+It samples the serving thread of several benchmarks with `perf`:
 
-    cargo build --profile bench-dev --bin lakeseek && scripts/generate_hot_functions.py
+    cargo build --release --bin lakeseek && scripts/generate_hot_functions.py
 """
 
 import argparse
@@ -13,7 +12,7 @@ import re
 import subprocess
 import tempfile
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[1]
@@ -30,16 +29,41 @@ SAMPLING_SECONDS = 12
 SAMPLES_PER_SECOND = 10_000
 # A function with fewer samples in every scenario runs in too few lookups.
 MIN_SAMPLE_COUNT = 2
-# In a mangled Rust name: a crate's hash, a reference to an earlier offset, and LLVM's suffixes.
-UNSTABLE_PARTS = re.compile(r"Cs[0-9A-Za-z]{9,11}_(?=\d)|(?<![a-z]{4})B[0-9A-Za-z]{0,2}_|\..*")
+# A glob matches every instance of a generic function. It is omitted if it matches more code than
+# this for each sampled instance, and more than the given multiple of their own size.
+MAX_BYTES_PER_INSTANCE = 8 << 10
+MAX_SIZE_RATIO = 3
+RUST_HASH_SUFFIX = re.compile(r"17h[0-9a-f]{16}E.*")
 AWS_LC_PREFIX = re.compile(r"^aws_lc_[\d_]+")
 
 
 def convert_to_pattern(symbol: str) -> str:
     """Return a glob that matches `symbol` in other builds and with other dependency versions."""
-    if symbol.startswith("_R"):
-        return re.sub(r"\*+", "*", UNSTABLE_PARTS.sub("*", symbol) + "*")
+    if symbol.startswith("_ZN"):
+        return RUST_HASH_SUFFIX.sub("17h*", symbol)
     return AWS_LC_PREFIX.sub("aws_lc_*_", symbol).partition(".")[0] + "*"
+
+
+def read_function_sizes(binary: Path) -> dict[str, int]:
+    listing = subprocess.check_output(["nm", "--print-size", "--defined-only", binary], text=True)
+    rows = (row for row in map(str.split, listing.splitlines()) if len(row) == 4)
+    return {symbol: int(size, 16) for _, size, kind, symbol in rows if kind in "tTwW"}
+
+
+def select_patterns(sampled_symbols: set[str], sizes: dict[str, int]) -> list[str]:
+    matched_bytes: Counter[str] = Counter()
+    sampled_sizes: defaultdict[str, list[int]] = defaultdict(list)
+    for symbol, size in sizes.items():
+        pattern = convert_to_pattern(symbol)
+        matched_bytes[pattern] += size
+        if symbol in sampled_symbols:
+            sampled_sizes[pattern].append(size)
+    return sorted(
+        pattern
+        for pattern, own_sizes in sampled_sizes.items()
+        if matched_bytes[pattern]
+        <= max(MAX_BYTES_PER_INSTANCE * len(own_sizes), MAX_SIZE_RATIO * sum(own_sizes))
+    )
 
 
 def find_node_id(benchmark_id: int) -> str:
@@ -76,22 +100,20 @@ def sample_symbols(binary: Path, scenario: str, directory: Path) -> Counter[str]
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--binary", type=Path, default=REPOSITORY / "target/bench-dev/lakeseek")
+    parser.add_argument("--binary", type=Path, default=REPOSITORY / "target/release/lakeseek")
     parser.add_argument(
         "--output", type=Path, default=REPOSITORY / "crates/lakeseek/hot-functions.txt"
     )
     arguments = parser.parse_args()
-    patterns: set[str] = set()
+    binary = arguments.binary.resolve()
+    symbols: set[str] = set()
     for scenario in SCENARIOS:
         with tempfile.TemporaryDirectory() as directory:
-            counts = sample_symbols(arguments.binary.resolve(), scenario, Path(directory))
-        patterns.update(
-            convert_to_pattern(symbol)
-            for symbol, count in counts.items()
-            if count >= MIN_SAMPLE_COUNT and re.fullmatch(r"[\w.]+", symbol)
-        )
-        print(f"{len(patterns)} functions after bench {scenario}")
-    arguments.output.write_text(HEADER + "".join(f"{pattern}\n" for pattern in sorted(patterns)))
+            counts = sample_symbols(binary, scenario, Path(directory))
+        symbols.update(symbol for symbol, count in counts.items() if count >= MIN_SAMPLE_COUNT)
+        print(f"{len(symbols)} functions after bench {scenario}", flush=True)
+    patterns = select_patterns(symbols, read_function_sizes(binary))
+    arguments.output.write_text(HEADER + "".join(f"{pattern}\n" for pattern in patterns))
 
 
 if __name__ == "__main__":
