@@ -107,10 +107,7 @@ async fn accept_connections(
             let serve = async {
                 match tls {
                     None => serve_stream(stream, client).await,
-                    Some(tls) => {
-                        let mut connection = Box::pin(serve_tls_stream(stream, tls, client));
-                        poll_with_prefetch(connection.as_mut()).await;
-                    }
+                    Some(tls) => Box::pin(serve_tls_stream(stream, tls, client)).await,
                 }
             };
             tokio::select! {
@@ -130,8 +127,7 @@ async fn accept_stream(listener: &TcpListener) -> io::Result<TcpStream> {
 }
 
 async fn serve_tls_stream(stream: GuardedStream<TcpStream>, tls: TlsAcceptor, client: Client) {
-    // Boxed, so that the prefetch of a connection's future does not load the handshake's state.
-    match Box::pin(timeout(HANDSHAKE_TIMEOUT, tls.accept(stream))).await {
+    match timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await {
         Ok(Ok(stream)) => serve_stream(stream, client).await,
         _ => HANDSHAKE_FAILURES.inc(),
     }

@@ -3,7 +3,7 @@
 //! rustls's own buffer belongs to one connection, so it has left the CPU cache when a response
 //! arrives, and it grows by 4 KiB for each read. This stream receives a whole response with one system
 //! call, and holds a buffer only while that has bytes. So idle connections take no memory, and the next
-//! buffer is one that was freed a moment ago. `journal/measurements/lookup-cpu.md` has the gain.
+//! buffer is one that was freed a moment ago. `journal/measurements/lookup-cpu.md` has the figures.
 
 use std::future::poll_fn;
 use std::io;
@@ -12,7 +12,6 @@ use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, BytesMut};
-use lakeseek_runtime::prefetch_value;
 use rustls::client::UnbufferedClientConnection;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::ServerName;
@@ -174,8 +173,6 @@ impl<S: AsyncRead + AsyncWrite + Unpin> TlsStream<S> {
 
     /// Appends the socket's bytes to `ciphertext`. rustls bounds the incomplete message before them.
     fn poll_receive(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
-        // The state has left the CPU cache during the wait, and loads during the system call.
-        prefetch_value(&self.connection);
         let mut buffer = std::mem::take(&mut self.ciphertext);
         buffer.reserve(match buffer.len() {
             length if length < RECEIVE_BYTES / 2 => RECEIVE_BYTES - length,
