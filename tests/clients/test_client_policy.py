@@ -376,6 +376,7 @@ def test_a_large_answer_that_is_arriving_is_not_hedged(cluster, create_client):
 
 def test_nodes_that_left_the_topology_are_a_last_resort(cluster, create_client):
     client = discover_nodes(cluster, create_client(cluster.urls[0], **NO_HEDGING))
+    wait_until(lambda: look_up_key(client, 1) and cluster.unchanged_topology_count, "status 304")
     cluster.topology = {"nodes": cluster.topology["nodes"][:1], "indexes": {}}
     wait_until(
         lambda: {look_up_key(client, key) for key in range(30)} == {cluster.urls[0]}, "the topology"

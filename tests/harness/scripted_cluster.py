@@ -4,6 +4,7 @@ import json
 import sys
 import threading
 import time
+import zlib
 from dataclasses import dataclass
 
 import pyarrow as pa
@@ -76,7 +77,12 @@ class ScriptedNode(MockServer):
         if request.path == "/health":
             self.health_check_count += 1
             return 200, b"ok\n", {}
-        return 200, self.cluster.topology, {}
+        topology = self.cluster.topology
+        headers = {"etag": f'"{zlib.crc32(json.dumps(topology).encode())}"'}
+        if request.headers.get("if-none-match") == headers["etag"]:
+            self.cluster.unchanged_topology_count += 1
+            return 304, b"", headers
+        return 200, topology, headers
 
 
 class ScriptedCluster:
@@ -84,6 +90,7 @@ class ScriptedCluster:
 
     def __init__(self, node_count, replicas, key_types=None, index_only_nodes=(), zones=None):
         self.lookups = []
+        self.unchanged_topology_count = 0
         # The connections from these client ports get no more responses.
         self.dropped_ports, self.has_ended = set(), threading.Event()
         # Nodes of release 0.2 send their id only with /health.

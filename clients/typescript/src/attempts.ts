@@ -77,6 +77,7 @@ export class AttemptGroup {
           this.#pending.delete(outcome.attempt);
           const { attempt, response } = outcome;
           if (response?.status === 200) return response;
+          if (response?.status === 304 && this.request.knownTag) return response;
           const error = response ? parseRefusal(response) : outcome.error;
           // No other node would answer.
           if (response?.headers["lakeseek-shedding"] === "store") throw error;

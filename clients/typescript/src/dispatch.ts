@@ -18,6 +18,7 @@ export class Dispatcher {
   readonly budget = new RetryBudget();
   readonly #transport: Transport;
   #nextRefreshTimeMs = 0;
+  #topologyTag?: string;
   meanLatencyMs = 0;
   /** Of the routed lookups to all nodes. */
   #outcomeCounts = ZERO_COUNTS;
@@ -88,10 +89,16 @@ export class Dispatcher {
 
   async #refreshTopology(): Promise<void> {
     try {
-      const request = { path: "/v1/topology", timeoutMs: TOPOLOGY_REFRESH_MS };
+      const request = {
+        path: "/v1/topology",
+        timeoutMs: TOPOLOGY_REFRESH_MS,
+        knownTag: this.#topologyTag,
+      };
       // The configured URLs define the cluster.
       const response = await this.sendRequest(request, this.router.listSeedNodes());
+      if (response.status !== 200) return;
       this.router.applyTopology(parseJson<Topology>(response));
+      this.#topologyTag = response.headers.etag?.toString();
     } catch {
       // The previous topology stays in use.
     }

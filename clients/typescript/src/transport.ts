@@ -19,6 +19,8 @@ export interface Request {
   accept?: string;
   signal?: AbortSignal;
   keyEncoding?: string;
+  /** The ETag of the answer that the client has. Status 304 confirms it. */
+  knownTag?: string;
   progress?: BodyProgress;
 }
 
@@ -63,6 +65,7 @@ export class Transport {
       const token = typeof this.#token === "string" ? this.#token : await this.#token();
       headers.authorization = `Bearer ${token.trim()}`;
     }
+    if (request.knownTag) headers["if-none-match"] = request.knownTag;
     if (request.keyEncoding) headers["lakeseek-key-encoding"] = request.keyEncoding;
     try {
       const { origin, pathname: path } = new URL(url + request.path);

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use http::Response;
+use http::{Response, StatusCode};
 use lakeseek_types::wire::headers;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -47,7 +47,7 @@ const IMMEDIATE_ATTEMPT_COUNT: usize = 4;
 /// The wait after a rate limit that has no `Retry-After`.
 const DEFAULT_RETRY_AFTER: Duration = Duration::from_secs(1);
 
-/// A 2xx response, and the URL that sent it.
+/// A 2xx or 304 response, and the URL that sent it.
 pub(crate) struct NodeResponse {
     pub node_url: Arc<str>,
     pub response: Response<Bytes>,
@@ -120,7 +120,11 @@ impl<'a> AttemptGroup<'a> {
                 .filter(|time| *time < self.deadline);
             let timer = stage_time.unwrap_or(self.deadline);
             let (node, error, retry_after) = match timeout_at(timer, self.attempts.next()).await {
-                Ok(Some((node, Ok(response)))) if response.status().is_success() => {
+                Ok(Some((node, Ok(response))))
+                    if response.status().is_success()
+                        || self.request.known_tag.is_some()
+                            && response.status() == StatusCode::NOT_MODIFIED =>
+                {
                     let node_url = node.url.clone();
                     return Ok(NodeResponse { node_url, response });
                 }

@@ -261,6 +261,7 @@ impl Client {
             ),
             format,
             timeout,
+            known_tag: None,
         };
         let key_text = request.key.as_ref().map(|key| key.0.as_str());
         self.dispatcher

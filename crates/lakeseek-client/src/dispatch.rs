@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use futures::future::join_all;
+use http::StatusCode;
+use http::header::ETAG;
 use lakeseek_types::outliers::OutcomeCounts;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
@@ -87,16 +89,22 @@ impl Dispatcher {
     }
 
     async fn refresh_topology(&self) -> Result<Arc<RoutingTable>> {
-        let request = ApiRequest::get("/v1/topology", self.config.timeout);
+        let request = ApiRequest {
+            known_tag: self.routing_table.load().tag.clone(),
+            ..ApiRequest::get("/v1/topology", self.config.timeout)
+        };
         // The configured URLs define the cluster.
         let mut seed_nodes = self.routing_table.load().seed_nodes.clone();
         seed_nodes.shuffle(&mut rand::rng());
         let response = AttemptGroup::run_attempts(self, &request, &seed_nodes).await?;
-        let topology = decode_json(response.body())?;
-        let own_zone = self.config.zone.as_deref();
-        let previous_table = self.routing_table.load();
-        let table = Arc::new(previous_table.apply_topology(topology, own_zone, &self.transport));
-        self.routing_table.store(table.clone());
+        let mut table = self.routing_table.load_full();
+        if response.response.status() != StatusCode::NOT_MODIFIED {
+            let (topology, own_zone) = (decode_json(response.body())?, self.config.zone.as_deref());
+            let mut next_table = table.apply_topology(topology, own_zone, &self.transport);
+            next_table.tag = response.response.headers().get(ETAG).cloned();
+            table = Arc::new(next_table);
+            self.routing_table.store(table.clone());
+        }
         table.sample_available_nodes();
         Ok(table)
     }

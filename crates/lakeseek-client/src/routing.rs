@@ -16,6 +16,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use http::HeaderValue;
 use lakeseek_types::wire::{IndexRouting, Topology};
 use smallvec::SmallVec;
 
@@ -87,6 +88,8 @@ struct KeyRoute<'a> {
 /// An immutable view of the cluster.
 #[derive(Default)]
 pub(crate) struct RoutingTable {
+    /// The topology's `ETag`.
+    pub tag: Option<HeaderValue>,
     pub seed_nodes: Vec<Arc<Node>>,
     /// In the topology's order; `None` for a node that must not get lookups.
     topology_nodes: Vec<Option<Arc<Node>>>,
@@ -153,6 +156,7 @@ impl RoutingTable {
             .filter(|node| node.expected_id.is_some() && !listed_urls.contains(&node.url));
         Self {
             former_nodes: former_nodes.take(SAMPLE_SIZE).cloned().collect(),
+            tag: None,
             seed_nodes: self.seed_nodes.clone(),
             local_nodes: local_nodes.cloned().collect(),
             serving_nodes,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use http::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, HOST};
+use http::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE, HOST, IF_NONE_MATCH};
 use http::uri::Authority;
 use http::{HeaderValue, Method, Request, Response, Uri};
 use http_body_util::{BodyExt, Full};
@@ -45,6 +45,8 @@ pub(crate) struct ApiRequest {
     pub body: Option<Bytes>,
     pub format: Format,
     pub timeout: Duration,
+    /// The `ETag` of the answer that the client has. Status 304 confirms it.
+    pub known_tag: Option<HeaderValue>,
 }
 
 impl ApiRequest {
@@ -54,6 +56,7 @@ impl ApiRequest {
             body: None,
             format: Format::Json,
             timeout,
+            known_tag: None,
         }
     }
 }
@@ -99,6 +102,9 @@ impl Transport {
             builder = builder
                 .method(Method::POST)
                 .header(CONTENT_TYPE, HeaderValue::from_static(JSON_CONTENT_TYPE));
+        }
+        if let Some(tag) = &request.known_tag {
+            builder = builder.header(IF_NONE_MATCH, tag);
         }
         if let Some(authorization) = &self.authorization
             && request.path != HEALTH_PATH

@@ -35,8 +35,8 @@ use crate::cluster_record::{DiskCopy, RecordWatcher};
 use crate::config::MemoryPlan;
 use crate::context::NodeContext;
 use crate::http::{
-    Api, NodeHealth, ResultCache, UtilizationMeter, register_forwarding_handler, serve_connections,
-    start_health_monitor, start_tls,
+    Api, NodeHealth, ResultCache, SharedApi, UtilizationMeter, register_forwarding_handler,
+    serve_connections, start_health_monitor, start_tls,
 };
 use crate::indexes::{IndexSet, prepare_index};
 use crate::node_registration::register_node;
@@ -128,6 +128,9 @@ async fn serve_until_signal(
         stop_signal.await;
         tracing::info!("draining");
         draining.cancel();
+        if cluster.subscribe_leadership().borrow().is_some() {
+            let _ = tokio::time::timeout(LEAVE_TIMEOUT, wait_for_activations(&api)).await;
+        }
         if tokio::time::timeout(LEAVE_TIMEOUT, cluster.leave())
             .await
             .is_err()
@@ -136,7 +139,7 @@ async fn serve_until_signal(
         }
         tokio::time::sleep(context.config.drain_delay).await;
     };
-    serve_connections(listener, tls, api, leave_on_signal).await;
+    serve_connections(listener, tls, api.clone(), leave_on_signal).await;
     context.shutdown.cancel();
     cluster.stop();
     if options.data_directory.is_none() {
@@ -151,6 +154,16 @@ async fn serve_until_signal(
         }
     }
     Ok(())
+}
+
+/// Another node may activate a pending version only later than its publisher, and every lookup in the
+/// cluster would wait for that.
+async fn wait_for_activations(api: &SharedApi) {
+    for index in api.load_full().indexes.values() {
+        let mut heads = index.service.head.subscribe();
+        let activation = heads.wait_for(|head| head.is_none_or(|head| head.pending.is_none()));
+        let _ = activation.await;
+    }
 }
 
 fn listen_for_stop_signal() -> std::io::Result<impl Future<Output = ()>> {

@@ -45,6 +45,7 @@ class Dispatcher:
         self.transport = Transport(settings)
         self.router = Router(self.transport)
         self._next_refresh_time = 0.0
+        self._topology_tag: str | None = None
         self.mean_latency_ms = 0.0
         self.budget = RetryBudget()
         # Of the routed lookups to all nodes.
@@ -108,11 +109,15 @@ class Dispatcher:
     async def _refresh_topology(self) -> None:
         # After a failure, the previous topology stays in use.
         with suppress(LakeseekError):
-            request = Request("/v1/topology", TOPOLOGY_REFRESH_SECONDS)
+            request = Request(
+                "/v1/topology", TOPOLOGY_REFRESH_SECONDS, known_tag=self._topology_tag
+            )
             # The configured URLs define the cluster.
             response = await self.send_request(request, self.router.list_seed_nodes())
-            with convert_decoding_errors(response):
-                self.router.apply_topology(decode_json(response))
+            if response.status == 200:
+                with convert_decoding_errors(response):
+                    self.router.apply_topology(decode_json(response))
+                self._topology_tag = response.headers.get("etag")
 
 
 def _is_excluded(response: Response) -> bool:
@@ -168,7 +173,7 @@ class AttemptGroup:
                     error: RefusedError | UnavailableError
                     if isinstance(result := task.result(), UnavailableError):
                         error = result
-                    elif result.status == 200:
+                    elif result.status == 200 or (result.status == 304 and self._request.known_tag):
                         return result
                     else:
                         error = parse_refusal(result)

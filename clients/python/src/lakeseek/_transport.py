@@ -30,6 +30,8 @@ class Request:
     accept: str = JSON_CONTENT_TYPE
     needs_token: bool = True
     key_encoding: str | None = None
+    # The ETag of the answer that the client has. Status 304 confirms it.
+    known_tag: str | None = None
     progress: BodyProgress = field(default_factory=BodyProgress)
 
 
@@ -60,6 +62,8 @@ class Transport:
         if self._token and request.needs_token:
             token = self._token() if callable(self._token) else self._token
             headers["Authorization"] = f"Bearer {token.strip()}"
+        if request.known_tag:
+            headers["If-None-Match"] = request.known_tag
         if request.key_encoding:
             headers["lakeseek-key-encoding"] = request.key_encoding
         try:

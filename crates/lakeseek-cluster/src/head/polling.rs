@@ -19,9 +19,9 @@ const CACHED_REPLY_TIMEOUT: Duration = Duration::from_millis(200);
 const RELAY_RENEWAL_LEAD: Duration = Duration::from_millis(600);
 const RENEWAL_LEAD: Duration = Duration::from_millis(100);
 const MAX_RENEWAL_JITTER_MS: u64 = 200;
-/// Other nodes leave an activation to the publisher for this long, plus a step per member rank.
-const ACTIVATION_DELAY: Duration = Duration::from_millis(200);
-const ACTIVATION_DELAY_STEP: Duration = Duration::from_millis(200);
+/// The protocol lets the publisher activate a version 0.2 s before the others may. They add this for
+/// each member rank. All lookups wait meanwhile, so a step only covers about one request to the store.
+const ACTIVATION_DELAY_STEP: Duration = Duration::from_millis(30);
 const MAX_ACTIVATION_RANK: usize = 25;
 
 impl HeadTracker {
@@ -157,7 +157,7 @@ impl HeadTracker {
                 continue;
             };
             let rank = self.context.get_rank(|_| true).min(MAX_ACTIVATION_RANK);
-            let delay = ACTIVATION_DELAY + ACTIVATION_DELAY_STEP * rank as u32;
+            let delay = ACTIVATION_DELAY_STEP * rank as u32;
             if self
                 .wait_for_activation_time(head, Activator::Other, delay)
                 .await
