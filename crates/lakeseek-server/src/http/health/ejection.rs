@@ -11,6 +11,8 @@ use tokio::time::Instant;
 const EVIDENCE_LIFETIME: Duration = Duration::from_secs(5);
 /// An ejection that follows the end of another within this time lasts longer.
 const PROBATION_PERIOD: Duration = Duration::from_mins(1);
+/// Above this share of misses, the peers may need the ejected node, so it does not wait out its time.
+const OVERLOAD_MISS_SHARE: f64 = 0.1;
 
 /// What the compared peers have reported.
 #[derive(Clone, Copy, Default)]
@@ -74,6 +76,8 @@ impl Ejection {
         }
         self.detector.record_interval(own_counts, peers.counts);
         let max_count = compute_max_ejected_count(peers.peer_count + 1);
+        let are_peers_overloaded =
+            peers.counts.miss_count as f64 > OVERLOAD_MISS_SHARE * peers.counts.lookup_count as f64;
         match self.phase {
             Phase::Serving { probation_end }
                 if self.detector.is_outlier() && peers.ejected_count < max_count =>
@@ -89,7 +93,7 @@ impl Ejection {
                 };
             }
             Phase::Ejected { earliest_end }
-                if now >= earliest_end && self.get_score() == 0.0
+                if (now >= earliest_end || are_peers_overloaded) && self.get_score() == 0.0
                     || peers.preceding_ejected_count >= max_count =>
             {
                 self.phase = Phase::Serving {
@@ -177,10 +181,10 @@ mod tests {
 
     #[test]
     fn a_node_returns_when_its_peers_become_as_slow_or_all_are_idle() {
-        for (lookup_count, misses) in [(100, [100; 3]), (0, [0; 3])] {
+        for (seconds, lookup_count, misses) in [(2, 100, [100; 3]), (6, 0, [0; 3])] {
             let mut cluster = Simulation::new(3);
             assert_eq!(cluster.run_seconds(1, 100, &[100, 0, 0]), [0]);
-            assert_eq!(cluster.run_seconds(6, lookup_count, &misses), [0; 0]);
+            assert_eq!(cluster.run_seconds(seconds, lookup_count, &misses), [0; 0]);
         }
     }
 
