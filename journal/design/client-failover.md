@@ -76,3 +76,23 @@ through a load balancer waits a second, although another backend might answer.
 A semaphore around the pool of `hyper_util` does not bound connections. A request that finds no idle
 connection starts another, and that continues even when the request takes one that has become idle.
 So the Rust client has a pool of its own per node. Python and TypeScript use their libraries' pools.
+
+## A cold start that never ended
+
+On 24 machines, clients that started at 12,000 lookups/s over TLS stayed at 0% timely and 41% answered for over a minute (measured). The nodes saw 0.16 failed handshakes for each lookup. Four rules fed each other:
+
+| Rule | Now |
+|---|---|
+| Each request without an idle connection opened one | At most 4 handshakes to a node. A waiting request takes the first connection that is opened or freed |
+| A cancelled attempt closed its connection, even in the handshake | Both finish in the background. A reply gets 1 s, unless it is large |
+| A client that was short of CPU missed its own 15 ms health checks, and failed over to nodes without the shard | A timer that fires late postpones its stage by four times the lag |
+| A health check that timed out closed all idle connections, and only a health check made a node available | Any answer makes it available, and keeps its connections |
+
+To reproduce it, I stopped the load generator for 60 of every 120 ms during its first 8 s, on `main --tls --nodes 6 --rate 3000 --warmup 0s`, with the same nodes for both clients. Measured once each, on a busy machine, with all four changes together:
+
+| Client | Connections opened in those 8 s, the nodes' included | Answered in 20 s | Timely again |
+|---|---:|---:|---|
+| Before | 10,210 | 52% | Not in the remaining 12 s |
+| Now | 4,078 | 98% | After 4 s |
+
+I rejected a limit on the handshakes of the whole client, because a frozen zone would hold all of it. A limit in the nodes lets slow clients block the others, and does not stop the abandoning. Warm connections to the other zones were not built: at 240 nodes, keeping 160 of them alive takes a request to each every 50 s, and one connection does not carry a burst.

@@ -41,7 +41,7 @@ The faults of one node's store path and CPU agree with the scripts. Restarts and
 
 - At first every figure of a step omitted its first 2 s. The 7 s outage then showed no refusals, although 121 lookups were refused: those are the early ones, which time out. Only the timely share omits them now.
 - A node that is frozen while it holds a lock of the SQLite catalog would block the table's writer. The freeze is repeated until it holds none.
-- Packet loss and the one-way cut have no plan. The machine had neither `nft` nor the `netem` queue, so neither could have been tested. A TCP proxy cannot stand in for them: it acknowledges what it drops, and cannot tell which node connects.
+- Packet loss and the one-way cut came later, once the machine had `nft`. A TCP proxy cannot stand in for them: it acknowledges what it drops, and cannot tell which node connects. The run enters one network namespace, and each node gets its own group id, by which the rules select its sockets. A namespace for each node would need addresses, routes and certificates for them.
 - A JWT for each listener needs the round-robin client, because a Rust client has one token.
 - The Python client cannot send the load.
 - Plans run only with the nodes on the benchmark's machine.
