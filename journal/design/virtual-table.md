@@ -53,7 +53,7 @@ On a shared, busy machine, with the `bench-dev` profile unless stated. Ranges ar
 | Creating 900 TB (2 million files), in a debug build | 115 s, 490 MB of manifests, 2.5 GB of memory, of which 1 GiB is a cache |
 | Its appends and rewrites, in that build | 0.15-0.6 s each, and 1.5 s for the first rewrite |
 
-9 PB has not been created. It would take about 20 minutes in that build and 5 GB of manifests (extrapolated).
+9 PB would have taken about 20 minutes in that build (extrapolated). [Computed manifests](synthesized-index.md#manifests) later made that 40 s.
 
 ## Wrong guesses and costs
 
