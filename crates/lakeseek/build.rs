@@ -1,6 +1,6 @@
 //! Makes the linker place the functions that lookups run next to each other.
 //!
-//! A lookup runs about 2,000 functions once each. In the linker's default order they are spread over
+//! A lookup runs over 1,000 functions about once each. In the linker's default order they are spread over
 //! more pages than the processor's TLB holds, and a miss is slowest in a virtual machine.
 //! `journal/measurements/lookup-cpu.md` has the gain.
 //!
