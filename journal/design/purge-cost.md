@@ -30,7 +30,7 @@ Dead entries are not merged by their share of a segment, as first planned. Nothi
 | | Index | Uploaded in one deadline | Downloaded |
 |---|---:|---:|---:|
 | 0.3.2, one run | 84.7 MB | 344 MB, 4.07 times | 8.3 times |
-| Runs and parts | 20.2 MB | 1.95 MB, 0.097 times | 2.3 times |
+| Runs and parts | 20.2 MB | 1.95 MB, 0.097 times, in both of two runs | 2.3 times |
 
 Runs account for a factor of 4.2 in bytes, and the selective purge for the factor of 42 in the ratio. These shards have four parts, because a part has at least 128 KiB. The samples of the verifier can explain the downloads (computed); they do not grow with a shard.
 

@@ -86,3 +86,9 @@ The history checker ran for four minutes with row groups of two rows, `row_group
 | File records | About 70 bytes per key, because a file of 21 keys is listed in 21 shards | 0.4 GB, or 2% of the disk. A probe of a cold key can wait for the disk a second time: probes took 0.7 ms in that run, and 63% waited at least once |
 
 One file table for each node would remove that second read, and a fifth of the index of a table in month partitions (computed). It needs objects that belong to no shard, with their own purges and repairs, and was not built.
+
+## The scan
+
+A profile of the first indexing of `ravel` showed 8% in the minimum and maximum of the key and order columns, and 3% in comparing keys. A batch with one key is now reduced to that key first, and a sorted array gives its ends. With `bench ravel --table-size 10GB --nodes 1 --tls`, alternately on a busy machine, a CPU-second indexed 504, 481 and 562 MB before, and 564, 596 and 568 MB after (measured). The first run after had three row groups per range, and the two builds also differ by other commits.
+
+What remains is flat: 22% for zstd in the decoded columns, 15% for receiving and decrypting, 6% for CRC-32 and 3% for the footer. At this rate, Ravel's 5 GB/s take 9 of 480 cores.
