@@ -58,7 +58,7 @@ pub(crate) struct NodeResources {
     pub cache_directory: PathBuf,
     /// Whether cached segments get names, and so outlast the process.
     pub persists_segments: bool,
-    /// For all shard maintenance but downloads. It applies `MAX_CONCURRENT_READS`.
+    /// For all shard maintenance but deltas and downloads. It applies `MAX_CONCURRENT_READS`.
     pub storage: Storage,
     pub background_fetcher: SegmentFetcher,
     /// Counts the successful reads of `background_fetcher`, which shows the leader that loading advances.
@@ -87,7 +87,11 @@ impl ReplicaService {
         LazyLock::force(&METRICS);
         let storage = context.storage.with_read_limit(MAX_CONCURRENT_READS);
         let delta_read_count = Arc::<AtomicU64>::default();
-        let delta_storage = storage.with_range_read_counter(delta_read_count.clone());
+        // A new version must not wait behind the manifest reads of thousands of shards.
+        let delta_storage = context
+            .storage
+            .with_read_limit(MAX_CONCURRENT_READS)
+            .with_range_read_counter(delta_read_count.clone());
         let pressure = Pressure::default();
         let resources = Arc::new(NodeResources {
             timings: Timings::new(context.purge_deadline),
