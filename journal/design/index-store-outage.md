@@ -1,0 +1,52 @@
+# Lookups without the index store
+
+## Problem
+
+An outage of the index store stops all answers within about a second, although the data, the segments and all peers are there. The goal was that 7 s cost no refusal, because the publisher extends leases within the [takeover delay](succession.md). **That goal is not met: the extension is unsound.**
+
+## What the model showed
+
+`tests/model/succession.rs` has the rule. The publisher answers for 10 s after its last read, if it has proposed nothing newer and no standby has used its grant.
+
+| Variant | Result |
+|---|---|
+| By the publisher's own clock | A frozen guest serves its old version |
+| With the time since that read bounded by `Date` headers | Safe, in 122,000 states. It covers 8.3 s, and only nodes that read data |
+| The same while a version is pending | Any node that still reaches the store activates that version after 2.2 s |
+| The same with one restore | The backup names an earlier publisher, which has no delay. It publishes while the cut-off one answers |
+
+So the [frozen-guest witness](frozen-guests.md) is no obstacle, as I had expected it to be. The other two are.
+
+- **Restores.** Today's assumption excludes two restores within 10 s. The extension would have to exclude one. I drafted a rule by which the right to publish without a delay lapses after two minutes without a read, and only older terms extend. It adds 8 s to each later restart, and a write in flight or a lost head still gets around it.
+- **Publications.** With a commit every 5 s, a version is pending for 40% of the time. The publisher cannot declare it active, because a restore or a replaced head leaves other nodes on the old one. It could stay on the old one only if all nodes but its standbys waited 12 s before an activation.
+
+At best, the extension would cover 60% of the outages on such a table, under a weaker guarantee. It is not built.
+
+## What a node does instead
+
+After three unanswered polls, a lookup waits for its confirmation first, without a permit and without a read. If it gets one, it runs on spare capacity. After 16 polls, or 8 s, lookups are refused at once. Polls are counted, because a paused process would take the elapsed time for an outage. One lookup at a time still waits, so that an idle node refuses none after the store has returned; an existing test found that.
+
+Measured with `bench main --nodes 3 --rate 2400 --fault-plan index-store-outage`, one run each. The shares are of the 7 s and the next 3.
+
+| Build | Refused | Timely | Timely again after |
+|---|---|---|---|
+| Before | 28% | 6% | 4 s |
+| Refusing after 3 s | 64% | 43% | At once |
+OUTAGE_ROW
+
+A lookup that waits can still be answered if the outage is short, so the early refusal was dropped.
+
+## Reads of the head
+
+A `Date` cannot confirm the last second before an activation, in which each of up to 32 nodes read the head 100 times. On 24 nodes, whose share of a prefix's limit is 550 a second, those reads were throttled, and every publication made half of a second's lookups late (measured). Now one node in eight reads for the others. The witness is the same, a read that starts after the call, so the model is too.
+
+Simulated, at 500 lookups/s a node. In each row, at most 0.01% of the confirmations take over 60 ms.
+
+| Nodes | Peak reads a second: before, after | Index GETs per lookup: before, after | Calls per lookup |
+|---|---|---|---|
+| 6 | 596, 214 | 0.055, 0.031 | 0.10 |
+| 24 | 2,398, 445 | 0.078, 0.020 | 0.15 |
+| 96 | 1,619 after | 0.033, 0.017 | 0.15 |
+| 240 | 3,144 before, with the same 32 readers as now | 0.014 | 0.26 |
+
+A node whose two readers are silent for 50 ms reads the store too. Aligning polls and proposals with the store's seconds would halve the window (computed), and was not built.
