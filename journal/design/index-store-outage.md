@@ -32,7 +32,7 @@ Measured with `bench main --nodes 3 --rate 2400 --fault-plan index-store-outage`
 |---|---|---|---|
 | Before | 28% | 6% | 4 s |
 | Refusing after 3 s | 64% | 43% | At once |
-OUTAGE_ROW
+| Refusing after 8 s | 25% | 17% | 3 s |
 
 A lookup that waits can still be answered if the outage is short, so the early refusal was dropped.
 

@@ -30,7 +30,10 @@ const HEDGE_GAIN: f64 = 1.0;
 const REFUSAL_INTEGRAL_GAIN: f64 = 0.1;
 /// The same for each change of the throttled share. Without it, retries make the refusals oscillate.
 const REFUSAL_PROPORTIONAL_GAIN: f64 = 0.5;
-/// Hedges resume once this share of the demand is estimated to be spare.
+/// In T seconds without a throttled response, the admitted share rises by this times T squared. A slower
+/// rise lets the store save up rate, which looks like the end of the limit, and goes to hedges.
+const RELEASE_FACTOR: f64 = 0.15;
+/// Hedges resume once this share of the demand is estimated to be spare, after `RECOVERY_DELAY`.
 const MIN_SPARE_SHARE: f64 = 0.05;
 /// A store that saves up unused rate throttles nothing for a while, so the quick recovery starts only
 /// after this time without a throttled response. It then takes up to a second.
@@ -47,6 +50,8 @@ pub(super) struct RateControl {
     /// That of the previous window.
     last_throttled_share: f64,
     episode: Episode,
+    /// The end of the last window of an episode that had a throttled response.
+    last_episode_at: Instant,
     window_start: Instant,
     response_count: f64,
     throttled_count: f64,
@@ -78,6 +83,7 @@ impl RateControl {
             mean_throttled_share: 0.0,
             last_throttled_share: 0.0,
             episode: Episode::default(),
+            last_episode_at: now,
             window_start: now,
             response_count: 0.0,
             throttled_count: 0.0,
@@ -147,6 +153,8 @@ impl RateControl {
                 initial_refused_share: self.get_refused_share(),
                 ..Episode::default()
             };
+        } else if self.throttled_count > 0.0 {
+            self.last_episode_at = now;
         }
         let (is_severe, episode) = (self.is_severe(), &mut self.episode);
         episode.window_count = (episode.window_count + 1) * u32::from(!is_severe);
@@ -158,10 +166,14 @@ impl RateControl {
                 let excess = self.compute_excess(HEDGING_THROTTLED_SHARE, MIN_RESPONSE_COUNT);
                 Mode::Hedging((share - HEDGE_GAIN * excess + recovery).clamp(0.0, 1.0))
             }
-            Mode::Refusing(share) => match self.adjust_refused_share(share) - recovery {
-                share if share < -MIN_SPARE_SHARE => Mode::Hedging(0.0),
-                share => Mode::Refusing(share),
-            },
+            Mode::Refusing(share) => {
+                let share = self.adjust_refused_share(share - self.compute_release(now, share));
+                let share = (share - recovery).max(-MIN_SPARE_SHARE);
+                match share == -MIN_SPARE_SHARE && now > self.last_episode_at + RECOVERY_DELAY {
+                    true => Mode::Hedging(0.0),
+                    false => Mode::Refusing(share),
+                }
+            }
         };
         self.last_throttled_share = self.compute_excess(0.0, MIN_RESPONSE_COUNT);
         (self.window_start, self.response_count, self.throttled_count) = (now, 0.0, 0.0);
@@ -183,6 +195,14 @@ impl RateControl {
     fn compute_recovery(&self, time: Instant) -> f64 {
         let duration = time - (self.last_throttled_at + RECOVERY_DELAY);
         2.0 * duration.as_secs_f64().powi(2)
+    }
+
+    /// Returns by how much the refused `share` falls in a window that ends at `now`.
+    fn compute_release(&self, now: Instant, share: f64) -> f64 {
+        let compute_total =
+            |time: Instant| RELEASE_FACTOR * (time - self.last_throttled_at).as_secs_f64().powi(2);
+        let release = compute_total(now) - compute_total(self.window_start);
+        (release * (1.0 - share)).min(share.max(0.0))
     }
 
     fn adjust_refused_share(&self, share: f64) -> f64 {

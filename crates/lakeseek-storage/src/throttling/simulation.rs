@@ -15,7 +15,7 @@ use crate::hedging::{Budget, ExtraRequest};
 
 const READS_PER_LOOKUP: usize = 2;
 /// Without throttling.
-const HEDGES_PER_READ: f64 = 0.6;
+const HEDGES_PER_READ: f64 = 1.0;
 const MAX_FAILURE_COUNT: u32 = 6;
 const FAULT_SECONDS: u32 = 30;
 
