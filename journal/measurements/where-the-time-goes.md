@@ -73,3 +73,7 @@ At 9,000 lookups/s for 60 s, with the store's limits:
 | The 7.4% that were late | 1.9 | 35.5 | **79.9** | **14.0** | 1.4 |
 
 **Why the last were last: they waited for the throttled head.** The size itself cost little: a probe of an index that is twice the node's memory takes 0.9 ms, and a node uses 1.2 GB. The clients saw 11.1% late against the nodes' 7.4%; generators that lost up to 36% of their time to the hypervisor sent 4% of all lookups late.
+
+## The question for run 3
+
+Shared head reads and the clients' new connection handling remove both failures in simulations and on one machine, where neither had been seen before run 1. Does the tenth now hold 12,000 lookups/s, and through `zone-outage`? The cluster is that of run 2.
