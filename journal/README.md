@@ -15,12 +15,15 @@ writes this page.
 - [The cluster record](design/cluster-record.md)
 - [Writing small row groups quickly](design/clustered-writer.md)
 - [Catalog clients and snapshot commits](design/commits.md)
+- [Connections to the store after a stall](design/connection-pool.md)
 - [The cost of the reference customer](design/cost-model.md)
 - [Holding the rows of fresh small files in the index](design/covering-rows.md)
 - [Splitting the server](design/crate-split.md)
 - [Date functions, time zones and further aggregates](design/date-functions.md)
 - [Which lookup runs next, and what stalls it](design/decode-scheduling.md)
+- [Delta Lake](design/delta-lake.md)
 - [A cheap range GET in the emulator](design/emulator.md)
+- [Other indexes, other callers, and expired files](design/fair-shares.md)
 - [A bound on the indexing lag of each fault](design/fault-lag-bounds.md)
 - [Fault plans](design/fault-plans.md)
 - [Filters and aggregates](design/filters.md)
@@ -29,23 +32,29 @@ writes this page.
 - [Checking the promises on real processes](design/history-checker.md)
 - [Included columns](design/included-columns.md)
 - [Which index a node may answer from](design/index-identity.md)
+- [Lookups without the index store](design/index-store-outage.md)
 - [Indexing: steps, resumption and rebuilds](design/indexing.md)
 - [Predicting a table's lookup cost from a sample](design/layout-advisor.md)
 - [Converting the served records of 0.3.2 to a ledger](design/ledger-conversion.md)
 - [Storing the ledger, and running it in the leader](design/ledger-storage.md)
 - [The ledger's check](design/ledger.md)
+- [Publish only versions that replicas have loaded](design/loaded-versions.md)
 - [The lookup path](design/lookup-path.md)
 - [Membership, election and RPC](design/membership-and-rpc.md)
 - [One memory budget, and admission by cost](design/memory-and-admission.md)
 - [The metadata envelope](design/metadata-envelope.md)
 - [Rebuild the indexes of old releases, and exclude their processes](design/old-releases.md)
 - [Rewriting a live table](design/optimizer.md)
+- [Outliers](design/outliers.md)
 - [Overload](design/overload.md)
 - [Reading less of other writers' pages](design/page-slices.md)
 - [Decoding one key's rows from Parquet pages](design/parquet-decoding.md)
+- [A backfill that answers as it goes](design/partial-backfill.md)
 - [Probes, value blocks and hot keys within the memory budget](design/probe-memory.md)
+- [Purges that cost what was erased](design/purge-cost.md)
 - [Purging erased keys, and what `erased` means](design/purging.md)
 - [Python and TypeScript clients](design/python-and-typescript-clients.md)
+- [Placement by ranges, loaded before they are routed](design/range-placement.md)
 - [The HTTP client of the lookup path](design/range-read-client.md)
 - [Planning reads and decoding as they arrive](design/read-planning.md)
 - [Files that every engine reads](design/reader-compatibility.md)
@@ -53,6 +62,7 @@ writes this page.
 - [Repairing index objects](design/repair.md)
 - [One rollback rule](design/rollback-rule.md)
 - [Upgrading one node at a time](design/rolling-upgrades.md)
+- [Runs: the index of long histories](design/run-encoding.md)
 - [One segment format, sorted by bit-reversed hash](design/segment-format.md)
 - [Shard replicas: a committed base and a local tail](design/shard-replicas.md)
 - [A layout that Spark writes and analysts can share](design/shared-layout.md)
@@ -61,8 +71,11 @@ writes this page.
 - [Snapshot diff and file tracking](design/snapshot-diff.md)
 - [Recognizing a restored index store](design/start-check.md)
 - [Ending a hold after a gap without the member list](design/succession.md)
+- [The synthesized index](design/synthesized-index.md)
+- [The table-format boundary](design/table-format-boundary.md)
 - [The clustered writer's default layout](design/table-layout.md)
 - [Not harming the table](design/table-safety.md)
+- [A store that throttles](design/throttling.md)
 - [Unreadable and irregular files](design/unreadable-files.md)
 - [Upkeep: merging a table under continuous appends](design/upkeep.md)
 - [Verifying exactness through a running cluster](design/verification.md)
@@ -78,8 +91,10 @@ writes this page.
 - [What the fixes since 0.2.0 cost in speed](measurements/cost-of-fixes.md)
 - [What the ledger and the confirmation of lookups cost](measurements/cost-of-the-ledger.md)
 - [Measurements of 0.1.0](measurements/earlier-measurements.md)
+- [The cost of the load generator and the emulator](measurements/harness-cost.md)
 - [Scaling the index: placement, disk probes, live sets and backfills](measurements/index-scale.md)
 - [One hour of ingest](measurements/ingest.md)
+- [The leader at 9 PB, and commits of 10 TB](measurements/leader-and-large-commits.md)
 - [Running on many machines](measurements/many-machines.md)
 - [Ordinary use causes no hold](measurements/ordinary-use.md)
 - [Release 0.3.2 on `ravel`, at 2 TB](measurements/ravel.md)

@@ -77,3 +77,7 @@ At 9,000 lookups/s for 60 s, with the store's limits:
 ## The question for run 3
 
 Shared head reads and the clients' new connection handling remove both failures in simulations and on one machine, where neither had been seen before run 1. Does the tenth now hold 12,000 lookups/s, and through `zone-outage`? The cluster is that of run 2.
+
+## The question for run 4
+
+The tenth has a tenth of the files, of the members and of the commits' bytes, and each client knows 24 nodes. Only the full size shows whether one leader publishes 5 GB/s of rewrites to 240 nodes within 3 minutes, whether the head and the member list stay within the store's limits, and whether clients that send each node 8 lookups a second find a frozen zone. No smaller cluster holds the index: 1.5 TB, and 4.2 TB of replicas.
