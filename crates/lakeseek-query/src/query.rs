@@ -155,6 +155,11 @@ impl Query {
             .map(move |position| &self.keys[indexes.map_or(position, |indexes| indexes[position])])
     }
 
+    /// Records that a peer has replied to the lookup, or has failed to.
+    pub fn end_forwarding(&self) {
+        self.timeline.end_stage(Stage::Forward);
+    }
+
     /// Ends the last stage of a lookup whose response is ready, and returns its time on the node.
     pub fn record_answer(&self, settings: &QuerySettings) -> Duration {
         let now = Instant::now();

@@ -24,10 +24,12 @@ pub(crate) enum Stage {
     /// Waiting for the confirmation of the version, after the result is ready.
     Confirm,
     Encode,
+    /// Waiting for a peer that answers in place of this node.
+    Forward,
 }
 
 /// The label values, in the order of [`Stage`].
-const STAGE_NAMES: [&str; 8] = [
+const STAGE_NAMES: [&str; 9] = [
     "queue",
     "version",
     "probe",
@@ -36,6 +38,7 @@ const STAGE_NAMES: [&str; 8] = [
     "decode",
     "confirm",
     "encode",
+    "forward",
 ];
 
 struct StageMetrics {
@@ -121,7 +124,7 @@ mod tests {
         ] {
             timeline.end_stage_at(stage, arrival + Duration::from_secs(end_seconds));
         }
-        let expected = [0.0, 0.0, 1.0, 5.0, 0.0, 0.0, 0.0, 2.0];
+        let expected = [0.0, 0.0, 1.0, 5.0, 0.0, 0.0, 0.0, 2.0, 0.0];
         assert_eq!(timeline.0.lock().seconds, expected);
     }
 }

@@ -236,6 +236,7 @@ impl Lookup<'_> {
                 reply = call => reply.ok(),
                 _ = silence => None,
             };
+            query.end_forwarding();
             if let Some(reply) = reply {
                 result = self.decode_reply(reply);
                 break;
