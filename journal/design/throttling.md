@@ -50,5 +50,8 @@ Measured with `bench main --nodes 3 --rate 2400 --fault-plan store-throttling`, 
 | A control for each directory | 7.3% | 77% | 21,900 | 316 ms |
 | Only for outliers | 7.2% | 85% | 8,000 | 303 ms |
 | Without the clients' windows | 12.2% | 82% | 10,700 | 225 ms |
+| Final, two runs | 7.2%, 6.5% | 87%, 87% | 11,100, 7,600 | 273, 197 ms |
 
 In the second and third, clients dropped a third of those lookups themselves, because they narrowed their window for the whole node. That also hit other prefixes, so they no longer do. The fourth run then showed a cycle of 5 s: refusals overshot, the store saved up rate, the silence looked like the end of the limit, and hedges used the savings. The last step of the control is against that. Indexing reads use the same limit, and are not controlled.
+
+**The targets of 6%, and of 60 ms for every refusal, are missed.** Refusals still come in waves of about 5 s, of up to 20%, with seconds of none between them. Over 1% of the refusals are slow, probably those of lookups that use up their retries at the start of a wave. The simulation has neither slow responses nor indexing reads, and shows 4%.

@@ -196,6 +196,8 @@ def test_stale_answers_continue_after_an_outage_a_pause_and_a_lost_head(
         for node in nodes:
             node.process.send_signal(signal_number)
     assert_answers()
+    # A held node forwards its lookups, so an answer does not show that its own hold has ended.
+    wait_until(lambda: not any(node.get_index_status()["held"] for node in nodes), "the releases")
 
     requests.delete(f"{emulator.url}/index/store/indexes/history/head", timeout=60)
     wait_until(lambda: any("head was lost" in node.read_log() for node in nodes), "a new head")
