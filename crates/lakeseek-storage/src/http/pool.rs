@@ -408,7 +408,13 @@ mod tests {
     use super::*;
     use crate::http::Download;
 
+    /// No timer of the pool fires, because a runtime that is never idle keeps its clock paused.
     async fn start_pool(scheme: &str) -> (Arc<ConnectionPool>, TcpListener) {
+        tokio::spawn(async {
+            loop {
+                yield_now().await;
+            }
+        });
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("{scheme}://{}", listener.local_addr().unwrap());
         let connector = Connector::new(&url.parse().unwrap()).unwrap();
@@ -448,7 +454,7 @@ mod tests {
         socket.write_all(text.as_bytes()).await.unwrap();
     }
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn a_closed_connection_is_replaced_before_the_next_request() {
         let (pool, listener) = start_pool("http").await;
         pool.state.lock().target_count = 1;
@@ -466,7 +472,7 @@ mod tests {
         assert_eq!(response.status, 206);
     }
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn a_busy_event_loop_starts_one_handshake_in_several_turns() {
         let (pool, _listener) = start_pool("https").await;
         let _waiters = Vec::from_iter((0..100).map(|_| pool.take_connection(Instant::now(), 0)));
@@ -480,7 +486,7 @@ mod tests {
         }
     }
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn a_request_takes_the_newest_connection_to_an_unused_address_or_else_any() {
         let (pool, listener) = start_pool("http").await;
         let start = Instant::now();
@@ -501,7 +507,7 @@ mod tests {
         assert_eq!(demands.map(f64::round), [500.0, 3_000.0, 15.0]);
     }
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
     async fn a_request_takes_a_released_connection_during_its_handshake() {
         let (pool, listener) = start_pool("https").await;
         let serve = async {
