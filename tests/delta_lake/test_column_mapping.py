@@ -49,6 +49,9 @@ class LogWriter:
         action |= {"partitionValues": partition_values or {}, "dataChange": True}
         self.actions.append({"add": action})
 
+    def remove_file(self, uri: str) -> None:
+        self.actions.append({"remove": {"path": uri, "dataChange": True}})
+
     def commit_schema(self, *columns: Column) -> None:
         fields = []
         for name, type_name, field_id, physical_name in columns:
@@ -144,6 +147,48 @@ def test_verify_does_not_overlook_a_dropped_key_column(
     report = verify_key(log.start_cluster(start_cluster), "1")
     assert report["result"] != "erased"
     assert "a column that was dropped" in str(report["table_copies"]["errors"])
+
+
+@pytest.mark.parametrize(
+    ("key", "next_physical_name"), [(42, "col-2"), (123456789012345678901234567, "col-1")]
+)
+def test_verify_finds_statistics_with_an_earlier_physical_name_or_many_digits(
+    key: int, next_physical_name: str, tmp_path: Path, start_cluster: StartCluster
+) -> None:
+    log = LogWriter(tmp_path, "name", [])
+    log.add_file({"col-1": (1, Decimal(key))})
+    action = log.actions[-1]["add"]
+    action["stats"] = json.dumps({"numRecords": 1, "minValues": {"col-1": key}})
+    log.commit_schema(("key", "decimal(38,0)", 1, "col-1"))
+    log.remove_file(action["path"])
+    log.commit_schema(("key", "decimal(38,0)", 2, next_physical_name))
+    (log.lake.directory / action["path"]).unlink()
+    cluster = log.start_cluster(start_cluster)
+    assert verify_key(cluster, str(key))["result"] == "in_table_files"
+    assert verify_key(cluster, "7")["result"] == "erased"
+
+
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_an_absolute_path_is_removed_with_or_without_its_scheme(
+    has_checkpoint: bool, tmp_path: Path, start_cluster: StartCluster
+) -> None:
+    """The first file is removed in the replay of the log, and the second in a later commit."""
+    log, paths = LogWriter(tmp_path, "none", []), []
+    for key, scheme in [(1, "file:"), (2, ""), (3, "file://")]:
+        log.add_file({"key": (1, key)})
+        action = log.actions[-1]["add"]
+        paths.append(str(log.lake.directory / action["path"]))
+        action["path"] = scheme + paths[-1]
+    log.commit_schema(KEY)
+    if has_checkpoint:
+        log.lake.open_table().create_checkpoint()
+    log.remove_file(paths[0])
+    log.commit_schema(KEY)
+    node = log.start_node(start_cluster)
+    log.assert_served(node, {"key": 2}, {"key": 3})
+    log.remove_file(f"file://{paths[1]}")
+    log.commit_schema(KEY)
+    log.assert_served(node, {"key": 3})
 
 
 def test_a_date_that_differs_in_the_legacy_calendar_is_refused(

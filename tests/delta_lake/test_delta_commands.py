@@ -50,15 +50,15 @@ def test_verify_finds_a_key_until_its_files_and_commits_are_gone(
     tmp_path: Path, start_cluster: StartCluster
 ) -> None:
     lake = DeltaLake(tmp_path)
-    rows = pa.table({"name": ["a", "rashida", "z"], "played_at": [1, 2, 3]})
+    rows = pa.table({"name": ["a", "o'hara", "z"], "played_at": [1, 2, 3]})
     lake.write_rows(rows)
     lake.write_rows(rows.slice(1, 1))
     lake.open_table().create_checkpoint()
-    lake.open_table().delete("name = 'rashida'")
+    lake.open_table().delete("name = 'o''hara'")
     cluster = start_cluster(lake.build_config(key_column="name"))
 
     def list_copies() -> tuple[int, list[str]]:
-        table = verify_key(cluster, "rashida")["table_copies"]
+        table = verify_key(cluster, "o'hara")["table_copies"]
         assert table["errors"] == []
         names = (url.rsplit("/", 1)[1].lstrip("0") for url in table["metadata_files"])
         return len(table["files"]), list(names)
@@ -69,7 +69,7 @@ def test_verify_finds_a_key_until_its_files_and_commits_are_gone(
     assert list_copies() == (0, ["1.checkpoint.parquet", "1.json", "2.json"])
     wait_for_version(cluster.nodes[0], lake.open_table().version())
     lake.clean_log()
-    assert verify_key(cluster, "rashida")["result"] == "erased"
+    assert verify_key(cluster, "o'hara")["result"] == "erased"
 
 
 def test_the_script_of_advise_writes_the_predicted_layout(tmp_path: Path) -> None:

@@ -148,6 +148,18 @@ def test_a_restore_of_a_file_from_a_cleaned_log_holds(
     assert_held(cluster, "last modified before")
 
 
+def test_a_restore_of_a_table_that_was_replaced_before_the_first_index_holds(
+    erased_lake: DeltaLake, start_cluster: StartCluster
+) -> None:
+    rows = generate_history(2).filter(pc.field("listener_id") != ERASED_KEY)
+    DeltaTable.create(erased_lake.location, rows.schema, mode="overwrite")
+    erased_lake.write_rows(rows)
+    cluster = start_cluster(erased_lake.build_config())
+    erased_lake.wait_until_served(cluster.nodes[0])
+    erased_lake.open_table().restore(0)
+    assert_held(cluster, "last modified before")
+
+
 def test_a_log_that_reuses_versions_holds(
     erased_lake: DeltaLake, start_cluster: StartCluster
 ) -> None:

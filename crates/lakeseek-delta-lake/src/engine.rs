@@ -9,9 +9,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use delta_kernel::arrow::array::RecordBatch;
+use delta_kernel::arrow::array::{AsArray, RecordBatch, StringArray, StructArray};
 use delta_kernel::arrow::json::ReaderBuilder;
 use delta_kernel::engine::arrow_conversion::TryFromArrow;
+use delta_kernel::engine::arrow_data::ArrowEngineData;
 use delta_kernel::engine::arrow_expression::ArrowEvaluationHandler;
 use delta_kernel::engine::arrow_utils::{
     build_json_reorder_indices, fixup_json_read, fixup_parquet_read, json_arrow_schema,
@@ -207,25 +208,53 @@ impl LogEngine {
         let metadata = self.read_parquet_metadata(&path, file.size)?;
         let (ordering, mask) = parquet_read_plan(&schema, &metadata)?;
         let batches = self.read_parquet_batches(path, metadata, mask)?;
+        let engine = self.clone();
         Ok(Box::new(batches.map(move |batch| {
             let data = fixup_parquet_read(batch?, &ordering, None, Some(&url), Some(&schema))?;
-            Ok(Box::new(data) as _)
+            engine.canonicalize_paths(data)
         })))
     }
-}
 
-fn decode_json_file(
-    bytes: Bytes,
-    url: Url,
-    schema: &SchemaRef,
-) -> KernelResult<FileDataReadResultIterator> {
-    let ordering = build_json_reorder_indices(schema)?;
-    let batches = ReaderBuilder::new(json_arrow_schema(schema)?.into())
-        .with_coerce_primitive(true)
-        .build(Cursor::new(bytes))?;
-    Ok(Box::new(batches.map(move |batch| {
-        Ok(Box::new(fixup_json_read(batch?, &ordering, url.as_str())?) as _)
-    })))
+    fn decode_json_file(
+        &self,
+        bytes: Bytes,
+        url: Url,
+        schema: &SchemaRef,
+    ) -> KernelResult<FileDataReadResultIterator> {
+        let (engine, ordering) = (self.clone(), build_json_reorder_indices(schema)?);
+        let batches = ReaderBuilder::new(json_arrow_schema(schema)?.into())
+            .with_coerce_primitive(true)
+            .build(Cursor::new(bytes))?;
+        Ok(Box::new(batches.map(move |batch| {
+            engine.canonicalize_paths(fixup_json_read(batch?, &ordering, url.as_str())?)
+        })))
+    }
+
+    /// Applies [`DeltaLog::strip_authority`] to each `add` and `remove`. The kernel compares their
+    /// paths as text, so it would keep a file that was removed under its other spelling.
+    fn canonicalize_paths(&self, data: ArrowEngineData) -> KernelResult<Box<dyn EngineData>> {
+        let mut batch = RecordBatch::from(data);
+        for name in ["add", "remove"] {
+            let convert_actions = || {
+                let strip_authority = |uri| self.0.log.strip_authority(uri);
+                let (index, _) = batch.schema_ref().column_with_name(name)?;
+                let actions = batch.column(index).as_struct_opt()?;
+                let (path_index, _) = actions.fields().find("path")?;
+                let uris = actions.column(path_index).as_string_opt::<i32>()?;
+                uris.iter().flatten().find_map(strip_authority)?;
+                let paths = uris.iter().map(|uri| uri.and_then(strip_authority).or(uri));
+                let (fields, mut members, nulls) = actions.clone().into_parts();
+                members[path_index] = Arc::new(StringArray::from_iter(paths));
+                Some((index, StructArray::try_new(fields, members, nulls)))
+            };
+            if let Some((index, actions)) = convert_actions() {
+                let mut columns = batch.columns().to_vec();
+                columns[index] = Arc::new(actions?);
+                batch = RecordBatch::try_new(batch.schema(), columns)?;
+            }
+        }
+        Ok(Box::new(ArrowEngineData::new(batch)))
+    }
 }
 
 /// Yields the items of an iterator, or the error that prevented it.
@@ -313,9 +342,10 @@ impl JsonHandler for LogEngine {
         let read_chunk = move |files: Vec<FileMeta>| -> KernelResult<FileDataReadResultIterator> {
             let slices = files.iter().map(|file| (engine.resolve_file(file), None));
             let (contents, schema) = (engine.read_slices(slices.collect())?, schema.clone());
+            let engine = engine.clone();
             Ok(Box::new(contents.into_iter().zip(files).flat_map(
                 move |(bytes, file)| {
-                    flatten_result(decode_json_file(bytes, file.location, &schema))
+                    flatten_result(engine.decode_json_file(bytes, file.location, &schema))
                 },
             )))
         };

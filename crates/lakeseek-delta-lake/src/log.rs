@@ -85,6 +85,19 @@ impl DeltaLog {
         }
     }
 
+    /// Returns the absolute path in `uri`, if `uri` has the scheme and authority of the table. Spark
+    /// treats the two as one file.
+    pub fn strip_authority<'a>(&self, uri: &'a str) -> Option<&'a str> {
+        let (scheme, rest) = self.location.split_once("://").unwrap_or(("file", ""));
+        let (authority, _) = rest.split_once('/').unwrap_or((rest, ""));
+        let rest = uri.strip_prefix(scheme)?.strip_prefix(':')?;
+        let path = match rest.strip_prefix("//") {
+            Some(rest) => rest.strip_prefix(authority)?,
+            None => authority.is_empty().then_some(rest)?,
+        };
+        path.starts_with('/').then_some(path)
+    }
+
     /// Lists the log from `first_version` on.
     pub async fn list_from(&self, first_version: Version) -> Result<LogListing, TableError> {
         let (directory, offset) = (self.build_directory_url(), format!("{first_version:020}"));
@@ -201,6 +214,26 @@ mod tests {
                 location: location.into(),
             };
             assert_eq!(log.resolve_path(uri), expected);
+        }
+    }
+
+    #[test]
+    fn only_the_authority_of_the_table_is_stripped() {
+        for (location, uri, expected) in [
+            ("s3://b/t", "s3://b/u/f", Some("/u/f")),
+            ("s3://b/t", "s3://b2/u/f", None),
+            ("s3://b/t", "s3:/u/f", None),
+            ("s3://b/t", "file:/u/f", None),
+            ("/data/t", "file:/u/f", Some("/u/f")),
+            ("/data/t", "file://host/u/f", None),
+            ("file:///data/t", "file:///u/f", Some("/u/f")),
+            ("file:///data/t", "file:f", None),
+        ] {
+            let log = DeltaLog {
+                storage: Storage::in_memory(),
+                location: location.into(),
+            };
+            assert_eq!(log.strip_authority(uri), expected, "{uri}");
         }
     }
 }

@@ -10,7 +10,7 @@ use delta_kernel::arrow::json::LineDelimitedWriter;
 use lakeseek_source::TableError;
 use lakeseek_source::inventory::{MetadataContent, MetadataSearcher, ObjectKind};
 use lakeseek_source::schema::is_same_name;
-use lakeseek_types::Key;
+use lakeseek_types::{Key, KeyType};
 use serde_json::{Deserializer, Value};
 
 use crate::format::DeltaFormat;
@@ -39,16 +39,25 @@ pub(crate) async fn search_file(
         true => read_parquet_as_json(log, url).await?.into(),
         false => (log.storage.get(url).await).map_err(|error| TableError::storage(url, error))?,
     };
-    let physical_name = format.definition.physical_names.get(&key_field.id);
+    let physical_names = format.definition.physical_names.iter();
+    let other_columns = physical_names.filter(|(field_id, _)| **field_id != key_field.id);
     let key_type = key_field.key_type();
     let format_key = |key: &Key| Some((key.clone(), key_type?.format_key(key)?));
     let mut search = ValueSearch {
         log,
         searcher,
-        column_names: [&key_field.name, physical_name.unwrap_or(&key_field.name)],
+        other_names: other_columns.map(|(_, name)| name).collect(),
         key_texts: searcher.keys.iter().filter_map(format_key).collect(),
+        keys_by_float: HashMap::new(),
         content: MetadataContent::default(),
     };
+    if let Some(KeyType::Decimal { .. }) = key_type {
+        for (key, text) in &search.key_texts {
+            let bits = text.parse().map_or(0, f64::to_bits);
+            let keys = search.keys_by_float.entry(bits).or_default();
+            keys.push(key.clone());
+        }
+    }
     for value in Deserializer::from_slice(&json).into_iter() {
         let value = value.map_err(|_| TableError::corrupt(url, "it is not JSON"))?;
         search.visit_value("", &value, None);
@@ -76,9 +85,11 @@ async fn read_parquet_as_json(log: &DeltaLog, url: &str) -> Result<Vec<u8>, Tabl
 struct ValueSearch<'a> {
     log: &'a DeltaLog,
     searcher: &'a MetadataSearcher,
-    /// The logical and the physical name of the key column.
-    column_names: [&'a String; 2],
+    /// The physical names of the other columns. The key column may have had any name but these.
+    other_names: Vec<&'a String>,
     key_texts: Vec<(Key, String)>,
+    /// Decimal keys, by the bits of the nearest `f64`. The JSON parser rounds their statistics to that.
+    keys_by_float: HashMap<u64, Vec<Key>>,
     content: MetadataContent,
 }
 
@@ -122,7 +133,7 @@ impl ValueSearch<'_> {
                 let found = self
                     .key_texts
                     .iter()
-                    .filter(|(_, key)| has_token(text, key));
+                    .filter(|(_, key)| has_literal(text, key));
                 self.content
                     .keys
                     .extend(found.map(|(key, _)| (key.clone(), None)));
@@ -132,7 +143,8 @@ impl ValueSearch<'_> {
     }
 
     fn compare_column_value(&mut self, name: &str, value: &Value, file_path: Option<&str>) {
-        if !self.column_names.iter().any(|own| is_same_name(own, name)) {
+        let is_other_column = self.other_names.iter().any(|other| *other == name);
+        if is_other_column && !is_same_name(&self.searcher.key_field.name, name) {
             return;
         }
         let text = value
@@ -142,6 +154,9 @@ impl ValueSearch<'_> {
         let parsed = key_type.and_then(|key_type| key_type.parse_key(&text).ok());
         // The log has a binary partition value as its bytes.
         let candidates = parsed.into_iter().chain([Key::from_bytes(text.as_bytes())]);
+        let rounded = value.as_f64().filter(|_| value.is_f64());
+        let rounded = rounded.and_then(|number| self.keys_by_float.get(&number.to_bits()));
+        let candidates = candidates.chain(rounded.into_iter().flatten().cloned());
         let keys = candidates.filter(|key| !value.is_null() && self.searcher.keys.contains(key));
         self.content
             .keys
@@ -152,6 +167,14 @@ impl ValueSearch<'_> {
 /// Matches the members of `commitInfo` that quote a statement, such as `matchedPredicates`.
 fn is_statement_text(name: &str) -> bool {
     name.to_lowercase().contains("predicate") || ["replaceWhere", "userMetadata"].contains(&name)
+}
+
+/// Returns whether the statement `text` has `key`, however it escapes quotes and backslashes.
+fn has_literal(text: &str, key: &str) -> bool {
+    const ESCAPED_CHARACTERS: [char; 3] = ['\'', '"', '\\'];
+    let strip_escapes = |text: &str| text.replace(ESCAPED_CHARACTERS, "");
+    has_token(text, key)
+        || key.contains(ESCAPED_CHARACTERS) && has_token(&strip_escapes(text), &strip_escapes(key))
 }
 
 /// Returns whether `text` has `token` other than within a word, or in Spark's `column#12`.
