@@ -6,7 +6,8 @@ start_job() {
   nohup "$@" >>"results/$name.log" 2>&1 </dev/null &
   echo $! >"$name.pid"
 }
-is_running() { grep -qs '^State:.[^Z]' "/proc/$(cat "$1.pid")/status"; }
+# A process keeps its port until its last thread has ended, which need not be the main thread.
+is_running() { grep -qs '^State:.[^Z]' "/proc/$(cat "$1.pid")"/task/*/status; }
 wait_for_job() { while is_running "$1"; do sleep 0.1; done; }
 fail_job() { echo "job $1 failed" >&2; tail -n 15 "results/$1.log" >&2; exit 1; }
 fetch_url() {
