@@ -12,7 +12,7 @@ Importing a Delta Lake table's files into Iceberg serves deleted rows. A direct 
 | Manifests | Files are sorted by their time in the log, and cut by path hash into groups of 256 on average. Every leader derives the same groups from any checkpoint | One manifest for each commit, which depends on where the replay began |
 | Polling | A request for the next commit, and a conditional one for the last | A listing, which grows with the log on some stores. The first request alone misses a restored log |
 | Reused versions | The ledger compares its files with those of the cursor's version | A hash of the commit in the cursor. It changes a stored format, and misses a change of an earlier commit |
-| Field ids | A hash of the physical path, unless the table maps by id | Assigned ids, which are state that can be lost |
+| Field ids | A hash of the physical path, and of the mapping id if the table maps by id | Assigned ids, which are state that can be lost. The mapping id itself, which [writers reuse](../bugs/delta-lake-index-follows-a-reused-column-id.md) |
 | Statistics | Unused, so an unreadable file refuses all keys | Bounds, which writers truncate and round |
 | Spark's legacy calendar | A file with an affected value is unreadable | Rebasing, which needs Java's time zone tables |
 

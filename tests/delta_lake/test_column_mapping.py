@@ -118,6 +118,34 @@ def test_field_ids_select_the_columns_whatever_their_names(
     log.assert_served(log.start_node(start_cluster), {"key": 1, "a": 2, "b": None})
 
 
+@pytest.mark.parametrize(
+    ("modes", "key_names", "other_names"),
+    [
+        pytest.param(("id", "id"), ("col-a", "col-c"), ("col-b", "col-d"), id="replaced-table"),
+        pytest.param(("name", "none"), ("other", "key"), ("col-b", "other"), id="dropped-mapping"),
+    ],
+)
+def test_the_index_does_not_follow_a_reused_id_or_physical_name(
+    modes: tuple[str, str],
+    key_names: tuple[str, str],
+    other_names: tuple[str, str],
+    tmp_path: Path,
+    start_cluster: StartCluster,
+) -> None:
+    """The second commit gives the key's mapping id or physical name to the column `other`."""
+    log = LogWriter(tmp_path, modes[0], [])
+    log.add_file({key_names[0]: (1, 1), other_names[0]: (2, 2)})
+    addition = log.actions[-1]["add"]
+    log.commit_schema(("key", "long", 1, key_names[0]), ("other", "long", 2, other_names[0]))
+    node = log.start_node(start_cluster)
+    log.assert_served(node, {"key": 1, "other": 2})
+
+    log.mode, log.actions = modes[1], [{"remove": addition}]
+    log.add_file({key_names[1]: (2, 1), other_names[1]: (1, 2)})
+    log.commit_schema(("key", "long", 2, key_names[1]), ("other", "long", 1, other_names[1]))
+    log.assert_served(node, {"key": 1, "other": 2})
+
+
 def test_partition_values_come_from_the_log_and_can_be_widened(
     tmp_path: Path, start_cluster: StartCluster
 ) -> None:

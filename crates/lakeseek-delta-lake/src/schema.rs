@@ -1,7 +1,8 @@
 //! Converts a Delta Lake schema to a [`TableSchema`].
 //!
-//! With column mapping by id, the field ids are the table's. Otherwise a field's id is a hash of its
-//! physical path. That needs no stored state, and survives a rename and the start of column mapping.
+//! A field's id is a hash of its physical path. That needs no stored state, and survives a rename and
+//! the start of column mapping. A mapping id alone identifies no column, because Spark's
+//! `REPLACE TABLE` keeps the table's id and numbers the columns from 1 again.
 
 use std::collections::HashSet;
 
@@ -18,6 +19,7 @@ const HASHED_ID_COUNT: u64 = (1 << 30) - 1024;
 struct SchemaConverter {
     mode: ColumnMappingMode,
     used_ids: HashSet<i32>,
+    used_mapping_ids: HashSet<i32>,
 }
 
 /// Fails with the reason if the field ids of `columns` are invalid.
@@ -29,6 +31,7 @@ pub(crate) fn convert_schema(
     let mut converter = SchemaConverter {
         mode,
         used_ids: HashSet::new(),
+        used_mapping_ids: HashSet::new(),
     };
     let (fields, mut mapping) = converter.convert_struct(columns, 0)?;
     // A partition column has its values in the log, even if a data file has that column too.
@@ -41,7 +44,8 @@ pub(crate) fn convert_schema(
     });
     let matching = match mode {
         ColumnMappingMode::Id => ColumnMatching::DeltaIds,
-        ColumnMappingMode::Name | ColumnMappingMode::None => ColumnMatching::DeltaNames,
+        ColumnMappingMode::Name => ColumnMatching::DeltaNames,
+        ColumnMappingMode::None => ColumnMatching::DeltaUnmapped,
     };
     Ok(TableSchema::with_mapping(fields, mapping, matching))
 }
@@ -53,12 +57,12 @@ impl SchemaConverter {
         parent_hash: u64,
     ) -> Result<(Vec<Field>, Vec<MappedField>), String> {
         let convert_column = |column: &delta_kernel::schema::StructField| {
-            let id = match self.mode {
+            let mapping_id = match self.mode {
                 ColumnMappingMode::Id => Some(
                     column
                         .column_mapping_id()
                         .and_then(|id| i32::try_from(id).ok())
-                        .filter(|id| *id >= 0 && self.used_ids.insert(*id))
+                        .filter(|id| *id >= 0 && self.used_mapping_ids.insert(*id))
                         .ok_or_else(|| {
                             format!("column {:?} has no valid mapping id", column.name)
                         })?,
@@ -67,7 +71,7 @@ impl SchemaConverter {
             };
             let physical_name = column.physical_name(self.mode);
             let (mut field, mapped) =
-                self.convert_field(physical_name, id, &column.data_type, parent_hash)?;
+                self.convert_field(physical_name, mapping_id, &column.data_type, parent_hash)?;
             field.name.clone_from(&column.name);
             Ok((field, mapped))
         };
@@ -78,12 +82,16 @@ impl SchemaConverter {
     fn convert_field(
         &mut self,
         physical_name: &str,
-        id: Option<i32>,
+        mapping_id: Option<i32>,
         data_type: &DataType,
         parent_hash: u64,
     ) -> Result<(Field, MappedField), String> {
-        let hash = xxh3_64_with_seed(physical_name.as_bytes(), parent_hash);
-        let id = id.unwrap_or_else(|| self.allocate_id(hash));
+        let mut names = vec![physical_name.to_owned()];
+        names.extend(mapping_id.map(|id| id.to_string()));
+        let hash = names.iter().fold(parent_hash, |seed, name| {
+            xxh3_64_with_seed(name.as_bytes(), seed)
+        });
+        let id = self.allocate_id(hash);
         let (field_type, children) = match data_type {
             DataType::Primitive(primitive) => (convert_primitive(primitive), Vec::new()),
             DataType::Struct(members) => {
@@ -109,7 +117,7 @@ impl SchemaConverter {
         };
         let mapped = MappedField {
             field_id: Some(id),
-            names: vec![physical_name.into()],
+            names,
             fields: Some(children),
         };
         Ok((Field::optional(id, physical_name, field_type), mapped))

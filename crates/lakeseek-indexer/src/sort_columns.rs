@@ -58,7 +58,8 @@ impl SortColumnResolver<'_> {
                     .find_by_id(id)
                     .filter(|field| built_name == name || field.name == name)
             })
-            .or_else(|| schema.find_by_id(*self.served_field_ids?.get(name)?));
+            .or_else(|| schema.find_by_id(*self.served_field_ids?.get(name)?))
+            .filter(|field| schema.allows_renames() || field.name == name);
         let candidates = match indexed {
             Some(field) => vec![field],
             None => list_columns_named(self.table, name),
@@ -179,6 +180,7 @@ pub(crate) fn find_value_column<'a>(
 ) -> Option<&'a Field> {
     known_id
         .and_then(|id| table.schema.find_by_id(id))
+        .filter(|_| table.schema.allows_renames())
         .or_else(|| table.schema.find_by_name(name))
         .or_else(|| {
             list_columns_named(table, name)

@@ -17,8 +17,10 @@ pub enum ColumnMatching {
     Iceberg = 0,
     /// By physical name, whatever field ids the file has. A field without such a name is absent.
     DeltaNames = -1,
-    /// By field id, or else by the physical name of a column that has none.
+    /// By mapping id, or else by the physical name of a column that has no field id.
     DeltaIds = -2,
+    /// Like `DeltaNames`, in a table without column mapping, which cannot rename a column.
+    DeltaUnmapped = -3,
 }
 
 impl ColumnMatching {
@@ -33,7 +35,7 @@ impl ColumnMatching {
     }
 
     pub(super) fn from_marker(last: Option<&MappedField>) -> Self {
-        let mut rules = [Self::DeltaNames, Self::DeltaIds].into_iter();
+        let mut rules = [Self::DeltaNames, Self::DeltaIds, Self::DeltaUnmapped].into_iter();
         rules
             .find(|rule| rule.to_marker().as_ref() == last)
             .unwrap_or_default()
@@ -78,7 +80,9 @@ impl<'a> ColumnMatcher<'a> {
     pub fn find_column(&self, field: &Field) -> ColumnMatch {
         match self.file_ids.matching {
             ColumnMatching::Iceberg => self.find_iceberg_column(field),
-            ColumnMatching::DeltaNames => self.find_delta_column(field, |_| None),
+            ColumnMatching::DeltaNames | ColumnMatching::DeltaUnmapped => {
+                self.find_delta_column(field, |_| None)
+            }
             ColumnMatching::DeltaIds => self.find_delta_column(field, get_field_id),
         }
     }
@@ -89,11 +93,12 @@ impl<'a> ColumnMatcher<'a> {
         field: &Field,
         get_id: fn(&ArrowField) -> Option<i32>,
     ) -> ColumnMatch {
-        let ([name], _) = MappedField::find(self.mapping, field.id) else {
+        let ([name, other_names @ ..], _) = MappedField::find(self.mapping, field.id) else {
             return ColumnMatch::Absent;
         };
+        let mapping_id = other_names.first().and_then(|text| text.parse().ok());
         let tests: [&dyn Fn(&ArrowField) -> bool; 3] = [
-            &|column| get_id(column) == Some(field.id),
+            &|column| mapping_id.is_some() && get_id(column) == mapping_id,
             &|column| get_id(column).is_none() && column.name() == name,
             &|column| get_id(column).is_none() && is_same_name(column.name(), name),
         ];

@@ -40,7 +40,7 @@ pub struct TableSchema {
 }
 
 /// The names of a field in data files: an item of Iceberg's `schema.name-mapping.default`, or a
-/// physical name of Delta Lake.
+/// physical name of Delta Lake. With `ColumnMatching::DeltaIds`, the mapping id follows that name.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub struct MappedField {
@@ -95,6 +95,12 @@ impl TableSchema {
 
     fn get_matching(&self) -> ColumnMatching {
         ColumnMatching::from_marker(self.name_mapping.last())
+    }
+
+    /// Returns false if a field id that had another name in an earlier schema was another column:
+    /// the end of Delta Lake's column mapping rewrites all files, and so reuses physical names.
+    pub fn allows_renames(&self) -> bool {
+        self.get_matching() != ColumnMatching::DeltaUnmapped
     }
 
     /// Returns whether a data file's footer can select Spark's legacy calendar. Iceberg's
@@ -232,6 +238,7 @@ impl TableSchema {
         let [(_, old_children), (_, new_children)] =
             [previous, self].map(|schema| MappedField::find(&schema.name_mapping, field_id));
         is_compatible
+            && (self.allows_renames() || old.name == new.name)
             && (previous.name_mapping.is_empty() || old_children == new_children)
             && old.initial_default == new.initial_default
     }
