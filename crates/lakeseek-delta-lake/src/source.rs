@@ -3,6 +3,7 @@
 //! A load of an unchanged table takes two requests, whatever the length of its log: one for the next
 //! commit, and a conditional one for the last. Each new commit is read once. Only the first load, a
 //! change of the protocol, or a log that has lost the last commit takes a listing and a checkpoint.
+//! An idle log is also listed once per `MAX_PROBE_INTERVAL`.
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::RangeInclusive;
@@ -28,8 +29,8 @@ use crate::versions::LISTED_VERSION_COUNT;
 const MAX_NEW_COMMIT_COUNT: usize = 128;
 /// The history of a state has up to this many commits. The ledger lists older ones if it needs them.
 const MAX_HISTORY_COUNT: usize = 1024;
-/// After this long without a load, a cleanup of the log may have deleted the next commit, and not
-/// yet the last one. Only a listing then finds the later commits.
+/// After this long without a new commit, a listing looks for later ones. A cleanup or a loss may
+/// have deleted the next commit, and not the last one.
 const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(120);
 /// A Delta Lake table has no other branch, and no tag.
 const REFERENCE: &str = "main";
@@ -43,7 +44,8 @@ pub struct DeltaSource {
 struct LoadedTable {
     format: DeltaFormat,
     state: Arc<TableState>,
-    loaded_at: Instant,
+    /// The start of the last load that found a change, or listed the log.
+    confirmed_at: Instant,
 }
 
 impl DeltaSource {
@@ -71,19 +73,18 @@ impl TableSource for DeltaSource {
         );
         // A task of its own, so that a first load that outlasts the caller's timeout is not lost.
         let task = tokio::spawn(async move {
-            let loaded_at = Instant::now();
+            let confirmed_at = Instant::now();
             let state = match (load_change(&log, last.as_mut()).await?, &mut *last) {
                 (Some(format), last) => {
                     let state = Arc::new(build_state(&format));
                     &mut *last.insert(LoadedTable {
                         format,
                         state,
-                        loaded_at,
+                        confirmed_at,
                     })
                 }
                 (None, last) => last.as_mut().expect("only a loaded table can be unchanged"),
             };
-            state.loaded_at = loaded_at;
             Ok(state.state.clone())
         });
         let state = task.await?.map_err(|error| match error {
@@ -112,14 +113,15 @@ async fn load_change(
 ) -> Result<Option<DeltaFormat>, TableError> {
     let Some(LoadedTable {
         format: last,
-        loaded_at,
+        confirmed_at,
         ..
     }) = last
     else {
         return load_from_checkpoint(log).await.map(Some);
     };
     let next_version = last.head.version + 1;
-    let is_recent = loaded_at.elapsed() < MAX_PROBE_INTERVAL;
+    let started_at = Instant::now();
+    let is_recent = started_at - *confirmed_at < MAX_PROBE_INTERVAL;
     let commits = log
         .probe_commits(next_version, MAX_NEW_COMMIT_COUNT)
         .await?;
@@ -129,7 +131,10 @@ async fn load_change(
         let has_later_commits = !log.list_from(next_version).await?.commits.is_empty();
         match has_later_commits {
             true => Some(load_from_checkpoint(log).await?),
-            false => None,
+            false => {
+                *confirmed_at = started_at;
+                None
+            }
         }
     } else if commits.len() < MAX_NEW_COMMIT_COUNT
         && let Some(next) = read_new_commits(last, commits).await?
