@@ -10,6 +10,8 @@ import type { Zone } from "./zone.js";
 const HEALTH_CHECK_MS = 1_000;
 /** A node that joins or returns has to load the versions that it missed, and to open connections. */
 const SLOW_START_MS = 6_000;
+/** Replaces it for a key that has one other node at most, as in a rolling restart. */
+const URGENT_START_MS = 1_000;
 /** After this long without a response, another process may have a discovered node's address. */
 const IDENTITY_LIFETIME_MS = 5_000;
 const HEALTH_REQUEST = { path: HEALTH_PATH, timeoutMs: HEALTH_CHECK_MS };
@@ -111,9 +113,14 @@ export class Node {
    * Returns whether a lookup should go elsewhere. In a slow start, the share of lookups
    * for which it is false grows with the cube of the time.
    */
-  shouldBeAvoided(): boolean {
-    const share = ((performance.now() - this.#slowStartTimeMs) / SLOW_START_MS) ** 3;
+  shouldBeAvoided(isNeeded = false): boolean {
+    const durationMs = isNeeded ? URGENT_START_MS : SLOW_START_MS;
+    const share = ((performance.now() - this.#slowStartTimeMs) / durationMs) ** 3;
     return Math.random() > share || this.isWindowFull() || this.ejection.shouldSamplePeer();
+  }
+
+  isInSlowStart(): boolean {
+    return performance.now() - this.#slowStartTimeMs < SLOW_START_MS;
   }
 
   /** Whether the node is in the client's zone. */

@@ -115,7 +115,9 @@ export class Router {
       nodes.splice(Number(isDiverted), 0, localNode);
       nodes.push(...otherLocalNodes);
     }
-    const avoidedNodes = new Set(nodes.filter((node) => node.shouldBeAvoided()));
+    const establishedCount = nodes.filter((node) => !node.isInSlowStart()).length;
+    const isNeeded = establishedCount < 2 && this.servingNodes.length > 2;
+    const avoidedNodes = new Set(nodes.filter((node) => node.shouldBeAvoided(isNeeded)));
     nodes.sort((left, right) => Number(avoidedNodes.has(left)) - Number(avoidedNodes.has(right)));
     // A shard has one fallback node, so that no other loads it from the index store.
     return fallback ? [...nodes, fallback] : nodes;

@@ -27,6 +27,9 @@ use crate::{ClientError, Result};
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A node that joins or returns has to load the versions that it missed, and to open its connections.
 const SLOW_START_DURATION: Duration = Duration::from_secs(6);
+/// Replaces it for a key that has one other node at most. In a rolling restart, the slow starts would
+/// otherwise overlap, and leave all lookups to one node.
+const URGENT_START_DURATION: Duration = Duration::from_secs(1);
 /// After this long without a response, another process may have a discovered node's address.
 const IDENTITY_LIFETIME: Duration = Duration::from_secs(5);
 
@@ -172,11 +175,20 @@ impl Node {
 
     /// Returns whether a lookup should go elsewhere. In a slow start, the share of lookups for which
     /// it is false grows with the cube of the time.
-    pub fn should_be_avoided(&self) -> bool {
+    pub fn should_be_avoided(&self, is_needed: bool) -> bool {
+        let duration = match is_needed {
+            true => URGENT_START_DURATION,
+            false => SLOW_START_DURATION,
+        };
         let is_starting = self.slow_start_time.lock().is_some_and(|time| {
-            rand::random::<f64>() >= time.elapsed().div_duration_f64(SLOW_START_DURATION).powi(3)
+            rand::random::<f64>() >= time.elapsed().div_duration_f64(duration).powi(3)
         });
         is_starting || self.is_window_full() || self.ejection.should_sample_peer()
+    }
+
+    pub fn is_in_slow_start(&self) -> bool {
+        let start_time = self.slow_start_time.lock();
+        start_time.is_some_and(|time| time.elapsed() < SLOW_START_DURATION)
     }
 
     /// Returns whether the node is in the client's zone.

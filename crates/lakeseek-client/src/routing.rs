@@ -193,7 +193,12 @@ impl RoutingTable {
             nodes.insert(is_diverted.into(), local_nodes.remove(0));
             nodes.extend(local_nodes);
         }
-        if let Some(index) = nodes.iter().position(|node| !node.should_be_avoided()) {
+        let established_count = nodes.iter().filter(|node| !node.is_in_slow_start()).count();
+        let is_needed = established_count < 2 && self.serving_nodes.len() > 2;
+        if let Some(index) = nodes
+            .iter()
+            .position(|node| !node.should_be_avoided(is_needed))
+        {
             nodes.swap(0, index);
         }
         // A shard has one fallback node, so that no other loads it from the index store.
@@ -248,7 +253,7 @@ impl RoutingTable {
         if tried.is_empty()
             && let Some(node) = sample_nodes(&self.local_nodes).find(|node| {
                 node.check_availability()
-                    && !node.should_be_avoided()
+                    && !node.should_be_avoided(false)
                     && !should_divert(node, MAX_LOCAL_UTILIZATION)
             })
         {

@@ -18,6 +18,8 @@ from ._zone import Zone
 HEALTH_CHECK_SECONDS = 1.0
 # A node that joins or returns has to load the versions that it missed, and to open its connections.
 SLOW_START_SECONDS = 6.0
+# Replaces it for a key that has one other node at most, as in a rolling restart.
+URGENT_START_SECONDS = 1.0
 # After this long without a response, another process may have a discovered node's address.
 IDENTITY_LIFETIME_SECONDS = 5.0
 
@@ -99,12 +101,16 @@ class Node:
         """The node gets no lookups for `delay_seconds`, and then its share gradually."""
         self._slow_start_time = max(self._slow_start_time, time.monotonic() + delay_seconds)
 
-    def should_be_avoided(self) -> bool:
+    def is_in_slow_start(self) -> bool:
+        return time.monotonic() - self._slow_start_time < SLOW_START_SECONDS
+
+    def should_be_avoided(self, is_needed: bool = False) -> bool:
         """Return whether a lookup should go elsewhere.
 
         In a slow start, the share of lookups for which this is false grows with the time cubed.
         """
-        share = ((time.monotonic() - self._slow_start_time) / SLOW_START_SECONDS) ** 3
+        duration_seconds = URGENT_START_SECONDS if is_needed else SLOW_START_SECONDS
+        share = ((time.monotonic() - self._slow_start_time) / duration_seconds) ** 3
         return (
             random.random() > share or self.is_window_full() or self.ejection.should_sample_peer()
         )

@@ -109,7 +109,9 @@ class Router:
             # The second attempt leaves the zone, which may have failed as a whole.
             nodes.insert(_should_divert(local_nodes[0], limit_percent), local_nodes[0])
             nodes += local_nodes[1:]
-        nodes.sort(key=Node.should_be_avoided)
+        established_count = sum(not node.is_in_slow_start() for node in nodes)
+        is_needed = established_count < 2 < len(self.serving_nodes)
+        nodes.sort(key=lambda node: node.should_be_avoided(is_needed))
         # A shard has one fallback node, so that no other loads it from the index store.
         return nodes + (fallback or local_fallback)
 
