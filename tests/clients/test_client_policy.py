@@ -156,14 +156,15 @@ def test_an_attempt_that_loses_to_a_hedge_keeps_its_connection(cluster, create_c
         cluster.answer_lookup = delay_first_lookup
         look_up_key(client, 1)
         is_released.set()
+        # A pool prefers the connection that was freed last, so the reply must precede the lookups.
+        time.sleep(0.2)
         cluster.answer_lookup = lambda _: time.sleep(0.02)
-        for _ in range(3):
-            client.call_method("get_rows_concurrently", "long", list(range(8)))
+        client.call_method("get_rows_concurrently", "long", list(range(8)))
         first, *others = cluster.lookups
         return first.client_port in {lookup.client_port for lookup in others}
 
-    # Under load, the first attempt can take longer than the client waits for it.
-    assert any(is_connection_reused() for _ in range(5))
+    # Under load, the reply can come too late.
+    wait_until(is_connection_reused, "a lookup on the first attempt's connection")
 
 
 def test_connections_to_a_node_are_limited(cluster, create_client):
