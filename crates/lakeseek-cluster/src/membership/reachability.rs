@@ -2,7 +2,7 @@
 //!
 //! Such a coordinator renews its term and would expire everyone. So a member that sees renewals while
 //! its heartbeats fail asks the others, and takes over if most of them cannot reach the coordinator
-//! either. It has then reached a majority itself, so leadership does not pass back and forth.
+//! either, but can reach this member. So leadership does not pass back and forth.
 //!
 //! Such a member is *isolated*: the coordinator drops it from the list, and keeps most others. It
 //! still answers exactly, but late, because it must probe the index store.
@@ -45,29 +45,31 @@ impl Membership {
         (self.context.rpc).register_typed(CHECK_ADDRESS_METHOD, check_address);
     }
 
-    /// Returns whether most members, counting `holder`, report that they cannot reach it.
+    /// Returns whether most members, counting `holder`, report that they reach this node but not it.
     pub(super) async fn is_unreachable_for_majority(&self, holder: &NodeInfo) -> bool {
         if self.context.get_format_level() < FormatLevel::V0_4 {
             return false;
         }
         let members = self.context.members.borrow().clone();
         let step = members.len().div_ceil(MAX_ASKED_MEMBER_COUNT).max(1);
-        let (rpc, request) = (&self.context.rpc, &Some(&holder.rpc_address));
-        let calls = members.iter().step_by(step).map(async |member| {
+        let can_reach = async |member: &NodeInfo, target: &NodeInfo| {
+            let (rpc, request) = (&self.context.rpc, Some(&target.rpc_address));
             let call = rpc.call_typed(
                 &member.rpc_address,
                 CHECK_ADDRESS_METHOD,
-                request,
+                &request,
                 CHECK_TIMEOUT,
             );
-            member.id == holder.id || call.await.unwrap_or(true)
+            call.await.ok()
+        };
+        let calls = members.iter().step_by(step).map(async |member| {
+            let node = &self.context.node;
+            member.id != holder.id
+                && futures::join!(can_reach(member, holder), can_reach(member, node))
+                    == (Some(false), Some(true))
         });
-        let reports = join_all(calls).await;
-        2 * reports
-            .iter()
-            .filter(|is_reachable| !**is_reachable)
-            .count()
-            > reports.len()
+        let votes = join_all(calls).await;
+        2 * votes.iter().filter(|prefers_node| **prefers_node).count() > votes.len()
     }
 
     /// Call it while heartbeats fail to a coordinator that renews its term. A node counts as isolated

@@ -5,7 +5,7 @@ use std::time::Duration;
 use lakeseek_types::Roles;
 use tokio::time::sleep;
 
-use crate::nodes::Simulation;
+use crate::nodes::{SERVE_ONLY, Simulation};
 use crate::scenarios::{SERVING_NODE, count_refusals, run_scenario};
 use crate::world::NodeIndex;
 
@@ -80,5 +80,21 @@ fn leader_stays_and_no_node_is_isolated_if_none_can_reach_another() {
         sleep(Duration::from_secs(30)).await;
         assert_eq!(get_epoch(simulation, SERVING_NODE), epoch);
         assert!(list_isolated_nodes(simulation).is_empty());
+    });
+}
+
+#[test]
+fn indexers_that_no_member_can_reach_do_not_replace_each_other() {
+    run_scenario(async |simulation, _| {
+        simulation.add_nodes(4, SERVE_ONLY);
+        simulation.wait_until_stable().await;
+        let epoch = get_epoch(simulation, SERVING_NODE);
+        // Their own calls and the replies still arrive.
+        for indexer in 0..SERVING_NODE {
+            simulation.world.endpoints.lock().remove(&indexer);
+        }
+        sleep(Duration::from_secs(20)).await;
+        assert_eq!(get_epoch(simulation, SERVING_NODE), epoch);
+        simulation.wait_for_publication(10).await;
     });
 }
