@@ -4,7 +4,7 @@
 //! verified when it is read, so any content that a crash leaves behind is safe.
 
 use std::fs::{self, File};
-use std::io::{BufWriter, Seek};
+use std::io::{self, BufWriter, Seek};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -77,6 +77,31 @@ impl ShardDirectory {
 
     fn create_directory(&self) -> Result<()> {
         fs::create_dir_all(&self.path).map_err(|cause| self.convert_error(cause))
+    }
+
+    /// Returns the size of those of `segments` that have no cached copy.
+    pub fn count_missing_bytes(&self, segments: &[SegmentRef]) -> u64 {
+        let missing = segments
+            .iter()
+            .filter(|it| !self.get_segment_path(it).exists());
+        missing.map(|segment| segment.info.size_bytes).sum()
+    }
+
+    /// Fails if the file system has less than `required_bytes` free. One that reports no size passes.
+    pub fn check_free_space(&self, required_bytes: u64) -> Result<()> {
+        self.create_directory()?;
+        let usage = rustix::fs::statvfs(&self.path)
+            .ok()
+            .filter(|it| it.f_blocks > 0);
+        match usage.map(|usage| usage.f_bavail.saturating_mul(usage.f_frsize)) {
+            Some(free_bytes) if free_bytes < required_bytes => {
+                let message = format!(
+                    "another shard needs {required_bytes} bytes of free disk space, but there are {free_bytes}"
+                );
+                Err(self.convert_error(io::Error::new(io::ErrorKind::StorageFull, message)))
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Opens the cached copy of `segment`, downloading it if there is no valid one.

@@ -112,6 +112,8 @@ pub(crate) struct Assignment {
     pub rank: Option<usize>,
     /// The shard's other replicas.
     pub peer_addresses: Vec<String>,
+    /// Whether another node reports the shard as loaded.
+    pub is_loaded_elsewhere: bool,
     /// The contiguous run of this node's shards that includes this one.
     pub adjacent_positions: Option<PositionRange>,
     /// The number of this node's shards of the index, if replicas announce their commits. Polls are

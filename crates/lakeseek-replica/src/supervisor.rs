@@ -216,6 +216,7 @@ impl Supervisor {
                     .copied()
                     .find(|run| run.contains_range(local.shard.into())),
                 polled_shard_count,
+                is_loaded_elsewhere: placement.is_loaded_elsewhere(local.shard, node),
             });
             let now = Instant::now();
             if is_held {

@@ -5,6 +5,7 @@
 //! are safe, because a commit is a conditional write; a lost or interrupted one leaves only an
 //! unreferenced object for `garbage`.
 
+mod first_load;
 mod purge;
 mod replacement;
 mod unreadable_deletes;
@@ -203,11 +204,7 @@ impl<'a> Merger<'a> {
             self.attempted = None;
             self.unconfirmed_since.get_or_insert_with(Instant::now);
             let started_at = Instant::now();
-            let resolved = self
-                .shard
-                .store()
-                .poll_manifest(&self.shard.stored_counts)
-                .await?;
+            let (resolved, _permit) = self.poll_manifest().await?;
             self.attempted = Some(resolved.clone());
             self.shard.check_floor(&resolved)?;
             let is_inherited = resolved.is_inherited();
@@ -317,11 +314,6 @@ impl<'a> Merger<'a> {
             .is_none_or(|base| base.resolved != resolved)
         {
             shard.directory.retain_segments(&resolved.manifest.segments);
-            // First loads take turns, so that ranges become complete. They must not delay the others.
-            let _permit = match previous {
-                None => Some(shard.resources.first_load_permits.acquire().await),
-                Some(_) => None,
-            };
             let open_segments: Vec<_> = previous
                 .iter()
                 .flat_map(|base| base.resolved.manifest.segments.iter().zip(&base.segments))

@@ -282,6 +282,14 @@ impl Placement {
         holders.into_iter().flatten().map(|it| &self.members[it])
     }
 
+    pub fn is_loaded_elsewhere(&self, shard: Shard, node: &NodeInfo) -> bool {
+        let mut loaded = self
+            .find_replicas(shard)
+            .into_iter()
+            .flat_map(|it| &it.loaded);
+        loaded.any(|index| self.members[*index].id != node.id)
+    }
+
     /// Returns the index of `node` among those to which `shard` is assigned.
     pub fn find_rank(&self, shard: Shard, node: &NodeInfo) -> Option<usize> {
         let mut assigned = self.find_replicas(shard)?.assigned.iter();

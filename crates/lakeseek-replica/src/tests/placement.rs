@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use lakeseek_cluster::rpc::methods::PRELOAD_METHOD;
+use lakeseek_metadata::{ShardManifest, read_object, write_object};
 use lakeseek_test_support::wait_until;
 use lakeseek_types::{NodeId, Shard};
 use tokio::time::sleep;
@@ -169,6 +170,30 @@ async fn retained_parent_loads_versions_for_the_children_that_have_moved() {
         loaded_shards.extend(shards);
     }
     assert_eq!(loaded_shards, (0..64).collect());
+}
+
+#[tokio::test(start_paused = true)]
+async fn shard_that_does_not_fit_the_disk_stays_on_its_other_replicas() {
+    let (leader, nodes) = start_cluster(4, 3).await;
+    // Every node that adopts these manifests waits in its download, and so keeps its copy.
+    nodes.iter().for_each(block_downloads);
+    for shard in Shard::list_all(4) {
+        let url = leader.paths.shard_manifest_url(shard);
+        let mut manifest: ShardManifest = read_object(&leader.storage, &url).await.unwrap();
+        manifest.segments[0].name += ".large";
+        manifest.segments[0].info.size_bytes = 1 << 60;
+        write_object(&leader.storage, &url, &manifest)
+            .await
+            .unwrap();
+    }
+    // A download would wait for ever, so the node stops loading only if it starts none.
+    let new_nodes = start_blocked_nodes(&leader, 3..4).await;
+    wait_until("the node has declined its shards", async || {
+        !new_nodes[0].prober.is_loading()
+    })
+    .await;
+    assert!(new_nodes[0].prober.get_segment_status().lagging_shard_count > 0);
+    check_routes(&leader, &Vec::from_iter(nodes.iter().chain(&new_nodes))).await;
 }
 
 #[tokio::test(start_paused = true)]
