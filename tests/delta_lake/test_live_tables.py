@@ -1,6 +1,7 @@
 """Delta Lake tables that change while they are served."""
 
 import json
+import os
 import shutil
 import signal
 from pathlib import Path
@@ -173,6 +174,23 @@ def test_a_log_that_reuses_versions_holds(
     node.process.send_signal(signal.SIGCONT)
     assert_held(cluster, "restored or rewritten")
     run_accept_rollback(cluster)
+    erased_lake.wait_until_served(node)
+
+
+def test_the_follow_policy_notices_a_replaced_commit_with_the_same_time(
+    erased_lake: DeltaLake, start_cluster: StartCluster
+) -> None:
+    """An object store reports the times of commits in seconds."""
+    [node] = start_cluster(erased_lake.build_config(rollback_policy="follow")).nodes
+    assert node.get_rows(1)["rows"]
+    node.pause()
+    commit_path = erased_lake.directory / f"_delta_log/{1:020}.json"
+    time_ns = commit_path.stat().st_mtime_ns
+    commit_path.unlink()
+    erased_lake.open_table().delete("listener_id = 1")
+    os.utime(commit_path, ns=(time_ns, time_ns))
+    node.process.send_signal(signal.SIGCONT)
+    wait_until(lambda: not node.get_rows(1)["rows"], "the new commit 1")
     erased_lake.wait_until_served(node)
 
 

@@ -16,6 +16,7 @@ use lakeseek_types::wire::IndexingProgress;
 use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::config::RollbackPolicy;
 use crate::error::Result;
 use crate::leader::backfill::choose_bucket_view;
 use crate::leader::build_state::BuildState;
@@ -253,6 +254,26 @@ impl Build {
         let is_publishable =
             is_complete && !is_superseded && poll.passage.continues_position(plan.ledger);
         Ok(is_publishable.then_some(plan))
+    }
+
+    /// Returns whether the snapshot of `poll` has replaced the tracked one under the same id and time.
+    /// Unless `rollback_policy` is `follow`, the ledger detects that, and holds.
+    pub async fn is_snapshot_replaced(
+        &self,
+        writer: &IndexWriter,
+        poll: &TablePoll,
+    ) -> Result<bool> {
+        if writer.index.config.rollback_policy != RollbackPolicy::Follow
+            || !poll.table.format.reuses_snapshot_ids()
+        {
+            return Ok(false);
+        }
+        let table = &poll.with_bucket_view(self.state.bucket_view).table;
+        let manifests = table
+            .list_manifests(&writer.table_reader.storage, table.snapshot.as_ref())
+            .await?;
+        let manifest_ids = manifests.iter().map(|manifest| manifest.id);
+        Ok(!self.tracker.has_manifests(manifest_ids))
     }
 
     /// Returns whether the next step would try the unreadable files again.

@@ -585,8 +585,9 @@ impl Session {
         let Some((build, served)) = current.zip(self.writer.served.clone()) else {
             return Ok(());
         };
-        let is_synced =
-            served.snapshot == poll.get_snapshot() && served.schema == poll.table.schema;
+        let is_synced = served.snapshot == poll.get_snapshot()
+            && served.schema == poll.table.schema
+            && !build.is_snapshot_replaced(&self.writer, poll).await?;
         let (cluster, index) = (&self.writer.context.cluster, &self.writer.index);
         let compared = self.comparison.check_table(cluster, index, &poll.table);
         if is_synced && compared.is_ok() {

@@ -100,6 +100,12 @@ impl FileTracker {
         self.header.snapshot
     }
 
+    /// Returns whether the tracked manifests are those with the distinct `manifest_ids`.
+    pub fn has_manifests(&self, mut manifest_ids: impl ExactSizeIterator<Item = u128>) -> bool {
+        manifest_ids.len() == self.manifests.len()
+            && manifest_ids.all(|id| self.manifests.contains_key(&id))
+    }
+
     /// Returns whether `reconstruct` made this tracker, which can then lack live files.
     pub fn is_reconstructed(&self) -> bool {
         self.manifests.contains_key(&0)
