@@ -35,6 +35,9 @@ const LOST_FILES_REASON: &str =
 pub struct ServedState {
     pub cursor: Cursor,
     pub removed_paths: Vec<PathHash>,
+    /// The commits up to each of these have passed a check. They can be later than `cursor`, because
+    /// `removed_paths` were stored before each publication.
+    pub checked_snapshots: Vec<SnapshotPosition>,
     /// The time until which `removed_paths` may have been evicted, or zero.
     pub evicted_until_ms: u64,
     pub retired_table_ids: Vec<String>,
@@ -145,6 +148,10 @@ impl Ledger {
                 cursor = listed.position;
                 files = catch_unreadable(search.read_cursor(cursor.snapshot_id).await)?.ok();
             }
+            let later_paths = search.list_later_paths(cursor, &served.checked_snapshots);
+            let later_paths = later_paths.await?;
+            // The replay would take the first addition of such a file for its return.
+            (served.removed_paths).retain(|path_hash| !later_paths.contains(path_hash));
             if files.is_none()
                 && let Some(served_files) = load_files.await?
             {
@@ -312,6 +319,40 @@ impl<'a> PathSearch<'a> {
             files.deletes.insert(delete);
         }
         Ok(files)
+    }
+
+    /// Returns the paths that are live in the readable commits after `cursor` and up to one of
+    /// `checked`, without those of the groups that have been read.
+    async fn list_later_paths(
+        &self,
+        cursor: SnapshotPosition,
+        checked: &[SnapshotPosition],
+    ) -> Result<HashSet<PathHash>, TableError> {
+        let mut snapshot_ids = HashSet::new();
+        for last in checked {
+            let ancestors = self.history.iter_ancestors(last.snapshot_id);
+            let ancestors = ancestors.take(MAX_READ_SNAPSHOT_COUNT);
+            let ancestors = Vec::from_iter(ancestors.map(|it| it.position));
+            let later_count = ancestors.iter().position(|it| *it == cursor);
+            let later = &ancestors[..later_count.unwrap_or(0)];
+            snapshot_ids.extend(later.iter().map(|it| it.snapshot_id));
+        }
+        let (mut paths, mut group_ids) = (HashSet::new(), self.read_group_ids.clone());
+        for snapshot_id in snapshot_ids {
+            let read = async {
+                let snapshot = self.table.open_snapshot(snapshot_id).await?;
+                let mut ids = Vec::from_iter(snapshot.list_groups().iter().map(|group| group.id));
+                ids.retain(|id| group_ids.insert(*id));
+                let mut groups = snapshot.read_groups(ids);
+                while let Some((_, listed)) = groups.try_next().await? {
+                    let live = listed.iter().filter(|file| !file.is_removed);
+                    paths.extend(live.map(|file| file.to_entry().path_hash));
+                }
+                Ok(())
+            };
+            catch_unreadable(read.await)?.unwrap_or(());
+        }
+        Ok(paths)
     }
 
     /// Lists the snapshots that the ref may have had, newest first. That omits staged commits and

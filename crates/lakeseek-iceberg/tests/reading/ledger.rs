@@ -6,7 +6,8 @@ use Operation::*;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use lakeseek_ledger::{Cursor, Hold, Ledger, Policy, ServedState, StateHistory};
-use lakeseek_source::{DeleteId, PositionSource, PositionsByFile, TableError};
+use lakeseek_source::files::hash_path;
+use lakeseek_source::{DeleteId, PathHash, PositionSource, PositionsByFile, TableError};
 use lakeseek_types::Key;
 
 use crate::test_files::{Content, KEY, Row};
@@ -523,5 +524,31 @@ async fn a_converted_ledger_checks_the_commits_since_the_served_snapshot() {
             expected_code,
             "{operations:?}"
         );
+    }
+}
+
+#[tokio::test]
+async fn a_converted_ledger_passes_the_removals_of_an_unpublished_step() {
+    for (is_checked, later_operations, expected_code) in [
+        (true, &[][..], None),
+        (true, &[ReaddFirstFile], Some("readded_file")),
+        (false, &[], Some("readded_file")),
+    ] {
+        let mut scenario = Scenario::start(Kind::CopyOnWrite, Policy::Strict).await;
+        let cursor = Cursor::clone(scenario.ledger.get_cursor());
+        scenario.first_file = scenario.table.append_rows(&[(APPENDED_KEY, 9)]).await;
+        scenario.run(&[Compact]).await;
+        let checked = scenario.ledger.get_cursor().snapshot;
+        let served = ServedState {
+            cursor,
+            removed_paths: vec![hash_path(&scenario.first_file.path) as PathHash],
+            checked_snapshots: Vec::from_iter(checked.filter(|_| is_checked)),
+            ..ServedState::default()
+        };
+        let history = scenario.table.open_history();
+        let ledger = history.convert_ledger(Policy::Strict, served, None);
+        scenario.ledger = ledger.await.unwrap();
+        scenario.run(later_operations).await;
+        assert_eq!(scenario.hold.as_ref().map(Hold::get_code), expected_code);
     }
 }

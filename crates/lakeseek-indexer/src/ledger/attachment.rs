@@ -183,6 +183,7 @@ impl IndexLedger {
         let served = ServedState {
             cursor,
             removed_paths: Vec::new(),
+            checked_snapshots: Vec::new(),
             // The history of `table` shows its own removals, but not those of earlier tables.
             evicted_until_ms: root.retired_at_unix_ms,
             retired_table_ids: root.retired_table_ids.clone(),

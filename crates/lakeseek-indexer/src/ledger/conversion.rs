@@ -12,7 +12,7 @@ use lakeseek_metadata::{
     IndexPaths, SourceRecord, VersionManifest, build_indexes_url, read_intact_object, write_object,
 };
 use lakeseek_replica::delete_objects;
-use lakeseek_source::{FileTracker, Snapshot, TableState};
+use lakeseek_source::{FileTracker, Snapshot, SnapshotPosition, TableState};
 use lakeseek_types::Version;
 
 use super::attachment::find_return_to_cursor;
@@ -172,7 +172,7 @@ impl IndexLedger {
             retired_table_ids: retired.map(|it| it.table.table_uuid.clone()).collect(),
             ..ServedState::default()
         };
-        self.read_removed_paths(source, &mut served).await?;
+        served.checked_snapshots = self.read_removed_paths(source, &mut served).await?;
         for other in others.iter().filter(|other| other.name != source.name) {
             self.read_removed_paths(other, &mut served).await?;
         }
@@ -275,11 +275,13 @@ impl IndexLedger {
         Ok(others)
     }
 
+    /// Returns the snapshots up to which `index` has checked the commits.
     async fn read_removed_paths(
         &self,
         index: &EarlierIndex,
         served: &mut ServedState,
-    ) -> Result<()> {
+    ) -> Result<Vec<SnapshotPosition>> {
+        let mut checked_snapshots = Vec::new();
         let mut objects = self.storage.list(&index.paths.removed_paths_url()).await?;
         objects.retain(|object| object.url != HoldFence::build_url(&index.paths));
         for object in objects {
@@ -291,9 +293,11 @@ impl IndexLedger {
                 None => object.last_modified.timestamp_millis().cast_unsigned(),
             };
             served.evicted_until_ms = served.evicted_until_ms.max(evicted_until_ms);
-            served.removed_paths.extend(run.unwrap_or_default().paths);
+            let run = run.unwrap_or_default();
+            served.removed_paths.extend(run.paths);
+            checked_snapshots.extend(run.checked_snapshots);
         }
-        Ok(())
+        Ok(checked_snapshots)
     }
 
     /// Returns `None` if the objects of the last served version are lost.
