@@ -12,12 +12,16 @@ import type { Settings } from "./settings.js";
 import { parseJson, type Request, type Response, Transport } from "./transport.js";
 
 const TOPOLOGY_REFRESH_MS = 3_000;
+// crates/lakeseek-client/src/dispatch.rs explains these constants.
+const RESTART_PERIOD_MS = 10_000;
+const RESTART_REFRESH_MS = 300;
 
 export class Dispatcher {
   readonly router: Router;
   readonly budget = new RetryBudget();
   readonly #transport: Transport;
   #nextRefreshTimeMs = 0;
+  #restartPeriodEndMs = 0;
   #topologyTag?: string;
   meanLatencyMs = 0;
   /** Of the routed lookups to all nodes. */
@@ -32,7 +36,9 @@ export class Dispatcher {
   /** Returns the first successful response from any node. */
   sendRequest(request: Request, preferredNodes: Node[] = []): Promise<Response> {
     if (this.settings.routing && performance.now() >= this.#nextRefreshTimeMs) {
-      this.#nextRefreshTimeMs = performance.now() + TOPOLOGY_REFRESH_MS;
+      const isRestarting = performance.now() < this.#restartPeriodEndMs;
+      const delayMs = isRestarting ? RESTART_REFRESH_MS : TOPOLOGY_REFRESH_MS;
+      this.#nextRefreshTimeMs = performance.now() + delayMs;
       void this.#refreshTopology();
     }
     return new AttemptGroup(this, request, preferredNodes).waitForResponse();
@@ -97,8 +103,13 @@ export class Dispatcher {
       // The configured URLs define the cluster.
       const response = await this.sendRequest(request, this.router.listSeedNodes());
       if (response.status !== 200) return;
+      const nodeCount = this.router.servingNodes.length;
       this.router.applyTopology(parseJson<Topology>(response));
       this.#topologyTag = response.headers.etag?.toString();
+      if (this.router.servingNodes.length < nodeCount) {
+        this.#restartPeriodEndMs = performance.now() + RESTART_PERIOD_MS;
+        this.#nextRefreshTimeMs = performance.now() + RESTART_REFRESH_MS;
+      }
     } catch {
       // The previous topology stays in use.
     }

@@ -22,6 +22,10 @@ use crate::transport::{ApiRequest, Transport};
 use crate::{ClientConfig, Result};
 
 const TOPOLOGY_REFRESH_INTERVAL_MS: u64 = 3000;
+/// A node that has left is probably restarting, and the next may follow as soon as it is back. So for
+/// this long, the topology is refreshed at a shorter interval.
+const RESTART_PERIOD_MS: u64 = 10_000;
+const RESTART_REFRESH_INTERVAL_MS: u64 = 300;
 
 pub(crate) struct Dispatcher {
     pub config: ClientConfig,
@@ -30,6 +34,7 @@ pub(crate) struct Dispatcher {
     frequencies: KeyFrequencies,
     created_at: Instant,
     next_refresh_ms: AtomicU64,
+    restart_period_end_ms: AtomicU64,
     mean_latency_us: AtomicU64,
     pub budget: RetryBudget,
     /// Of the routed lookups to all nodes.
@@ -45,6 +50,7 @@ impl Dispatcher {
             frequencies: KeyFrequencies::new(),
             created_at: Instant::now(),
             next_refresh_ms: 0.into(),
+            restart_period_end_ms: 0.into(),
             mean_latency_us: 0.into(),
             budget: RetryBudget::new(),
             outcome_counts: Mutex::default(),
@@ -65,7 +71,11 @@ impl Dispatcher {
         key_text: Option<&str>,
     ) -> Result<NodeResponse> {
         let now_ms = self.created_at.elapsed().as_millis() as u64;
-        let advance = |due_ms| (due_ms <= now_ms).then_some(now_ms + TOPOLOGY_REFRESH_INTERVAL_MS);
+        let interval_ms = match now_ms < self.restart_period_end_ms.load(Relaxed) {
+            true => RESTART_REFRESH_INTERVAL_MS,
+            false => TOPOLOGY_REFRESH_INTERVAL_MS,
+        };
+        let advance = |due_ms| (due_ms <= now_ms).then_some(now_ms + interval_ms);
         let update = self.next_refresh_ms.fetch_update(Relaxed, Relaxed, advance);
         if self.config.routing && update.is_ok() {
             let dispatcher = self.clone();
@@ -102,6 +112,11 @@ impl Dispatcher {
             let (topology, own_zone) = (decode_json(response.body())?, self.config.zone.as_deref());
             let mut next_table = table.apply_topology(topology, own_zone, &self.transport);
             next_table.tag = response.response.headers().get(ETAG).cloned();
+            if next_table.serving_nodes.len() < table.serving_nodes.len() {
+                let now_ms = self.created_at.elapsed().as_millis() as u64;
+                (self.restart_period_end_ms).store(now_ms + RESTART_PERIOD_MS, Relaxed);
+                (self.next_refresh_ms).store(now_ms + RESTART_REFRESH_INTERVAL_MS, Relaxed);
+            }
             table = Arc::new(next_table);
             self.routing_table.store(table.clone());
         }

@@ -26,6 +26,8 @@ from ._transport import Request, Response, Transport, parse_refusal
 
 # crates/lakeseek-client/src/attempts.rs and dispatch.rs explain these constants.
 TOPOLOGY_REFRESH_SECONDS = 3.0
+RESTART_PERIOD_SECONDS = 10.0
+RESTART_REFRESH_SECONDS = 0.3
 TIMER_SCHEDULE = [1.0, 1.3, 2.0, 6.0, 18.0, 54.0, math.inf]
 HEALTH_CHECK_STAGE, UNRESPONSIVE_STAGE, BUDGETED_HEDGE_STAGE = range(3)
 OUTLIER_LATENCY_RATIO = 1.5
@@ -44,7 +46,7 @@ class Dispatcher:
         self.settings = settings
         self.transport = Transport(settings)
         self.router = Router(self.transport)
-        self._next_refresh_time = 0.0
+        self._next_refresh_time = self._restart_period_end = 0.0
         self._topology_tag: str | None = None
         self.mean_latency_ms = 0.0
         self.budget = RetryBudget()
@@ -56,7 +58,9 @@ class Dispatcher:
     ) -> Response:
         """Return the first successful response from any node."""
         if self.settings.routing and time.monotonic() >= self._next_refresh_time:
-            self._next_refresh_time = time.monotonic() + TOPOLOGY_REFRESH_SECONDS
+            is_restarting = time.monotonic() < self._restart_period_end
+            delay_seconds = RESTART_REFRESH_SECONDS if is_restarting else TOPOLOGY_REFRESH_SECONDS
+            self._next_refresh_time = time.monotonic() + delay_seconds
             self.transport.start_task(self._refresh_topology())
         return await AttemptGroup(self, request, preferred_nodes).wait_for_response()
 
@@ -115,9 +119,13 @@ class Dispatcher:
             # The configured URLs define the cluster.
             response = await self.send_request(request, self.router.list_seed_nodes())
             if response.status == 200:
+                node_count = len(self.router.serving_nodes)
                 with convert_decoding_errors(response):
                     self.router.apply_topology(decode_json(response))
                 self._topology_tag = response.headers.get("etag")
+                if len(self.router.serving_nodes) < node_count:
+                    self._restart_period_end = time.monotonic() + RESTART_PERIOD_SECONDS
+                    self._next_refresh_time = time.monotonic() + RESTART_REFRESH_SECONDS
 
 
 def _is_excluded(response: Response) -> bool:

@@ -22,6 +22,8 @@ pub(super) struct PeerSummary {
     /// Includes those that have not replied.
     pub peer_count: usize,
     pub ejected_count: usize,
+    /// Whether a member has just joined or left. The load is then uneven, and capacity is short.
+    pub has_membership_changed: bool,
     /// The ejected peers with a lower id, which take precedence if too many are ejected at once.
     pub preceding_ejected_count: usize,
 }
@@ -76,11 +78,15 @@ impl Ejection {
         }
         self.detector.record_interval(own_counts, peers.counts);
         let max_count = compute_max_ejected_count(peers.peer_count + 1);
+        // Its misses then come from load, which would overload the peers in turn.
+        let has_large_share = 2 * own_counts.lookup_count > peers.counts.lookup_count;
         let are_peers_overloaded =
             peers.counts.miss_count as f64 > OVERLOAD_MISS_SHARE * peers.counts.lookup_count as f64;
         match self.phase {
             Phase::Serving { probation_end }
-                if self.detector.is_outlier() && peers.ejected_count < max_count =>
+                if self.detector.is_outlier()
+                    && peers.ejected_count < max_count
+                    && !(peers.has_membership_changed && has_large_share) =>
             {
                 let is_repeated = probation_end.is_some_and(|end| now < end);
                 self.ejection_count = if is_repeated {
@@ -116,6 +122,7 @@ mod tests {
         nodes: Vec<Ejection>,
         counts: Vec<OutcomeCounts>,
         now: Instant,
+        has_membership_changed: bool,
     }
 
     impl Simulation {
@@ -125,6 +132,7 @@ mod tests {
                 nodes: Vec::from_iter((0..node_count).map(|_| Ejection::new(now))),
                 counts: vec![OutcomeCounts::default(); node_count],
                 now,
+                has_membership_changed: false,
             }
         }
 
@@ -140,6 +148,7 @@ mod tests {
                             .filter(|peer| *peer != index)
                             .fold(OutcomeCounts::default(), |sum, peer| sum + reports[peer]),
                         peer_count: reports.len() - 1,
+                        has_membership_changed: self.has_membership_changed,
                         ejected_count: ejected.iter().filter(|peer| **peer != index).count(),
                         preceding_ejected_count: ejected.partition_point(|peer| *peer < index),
                     };
@@ -185,6 +194,17 @@ mod tests {
             let mut cluster = Simulation::new(3);
             assert_eq!(cluster.run_seconds(1, 100, &[100, 0, 0]), [0]);
             assert_eq!(cluster.run_seconds(seconds, lookup_count, &misses), [0; 0]);
+        }
+    }
+
+    #[test]
+    fn a_node_with_over_a_third_of_the_lookups_stays_while_members_change() {
+        for (node_count, expected_count) in [(2, 0), (4, 1)] {
+            let (mut cluster, misses) = (Simulation::new(node_count), [90, 0, 0, 0]);
+            cluster.has_membership_changed = true;
+            assert_eq!(cluster.run_seconds(2, 100, &misses).len(), expected_count);
+            cluster.has_membership_changed = false;
+            assert_eq!(cluster.run_seconds(1, 100, &misses), [0]);
         }
     }
 

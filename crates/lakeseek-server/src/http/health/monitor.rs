@@ -10,9 +10,10 @@ use bytes::Bytes;
 use lakeseek_cluster::rpc::methods::{LIST_EJECTED_METHOD, REPORT_HEALTH_METHOD};
 use lakeseek_cluster::{Cluster, FormatLevel};
 use lakeseek_runtime::exit_on_panic;
-use lakeseek_types::NodeId;
 use lakeseek_types::outliers::{INTERVAL, OutcomeCounts};
+use lakeseek_types::{NodeId, NodeInfo};
 use prometheus::{Gauge, IntGauge, register_gauge, register_int_gauge};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, timeout_at};
 
@@ -24,6 +25,8 @@ use crate::http::forwarding::run_sample_lookup;
 /// A later report counts for the next interval, as it may on a node that is short of CPU.
 const REPORT_WAIT: Duration = Duration::from_millis(50);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
+/// Covers the clients' slow start of a node that has joined.
+const REBALANCING_PERIOD: Duration = Duration::from_secs(6);
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(1);
 /// Enough to show a share of misses of a few percent, and little load for a slow node.
 const MAX_SAMPLES_PER_INTERVAL: usize = 16;
@@ -55,6 +58,8 @@ struct HealthMonitor {
     health: Arc<NodeHealth>,
     cluster: Cluster,
     ejection: Ejection,
+    members: watch::Receiver<Arc<Vec<NodeInfo>>>,
+    member_change_time: Instant,
     calls: JoinSet<(NodeId, Option<HealthReport>)>,
     /// The peers that `calls` waits for.
     pending_ids: BTreeSet<NodeId>,
@@ -80,6 +85,8 @@ pub fn start_health_monitor(api: &SharedApi) {
         health,
         cluster: context.cluster.clone(),
         ejection: Ejection::new(Instant::now()),
+        members: context.cluster.subscribe_members(),
+        member_change_time: Instant::now(),
         calls: JoinSet::new(),
         pending_ids: BTreeSet::new(),
         peer_faults: BTreeMap::new(),
@@ -98,6 +105,9 @@ impl HealthMonitor {
             ticks.tick().await;
             let counts = self.health.meter.finish_interval().await;
             *self.health.last_counts.lock() = counts;
+            if self.members.borrow_and_update().has_changed() {
+                self.member_change_time = Instant::now();
+            }
             let has_forwarded = self.health.has_forwarded.swap(false, Relaxed);
             let peers = if self.cluster.get_format_level() >= FormatLevel::V0_4
                 && (has_forwarded || self.ejection.needs_peers(counts))
@@ -115,7 +125,7 @@ impl HealthMonitor {
 
     /// Asks the peers for their reports, and starts the lookups in them.
     async fn collect_reports(&mut self) -> PeerSummary {
-        let members = self.cluster.subscribe_members().borrow().clone();
+        let members = self.members.borrow().clone();
         let peers = select_peers(&members, self.cluster.node());
         let overdue_ids = self.pending_ids.clone();
         for peer in peers.iter().filter(|peer| self.pending_ids.insert(peer.id)) {
@@ -167,6 +177,7 @@ impl HealthMonitor {
         PeerSummary {
             counts,
             peer_count: peers.len(),
+            has_membership_changed: self.member_change_time.elapsed() < REBALANCING_PERIOD,
             ejected_count: ejected_ids.clone().count(),
             preceding_ejected_count: ejected_ids.filter(|(id, _)| **id < own_id).count(),
         }
