@@ -46,8 +46,47 @@ Finding 80 frozen nodes one by one costs each client 80 late lookups, which is 2
 
 ## A leader that is cut off
 
-It renewed its term in the store, and expired everyone. Letting it resign when most members are silent is simplest, but it cannot tell that from their death, and if no node reaches another, the term would pass around forever. So a member takes over once most members report that their ping to the leader fails: after 2.5-3.7 s (simulated). The first version asked whether their heartbeats had failed. That would also have been true just after an outage of the store.
+It renewed its term in the store, and expired everyone. Letting it resign when most members are silent is simplest, but it cannot tell that from their death, and if no node reaches another, the term would pass around forever. So a member takes over once most members report that their ping to the leader fails: after 2.5-3.7 s (simulated). The first version asked whether their heartbeats had failed. That would also have been true just after an outage of the store. The second did not ask whether they reach the candidate, so indexers whose ports were all blocked replaced each other every 2 s and published nothing.
 
 ## The wait for a pending version
 
 The largest cost of a frozen zone was not in the clients. If the leader had a version pending, every lookup in the cluster waited until another node activated it: 0.2 s that the protocol needs, 0.2 s more, and 0.2 s for each rank of the first live node. One run lost 0.65 s of all traffic that way, which is 1.1% of a minute. The second delay is gone, and a rank costs 30 ms. A leader that shuts down first activates its version; before, that cost 0.2 s.
+
+## Measured
+
+Three runs on an idle 32-core machine, at the commit "End an ejection early when the peers are overloaded". Four one-core nodes served 4,800 lookups/s to three clients at once, with the fault on one node. Cells are the range of the percentage within 60 ms from 2 s after the fault began; without a fault it was 99.6-99.7. No answer was wrong. The figures for 0.3.2 are from an earlier machine, and include the first 2 s. The changes were not measured one by one.
+
+| Fault | Rust | Python | Round-robin | 0.3.2: Rust, round-robin | Ejections by nodes |
+|---|---|---|---|---|---|
+| Store path 4 times slower | 99.7 | 99.0-99.6 | 99.6 | 89, 77 | 1 |
+| Data reads fail; none refused | 99.7 | 99.3-99.4 | 99.5-99.6 | 84, 77 | 1 |
+| Slow disk | 99.6 | 99.0-99.4 | 99.6 | 90, 84 | 0: the hedge suffices |
+| CPU 10 times slower | 97.8-99.6 | 97.5-99.3 | 91.3-93.3 | 98, 75 | 3 |
+| 5% packet loss | 99.6-99.7 | 96.8-97.1 | 97.7-97.8 | 99, 97 | 0 |
+| The leader is cut off one way | 99.7 | 99.2-99.4 | 97.3-97.6 | 98, 95 | 0 |
+| Rolling restart; up to 2.5% refused | 79-91 | 78-91 | 84-93 | 91-98, 94 | 1-4 |
+| The store is twice as slow for all | 35-38 | 30-34 | 31-33 | | 0 |
+
+`main --tls --nodes 6 --zones 3 --fault-plan zone-outage` at 4,400 lookups/s, with two zones 64% busy, had 97.96, 98.32 and 98.47% in its worst minute, and no refusal.
+
+## Rolling restarts got worse first
+
+A node restarts in 2 s, and the next follows at once. Clients saw its return up to 3 s later, and then gave it a slow start of 6 s, so they used one or two nodes of four. Those ejected themselves for the load, and forwarded it to each other. One run each with a debug build at 3,000 lookups/s on a shared machine, first 2 s included:
+
+| Change, cumulative | Rust | Round-robin | Refused, Rust |
+|---|---|---|---|
+| None | 82.7 | 88.4 | 3.4% |
+| A slow start of 1 s for keys with at most one other node | 78.9 | 85.1 | 6.1% |
+| Topology every 0.3 s after a departure; no ejection of a node with over a third of the compared lookups, for 6 s after a change of members | 94.2 | 93.8 | 0 |
+
+I expected the first change to be the fix. Alone it gained nothing, because the returning node was not in the client's topology yet. Noise is large here: a run without any change had 99.2% at 2,600 lookups/s.
+
+## What stands in the way
+
+| Miss | Evidence | Next step |
+|---|---|---|
+| Slow CPU | The node answers 80 sample lookups a second in time, returns after 4 s and then 8 s, and each return costs a load balancer 3 s at 75% | Compare its busy time for each lookup with the peers', before it returns |
+| Packet loss | No node ejected itself: the loss is between it and its clients. Python, at 144 lookups/s, tolerates 15% misses because its peers' counts are small | Count retransmissions from `TCP_INFO`. I did not, because one lossy client could then eject its node. Let clients pool their peers over longer |
+| A cut-off leader | Its remote probes are late until it is isolated and removed, 6 s after the cut | Detect isolation when it loses its term |
+| Rolling restart | Two of four nodes are briefly out of use, and the others are 55% busy before | Make `/ready` wait until clients have returned |
+| The zone's worst minute | Freezing cost 0.02 s of all traffic in one run, but 0.5 and 1.0 s in the second after it in the others, probably with a version pending. The slow node cost 0.13 s. The restart of two nodes cost 0.3-0.7 s, before the changes above; its cause was not isolated | Find which lookups wait for the head when its readers freeze or restart |
