@@ -28,7 +28,7 @@ One binary, with `clocks_count_pauses` on and off.
 
 The witness adds 1.2 ms to the median of `main`, and 7% of CPU time at 500 lookups/s. At higher rates its CPU time is within the noise.
 
-I had guessed that it explained the 10%. It does not, so **that cost is untraced**. The candidates are the parsing of `Date`, which runs in both modes; the ledger's polls, which count among the node's CPU time; and inlining across the split table crate.
+I had guessed that it explained the 10%. It does not, so **that cost is untraced**. The candidates are the parsing of `Date`, which runs in both modes; the ledger's polls, which count among the node's CPU time; and inlining across the split table crate. [lookup-cpu.md](lookup-cpu.md) later traced 4%, and did not find the rest.
 
 ## An hour of ordinary commits
 

@@ -1,0 +1,114 @@
+# Twice the lookups for each core: where the time goes, and why the target is missed
+
+The target was 2,800 lookups/s of `main --tls` on one core, from 1,400. At 85% utilization, that allows 300 µs. **It is missed.** A core now holds about 1,900/s, because stalls cost less. The CPU time of a lookup is level with 0.3.2: the gains here only repay what the witness, the connection reserve and forwarding add.
+
+All figures are measured on AMD EPYC virtual machines, unless labelled. No answer was wrong. "Idle" is an otherwise unused 32-core machine with release builds, eight scenarios side by side and runs of about 25 s. "Busy" is a shared machine with builds without link-time optimization. A *pair* is two nodes on one core at once, with `latency_target = "80ms"`, so that both send the same GETs. Pairs resolve about 1.5%.
+
+## CPU time
+
+One profile each, at the start (`20f3192a`), busy, at 2,000 lookups/s offered. That of `ravel` is of a later release build, at 1,500/s with 1.9 GETs, because the first was overloaded. The floor is a scenario's own kernel, cipher and zstd time. A minimal program that does only that work for `main` took 135 µs when saturated, and 170-225 µs at 1,400/s, on a faster machine.
+
+| µs per lookup | `main` | `long-history` | `ravel` | Can code remove it? |
+|---|--:|--:|--:|---|
+| Kernel: waking the peers, and their TCP input | 50 | 50 | 45 | No. Loopback only |
+| Kernel: send, receive, epoll, connections | 55 | 47 | 61 | No: one call for each message |
+| Cipher and handshakes | 29 | 27 | 26 | A tenth |
+| zstd | 52 | 72 | 55 | Only by a larger table |
+| **Floor** | **186** | **196** | **187** | |
+| Parquet decoding, checksums, Arrow | 46 | 39 | 32 | A third, without arrays (estimated) |
+| Probe, with its `preadv2` | 15 | 34 | 26 | In `long-history`, by reading less of a key |
+| HTTP server and authentication | 30 | 29 | 34 | Half, without hyper (estimated) |
+| TLS framing, copies, allocator | 48 | 47 | 36 | A tenth |
+| Tokio and clocks | 27 | 22 | 35 | |
+| Range client and hedging | 20 | 18 | 15 | |
+| Planning; unattributed; background | 54 | 51 | 73 | |
+| **Total** | **425** | **435** | **437** | |
+
+`long-history` sends half the GETs of `main`, but its row groups are larger, and its probe copied tens of kilobytes.
+
+For `main`, callgrind counts under 200,000 instructions in the 180 µs of the last five rows, which is under half an instruction per cycle. A lookup runs 2,100 functions, most of them once, with 190 allocations and 93 clock reads. Parsing a timestamp takes 3 µs, although its input is in the cache. So **much of the time is in fetching code**, which was spread over 1,600 pages. The machines have no performance counters to confirm it. A test program shows the effect. It calls 1,500 functions of 200 bytes once each (medians of 600, five runs):
+
+| µs for one pass | Adjacent functions | Each on its own page | The same in huge pages |
+|---|--:|--:|--:|
+| Repeated at once | 12-14 | 22-36 | 13-20 |
+| After reading 2 MB | 14-25 | 33-45 | 26-29 |
+| After sleeping for 300 µs | 34-47 | 60-97 | 78-97 |
+
+So a sleep makes the same code three times slower, and scattering it doubles that again. This is why a lookup is cheaper at a higher rate.
+
+## Latency
+
+Mean milliseconds in each stage, from `lakeseek_lookup_stage_seconds_total`, idle, in two runs of the final build. The timely lookups' mean stands in for the median, and the late ones for the slowest.
+
+| | Share | Admission | Probe | Read | Decode queue | Decode and encode | Witness |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `main` at 1,900/s, 86% busy: timely | 99.3% | 0.1 | 0.02 | 26.8 | 2.5-2.6 | 0.12 | 4.6-5.0 |
+| Late | 0.7% | 3-7 | 0.02 | 53-56 | 21-24 | 0.2 | 0.2-0.5 |
+| `long-history` at 2,600/s, 94% busy: timely | 96-97% | 0.5 | 0.02 | 28 | 6 | 0.12 | 0 |
+| Late | 3-4% | 224 | 0.02 | 34-36 | 53-59 | 0.13 | 0 |
+
+The limit is the store: a median of 27.5 ms for one read and 33 ms for two (computed). A cached answer has no read, and waits about as long for its witness. A lookup's own work is 0.5% of its latency. In `main`, a late lookup is one whose read was slow and which then gave way in the decode queue. In `long-history` the core is full, and the late ones waited for admission. The breakdown of `ravel` is missing: its run did not end within the time allowed.
+
+## Changes
+
+| Change | Its own effect on CPU time | Kept |
+|---|---|---|
+| Link the hot functions next to each other, by exact names | -5.7% and -8.4% in two busy pairs | |
+| The same by globs, from a build with v0 symbol names | -4.3%, -2.8% and -5.9% in idle pairs. Release builds have legacy names, so only 386 KB of C and standard functions matched | |
+| **The same with legacy names** | -3.7% and -5.3% in idle pairs | Yes |
+| rustls's unbuffered API towards the store | 546 to 549 µs in a busy pair: **none**. Copies fell by 3 µs in the idle profiles. I had guessed 15 µs, from the 28 that a record layer of our own had saved. But rustls 0.23 still copies each record, and the copies that went were within the cache | Yes: an idle connection holds no buffer, and a large body is not read 4 KiB at a time |
+| AES-128 before AES-256 | -8, +7 and -8 µs in idle pairs; the cipher's samples fell by 3 µs | Yes |
+| Prefetching a connection's TLS and HTTP state | -2, -1 and +5 µs in idle pairs | No; `9db2e075` has it |
+| A lookup that waits for a witness is woken once, not every 3 ms | 3 µs, estimated from the profile | Yes |
+| RFC 3339 bounds skip the format interpreter | 1 µs in `main` and 3 in `ravel`, estimated from the profile | Yes |
+| Error constructors are cold | Not measured | Yes |
+| Explicit stages, attempt options, one cost estimate, and timing of the stages | Not measured; it adds seven clock reads | Yes, for the structure |
+| Late lookups decode last | None. With six pauses of 50 ms at 2,000/s, 1,667 and 2,085 lookups were late, against 3,213, 3,244 and 2,450 without it. **The late ones are later:** the p99 of those runs was 211-224 ms, against 112-171 | Yes |
+
+The list of functions has globs without hashes, so it survives builds, and a stale line does nothing. A glob for `Future::poll` of a generic type would match thousands of instances, so such functions are left out: they have 13% of the samples. Matching takes the linker 13 s. Sorting the list by samples per byte would touch 871 pages in place of 877 (simulated from one profile), because link-time optimization leaves large functions of which little runs. `-C symbol-mangling-version=v0` would make the list exact, but `cargo install` ignores the project's flags.
+
+| Not built | Why |
+|---|---|
+| An HTTP server of our own | hyper and `http` take about 30 µs with their callees, of which a parser would keep 10. That is 4% (estimated), for hand-written code at the one port that strangers reach |
+| No task for each read | A read's task is about 2 µs. Without it, each reply would poll the lookup's whole connection. It was built before, and gained nothing (`serving-cpu.md`) |
+| Decoding into the response, without arrays | 3% (estimated). Filters, sorting and JSON need the arrays, so it would be a second decoder |
+| Code in huge pages | The test program gains nothing after a sleep, probably because the host maps the guest in 4 KiB pages |
+| Spinning before a sleep | It would keep the code warm only while there is idle time, which is not what limits the rate |
+| Compressed answers | zstd would cost about 40 µs for 14 KB (estimated). That pays only behind a tunnel |
+
+The first three together would save under a tenth (estimated), and a saturated core takes 300-390 µs, depending on the machine. The floor is over 40% of the profile, and the rest has no part above 11%. So twice the rate needs fewer GETs or less compression, which `latency_target` and the table's layout decide.
+
+## The 10% since 0.3.2
+
+`cost-of-the-ledger.md` left it untraced. In idle pairs with one harness, the build without the link order took 460, 491 and 494 µs, against 442, 480 and 469 for 0.3.2: **4%**, although it had gained the connection reserve and throttling meanwhile. The rest of the 10% did not show; the order of the runs, and the harness, differed between the commits then.
+
+| Part, mean of three profiles | Added µs |
+|---|--:|
+| The HTTP client and unattributed library code. The likely cause is the reads of the head through `object_store`: 0.04 for each lookup at this rate, of about 200 µs | 11 |
+| Wake-ups of lookups that wait for a witness, in Tokio, the server and `cluster` | 7 |
+| The range client, which now includes TLS and throttling; the query path | 6 |
+| Background threads, with the ledger's polls | 3, within the noise |
+| Kernel, cipher and copies | -6 |
+
+Of the three candidates, parsing `Date` takes 0.3 µs, the ledger at most 3, and the whole of the split `source` crate 2. The head reads are a fixed cost of each publication, so their share falls with the rate.
+
+## Result
+
+Idle, with `--tls` and 200,000 listeners (100 in `long-history`), against `55022cdf` under one harness. The sides alternated three times, but the last run of the new side was lost to a timeout. This machine was about 15% slower than that of the pairs in the previous section.
+
+```sh
+lakeseek bench main --tls --listeners 200000 --files-per-hour 8000 --nodes 1 --rate 1900 --warmup 6s --duration 24s
+```
+
+| Scenario | Target | CPU µs, 0.3.2 | Now | Late or refused, %, 0.3.2 | Now | p99 ms, 0.3.2 | Now |
+|---|--:|---|---|---|---|---|---|
+| `main`, 1,400/s | | 494, 503, 468 | 478, 494 | 1.3, 2.1, 1.1 | 0.4, 0.3 | 63, 85, 61 | 57, 57 |
+| `main`, 1,900/s | 2,800 | 455, 459, 446 | 451, 453 | 6.0, 5.1, 5.6 | 0.8, 1.1 | 227, 114, 254 | 59, **60.4** |
+| `long-history`, 2,600/s | 4,000 | 374, 379, 372 | 366, 369 | 11, 12, 7.7 | 3.7, 5.4 | Over 500 | **Refusals** |
+| `one-read`, 3,200/s | 4,500 | 302, 310, 303 | 299, 304 | 10, 9.7, 8.2 | 5.7, 6.4 | Refusals | **Refusals** |
+| `monthly`, 32 KiB, 330/s | 500 | 1,990, 2,034, 1,936 | 1,928, 2,039 | 8.2, 5.2, 5.8 | 1.0, 2.9 | 284, 226, 166 | 59, **103** |
+| `main`, 2,000/s, six pauses of 50 ms | | 440, 451, 443 | 446, 449 | 13, 13, 9.8 | 3.5, 4.3 | 541, 384, 372 | 211, 224 |
+
+`main` sent 3.3-3.4 GETs, against 3.2-3.5. After a pause, the worst second had 141-246 late lookups, against 212-1,421, and the target is 130. The connection pool's changes have a share in these gains. Two pairs gave 527 against 520 µs for 0.3.2, and 542 against 503; their GETs differed by -0.2 and +0.15.
+
+Offered 5,000/s, a node answered 2,766 and 2,541, and the target is 4,500. On the faster machine, with the first link order, it had answered 2,845-3,252, against 3,021-3,338 for 0.3.2. There, 2,800/s kept the core full, with 7-15% late against 13-21%.
