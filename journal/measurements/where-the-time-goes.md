@@ -78,6 +78,36 @@ At 9,000 lookups/s for 60 s, with the store's limits:
 
 Shared head reads and the clients' new connection handling remove both failures in simulations and on one machine, where neither had been seen before run 1. Does the tenth now hold 12,000 lookups/s, and through `zone-outage`? The cluster is that of run 2.
 
+## Run 3: the tenth under its full load
+
+The build is `c2069c98` without link-time optimization, and the table is that of run 2. The generators checked every row count and snapshot, and the values of a random tenth. None of 7.1 million answers was wrong. **The tenth misses its gates.**
+
+| Offered | Seconds | Within 60 ms | Answered | p50, p99 | GETs; for the index store | Bytes across zones | Freshness: median, maximum |
+|---|---:|---:|---:|---|---|---:|---|
+| 12,000/s | 60 | **68.9%** | **99.79%** | 47, 300 ms | 1.92; 0.025 | **34%** | 18, 29 s |
+| 20,000/s | 30 | 44.5% | 95.7% | 64 ms, refused | 1.31; 0.018 | 32% | 16, 22 s |
+| 12,000/s with `zone-outage` | 480 | **36.9%** in the worst minute | **93.3%** | 63 ms, refused | 1.50; 0.029 | | 26, 50 s |
+
+Both failures of run 1 are gone. Offered 20,000/s, the cluster answers 19,200, where it had answered 4,600 of 18,000. Late lookups wait 4 ms for their confirmation, not 80. At 12,000/s:
+
+| | Half | 90% | Last |
+|---|---:|---:|---:|
+| Nodes ready | 178 s | 209 s | 227 s |
+| A node's lookups each second | 560 | 740 | 865 |
+| A node's lookups over 60 ms | 15% | 50% | 66% |
+| A node's time in the process | 28% | 32% | 33% |
+| In the kernel and the tunnel | 31% | 36% | 37% |
+| Taken by the hypervisor: from nodes; emulators; generators | 7; 7; 4% | 36; 33; 57% | 61; 52; 57% |
+| Idle | 30% | 39% | 42% |
+
+A late lookup spends 47 ms before its admission, 47 in its read, 22 in forwarding and encoding, and 9 in its probe.
+
+**Why the last were last: slower machines, and then more work.** Four nodes lost 23-61% of their time to the hypervisor. Their traffic fell to 86-160 lookups/s, as designed, so the others got up to 865. Those then ejected themselves too: the logs have 196 ejections. Forwarding added a second transfer to 7% of the answers, and 10% of the probes were remote. The generators sent 14% of the lookups over 2 ms late, so part of the miss is the harness.
+
+**Lateness comes in waves,** from 6% to 50% and back within 10 to 20 s. That is about the period of the indexing steps, each of which scans 5 GB as fast as it can. The link is a guess. Paced scans exist as `f5ee674d`, and gained nothing on loopback. My two attempts to compare them here gave no figures: the `timeout` around my restart command also ended the nodes.
+
+**The outage's figures are worse than the plan's.** The driver restarted three of the eight empty nodes while their old processes still held the port, so those stayed dead. That is fixed. The other five were ready after 255 s. Five minutes after the freeze they were given the ranges of the dead three, and **filled their disks**. A node now [checks its free space](../../docs/cluster.md#placement) first.
+
 ## The question for run 4
 
 The tenth has a tenth of the files, of the members and of the commits' bytes, and each client knows 24 nodes. Only the full size shows whether one leader publishes 5 GB/s of rewrites to 240 nodes within 3 minutes, whether the head and the member list stay within the store's limits, and whether clients that send each node 8 lookups a second find a frozen zone. No smaller cluster holds the index: 1.5 TB, and 4.2 TB of replicas.
