@@ -176,11 +176,11 @@ class Plan:
         ]
 
     def build_synthesis(self, host: Host) -> list[str]:
-        """Every host computes a share of the index. The primary coordinates."""
+        """The primary coordinates. The index fills the replicas' disks, so they compute no part."""
         fleet = self.fleet
-        if not self.options.synthesize_index:
+        if not self.options.synthesize_index or host.role == "replica":
             return []
-        hosts = [*fleet.stores, *(other for other in fleet.hosts if other not in fleet.stores)]
+        hosts = [fleet.primary, *(other for other in fleet.hosts if other not in fleet.stores)]
         part_index = hosts.index(host)
         peers = ",".join(map(fleet.get_store_url, fleet.stores))
         lines = [
