@@ -59,7 +59,9 @@ def discover_nodes(cluster, client):
 
 def test_keys_try_their_replicas_and_then_one_fallback_node(cluster, create_client):
     client = discover_nodes(cluster, create_client(cluster.urls[0], max_attempts=4, **NO_HEDGING))
-    cluster.answer_lookup = lambda _: UNAVAILABLE
+    # The outlier rule ignores cached responses. It reorders the nodes if counted failures are slow.
+    refusal = build_refusal(503, "storage_unavailable", {"lakeseek-cache": "hit"})
+    cluster.answer_lookup = lambda _: refusal
     for case in VECTORS["keys"]:
         cluster.lookups.clear()
         with pytest.raises(lakeseek.RefusedError, match="503 storage_unavailable"):

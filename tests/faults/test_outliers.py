@@ -70,8 +70,9 @@ def test_node_whose_reads_fail_forwards_and_is_ejected_until_it_recovers(
         return bool(peers[0].get_rows(3)["row_count"] == 0)
 
     load_until(peers, is_delete_served, "the delete")
+    # An ejection ends after 5 s without lookups, and a commit can take that long under load.
+    load_until(cluster.nodes, lambda: count_forwarded_lookups(node, "ejected"), "the forwarding")
     assert_table_is_served([node], history_table)
-    assert count_forwarded_lookups(node, "ejected") > 0
     requests = [
         ("rows", {"key": 1, "limit": 5, "order": "desc", "filter": "ms_played > 9"}),
         ("rows:batch", {"keys": [2, 1, 2], "columns": ["track_id"]}),

@@ -179,6 +179,10 @@ def test_stale_answers_continue_after_an_outage_a_pause_and_a_lost_head(
     def assert_answers() -> None:
         for node in nodes:
             assert node.get_rows(ERASED_KEY, timeout_ms=30_000)["rows"] == expected_rows
+        # A held node forwards its lookups, so an answer does not show that its own hold has ended.
+        wait_until(
+            lambda: not any(node.get_index_status()["held"] for node in nodes), "the releases", 30
+        )
 
     assert_answers()
     fault = {"prefix": "index/", "fault": {"type": "error", "status": 500}}
@@ -196,8 +200,6 @@ def test_stale_answers_continue_after_an_outage_a_pause_and_a_lost_head(
         for node in nodes:
             node.process.send_signal(signal_number)
     assert_answers()
-    # A held node forwards its lookups, so an answer does not show that its own hold has ended.
-    wait_until(lambda: not any(node.get_index_status()["held"] for node in nodes), "the releases")
 
     requests.delete(f"{emulator.url}/index/store/indexes/history/head", timeout=60)
     wait_until(lambda: any("head was lost" in node.read_log() for node in nodes), "a new head")
