@@ -95,7 +95,9 @@ writes this page.
 - [Scaling the index: placement, disk probes, live sets and backfills](measurements/index-scale.md)
 - [One hour of ingest](measurements/ingest.md)
 - [The leader at 9 PB, and commits of 10 TB](measurements/leader-and-large-commits.md)
+- [Twice the lookups for each core: where the time goes, and why the target is missed](measurements/lookup-cpu.md)
 - [Running on many machines](measurements/many-machines.md)
+- [Thousands of shards, added nodes and splits](measurements/many-shards.md)
 - [Ordinary use causes no hold](measurements/ordinary-use.md)
 - [Release 0.3.2 on `ravel`, at 2 TB](measurements/ravel.md)
 - [Serving CPU, a cold index and TLS](measurements/serving-cpu.md)
@@ -126,13 +128,18 @@ writes this page.
 - [A later commit stored a purged key again](bugs/commit-stores-purged-key.md)
 - [A commit through `path_mappings` named files that other engines could not find](bugs/commit-through-path-mapping.md)
 - [Concurrent footer reads exceeded `max_memory`](bugs/concurrent-footers-exceed-max-memory.md)
+- [An upgrade held for a file that was added only once](bugs/conversion-after-an-unpublished-step.md)
 - [A corrupt footer was read as a file with fewer row groups](bugs/corrupt-footer-drops-row-groups.md)
 - [A leader's corrupt reads started a rebuild](bugs/corrupt-reads-start-rebuild.md)
 - [`get --format csv` changed text](bugs/csv-changes-text.md)
 - [A version with a damaged delta was published](bugs/damaged-delta-is-published.md)
 - [Some damaged value objects were never repaired](bugs/damaged-values-are-not-reported.md)
+- [The node without a lease check gave no old answer](bugs/defective-node-refuses.md)
 - [A delete that is labelled `append`](bugs/delete-labelled-append.md)
 - [A delete was resolved against changed bytes](bugs/delete-resolved-against-changed-file.md)
+- [An index on a Delta Lake table followed a reused column id](bugs/delta-lake-index-follows-a-reused-column-id.md)
+- [A Delta Lake log that lacked a commit was served as fresh](bugs/delta-lake-missing-commit-is-not-reported.md)
+- [`rollback_policy = "follow"` missed a replaced Delta Lake commit](bugs/delta-lake-replaced-commit-is-not-followed.md)
 - [A denied deletion of the damage report stopped indexing](bugs/denied-deletion-of-damage-report.md)
 - [Denied manifests of an earlier snapshot blocked indexing](bugs/denied-history-blocks-indexing.md)
 - [A new leader applied no delete while listings were denied](bugs/denied-listing-stops-new-leader.md)

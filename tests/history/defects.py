@@ -13,27 +13,36 @@ from harness.processes import REPOSITORY
 SOURCE_COPY = REPOSITORY / "target/defective-source"
 IS_SELECTED = 'std::env::var("LAKESEEK_DEFECT").is_ok_and(|name| name == "{}")'
 
-# By name: the file, the text after which the defect is inserted, and the defect.
-DEFECTS = {
-    "no_lease_check": (
+# A defect's name, a file, the text after which code is inserted, and that code.
+PATCHES = [
+    (
+        "no_lease_check",
+        "crates/lakeseek-query/src/service.rs",
+        "} else if self.head.is_store_silent()",
+        " && !SELECTED",
+    ),
+    (
+        "no_lease_check",
         "crates/lakeseek-query/src/version_choice.rs",
         ") -> Result<VersionedExecution<T>> {",
         "let choice = match service.head.get_latest().and_then(|head| head.active) {"
         " Some(version) if SELECTED => VersionChoice::Leased(version), _ => choice };",
     ),
-    "no_live_file_filter": (
+    (
+        "no_live_file_filter",
         "crates/lakeseek-metadata/src/live_files.rs",
         "fn contains(&self, file_id: FileId) -> bool {",
         "if SELECTED { return true; }",
     ),
-    "dropped_read": (
+    (
+        "dropped_read",
         "crates/lakeseek-query/src/fetch.rs",
         ") -> Result<FetchReport> {",
         "let mut hits = hits;"
         "if SELECTED && hits.len() > 1 && lakeseek_runtime::random_range(0..20) == 0"
         " { hits.pop(); }",
     ),
-}
+]
 
 
 def build_defective_node() -> None:
@@ -44,7 +53,7 @@ def build_defective_node() -> None:
     examples = SOURCE_COPY / "crates/lakeseek/examples"
     examples.mkdir(exist_ok=True)
     shutil.copy2(Path(__file__).with_name("defective_node.rs"), examples)
-    for name, (file_name, anchor, defect) in DEFECTS.items():
+    for name, file_name, anchor, defect in PATCHES:
         path = SOURCE_COPY / file_name
         source = path.read_text()
         assert anchor in source, f"update the defect {name}: {file_name} lacks {anchor!r}"
