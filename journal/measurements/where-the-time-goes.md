@@ -111,3 +111,35 @@ A late lookup spends 47 ms before its admission, 47 in its read, 22 in forwardin
 ## The question for run 4
 
 The tenth has a tenth of the files, of the members and of the commits' bytes, and each client knows 24 nodes. Only the full size shows whether one leader publishes 5 GB/s of rewrites to 240 nodes within 3 minutes, whether the head and the member list stay within the store's limits, and whether clients that send each node 8 lookups a second find a frozen zone. No smaller cluster holds the index: 1.5 TB, and 4.2 TB of replicas.
+
+## Run 4: 9 PB, which served no lookup
+
+**The question is unanswered.** The synthesis of the base index failed three times, so no node started. The cluster had 381 machines with 908 cores for 22 minutes, which took 330 core-hours. The build was a release build of main at `c8c7abea`.
+
+| Attempt | Emulators with segments | Hosts that synthesized | Ended after | Cause |
+|---|---:|---|---:|---|
+| 1 | 80 | All 381 | 270 s | The index left 6.5 GB of each emulator's 24 GB, and the temporary files of its own part did not fit |
+| 2 | 80 | 301, without those emulators | 260 s | The emulator keeps an upload's parts until it has joined them, so concurrent uploads filled one disk |
+| 3 | 100 | 281 | 300 s | One of 4,096 uploads failed, and its abort got `NoSuchUpload`. My guess is a completion that timed out on a slow emulator and was repeated |
+
+What did work, in each attempt: the table of 20,548,216 files was created in about 25 s, and its 4,096 shards were planned after 86-89 s. In the first, 75 of the 80 emulators held their 17.4-18.6 GB about 3 minutes after that.
+
+**Wrong guesses.** I took the emulators' disks as large enough because the finished index fits, and I took a synthesis that had succeeded twice on 45 machines as reliable on 381. One failed upload ends all parts, and nothing is resumed. After the second failure I should have released the machines and fixed that first: the third attempt cost 95 core-hours.
+
+**Before the next attempt**
+- A part must repeat a failed shard, and a new synthesis must keep the shards that are stored. Test both with the emulator's faults on one machine.
+- Use at least 100 emulators with 24 GB each, or join an upload's parts without a copy.
+- Starting 381 machines takes 4 minutes, and planning 1.5 more on one of them. That is 80 core-hours before the first shard.
+
+## What stands in the way
+
+The limit on these machines is bytes. At 500 lookups/s a node moves 160 kB for each: 96 of data reads, 42 of indexing and 21 of answer. At 7 us for each kB, the tunnel takes 28% of two cores, and the process as much again (run 3). With one zone lost that is 85% (computed), where the tail has long collapsed. In the order of their bytes:
+
+| Change | Saves for each lookup | Cost |
+|---|---|---|
+| One row group in a range | 39 kB (computed): runs 1 and 2 read 62 and 104 kB for two GETs | 33 GB of disk on each node, or 22 with two replicas |
+| No transfer of a hedge's loser, or a 65 ms target | Up to 40 kB | A handshake for each cancelled read; or 5 ms |
+| Scans paced, or on other machines than the lookups | The waves, or 42 kB | Freshness; or fewer of the 240 machines serve |
+| Compressed answers | Under 21 kB | CPU time |
+
+Apart from bytes, a sixth of these machines lose a quarter to two thirds of their time to the hypervisor. The next run should replace such machines among the emulators and generators, which are not under test.
