@@ -137,6 +137,7 @@ writes this page.
 - [The node without a lease check gave no old answer](bugs/defective-node-refuses.md)
 - [A delete that is labelled `append`](bugs/delete-labelled-append.md)
 - [A delete was resolved against changed bytes](bugs/delete-resolved-against-changed-file.md)
+- [Many local Delta Lake tables stopped a node's indexing](bugs/delta-kernel-threads.md)
 - [An index on a Delta Lake table followed a reused column id](bugs/delta-lake-index-follows-a-reused-column-id.md)
 - [A Delta Lake log that lacked a commit was served as fresh](bugs/delta-lake-missing-commit-is-not-reported.md)
 - [`rollback_policy = "follow"` missed a replaced Delta Lake commit](bugs/delta-lake-replaced-commit-is-not-followed.md)

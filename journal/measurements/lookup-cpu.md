@@ -112,3 +112,16 @@ lakeseek bench main --tls --listeners 200000 --files-per-hour 8000 --nodes 1 --r
 `main` sent 3.3-3.4 GETs, against 3.2-3.5. After a pause, the worst second had 141-246 late lookups, against 212-1,421, and the target is 130. The connection pool's changes have a share in these gains. Two pairs gave 527 against 520 µs for 0.3.2, and 542 against 503; their GETs differed by -0.2 and +0.15.
 
 Offered 5,000/s, a node answered 2,766 and 2,541, and the target is 4,500. On the faster machine, with the first link order, it had answered 2,845-3,252, against 3,021-3,338 for 0.3.2. There, 2,800/s kept the core full, with 7-15% late against 13-21%.
+
+## The five scenarios side by side
+
+Measured on an idle machine with 32 cores: release builds of 0.3.2 and `e32ccab8`, alternately, three runs of 50 s each, with every answer checked. Each cell has 0.3.2, then `e32ccab8`.
+
+| Scenario, on one core | p99 ms | p99.9 ms | CPU us for each lookup | GETs |
+|---|---|---|---|---|
+| `main --tls`, 1,400/s | 58-61; 57 | 74-162; 64-69 | 451-479; 447-459 | 3.20-3.25; 3.18-3.38 |
+| `main`, 2,000/s | 57-58; 57 | 63-78; 63-65 | 326-353; 341-351 | 3.01-3.06; 3.05-3.07 |
+| `long-history --tls`, 2,000/s | 58-67; 43-51 | 77-93; 65-66 | 371-394; 338-365 | 1.34-1.40; 1.25-1.37 |
+| `monthly --tls`, 32 KiB, 250/s | 63-91; 56 | 153-213; 67-69 | 1,798-1,969; **1,890-1,980** | 14.3-14.7; 14.1-14.5 |
+
+Offered 8,000/s, two cores answered 5,440-5,750 and 5,310-5,960. So the tails are shorter under TLS, and only `long-history` is cheaper. `monthly` took more CPU time in each of the three pairs.

@@ -172,6 +172,8 @@ def test_a_delete_during_a_build_does_not_store_an_erased_key(
     columns = {"key_column": "key", "order_column": "number"}
     cluster = start_cluster(lake.build_config(**columns))
     [node] = cluster.nodes
+    # A node is ready before it logs the publication.
+    wait_until(lambda: "first version of a generation" in node.read_log(), "the first build")
     node.stop(signal.SIGTERM)
     cluster.write_config(lake.build_config(**columns, sum_columns=["other"]))
     emulator.add_fault({"type": "hold_reply"}, suffix=task.file.file_path.rsplit("/")[-1])
@@ -245,6 +247,7 @@ def test_an_unpublished_rebuild_is_purged_or_discarded(
     config = lake.build_config(key_column="key", order_column="number") | {"purge_deadline": "8s"}
     cluster = start_cluster(config)
     [node] = cluster.nodes
+    wait_until(lambda: "first version of a generation" in node.read_log(), "the first build")
     node.stop()
     cluster.write_config(build_config(lake))
     emulator.add_fault({"type": "hold_reply"}, suffix=last_task.file.file_path.rsplit("/")[-1])

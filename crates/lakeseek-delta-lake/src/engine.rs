@@ -34,12 +34,17 @@ use futures::future::try_join_all;
 use lakeseek_source::TableError;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 use url::Url;
 
 use crate::log::{DeltaLog, KERNEL_ROOT, LogListing};
 
 /// How many JSON files are requested at once.
 const READ_CONCURRENCY: usize = 32;
+
+/// The kernel's thread waits for reads, and a read of a local file needs a blocking thread too. So
+/// the kernel must never have all of a runtime's blocking threads, of which a node has at least 14.
+static KERNEL_THREADS: Semaphore = Semaphore::const_new(8);
 
 type BoxedIterator<T> = Box<dyn KernelResultIterator<T>>;
 
@@ -97,7 +102,12 @@ impl DeltaLog {
             read_error: Mutex::default(),
         }));
         let state = engine.0.clone();
-        let result = tokio::task::spawn_blocking(move || read(&engine)).await?;
+        let permit = KERNEL_THREADS.acquire().await;
+        let result = tokio::task::spawn_blocking(move || {
+            let _permit = permit;
+            read(&engine)
+        });
+        let result = result.await?;
         // The kernel can continue after a failed read, with an older checkpoint.
         let read_error = state.read_error.lock().take();
         result.map_err(|error| match error {
