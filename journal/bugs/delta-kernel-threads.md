@@ -9,4 +9,4 @@
 | A new thread for each call of the kernel | Not built. Nothing would bound their memory |
 | At most 8 calls at once in a process | Chosen. Eight tables whose store hangs delay the others until their reads time out |
 
-**Test.** `TOKIO_WORKER_THREADS=1` leaves 14 blocking threads, which makes the deadlock likely in that test.
+**Test.** `test_more_local_tables_than_blocking_threads_are_served`, with 60 tables. That many deadlocked in 4 of 4 runs without the fix, and a debugger showed the kernel's threads waiting for reads. My first guess at a trigger, the 28 tables with only 14 threads, passed 3 of 3.

@@ -74,6 +74,22 @@ def test_every_readable_table_is_served_exactly(
         assert parse_variants(served) == parse_variants(row)
 
 
+def test_more_local_tables_than_blocking_threads_are_served(
+    tmp_path: Path, start_cluster: StartCluster
+) -> None:
+    case_name, names = "log_compaction", [f"copy-{number}" for number in range(60)]
+    version = CASES[case_name]["version"]
+    indexes = [
+        build_index(name, case_name, copy_version(case_name, version, tmp_path / name))
+        for name in names
+    ]
+    [node] = start_cluster({"index_store": str(tmp_path / "index"), "indexes": indexes}).nodes
+
+    for name in names:
+        wait_for_version(node, version, name)
+    assert_case_is_served(node, names[-1], case_name, "expected.parquet")
+
+
 def parse_variants(value: Any) -> Any:
     """Replace JSON text by its value, at any depth."""
     if isinstance(value, dict):
