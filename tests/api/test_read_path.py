@@ -41,7 +41,8 @@ def find_footer_offset(emulator, path):
 
 
 def is_periodic_poll(path):
-    return "/cluster/" in path or path.endswith(("/head", "/manifest"))
+    suffixes = ("/head", "/manifest", "/source", "/ledger", "/root")
+    return "/cluster/" in path or (path.startswith("index/") and path.endswith(suffixes))
 
 
 @pytest.mark.parametrize(
