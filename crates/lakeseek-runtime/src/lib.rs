@@ -7,12 +7,14 @@
 //! | A decision that affects an answer | [`BootTime`] |
 //! | Timestamps | [`get_wall_time`] |
 //! | Memory | [`MemoryBudget`] |
+//! | Spare CPU time | [`CpuTimes`] |
 //! | Randomness | [`random`], [`random_range`], [`Random`] |
 
 #![expect(clippy::disallowed_methods, reason = "this crate wraps them")]
 
 mod allocator;
 mod boot_time;
+mod cpu;
 mod memory;
 mod prefetch;
 mod retry;
@@ -31,6 +33,7 @@ use rand::{Rng, RngCore};
 
 pub use allocator::{CachingAllocator, enable_thread_cache};
 pub use boot_time::BootTime;
+pub use cpu::{CpuLoad, CpuTimes};
 pub use memory::{Consumer, MemoryBudget, MemoryShares, Reservation};
 pub use prefetch::{poll_with_prefetch, prefetch_value};
 pub use retry::RetryPolicy;
