@@ -21,7 +21,7 @@ Wrong guess: a cursor whose version was cleaned up passed at first, if the next 
 Three more came from a review, each with a test that failed:
 
 - The kernel compares the paths of `add` and `remove` as text, while Spark qualifies an absolute path first. So rows that were removed as `file:/t/f` and added as `/t/f` stayed served. The engine now gives the kernel one spelling, in commits and checkpoints.
-- The versions of a replaced table id looked empty, so a new ledger took the history for complete, and followed a `RESTORE` of that table. A load from a checkpoint now finds the replacing commit by a binary search, and the watermark covers what precedes it.
+- The versions of a replaced table id looked empty, so a new ledger took the history for complete, and followed a `RESTORE` of that table. A binary search for the replacing commit [was not enough](../bugs/delta-lake-table-id-hides-files.md).
 - `verify` reported `erased` while the log had the key under an earlier physical name, in a decimal that the JSON parser rounds, or in a predicate that escapes a quote.
 
 The dependency adds 44 crates, among them a second version of Arrow.

@@ -149,16 +149,59 @@ def test_a_restore_of_a_file_from_a_cleaned_log_holds(
     assert_held(cluster, "last modified before")
 
 
+def replace_table(lake: DeltaLake, seed: int) -> None:
+    """Continues the log with another table id, and rows without `ERASED_KEY`."""
+    rows = generate_history(seed).filter(pc.field("listener_id") != ERASED_KEY)
+    DeltaTable.create(lake.location, rows.schema, mode="overwrite")
+    lake.write_rows(rows)
+
+
+def repeat_action(lake: DeltaLake, version: int, action_name: str) -> None:
+    """Commits the one action `action_name` of `version` again."""
+    log = lake.directory / "_delta_log"
+    lines = (log / f"{version:020}.json").read_text().splitlines()
+    [action] = [line for line in lines if action_name in json.loads(line)]
+    (lake.directory / "commit").write_text(action)
+    (lake.directory / "commit").rename(log / f"{lake.open_table().version() + 1:020}.json")
+
+
 def test_a_restore_of_a_table_that_was_replaced_before_the_first_index_holds(
     erased_lake: DeltaLake, start_cluster: StartCluster
 ) -> None:
-    rows = generate_history(2).filter(pc.field("listener_id") != ERASED_KEY)
-    DeltaTable.create(erased_lake.location, rows.schema, mode="overwrite")
-    erased_lake.write_rows(rows)
+    replace_table(erased_lake, 2)
     cluster = start_cluster(erased_lake.build_config())
     erased_lake.wait_until_served(cluster.nodes[0])
     erased_lake.open_table().restore(0)
-    assert_held(cluster, "last modified before")
+    assert_held(cluster, "adds a data file again")
+
+
+@pytest.mark.parametrize("is_indexed_earlier", [False, True])
+@pytest.mark.parametrize("returns_to_first_id", [False, True])
+def test_a_file_of_an_intermediate_table_id_is_not_restored(
+    is_indexed_earlier: bool,
+    returns_to_first_id: bool,
+    erased_lake: DeltaLake,
+    start_cluster: StartCluster,
+) -> None:
+    """No node sees the table id under which the file is added and erased."""
+    cluster = start_cluster(erased_lake.build_config()) if is_indexed_earlier else None
+    if cluster:
+        cluster.nodes[0].pause()
+    replace_table(erased_lake, 2)
+    erased_lake.write_rows(generate_history(3))
+    version_with_key = erased_lake.open_table().version()
+    erased_lake.open_table().delete(f"listener_id = {ERASED_KEY}")
+    if returns_to_first_id:
+        erased_lake.open_table().delete()
+        repeat_action(erased_lake, 0, "metaData")
+    else:
+        replace_table(erased_lake, 4)
+    if cluster:
+        cluster.nodes[0].process.send_signal(signal.SIGCONT)
+    cluster = cluster or start_cluster(erased_lake.build_config())
+    erased_lake.wait_until_served(cluster.nodes[0])
+    repeat_action(erased_lake, version_with_key, "add")
+    assert_held(cluster, "adds a data file again")
 
 
 def test_a_log_that_reuses_versions_holds(
@@ -220,15 +263,13 @@ def test_a_table_that_is_created_again_is_followed_unless_it_has_removed_files(
 ) -> None:
     cluster = start_cluster(erased_lake.build_config())
     [node] = cluster.nodes
-    rows = generate_history(2).filter(pc.field("listener_id") != ERASED_KEY)
-    DeltaTable.create(erased_lake.location, rows.schema, mode="overwrite")
-    erased_lake.write_rows(rows)
+    replace_table(erased_lake, 2)
     erased_lake.wait_until_served(node)
 
     log = erased_lake.directory / "_delta_log"
     [addition] = [it for it in (log / f"{0:020}.json").read_text().splitlines() if '{"add"' in it]
     shutil.rmtree(log.rename(log.with_name("_dropped")))
-    erased_lake.write_rows(rows.slice(0, 100))
+    erased_lake.write_rows(generate_history(3).filter(pc.field("listener_id") != ERASED_KEY))
     erased_lake.wait_until_served(node)
     (log / "commit").write_text(addition)
     (log / "commit").rename(log / f"{1:020}.json")

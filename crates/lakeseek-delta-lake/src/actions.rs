@@ -103,23 +103,13 @@ pub(crate) fn read_definition(
     engine: &LogEngine,
     version: Version,
 ) -> Result<(Arc<Snapshot>, TableDefinition), LogError> {
-    let snapshot = load_snapshot(engine, version)?;
+    let builder = Snapshot::builder_for(KERNEL_ROOT.as_str());
+    let snapshot = builder.at_version(version).build(engine)?;
     let configuration = snapshot.table_configuration().clone();
     Ok((
         snapshot,
         TableDefinition::new(&engine.get_log().location, configuration)?,
     ))
-}
-
-/// Unlike [`read_definition`], accepts a version whose features lakeseek lacks.
-pub(crate) fn read_table_id(engine: &LogEngine, version: Version) -> Result<String, LogError> {
-    let snapshot = load_snapshot(engine, version)?;
-    Ok(snapshot.table_configuration().metadata().id().into())
-}
-
-fn load_snapshot(engine: &LogEngine, version: Version) -> Result<Arc<Snapshot>, LogError> {
-    let builder = Snapshot::builder_for(KERNEL_ROOT.as_str());
-    Ok(builder.at_version(version).build(engine)?)
 }
 
 /// Passes the live files of `snapshot` to `visit`, until that breaks.

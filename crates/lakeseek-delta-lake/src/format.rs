@@ -19,9 +19,9 @@ use xxhash_rust::xxh3::xxh3_128;
 use crate::actions::{read_definition, visit_live_files};
 use crate::definition::TableDefinition;
 use crate::log::{CommitTimes, DeltaLog};
-use crate::manifests::FileGroup;
+use crate::manifests::{FileGroup, FileGroups};
 use crate::metadata_search;
-use crate::versions::{LISTED_VERSION_COUNT, VersionCache, VersionFiles};
+use crate::versions::{LISTED_VERSION_COUNT, VersionCache};
 
 /// Each listing of older commits goes this many times as far back as the one before it.
 const HISTORY_GROWTH_FACTOR: u64 = 16;
@@ -69,8 +69,6 @@ pub(crate) struct DeltaFormat {
     pub definition: Arc<TableDefinition>,
     /// The newest commits, up to `head`.
     pub commits: Arc<CommitTimes>,
-    /// The log is known to have had another table id before this version.
-    pub first_version: Version,
     /// At the last listing, no checkpoint preceded this version.
     pub first_readable_version: Version,
     /// Shared by the states of a log that has only grown.
@@ -86,13 +84,13 @@ impl fmt::Debug for DeltaFormat {
 impl DeltaFormat {
     /// Iterates over `head` and its consecutive ancestors among `commits`, newest first.
     pub fn iter_snapshots(&self, commits: &CommitTimes) -> impl Iterator<Item = Snapshot> {
-        let versions = (self.first_version..=self.head.version).rev();
+        let versions = (0..=self.head.version).rev();
         versions.map_while(|version| {
             let id = version.cast_signed();
             let time_ms = self.commits.get(&version).or(commits.get(&version))?;
             Some(Snapshot {
                 snapshot_id: id,
-                parent_snapshot_id: (version > self.first_version).then_some(id - 1),
+                parent_snapshot_id: (version > 0).then_some(id - 1),
                 // Zero would mean that the table has no sequence numbers.
                 sequence_number: id + 1,
                 timestamp_ms: *time_ms,
@@ -102,7 +100,7 @@ impl DeltaFormat {
         })
     }
 
-    async fn load_version(&self, version: Version) -> Result<VersionFiles, TableError> {
+    async fn load_version(&self, version: Version) -> Result<FileGroups, TableError> {
         let mut cache = self.versions.clone().lock_owned().await;
         if let Some(files) = cache.get_verified_version(version) {
             return Ok(files);
@@ -137,13 +135,10 @@ impl TableFormat for DeltaFormat {
         _: &Storage,
         snapshot: &Snapshot,
     ) -> Result<Vec<ManifestFile>, TableError> {
-        let files = self
-            .load_version(snapshot.snapshot_id.cast_unsigned())
-            .await?;
-        // Some writers replace a table by a commit with another id. The new one was empty until then.
-        let is_own = *files.table_id == *self.definition.get_table_id();
-        let groups = files.groups.iter().filter(|_| is_own);
-        Ok(groups.flat_map(FileGroup::iter_manifests).collect())
+        // A writer may have changed the table id since. The ledger needs those files too.
+        let version = snapshot.snapshot_id.cast_unsigned();
+        let groups = self.load_version(version).await?;
+        Ok(groups.iter().flat_map(FileGroup::iter_manifests).collect())
     }
 
     fn stream_manifests(
@@ -181,8 +176,7 @@ impl TableFormat for DeltaFormat {
             }
             let count = snapshots.len() as u64;
             let oldest_version = self.head.version + 1 - count;
-            let is_exhausted =
-                oldest_version == self.first_version || oldest_version > listed_version;
+            let is_exhausted = oldest_version == 0 || oldest_version > listed_version;
             if is_exhausted || is_sufficient(&history) {
                 return Ok((history, snapshots));
             }

@@ -6,7 +6,6 @@
 //! An idle log is also listed once per `MAX_PROBE_INTERVAL`.
 
 use std::collections::{BTreeMap, HashMap};
-use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -19,10 +18,10 @@ use tokio::sync::Mutex;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::actions::{list_commits, read_commit, read_definition, read_table_id};
+use crate::actions::{list_commits, read_commit, read_definition};
 use crate::definition::TableDefinition;
 use crate::format::{DeltaFormat, HeadCommit, build_changed_log_error};
-use crate::log::{CommitTimes, DeltaLog, LOG_DIRECTORY, LogListing};
+use crate::log::{CommitTimes, DeltaLog, LOG_DIRECTORY};
 use crate::versions::LISTED_VERSION_COUNT;
 
 /// A load of more new commits starts from a checkpoint.
@@ -148,10 +147,6 @@ async fn load_change(
         return load_from_checkpoint(log).await.map(Some);
     }
     Ok(next.map(|next| DeltaFormat {
-        first_version: match next.definition.get_table_id() == last.definition.get_table_id() {
-            true => last.first_version,
-            false => next_version,
-        },
         versions: last.versions.clone(),
         ..next
     }))
@@ -232,8 +227,6 @@ async fn load_from_checkpoint(log: &DeltaLog) -> Result<DeltaFormat, TableError>
         .run_kernel(&log.location, &listing, contents, read)
         .await?;
     let first_readable_version = listing.find_first_readable_version().unwrap_or(version);
-    let (versions, table_id) = (first_readable_version..=version, definition.get_table_id());
-    let first_version = find_first_version(log, &listing, versions, table_id).await?;
     let mut head = HeadCommit {
         version,
         hash,
@@ -246,42 +239,10 @@ async fn load_from_checkpoint(log: &DeltaLog) -> Result<DeltaFormat, TableError>
         log: log.clone(),
         head,
         definition: definition.into(),
-        first_version,
         first_readable_version,
         commits: limit_history(listing.commits),
         versions: Arc::default(),
     })
-}
-
-/// Returns the version at which the table `table_id` replaced the one that the log has at the first of
-/// `versions`, or else 0. A new ledger would otherwise take the history for complete, and know none of
-/// the files that the earlier table removed.
-async fn find_first_version(
-    log: &DeltaLog,
-    listing: &LogListing,
-    versions: RangeInclusive<Version>,
-    table_id: &str,
-) -> Result<Version, TableError> {
-    let has_other_table = async |version| {
-        let read = move |engine: &_| read_table_id(engine, version);
-        match (log.run_kernel(&log.location, listing, HashMap::new(), read)).await {
-            // The ledger's watermark covers an unreadable version.
-            Err(error) if error.get_unreadable_file().is_some() => Ok(false),
-            result => result.map(|id| id != table_id),
-        }
-    };
-    let (mut other_version, mut own_version) = versions.into_inner();
-    if other_version == own_version || !has_other_table(other_version).await? {
-        return Ok(0);
-    }
-    while own_version - other_version > 1 {
-        let version = other_version.midpoint(own_version);
-        match has_other_table(version).await? {
-            true => other_version = version,
-            false => own_version = version,
-        }
-    }
-    Ok(own_version)
 }
 
 fn limit_history(commits: CommitTimes) -> Arc<CommitTimes> {

@@ -6,7 +6,6 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::{ControlFlow, RangeInclusive};
-use std::sync::Arc;
 
 use delta_kernel::Version;
 use lakeseek_source::TableError;
@@ -25,12 +24,6 @@ const MAX_KEPT_VERSION_COUNT: usize = 128;
 /// A listing starts this many versions before the one to read, to find a checkpoint.
 pub(crate) const LISTED_VERSION_COUNT: u64 = 1024;
 
-#[derive(Clone)]
-pub(crate) struct VersionFiles {
-    pub table_id: Arc<str>,
-    pub groups: FileGroups,
-}
-
 /// A position in the log.
 struct Replay {
     version: Version,
@@ -38,19 +31,15 @@ struct Replay {
 }
 
 impl Replay {
-    fn to_version_files(&self) -> (Version, VersionFiles) {
-        let files = VersionFiles {
-            table_id: self.files.definition.get_table_id().into(),
-            groups: self.files.groups.clone(),
-        };
-        (self.version, files)
+    fn to_version_files(&self) -> (Version, FileGroups) {
+        (self.version, self.files.groups.clone())
     }
 }
 
 #[derive(Default)]
 pub(crate) struct VersionCache {
     /// Each with the value of `use_count` at its last use.
-    versions: BTreeMap<Version, (VersionFiles, u64)>,
+    versions: BTreeMap<Version, (FileGroups, u64)>,
     use_count: u64,
     newest: Option<Replay>,
     /// Set until the log is seen to have this commit after the last read of a version.
@@ -58,7 +47,7 @@ pub(crate) struct VersionCache {
 }
 
 impl VersionCache {
-    pub fn get_verified_version(&mut self, version: Version) -> Option<VersionFiles> {
+    pub fn get_verified_version(&mut self, version: Version) -> Option<FileGroups> {
         self.get_version(version)
             .filter(|_| self.unverified_head.is_none())
     }
@@ -69,7 +58,7 @@ impl VersionCache {
         log: &DeltaLog,
         version: Version,
         head: HeadCommit,
-    ) -> Result<VersionFiles, TableError> {
+    ) -> Result<FileGroups, TableError> {
         self.verify_head(log).await?;
         if let Some(files) = self.get_version(version) {
             return Ok(files);
@@ -92,7 +81,7 @@ impl VersionCache {
         Ok(())
     }
 
-    fn get_version(&mut self, version: Version) -> Option<VersionFiles> {
+    fn get_version(&mut self, version: Version) -> Option<FileGroups> {
         let (files, last_use) = self.versions.get_mut(&version)?;
         self.use_count += 1;
         *last_use = self.use_count;
@@ -167,7 +156,7 @@ impl VersionCache {
         Ok(())
     }
 
-    fn insert_versions(&mut self, versions: Vec<(Version, VersionFiles)>) {
+    fn insert_versions(&mut self, versions: Vec<(Version, FileGroups)>) {
         for (version, files) in versions {
             self.use_count += 1;
             self.versions.insert(version, (files, self.use_count));
@@ -222,7 +211,7 @@ async fn apply_commits(
     log: &DeltaLog,
     position: &mut Option<Replay>,
     versions: RangeInclusive<Version>,
-) -> Result<Vec<(Version, VersionFiles)>, TableError> {
+) -> Result<Vec<(Version, FileGroups)>, TableError> {
     let contents = log.fetch_commits(versions.clone()).await?;
     let listing = list_commits(versions.clone());
     let mut replay = position.take().expect("the caller has a position");

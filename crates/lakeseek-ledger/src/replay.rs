@@ -64,10 +64,13 @@ impl Ledger {
                 let table_id = head.table_id;
                 return Ok(Some(Hold::ReplacedTable { table_id }));
             }
-            self.start_table(head.table_id.clone());
+            if !self.has_cursor(table, &head).await? {
+                self.start_table(head.table_id.clone());
+            }
         }
         let header = &self.header;
         if (header.cursor.snapshot, header.log_entry) == (head.snapshot, head.log_entry)
+            && header.cursor.table_id == head.table_id
             && header.last_sequence_number == head.last_sequence_number
         {
             return self.compare_cursor(table, false).await;
@@ -88,11 +91,25 @@ impl Ledger {
         }
         if plan.hold.is_none() {
             self.update_header(|header| {
+                header.cursor.table_id = head.table_id;
                 header.log_entry = head.log_entry;
                 header.last_sequence_number = head.last_sequence_number;
             });
         }
         Ok(plan.hold)
+    }
+
+    /// Returns whether `table`, which has another id than the cursor, continues the cursor's history.
+    /// A commit of a Delta Lake log can change the id.
+    async fn has_cursor(&self, table: &dyn TableHistory, head: &Head) -> Result<bool, TableError> {
+        let cursor = self.header.cursor.snapshot;
+        let Some(cursor) = cursor.filter(|_| table.reuses_snapshot_ids()) else {
+            return Ok(false);
+        };
+        let history = load_history_since(table, &self.header, head).await?;
+        let listed = history.snapshots.get(&cursor.snapshot_id);
+        Ok(listed.is_some_and(|it| it.position == cursor)
+            && self.compare_cursor(table, true).await?.is_none())
     }
 
     /// Returns a hold if `table` has given the cursor's id to a snapshot with other files. Later
