@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use lakeseek_runtime::CpuTimes;
 use lakeseek_storage::{NetworkProbe, RangeReader};
 use prometheus::{Gauge, register_gauge};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -36,6 +37,14 @@ static QUEUE_DELAY: LazyLock<Gauge> = LazyLock::new(|| {
     .expect("the metric name is unique")
 });
 
+static HEDGING_HARM: LazyLock<Gauge> = LazyLock::new(|| {
+    register_gauge!(
+        "lakeseek_storage_hedging_harm_ratio",
+        "The estimated share of lookups that the CPU time of duplicating every read would make late"
+    )
+    .expect("the metric name is unique")
+});
+
 pub(crate) struct LoadMonitor {
     pub admission: Arc<Admission>,
     pub decode_queue: Arc<DecodeQueue>,
@@ -56,8 +65,23 @@ impl LoadMonitor {
         let (network, tolerated_delay) = (NetworkState::default(), controller.tolerated_delay);
         tokio::join!(
             self.run_sampler(controller, &network),
-            self.run_prober(tolerated_delay, &network)
+            self.run_prober(tolerated_delay, &network),
+            self.report_cpu_load()
         );
+    }
+
+    async fn report_cpu_load(&self) {
+        let mut times = CpuTimes::read_current();
+        loop {
+            sleep(RangeReader::CPU_LOAD_INTERVAL).await;
+            let earlier_times = std::mem::replace(&mut times, CpuTimes::read_current());
+            let load =
+                (times.zip(earlier_times)).and_then(|(end, start)| end.compute_load_since(&start));
+            let busy_share = load.map_or(0.0, |load| load.get_foreground_share());
+            let [harm, _] =
+                (self.readers.each_ref()).map(|reader| reader.record_cpu_load(busy_share));
+            HEDGING_HARM.set(harm);
+        }
     }
 
     async fn run_sampler(&self, mut controller: LoadController, network: &NetworkState) {

@@ -18,8 +18,8 @@ const MAX_PRICE: f64 = 1200.0;
 const MISSES_PER_E_FOLD: f64 = 4.0;
 /// The least that is allowed with little traffic, relative to `late_share`.
 const MIN_RELATIVE_MISS_SHARE: f64 = 0.7;
-/// With more unavoidable misses, relative to `late_share`, the target is lost.
-const MAX_RELATIVE_UNAVOIDABLE_SHARE: f64 = 0.6;
+/// With more unavoidable misses, relative to `late_share`, its slack up to the p99 is lost too.
+const MAX_RELATIVE_UNAVOIDABLE_SHARE: f64 = 2.0;
 /// The p99 should hold in periods of this length. An incident is made up for about as long.
 const PERIOD: Duration = Duration::from_secs(20);
 /// How far a period's misses may exceed their mean. With little traffic, this is a larger share.

@@ -3,10 +3,12 @@
 //! A hedge at a fixed percentile comes too late when the latency target is less than twice the
 //! store's normal latency. So hedges are planned backwards from the target: [`model`] learns the
 //! store's latency, [`schedule`] lists the schedules that trade requests against lateness best,
-//! [`miss_price`] sets what a late lookup is worth so that the allowed share is late, and [`planner`]
-//! adds margins, budgets and backoff.
+//! [`miss_price`] sets what a late lookup is worth so that the allowed share is late, [`contention`]
+//! estimates the lateness that the hedges' own CPU time causes, and [`planner`] adds
+//! margins, budgets and backoff.
 
 mod budget;
+mod contention;
 mod histogram;
 mod miss_price;
 mod model;

@@ -8,6 +8,7 @@ use tokio::time::Instant;
 
 use super::MovingAverage;
 use super::budget::Budget;
+use super::contention::Contention;
 use super::histogram::{MAX_STEP, STEP_COUNT};
 use super::miss_price::MissPrice;
 use super::model::{ModelLearner, ResponseSample, STRAGGLER_SHARE};
@@ -28,9 +29,6 @@ const RELAXED_DEADLINE_STEP: usize = STEP_COUNT * 3 / 2;
 const RELAXED_MISS_PRICE: f64 = 400.0;
 /// A duplicate of this length counts as two requests.
 const BYTES_PER_REQUEST: f64 = (1 << 20) as f64;
-/// With a saturated CPU, a lookup that is at most this likely to have a slow read gets no planned hedges.
-/// The CPU time of its duplicates answers more lookups than the duplicates would make timely.
-const MAX_UNHEDGED_MISS_PROBABILITY: f64 = 0.15;
 /// The faster of two duplicates is seldom in the upper half of the store's usual latencies.
 const LATE_DUPLICATE_COUNT: usize = 2;
 const SIZE_CLASS_COUNT: usize = 8;
@@ -67,6 +65,8 @@ pub(crate) struct LookupPlan {
     pub class: LookupClass,
     goal: Goal,
     read_count: usize,
+    /// The lookups that one duplicate of each read makes late, for each that has a slow response.
+    relative_harm: f64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -112,7 +112,7 @@ pub(crate) struct HedgePlanner {
     timer_lateness_seconds: MovingAverage,
     straggler_share: MovingAverage,
     pub throttling: Throttling,
-    is_cpu_saturated: bool,
+    contention: Contention,
     planned_budget: Budget,
     straggler_budget: Budget,
     retry_budget: Budget,
@@ -133,7 +133,7 @@ impl HedgePlanner {
             timer_lateness_seconds: MovingAverage::new(TIMER_RESOLUTION_SECONDS, 256.0),
             straggler_share: MovingAverage::new(0.0, 64.0),
             throttling: Throttling::default(),
-            is_cpu_saturated: false,
+            contention: Contention::new(),
             planned_budget: Budget::new(hedge_budget),
             straggler_budget: Budget::new(hedge_budget.min(1.5 * STRAGGLER_SHARE)),
             retry_budget: Budget::new(0.5),
@@ -164,6 +164,7 @@ impl HedgePlanner {
             limit_seconds,
             miss_price: self.miss_price.get_price(),
         };
+        let mut relative_harm = 0.0;
         let goal = match self.learner.model.as_ref().map(|model| &model.completion) {
             None => target,
             Some(completion) if completion[STEP_COUNT] > MAX_LATE_SHARE => {
@@ -174,9 +175,10 @@ impl HedgePlanner {
                 let late_share = completion[deadline_step];
                 // Hedges cannot help a read that is late only because of the node's own queues.
                 let expected_slow_reads = completion[MAX_STEP] * load.read_count as f64;
+                relative_harm = self.contention.sample_harm() / expected_slow_reads;
                 let is_hopeless =
                     |best: &Schedule| best.compute_miss_probability(load.read_count) > 0.5;
-                if self.is_cpu_saturated && expected_slow_reads <= MAX_UNHEDGED_MISS_PROBABILITY {
+                if self.contention.is_saturated && relative_harm >= 1.0 {
                     Goal::StragglersOnly
                 } else if late_share > MAX_LATE_SHARE
                     || self
@@ -197,6 +199,7 @@ impl HedgePlanner {
             },
             goal,
             read_count: load.read_count,
+            relative_harm,
         }
     }
 
@@ -222,10 +225,16 @@ impl HedgePlanner {
                 schedule.duplicate_count * requests_per_duplicate
                     + miss_price * schedule.compute_miss_probability(lookup.read_count)
             };
-            let schedules = self
-                .get_frontier(deadline_step, lookup.class.size_class)
-                .iter();
+            let schedules = self.get_frontier(deadline_step, lookup.class.size_class);
+            // A schedule that prevents a part of the misses may cause that part of the harm.
+            let is_worthwhile = |schedule: &&Schedule| {
+                let prevented_share =
+                    1.0 - schedule.late_probability / schedules[0].late_probability;
+                schedule.duplicate_count * lookup.relative_harm <= prevented_share
+            };
             let best = schedules
+                .iter()
+                .filter(is_worthwhile)
                 .map(|schedule| (compute_cost(schedule), schedule))
                 .min_by(|left, right| left.0.total_cmp(&right.0));
             steps.extend(
@@ -243,6 +252,11 @@ impl HedgePlanner {
             |late_step: &usize| steps.iter().any(|step| step + STEP_COUNT / 4 >= *late_step);
         if let Some(step) = late_step.filter(|step| !is_covered(step)) {
             steps.extend([step; LATE_DUPLICATE_COUNT]);
+        }
+        if let Some(model) = &self.learner.model {
+            let get_lateness = |step: &usize| model.completion[STEP_COUNT.saturating_sub(*step)];
+            let late_probability = steps.iter().chain(&[0]).map(get_lateness).product();
+            self.contention.record_read(late_probability);
         }
         let to_delay = |step: usize| {
             let seconds = step as f64 * self.get_step_seconds() - self.timer_lateness_seconds.value;
@@ -316,8 +330,9 @@ impl HedgePlanner {
         finish.mean_deviation_seconds.add_sample(deviation);
         finish.mean_seconds.add_sample(seconds);
         let is_late = age.as_secs_f64() > self.estimate_usable_seconds();
+        self.contention.record_answer(is_late);
         // More duplicates would add to the lateness that comes from the node's own queues.
-        if !self.is_cpu_saturated {
+        if !self.contention.is_saturated {
             let is_avoidable = !class.is_out_of_reach && !self.throttling.limits_hedges();
             self.miss_price.record_answer(now, is_late, is_avoidable);
         }
@@ -325,13 +340,22 @@ impl HedgePlanner {
 
     /// Records a lookup that needed no read. It was on time, which lets more of the others be late.
     pub fn record_lookup_without_reads(&mut self, now: Instant) {
-        if !self.is_cpu_saturated {
+        self.contention.record_answer(false);
+        if !self.contention.is_saturated {
             self.miss_price.record_answer(now, false, true);
         }
     }
 
     pub fn set_cpu_saturated(&mut self, is_saturated: bool) {
-        self.is_cpu_saturated = is_saturated;
+        self.contention.is_saturated = is_saturated;
+    }
+
+    pub fn record_cpu_load(&mut self, busy_share: f64) {
+        self.contention.end_period(busy_share);
+    }
+
+    pub fn estimate_harm(&self) -> f64 {
+        self.contention.estimate_harm()
     }
 
     pub fn record_timer_lateness(&mut self, lateness: Duration) {

@@ -141,6 +141,7 @@ impl Simulation<'_> {
             first_byte_time: latency,
             transfer_time: Duration::ZERO,
             length: 0,
+            weight: 1,
         });
     }
 

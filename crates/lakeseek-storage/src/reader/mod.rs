@@ -48,6 +48,8 @@ pub struct ReaderConfig {
     pub late_share: f64,
     /// The most duplicates per read, on average. Zero disables hedging.
     pub hedge_budget: f64,
+    /// The losers of a longer read are cancelled, which closes their connections.
+    pub max_drained_bytes: u64,
 }
 
 impl Default for ReaderConfig {
@@ -57,6 +59,7 @@ impl Default for ReaderConfig {
             // The rest of the 1% is slack for pauses, and for delays that a node cannot see.
             late_share: 0.005,
             hedge_budget: 1.5,
+            max_drained_bytes: 1 << 20,
         }
     }
 }
@@ -89,6 +92,7 @@ struct ReaderState {
     storage: Storage,
     planner: Mutex<HedgePlanner>,
     latency_target: Duration,
+    max_drained_bytes: u64,
     in_flight_reads: InFlightReads,
     /// For the host of a recent read.
     network_probe: Mutex<Option<NetworkProbe>>,
@@ -106,11 +110,14 @@ struct ReadStarter {
 }
 
 impl RangeReader {
+    pub const CPU_LOAD_INTERVAL: Duration = Duration::from_millis(250);
+
     pub fn new(storage: Storage, config: ReaderConfig) -> Self {
         Self(Arc::new(ReaderState {
             storage,
             planner: Mutex::new(HedgePlanner::new(&config)),
             latency_target: config.latency_target,
+            max_drained_bytes: config.max_drained_bytes,
             in_flight_reads: InFlightReads::default(),
             network_probe: Mutex::default(),
         }))
@@ -223,6 +230,15 @@ impl RangeReader {
         self.0.planner.lock().set_cpu_saturated(is_saturated);
     }
 
+    /// Reports the share of the machine's CPU time that lookups could not have taken. Call it every
+    /// [`Self::CPU_LOAD_INTERVAL`]. Returns the estimated share of lookups that duplicating every read
+    /// would make late.
+    pub fn record_cpu_load(&self, busy_share: f64) -> f64 {
+        let mut planner = self.0.planner.lock();
+        planner.record_cpu_load(busy_share);
+        planner.estimate_harm()
+    }
+
     /// Returns a probe of the network to the store, if a read has started since the last call.
     pub fn take_network_probe(&self) -> Option<NetworkProbe> {
         self.0.network_probe.lock().take()
@@ -280,6 +296,8 @@ impl ReadStarter {
                 read: &read,
                 tracer,
                 usage,
+                cancels_losers: read.length() > state.max_drained_bytes,
+                sample_weight: 1.into(),
             };
             poll_with_prefetch(pin!(hedged_read.run(registration))).await;
         });

@@ -3,6 +3,7 @@
 //! To print the comparisons with other policies and with the optimum:
 //! `cargo test -p lakeseek-storage --lib simulation -- --nocapture`
 
+mod machine;
 mod optimum;
 
 use std::cmp::Reverse;
@@ -172,6 +173,7 @@ impl Simulation {
                 first_byte_time: from_ms(latency_ms),
                 transfer_time: Duration::ZERO,
                 length: 0,
+                weight: 1,
             };
             simulation.push_event(start_ms + latency_ms, Event::Response(sample));
             start_ms + latency_ms
