@@ -227,7 +227,12 @@ async fn answer_request(
     }
     let arrival = Instant::now();
     let request: LookupRequest = serde_json::from_slice(&request.collect().await?.to_bytes())?;
-    let listener_id: i64 = request.key.context("key is required")?.0.parse()?;
+    let listener_id: i64 = request
+        .key
+        .context("key is required")?
+        .0
+        .to_string()
+        .parse()?;
     let parse_bound = |text: Option<String>| {
         text.map(|text| {
             OrderType::Instant {

@@ -263,9 +263,9 @@ impl Client {
             timeout,
             known_tag: None,
         };
-        let key_text = request.key.as_ref().map(|key| key.0.as_str());
+        let key_parts = request.key.as_ref().map(|key| &key.0[..]);
         self.dispatcher
-            .send_lookup(&api_request, index, key_text)
+            .send_lookup(&api_request, index, key_parts)
             .await
     }
 

@@ -68,7 +68,7 @@ impl Dispatcher {
         self: &Arc<Self>,
         request: &ApiRequest,
         index: &str,
-        key_text: Option<&str>,
+        key_parts: Option<&[String]>,
     ) -> Result<NodeResponse> {
         let now_ms = self.created_at.elapsed().as_millis() as u64;
         let interval_ms = match now_ms < self.restart_period_end_ms.load(Relaxed) {
@@ -82,7 +82,7 @@ impl Dispatcher {
             // After a failure, the previous topology stays in use.
             tokio::spawn(async move { dispatcher.refresh_topology().await });
         }
-        let preferred_nodes = key_text.and_then(|key| {
+        let preferred_nodes = key_parts.and_then(|key| {
             let table = self.routing_table.load();
             table.list_preferred_nodes(index, key, &self.frequencies)
         });

@@ -39,5 +39,7 @@ mod zone;
 pub use client::{Client, Rows};
 pub use config::ClientConfig;
 pub use error::{ClientError, Result};
-pub use lakeseek_types::wire::{self, Columns, KeyText, LookupRequest, Order, SnapshotInfo};
+pub use lakeseek_types::wire::{
+    self, Columns, KeyParts, KeyText, LookupRequest, Order, SnapshotInfo,
+};
 pub use response::{Format, RawResponse};

@@ -170,11 +170,15 @@ impl RoutingTable {
     pub fn list_preferred_nodes(
         &self,
         index: &str,
-        key_text: &str,
+        key_parts: &[String],
         frequencies: &KeyFrequencies,
     ) -> Option<NodeList> {
         let routing = self.indexes.get(index)?;
-        let key_hash = routing.key_type.parse_key(key_text).ok()?.bucket_hash() as usize;
+        let key_hash = routing
+            .build_key_codec()
+            .parse_key(key_parts)
+            .ok()?
+            .bucket_hash() as usize;
         let shard_count = routing.replicas.len();
         let replicas = &routing.replicas[key_hash.checked_rem(shard_count)?];
         let route = KeyRoute {

@@ -8,6 +8,7 @@ use lakeseek_source::{
     DiffOptions, FileTask, FileTracker, TableReader, TableSource, TableState, plan_scan,
 };
 use lakeseek_storage::Storage;
+use lakeseek_types::KeySpec;
 use rand::prelude::*;
 use roaring::RoaringTreemap;
 
@@ -154,7 +155,7 @@ struct IndexModel {
 impl IndexModel {
     async fn index_state(&mut self, reader: &TableReader, state: &TableState) -> Files {
         let options = DiffOptions {
-            key_field_id: state.schema.find_by_name("id").unwrap().id,
+            key: KeySpec::from_field_id(state.schema.find_by_name("id").unwrap().id),
             next_file_id: self.next_file_id,
             max_new_file_count: usize::MAX,
         };

@@ -254,10 +254,9 @@ fn build_state(format: &DeltaFormat) -> TableState {
     let (log, definition) = (&format.log, &format.definition);
     let (version, schema) = (format.head.version, &definition.schema);
     let mut snapshots = format.iter_snapshots(&format.commits);
-    let names = schema
-        .fields
-        .iter()
-        .map(|it| (it.name.clone(), vec![it.id]));
+    // A column replaces a member of the same name.
+    let members = schema.list_members();
+    let names = (members.iter().chain(&schema.fields)).map(|it| (it.name.clone(), vec![it.id]));
     TableState {
         format: Arc::new(format.clone()),
         metadata_location: log.build_commit_url(version),

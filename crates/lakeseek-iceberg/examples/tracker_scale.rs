@@ -18,6 +18,7 @@ use std::time::Instant;
 
 use lakeseek_source::{DiffOptions, FileTracker, TableReader, TableState};
 use lakeseek_storage::{Storage, StorageConfig};
+use lakeseek_types::KeySpec;
 use serde_json::{Value, json};
 
 use crate::test_files::{Content, KEY, MANIFEST_LIST_SCHEMA, MANIFEST_SCHEMA, encode_avro};
@@ -84,7 +85,7 @@ async fn follow_state(name: &str, tracker: &mut FileTracker, state: &TableState)
     let (start, mut task_count) = (Instant::now(), 0);
     loop {
         let options = DiffOptions {
-            key_field_id: KEY,
+            key: KeySpec::from_field_id(KEY),
             next_file_id: tracker.get_totals().data_file_count,
             max_new_file_count: 100_000,
         };

@@ -299,7 +299,11 @@ impl MetadataJson {
         let mut schemas = Vec::from_iter(self.schemas.iter().flatten().chain(&self.schema));
         schemas.sort_by_key(|schema| schema.schema_id);
         let mut ids_by_name = HashMap::<_, Vec<_>>::new();
-        for (name, id) in schemas.into_iter().flat_map(SchemaJson::iter_columns) {
+        let columns = Vec::from_iter(schemas.iter().flat_map(|schema| schema.iter_columns()));
+        let column_names = HashSet::<_>::from_iter(columns.iter().map(|(name, _)| name.clone()));
+        let members = schemas.into_iter().flat_map(SchemaJson::iter_members);
+        let members = members.filter(|(name, _)| !column_names.contains(name));
+        for (name, id) in columns.into_iter().chain(members) {
             let ids = ids_by_name.entry(name).or_default();
             ids.retain(|other| *other != id);
             ids.push(id);

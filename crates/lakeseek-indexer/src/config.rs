@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 pub use lakeseek_metadata::MAX_SHARD_COUNT;
 use lakeseek_storage::join_url;
+use lakeseek_types::KeyNames;
 use serde::{Deserialize, Serialize};
 
 /// One index over one table.
@@ -23,7 +24,9 @@ pub struct IndexConfig {
     /// The branch or tag to follow; the default is `main`.
     #[serde(rename = "ref", alias = "branch", alias = "tag")]
     pub reference: Option<String>,
-    pub key_column: String,
+    /// One column, or a list of up to four. A name with dots can be a member of a struct.
+    #[serde(rename = "key_column", alias = "key_columns")]
+    pub key_columns: KeyNames,
     pub order_column: Option<String>,
     /// Which column `key_column` or `order_column` means, if several columns have had that name.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]

@@ -2,9 +2,9 @@
 
 use arrow::array::{ArrayRef, new_empty_array};
 use lakeseek_metadata::{ConfiguredDefinition, IncludedColumn, IndexDefinition};
-use lakeseek_source::TableState;
+use lakeseek_source::{Field, TableState};
 use lakeseek_storage::{Location, Storage};
-use lakeseek_types::{KeyColumn, OrderType, Sums};
+use lakeseek_types::{KeyColumn, KeyNames, KeySpec, OrderType, Sums};
 
 use crate::error::{IndexingError, Result};
 use crate::sort_columns::{SortColumnResolver, find_value_column, is_dropped_column};
@@ -29,16 +29,8 @@ pub(crate) fn resolve_definition(
         let is_dropped = is_dropped_column(table, name);
         established.is_some_and(|others| is_dropped || others.iter().copied().any(has_column))
     };
-    let key_id = resolver.find_key_id(&configured.key_column)?;
-    let check_key = |array| Ok(KeyColumn::new(&array).map(drop)?);
     let mut definition = IndexDefinition {
-        key_field_id: resolve_column(
-            table,
-            "key_column",
-            &configured.key_column,
-            key_id,
-            check_key,
-        )?,
+        key: resolve_key(&configured.key_columns, resolver)?,
         configured: configured.clone(),
         ..IndexDefinition::default()
     };
@@ -69,6 +61,23 @@ pub(crate) fn resolve_definition(
     Ok(definition)
 }
 
+fn resolve_key(names: &KeyNames, resolver: &SortColumnResolver) -> Result<KeySpec> {
+    let (table, setting, mut field_ids) = (resolver.table, names.get_setting(), Vec::new());
+    for (part_index, name) in names.iter().enumerate() {
+        let known_id = resolver.find_key_id(names, part_index)?;
+        let known = known_id.and_then(|id| table.schema.find_column(id));
+        let Some(field) = known.or_else(|| table.schema.find_column_by_name(name)) else {
+            let fields = [&table.schema.fields[..], &table.schema.list_members()].concat();
+            return Err(build_unknown_column_error(setting, name, &fields));
+        };
+        check_column_type(table, name, field.id, |array| {
+            Ok(KeyColumn::new(&array).map(drop)?)
+        })?;
+        field_ids.push(field.id);
+    }
+    KeySpec::new(&field_ids).map_err(|error| IndexingError::InvalidDefinition(error.to_string()))
+}
+
 /// Omits the key and order columns, which every row has.
 fn resolve_included_columns(
     definition: &IndexDefinition,
@@ -81,13 +90,13 @@ fn resolve_included_columns(
     for name in &configured.included_columns {
         let known_id = previous.and_then(|previous| previous.find_included_id(name));
         let is_implied_name =
-            *name == configured.key_column || Some(name) == configured.order_column.as_ref();
+            configured.key_columns.contains(name) || Some(name) == configured.order_column.as_ref();
         let field_id = match resolve_column(table, "included_columns", name, known_id, |_| Ok(())) {
             Err(_) if !is_strict || is_implied_name => continue,
             result => result?,
         };
         if !is_implied_name
-            && field_id != definition.key_field_id
+            && definition.key.find_part(field_id).is_none()
             && Some(field_id) != definition.order_field_id
         {
             let (name, field_id) = (name.clone(), Some(field_id));
@@ -116,20 +125,32 @@ fn resolve_column(
                  are supported"
             )));
         }
-        let mut names: Vec<_> = schema.fields.iter().map(|field| &field.name).collect();
-        names.sort_by_cached_key(|candidate| strsim::damerau_levenshtein(candidate, name));
-        names.truncate(3);
-        return Err(IndexingError::InvalidDefinition(format!(
-            "{setting} names {name:?}, which is not a column of the table; the nearest names are \
-             {names:?}"
-        )));
+        return Err(build_unknown_column_error(setting, name, &schema.fields));
     };
-    schema
-        .build_arrow_schema(&[field.id])
+    check_column_type(table, name, field.id, check_type)?;
+    Ok(field.id)
+}
+
+fn build_unknown_column_error(setting: &str, name: &str, fields: &[Field]) -> IndexingError {
+    let mut names: Vec<_> = fields.iter().map(|field| &field.name).collect();
+    names.sort_by_cached_key(|candidate| strsim::damerau_levenshtein(candidate, name));
+    names.truncate(3);
+    IndexingError::InvalidDefinition(format!(
+        "{setting} names {name:?}, which is not a column of the table; the nearest names are \
+         {names:?}"
+    ))
+}
+
+fn check_column_type(
+    table: &TableState,
+    name: &str,
+    field_id: i32,
+    check_type: impl Fn(ArrayRef) -> anyhow::Result<()>,
+) -> Result<()> {
+    (table.schema.build_arrow_schema(&[field_id]))
         .map_err(Into::into)
         .and_then(|selected| check_type(new_empty_array(selected.field(0).data_type())))
-        .map_err(|error| IndexingError::InvalidDefinition(format!("column {name:?}: {error}")))?;
-    Ok(field.id)
+        .map_err(|error| IndexingError::InvalidDefinition(format!("column {name:?}: {error}")))
 }
 
 /// Returns how `location` overlaps one of the locations of `table`, if it does.

@@ -1,8 +1,9 @@
-//! Decides which columns `key_column` and `order_column` mean, for nodes and commands alike.
+//! Decides which columns `key_columns` and `order_column` mean, for nodes and commands alike.
 //!
 //! A configuration may keep a column's old name, and another column may take that name later. So a
 //! name that several columns have had is resolved only by a known field id.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use lakeseek_cluster::read_head;
 use lakeseek_metadata::{IndexDefinition, IndexPaths, VersionManifest, read_object};
 use lakeseek_source::{Field, TableState};
 use lakeseek_storage::Storage;
+use lakeseek_types::{KeyNames, KeySpec};
 use tokio::time::timeout;
 
 use crate::IndexConfig;
@@ -29,17 +31,21 @@ pub(crate) struct SortColumnResolver<'a> {
 }
 
 impl SortColumnResolver<'_> {
-    pub fn find_key_id(&self, name: &str) -> Result<Option<i32>> {
-        let built = self
-            .previous
-            .and_then(|built| built.iter_sort_columns().next());
-        self.find_field_id("key_column", name, built)
+    pub fn find_key_id(&self, names: &KeyNames, part_index: usize) -> Result<Option<i32>> {
+        let built = (self.previous).and_then(|built| built.iter_key_columns().nth(part_index));
+        self.find_field_id(names.get_setting(), &names[part_index], built)
+    }
+
+    /// Returns `None` if the table lacks a part of the configured key.
+    pub fn find_key(&self) -> Result<Option<KeySpec>> {
+        let names = &self.index.key_columns;
+        let field_ids = (0..names.len()).map(|part_index| self.find_key_id(names, part_index));
+        let field_ids: Option<Vec<_>> = field_ids.collect::<Result<_>>()?;
+        Ok(field_ids.and_then(|field_ids| KeySpec::new(&field_ids).ok()))
     }
 
     pub fn find_order_id(&self, name: &str) -> Result<Option<i32>> {
-        let built = self
-            .previous
-            .and_then(|built| built.iter_sort_columns().nth(1));
+        let built = self.previous.and_then(IndexDefinition::get_order_column);
         self.find_field_id("order_column", name, built)
     }
 
@@ -55,16 +61,17 @@ impl SortColumnResolver<'_> {
         let indexed = built
             .and_then(|(built_name, id)| {
                 schema
-                    .find_by_id(id)
+                    .find_column(id)
                     .filter(|field| built_name == name || field.name == name)
             })
-            .or_else(|| schema.find_by_id(*self.served_field_ids?.get(name)?))
+            .or_else(|| schema.find_column(*self.served_field_ids?.get(name)?))
             .filter(|field| schema.allows_renames() || field.name == name);
-        let candidates = match indexed {
-            Some(field) => vec![field],
+        let candidates = match &indexed {
+            Some(field) => vec![field.clone()],
             None => list_columns_named(self.table, name),
         };
-        let describe_field = |field: &&Field| format!("field {}, now {:?}", field.id, field.name);
+        let describe_field =
+            |field: &Cow<Field>| format!("field {}, now {:?}", field.id, field.name);
         let fields = Vec::from_iter(candidates.iter().map(describe_field)).join(", or ");
         match (self.index.field_ids.get(name), &candidates[..]) {
             (_, []) => Ok(None),
@@ -85,16 +92,16 @@ impl SortColumnResolver<'_> {
 }
 
 /// Lists the columns of `table` that have `name`, or had it in an earlier schema, oldest use first.
-fn list_columns_named<'a>(table: &'a TableState, name: &str) -> Vec<&'a Field> {
+fn list_columns_named<'a>(table: &'a TableState, name: &str) -> Vec<Cow<'a, Field>> {
     let ids = table.field_ids_by_name.get(name).into_iter().flatten();
-    ids.filter_map(|id| table.schema.find_by_id(*id)).collect()
+    ids.filter_map(|id| table.schema.find_column(*id)).collect()
 }
 
 /// Returns whether the column that last had `name` is dropped. An earlier one does not replace it.
 pub(crate) fn is_dropped_column(table: &TableState, name: &str) -> bool {
     let last_id = table.field_ids_by_name.get(name).and_then(|ids| ids.last());
-    last_id.is_some_and(|id| table.schema.find_by_id(*id).is_none())
-        && table.schema.find_by_name(name).is_none()
+    last_id.is_some_and(|id| table.schema.find_column(*id).is_none())
+        && table.schema.find_column_by_name(name).is_none()
 }
 
 /// What the index store says about the columns of an index. Unreadable objects count as absent.
@@ -152,8 +159,11 @@ pub async fn resolve_column_names(
     let find_name = |id: Option<i32>| Some(table.schema.find_by_id(id?)?.name.clone());
     let keep_unknown = |name: &String| (!is_dropped_column(table, name)).then(|| name.clone());
     let mut resolved = index.clone();
-    if let Some(name) = find_name(resolver.find_key_id(&index.key_column)?) {
-        resolved.key_column = name;
+    if let Some(names) = resolver
+        .find_key()?
+        .and_then(|key| table.schema.find_key_names(key))
+    {
+        resolved.key_columns = names;
     }
     if let Some(name) = &index.order_column {
         resolved.order_column =
@@ -185,6 +195,7 @@ pub(crate) fn find_value_column<'a>(
         .or_else(|| {
             list_columns_named(table, name)
                 .pop()
+                .and_then(|field| table.schema.find_by_id(field.id))
                 .filter(|_| !is_dropped_column(table, name))
         })
 }

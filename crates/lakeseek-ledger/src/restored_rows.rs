@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 
 use futures::TryStreamExt;
 use lakeseek_source::{FieldIds, FileScan, TableError, TableReader, TableSchema};
-use lakeseek_types::{Key, KeyColumn, RowDigest};
+use lakeseek_types::{Key, KeyColumns, KeySpec, RowDigest};
 use roaring::RoaringTreemap;
 
 use crate::check::find_restorations;
@@ -167,21 +167,22 @@ impl RestoredRows {
         &self,
         reader: &TableReader,
         schema: &TableSchema,
-        key_field_id: i32,
+        key: KeySpec,
     ) -> Result<BTreeSet<Key>, TableError> {
         let mut field_ids = schema.list_readable_field_ids();
-        field_ids.retain(|id| *id != key_field_id);
-        field_ids.insert(0, key_field_id);
+        field_ids.retain(|id| key.find_part(*id).is_none());
+        field_ids.splice(..0, key.field_ids().iter().copied());
         let mut counts = RowCounts {
             reader,
             schema,
             field_ids,
+            part_count: key.part_count(),
             counts: HashMap::new(),
         };
         let mut keys = BTreeSet::new();
         for (scan, positions) in &self.files {
             if let Some(positions) = positions.clone() {
-                let rows = reader.group_rows_by_key(schema, key_field_id, &scan.file, positions);
+                let rows = reader.group_rows_by_key(schema, key, &scan.file, positions);
                 let mut batches = rows.await?;
                 while let Some(rows_by_key) = batches.try_next().await? {
                     keys.extend(rows_by_key.into_keys());
@@ -206,8 +207,9 @@ impl RestoredRows {
 struct RowCounts<'a> {
     reader: &'a TableReader,
     schema: &'a TableSchema,
-    /// The key column comes first.
+    /// The parts of the key come first.
     field_ids: Vec<i32>,
+    part_count: usize,
     counts: HashMap<(Key, RowDigest), i64>,
 }
 
@@ -218,7 +220,7 @@ impl RowCounts<'_> {
         let batches = reader.scan_file(self.schema, scan, &self.field_ids, FieldIds::Omit);
         let mut batches = batches.await?;
         while let Some(batch) = batches.try_next().await? {
-            let keys = KeyColumn::new(batch.column(0))
+            let keys = KeyColumns::new(&batch.columns()[..self.part_count])
                 .map_err(|error| TableError::corrupt(&scan.file.path, error))?;
             for index in 0..batch.num_rows() {
                 let Some(key) = keys.get(index) else { continue };

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use lakeseek_index::LiveLayout;
 use lakeseek_source::TableSchema;
-use lakeseek_types::{FileId, Version};
+use lakeseek_types::{FileId, KeySpec, Version};
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -45,9 +45,9 @@ pub struct CoveringLayout {
 }
 
 impl CoveringLayout {
-    pub fn new(schema: &TableSchema, key_field_id: i32) -> Self {
+    pub fn new(schema: &TableSchema, key: KeySpec) -> Self {
         let mut field_ids = schema.list_readable_field_ids();
-        field_ids.retain(|id| *id != key_field_id);
+        field_ids.retain(|id| key.find_part(*id).is_none());
         let encoded = postcard::to_stdvec(&(schema, &field_ids)).expect("a schema is serializable");
         let id = xxh3_64(&encoded);
         Self { id, field_ids }

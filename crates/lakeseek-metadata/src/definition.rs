@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use lakeseek_index::LiveColumns;
 use lakeseek_source::{Field, TableSchema};
+use lakeseek_types::{KeyNames, KeySpec};
 use serde::{Deserialize, Serialize};
 
 use crate::covering_usage::{CoveringLayout, CoveringUsage, IncludedUsage};
@@ -22,7 +23,8 @@ pub struct ConfiguredDefinition {
     /// The table's name in its catalog, or its metadata location.
     pub table: String,
     pub reference: String,
-    pub key_column: String,
+    #[serde(rename = "key_column")]
+    pub key_columns: KeyNames,
     pub order_column: Option<String>,
     pub sum_columns: Vec<String>,
     #[serde(default)]
@@ -47,7 +49,8 @@ impl ConfiguredDefinition {
 /// can only be removed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IndexDefinition {
-    pub key_field_id: i32,
+    #[serde(rename = "key_field_id")]
+    pub key: KeySpec,
     /// `None` also if the table has lost the configured column.
     pub order_field_id: Option<i32>,
     pub sum_field_ids: Vec<i32>,
@@ -110,7 +113,7 @@ impl IndexDefinition {
 
     /// Returns whether both definitions give the same records.
     pub fn has_same_fields(&self, other: &Self) -> bool {
-        self.order_field_id == other.order_field_id
+        (self.key, self.order_field_id) == (other.key, other.order_field_id)
             && self.list_field_ids() == other.list_field_ids()
             && self.included_columns.is_some() == other.included_columns.is_some()
             && BTreeSet::from_iter(self.iter_included_ids()) == other.iter_included_ids().collect()
@@ -137,10 +140,11 @@ impl IndexDefinition {
             let mut columns = self.included_columns.iter().flatten();
             let field_id = schema.find_by_name(name).map(|field| field.id);
             columns.any(|column| column.name == *name && column.field_id.is_some())
-                || *name == configured.key_column
+                || configured.key_columns.contains(name)
                 || Some(name) == configured.order_column.as_ref()
-                || field_id
-                    .is_some_and(|id| id == self.key_field_id || Some(id) == self.order_field_id)
+                || field_id.is_some_and(|id| {
+                    self.key.find_part(id).is_some() || Some(id) == self.order_field_id
+                })
         };
         let names = Vec::from_iter(
             configured
@@ -181,9 +185,9 @@ impl IndexDefinition {
     ) -> LiveColumns {
         let find_positions =
             |ids: &Vec<i32>| Some((ids.len(), self.find_sum_positions(ids.len())?));
-        let layouts = covering.iter_schemas(schema).map(|written| {
-            CoveringLayout::new(written, self.key_field_id).compare_schemas(written, schema)
-        });
+        let layouts = covering
+            .iter_schemas(schema)
+            .map(|written| CoveringLayout::new(written, self.key).compare_schemas(written, schema));
         LiveColumns {
             lacks_order_column: self.order_field_id.is_none(),
             sum_positions: self
@@ -215,21 +219,25 @@ impl IndexDefinition {
     /// Lists the key, order and sum field ids, in that order. An id may occur more than once.
     pub fn list_field_ids(&self) -> Vec<i32> {
         [
-            &[self.key_field_id],
+            self.key.field_ids(),
             self.order_field_id.as_slice(),
             &self.sum_field_ids,
         ]
         .concat()
     }
 
-    /// Iterates over the configured name and the field id of the key column and the order column.
-    pub fn iter_sort_columns(&self) -> impl Iterator<Item = (String, i32)> {
-        let order = self
-            .configured
+    /// Iterates over the configured name and the field id of each part of the key.
+    pub fn iter_key_columns(&self) -> impl Iterator<Item = (String, i32)> {
+        let names = self.configured.key_columns.iter().cloned();
+        names.zip(self.key.field_ids().iter().copied())
+    }
+
+    /// Returns the configured name and the field id of the column by which answers are sorted.
+    pub fn get_order_column(&self) -> Option<(String, i32)> {
+        self.configured
             .order_column
             .clone()
-            .zip(self.get_answer_order_id());
-        std::iter::once((self.configured.key_column.clone(), self.key_field_id)).chain(order)
+            .zip(self.get_answer_order_id())
     }
 
     /// Iterates over the configured name and the field id of each of `sum_field_ids`.
@@ -288,38 +296,46 @@ impl IndexDefinition {
         names
     }
 
-    /// Fails unless `own` names this key column and order column in `schema`.
+    /// Fails unless `own` names these key columns and this order column in `schema`.
     pub fn check_settings(
         &self,
         own: &ConfiguredDefinition,
         schema: &TableSchema,
     ) -> Result<(), DefinitionMismatch> {
         let built = &self.configured;
-        let columns = [
-            (
-                "key_column",
-                Some(self.key_field_id),
-                Some(&built.key_column),
-                Some(&own.key_column),
-            ),
-            (
-                "order_column",
-                self.get_answer_order_id(),
-                built.order_column.as_ref(),
-                own.order_column.as_ref(),
-            ),
-        ];
-        for (setting, field_id, built_name, own_name) in columns {
-            let current_name = field_id
-                .and_then(|id| schema.find_by_id(id))
-                .map(|field| &field.name);
-            if own_name != built_name && own_name != current_name {
-                let [built_name, own_name] =
-                    [built_name, own_name].map(|name| name.map_or("(none)", |name| name));
-                return Err(DefinitionMismatch::new(setting, built_name, own_name));
-            }
+        let is_current_name = |name: &String, field_id| {
+            schema
+                .find_column(field_id)
+                .is_some_and(|field| field.name == *name)
+        };
+        let (own_key, built_key) = (&own.key_columns, &built.key_columns);
+        let mut parts = own_key
+            .iter()
+            .zip(built_key.iter())
+            .zip(self.key.field_ids());
+        if own_key.len() != built_key.len()
+            || !parts
+                .all(|((name, built_name), id)| name == built_name || is_current_name(name, *id))
+        {
+            let setting = built_key.get_setting();
+            return Err(DefinitionMismatch::new(setting, built_key, own_key));
         }
-        Ok(())
+        if own.order_column == built.order_column {
+            return Ok(());
+        }
+        let order_field = self
+            .get_answer_order_id()
+            .and_then(|id| schema.find_by_id(id));
+        if own.order_column.as_ref() == order_field.map(|field| &field.name) {
+            return Ok(());
+        }
+        let [built_name, own_name] =
+            [built, own].map(|it| it.order_column.as_deref().unwrap_or("(none)"));
+        Err(DefinitionMismatch::new(
+            "order_column",
+            built_name,
+            own_name,
+        ))
     }
 }
 
@@ -349,11 +365,11 @@ impl DefinitionMismatch {
         self.setting == "order_column"
     }
 
-    fn new(setting: &'static str, built: &str, own: &str) -> Self {
+    fn new(setting: &'static str, built: impl ToString, own: impl ToString) -> Self {
         Self {
             setting,
-            built: built.into(),
-            own: own.into(),
+            built: built.to_string(),
+            own: own.to_string(),
         }
     }
 }

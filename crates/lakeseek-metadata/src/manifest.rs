@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use lakeseek_index::SegmentRef;
 use lakeseek_source::{BucketView, Snapshot, SnapshotPosition, TableSchema};
-use lakeseek_types::{BodyError, Version, decode_named_fields};
+use lakeseek_types::{BodyError, KeyCodec, Version, decode_named_fields};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::{
@@ -62,6 +62,13 @@ pub struct VersionManifest {
     pub ancestor_nonces: Vec<VersionNonce>,
 }
 
+impl VersionManifest {
+    /// Returns `None` if `schema` has no valid key columns.
+    pub fn find_key_codec(&self) -> Option<KeyCodec> {
+        self.schema.find_key_codec(self.definition.key)
+    }
+}
+
 impl Serialize for VersionManifest {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         Self::serialize(self, serializer)
@@ -88,9 +95,10 @@ impl StoredFormat for VersionManifest {
     const MAGIC: [u8; 4] = *b"LSVM";
     const FORMAT_VERSION: u8 = 3;
 
-    /// A reader of version 2 would ignore `bucket_view`, and answer without the hidden files.
+    /// A reader of version 2 would ignore `bucket_view`, and answer without the hidden files. It
+    /// knows only keys of one top-level column.
     fn choose_format_version(&self) -> u8 {
-        2 + u8::from(self.bucket_view.is_some())
+        2 + u8::from(self.bucket_view.is_some() || !self.schema.is_plain_key(self.definition.key))
     }
 
     fn upgrade_body(version: u8, body: &[u8]) -> Option<Result<Self, BodyError>> {

@@ -52,7 +52,9 @@ impl ShardManifest {
                     !gap.has_entries
                 }
             };
-            is_affected && gap.contains_key(query.key) && !version.reindexing.has_closed_gap(gap)
+            is_affected
+                && gap.contains_key(version.definition.key, query.key)
+                && !version.reindexing.has_closed_gap(gap)
         })
     }
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use lakeseek_storage::Storage;
-use lakeseek_types::Version;
+use lakeseek_types::{BodyError, KeyNames, KeySpec, Version, decode_named_fields};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -82,9 +82,10 @@ pub(crate) struct KeyColumn {
     #[serde(default)]
     name_version: Reverse<Version>,
     /// As configured.
-    pub name: String,
+    pub name: KeyNames,
     table_uuid: String,
-    field_id: i32,
+    #[serde(rename = "field_id")]
+    key: KeySpec,
 }
 
 impl From<&VersionManifest> for KeyColumn {
@@ -92,9 +93,9 @@ impl From<&VersionManifest> for KeyColumn {
         Self {
             version: manifest.version,
             name_version: Reverse(manifest.version),
-            name: manifest.definition.configured.key_column.clone(),
+            name: manifest.definition.configured.key_columns.clone(),
             table_uuid: manifest.table_uuid.clone(),
-            field_id: manifest.definition.key_field_id,
+            key: manifest.definition.key,
         }
     }
 }
@@ -102,7 +103,7 @@ impl From<&VersionManifest> for KeyColumn {
 impl KeyColumn {
     /// Takes the name of `later` if that is the same column after a rename.
     pub fn follow_rename(&mut self, later: Self) {
-        if (&self.table_uuid, self.field_id) == (&later.table_uuid, later.field_id)
+        if (&self.table_uuid, self.key) == (&later.table_uuid, later.key)
             && self.name != later.name
             && self.name_version.0 < later.version
         {
@@ -114,10 +115,10 @@ impl KeyColumn {
     pub fn is_key_of(&self, manifest: &VersionManifest) -> bool {
         let definition = &manifest.definition;
         let exists = self.table_uuid == manifest.table_uuid
-            && manifest.schema.find_by_id(self.field_id).is_some();
+            && (self.key.field_ids().iter()).all(|id| manifest.schema.find_column(*id).is_some());
         match exists {
-            true => self.field_id == definition.key_field_id,
-            false => self.name == definition.configured.key_column,
+            true => self.key == definition.key,
+            false => self.name == definition.configured.key_columns,
         }
     }
 }
@@ -147,7 +148,17 @@ pub struct SourceRecord {
 
 impl StoredFormat for SourceRecord {
     const MAGIC: [u8; 4] = *b"LSSC";
-    const FORMAT_VERSION: u8 = 1;
+    const FORMAT_VERSION: u8 = 2;
+
+    /// A reader of version 1 would take a key of several parts for corruption, and replace the record.
+    fn choose_format_version(&self) -> u8 {
+        let mut columns = self.first_key_column.iter();
+        1 + u8::from(columns.any(|column| column.key.part_count() > 1))
+    }
+
+    fn upgrade_body(version: u8, body: &[u8]) -> Option<Result<Self, BodyError>> {
+        (version == 1).then(|| decode_named_fields(body))
+    }
 
     fn find_violation(&self) -> Option<&'static str> {
         self.addresses.is_empty().then_some("addresses is empty")

@@ -12,7 +12,7 @@ use std::time::Duration;
 use lakeseek_cluster::Cluster;
 use lakeseek_runtime::exit_on_panic;
 use lakeseek_source::{TableError, TableSource, TableState};
-use lakeseek_types::Version;
+use lakeseek_types::{KeyNames, Version};
 use tokio::sync::{Mutex, watch};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -176,7 +176,7 @@ impl SourceWatcher {
 
     /// Returns the name of the index's first key column, if `manifest` has another one. It waits
     /// until that column is recorded.
-    pub async fn find_replaced_key_column(&self, manifest: &VersionManifest) -> Option<String> {
+    pub async fn find_replaced_key_column(&self, manifest: &VersionManifest) -> Option<KeyNames> {
         let mut updates = self.known.subscribe();
         loop {
             if let Some(first) = updates.borrow_and_update().get_first_key_column() {

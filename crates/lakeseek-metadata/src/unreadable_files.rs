@@ -4,8 +4,9 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use lakeseek_index::PositionRange;
+use lakeseek_source::schema::get_leaf;
 use lakeseek_source::{DeleteFile, FileExtent, SchemaError, TableSchema, parse_file_name};
-use lakeseek_types::{FileId, Key, OrderRange, ProbeHit};
+use lakeseek_types::{FileId, Key, KeySpec, OrderRange, ProbeHit};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::{FileIdSet, IndexDefinition, Reindexing, VersionManifest};
@@ -117,12 +118,14 @@ impl UnreadableFile {
             return;
         };
         let is_mistyped = |field_id| {
-            schema
-                .find_by_id(field_id)
+            let path = schema.find_member_path(field_id);
+            (schema.find_by_id(field_id).or(path.as_ref().map(get_leaf)))
                 .is_some_and(|field| SchemaError::reports_type_mismatch(&self.message, &field.name))
         };
         // A column that was renamed after the failure may be the key column.
-        if is_mistyped(definition.key_field_id) || schema.lacks_mistyped_column(&self.message) {
+        if definition.key.field_ids().iter().copied().any(is_mistyped)
+            || schema.lacks_mistyped_column(&self.message)
+        {
             *extent = FileExtent::default();
         } else if definition.order_field_id.is_some_and(is_mistyped) {
             extent.clear_order_bounds();
@@ -134,15 +137,21 @@ impl UnreadableFile {
     }
 
     /// Returns whether `hits`, the entries of `key` in `range`, may lack rows or hold deleted ones.
-    pub fn affects_lookup(&self, key: &Key, range: OrderRange, hits: &[ProbeHit]) -> bool {
+    pub fn affects_lookup(
+        &self,
+        spec: KeySpec,
+        key: &Key,
+        range: OrderRange,
+        hits: &[ProbeHit],
+    ) -> bool {
         match &self.missing_work {
-            MissingWork::Rows { extent, .. } => extent.may_contain(key, range),
+            MissingWork::Rows { extent, .. } => extent.may_contain(spec, key, range),
             MissingWork::WithheldRows {
                 groups: Some(groups),
                 ..
             } => groups
                 .iter()
-                .any(|(_, extent)| extent.may_contain(key, range)),
+                .any(|(_, extent)| extent.may_contain(spec, key, range)),
             MissingWork::WithheldRows {
                 file_ids,
                 extent,
@@ -151,7 +160,7 @@ impl UnreadableFile {
                 !file_ids.0.is_empty()
                     && extent
                         .as_ref()
-                        .is_some_and(|extent| extent.may_contain(key, range))
+                        .is_some_and(|extent| extent.may_contain(spec, key, range))
             }
             MissingWork::RowDeletes { file_id } => {
                 hits.iter().any(|hit| hit.entry.file_id == *file_id)
@@ -160,14 +169,15 @@ impl UnreadableFile {
                 .iter()
                 .any(|hit| file_ids.0.contains(hit.entry.file_id)),
             MissingWork::LostRecords { extent, ranges, .. } => {
-                ranges.iter().any(|range| range.contains_key(key)) && extent.may_contain(key, range)
+                ranges.iter().any(|range| range.contains_key(key))
+                    && extent.may_contain(spec, key, range)
             }
             MissingWork::KeyDeletes {
                 file,
                 file_id_limit,
                 extent,
             } => {
-                extent.may_contain(key, range) && {
+                extent.may_contain(spec, key, range) && {
                     let delete = file.to_key_delete(0, *file_id_limit);
                     hits.iter().any(|hit| delete.applies_to(&hit.file))
                 }

@@ -61,7 +61,7 @@ impl IndexBinding {
                 "the token's key refers to the index's first key column, {first:?}, which has been \
                  replaced. If key_column {:?} holds the values of key_claim too, list it in \
                  key_columns of [[auth.jwt]]",
-                self.configured.key_column
+                self.configured.key_columns
             ))),
         }
     }

@@ -23,7 +23,7 @@ use lakeseek_parquet::{
 };
 use lakeseek_source::SchemaError;
 use lakeseek_storage::ReadRequest;
-use lakeseek_types::{ByteRange, Entry, Key, KeyColumn, Location, ProbeHit, read_order_values};
+use lakeseek_types::{ByteRange, Entry, Key, Location, ProbeHit, read_order_values};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
@@ -214,7 +214,7 @@ impl DecodeTask {
         let has_one_order_value = bounds.min == bounds.max && !bounds.has_nulls;
         self.run.file_plan.implied_columns.iter().any(|column| {
             column.stored_index == stored_index
-                && (column.decoded_index == self.run.lookup.plan.key_index || has_one_order_value)
+                && (self.run.lookup.plan.is_key_column(column.decoded_index) || has_one_order_value)
         })
     }
 
@@ -381,10 +381,10 @@ impl EntryRun {
             .into_parts();
         for (_, column) in omitted {
             let data_type = plan.decoded_schema.field(column.decoded_index).data_type();
-            let array = match column.decoded_index == plan.key_index {
-                true => repeat_key(self.get_key(), data_type, row_count)
+            let array = match plan.find_key_part(self.get_key(), column.decoded_index) {
+                Some(part) => repeat_key(&part, data_type, row_count)
                     .with_context(|| format!("the key is not a value of type {data_type}"))?,
-                false => repeat_order_value(entry.order_bounds.min, data_type, row_count)?,
+                None => repeat_order_value(entry.order_bounds.min, data_type, row_count)?,
             };
             columns.insert(column.decoded_index, array);
         }
@@ -398,9 +398,8 @@ impl EntryRun {
 
     /// The decoder has checked that it found every row that the index lists.
     fn check_key(&self, batch: RecordBatch) -> anyhow::Result<RecordBatch> {
-        let keys = KeyColumn::new(batch.column(self.lookup.plan.key_index))?;
         ensure!(
-            self.is_joint() || keys.contains_only(self.get_key()),
+            self.is_joint() || self.lookup.plan.has_only_key(&batch, self.get_key())?,
             "a row that the index lists has another key"
         );
         Ok(batch)
@@ -458,6 +457,7 @@ pub(crate) fn repeat_key(key: &Key, data_type: &DataType, row_count: usize) -> O
 mod tests {
     use arrow::array::Array;
     use arrow::datatypes::TimeUnit;
+    use lakeseek_types::KeyColumns;
 
     use super::*;
 
@@ -475,7 +475,7 @@ mod tests {
         for (data_type, key) in cases {
             let array = repeat_key(&key, &data_type, 3).unwrap();
             assert_eq!((array.data_type(), array.len()), (&data_type, 3));
-            assert!(KeyColumn::new(&array).unwrap().contains_only(&key));
+            assert!(KeyColumns::new([&array]).unwrap().contains_only(&key));
         }
         assert!(repeat_key(&Key::from_i64(1 << 40), &DataType::Int32, 1).is_none());
     }

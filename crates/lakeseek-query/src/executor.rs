@@ -113,7 +113,11 @@ impl IndexService {
         let order = query
             .limit_to_deadline(ErrorCode::NotReady, "verifying the index's table", check)
             .await?;
-        if query.needs_first_key_column {
+        if query
+            .permission
+            .as_ref()
+            .is_some_and(|it| it.needs_first_key_column)
+        {
             let check = self.binding.check_first_key_column(&state.manifest);
             query
                 .limit_to_deadline(ErrorCode::NotReady, "verifying the key column", check)

@@ -174,7 +174,9 @@ impl KeyHistory {
             )));
         }
         let mut unreadable_files = state.manifest.unreadable_files.iter();
-        match unreadable_files.find(|file| file.affects_lookup(key, range, hits)) {
+        match unreadable_files
+            .find(|file| file.affects_lookup(state.manifest.definition.key, key, range, hits))
+        {
             Some(file) => Err(ErrorCode::UnreadableFile.with_message(&file.message)),
             None if state.suspects_lookup(key, range) => Err(ErrorCode::IndexUnavailable
                 .with_message(

@@ -9,7 +9,10 @@ use lakeseek_metadata::{IndexDefinition, VersionManifest};
 use lakeseek_parquet::{FileSchema, RowDecoder};
 use lakeseek_source::{Projection, TableSchema};
 use lakeseek_types::wire::Columns;
-use lakeseek_types::{FileRecord, KeyType, OrderType, read_order_values};
+use lakeseek_types::{
+    FileRecord, Key, KeyCodec, KeyColumns, OrderType, PerKeyPart, UnsupportedColumnType,
+    read_order_values,
+};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
 use crate::binding::OrderSetting;
@@ -47,8 +50,9 @@ pub(crate) struct ColumnPlan {
     pub definition: IndexDefinition,
     /// Whether the version has another order column than `definition`.
     pub has_other_order: bool,
-    pub key_type: KeyType,
-    pub key_index: usize,
+    pub key_codec: KeyCodec,
+    /// The index of each part of the key in decoded batches.
+    key_indexes: PerKeyPart<usize>,
     pub order_column: Option<OrderColumn>,
     /// For each decoded column, if the index holds the values of all.
     pub included_sources: Option<Vec<ColumnSource>>,
@@ -123,7 +127,10 @@ impl ColumnPlan {
             Selection::SumColumns => definition.list_answer_sum_ids(),
         };
         let output_schema = schema.build_arrow_schema(&field_ids)?;
-        let key_index = insert_unique(&mut field_ids, definition.key_field_id);
+        let key_ids = definition.key.field_ids().iter();
+        let key_indexes = key_ids
+            .map(|id| insert_unique(&mut field_ids, *id))
+            .collect();
         let order_index = definition
             .get_answer_order_id()
             .map(|id| insert_unique(&mut field_ids, id));
@@ -134,12 +141,9 @@ impl ColumnPlan {
                     .map(|order_type| OrderColumn { index, order_type })
             })
             .transpose()?;
-        let key_type = schema
-            .find_by_id(definition.key_field_id)
-            .and_then(|field| field.key_type())
-            .ok_or_else(|| {
-                ErrorCode::UnsupportedColumn.with_message("the key column's type cannot be a key")
-            })?;
+        let key_codec = schema.find_key_codec(definition.key).ok_or_else(|| {
+            ErrorCode::UnsupportedColumn.with_message("the key column's type cannot be a key")
+        })?;
         Ok(Self {
             table_schema: schema.clone(),
             schema_hash,
@@ -150,8 +154,8 @@ impl ColumnPlan {
             output_schema,
             definition,
             has_other_order,
-            key_type,
-            key_index,
+            key_codec,
+            key_indexes,
             order_column,
             id: lakeseek_runtime::random(),
             file_plans,
@@ -200,7 +204,11 @@ impl ColumnPlan {
         };
         let order_index = self.order_column.map(|column| column.index);
         let mut implied_columns = Vec::new();
-        for decoded_index in BTreeSet::from_iter(order_index.into_iter().chain([self.key_index])) {
+        for decoded_index in BTreeSet::from_iter(
+            order_index
+                .into_iter()
+                .chain(self.key_indexes.iter().copied()),
+        ) {
             let others = project_without(&[decoded_index])?;
             let stored_index = source_columns
                 .iter()
@@ -257,6 +265,32 @@ impl ColumnPlan {
             + plan.column_decoders.len() * column_bytes;
         self.file_plans.insert(key, plan.clone(), byte_count);
         Ok(plan)
+    }
+
+    /// Returns whether column `decoded_index` is a part of the key.
+    pub fn is_key_column(&self, decoded_index: usize) -> bool {
+        self.key_indexes.contains(&decoded_index)
+    }
+
+    /// Returns the value that `key` has in column `decoded_index`, if that is one of its parts.
+    pub fn find_key_part(&self, key: &Key, decoded_index: usize) -> Option<Key> {
+        let part_index = self
+            .key_indexes
+            .iter()
+            .position(|index| *index == decoded_index)?;
+        Some(Key::from_bytes(
+            key.split_parts(self.key_indexes.len())?[part_index],
+        ))
+    }
+
+    /// Returns whether every row of a decoded batch holds `key`.
+    pub fn has_only_key(
+        &self,
+        batch: &RecordBatch,
+        key: &Key,
+    ) -> Result<bool, UnsupportedColumnType> {
+        let arrays = self.key_indexes.iter().map(|index| batch.column(*index));
+        Ok(KeyColumns::new(arrays)?.contains_only(key))
     }
 
     /// Returns the order values of a decoded batch, if the index has an order column.

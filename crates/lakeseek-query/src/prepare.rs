@@ -117,8 +117,7 @@ impl PreparedLookup {
         state: &Arc<VersionState>,
     ) -> Result<Self> {
         let query = reader.query;
-        query.check_key_permission(plan.key_type)?;
-        query.check_key_encoding(plan.key_type)?;
+        query.check_keys(&plan.key_codec)?;
         let cursor = query
             .request
             .cursor
@@ -141,7 +140,7 @@ impl PreparedLookup {
         let keys: Vec<_> = query
             .keys
             .iter()
-            .map(|text| plan.key_type.parse_key(&text.0))
+            .map(|text| plan.key_codec.parse_key(&text.0))
             .collect::<Result<_, _>>()
             .map_err(|error| ErrorCode::BadRequest.with_message(error))?;
         let cursor_state = cursor.map(|cursor| CursorState {

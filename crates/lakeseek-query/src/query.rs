@@ -1,20 +1,21 @@
 //! A request, validated as far as is possible without a version's schema.
 
+use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use lakeseek_cluster::BootTime;
 use lakeseek_storage::{ReadOptions, ReadTrace, ReadUsage};
-use lakeseek_types::KeyType;
 use lakeseek_types::wire::{KeyText, LookupRequest};
+use lakeseek_types::{KeyCodec, KeyType, PerKeyPart};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::admission::Permit;
 use crate::error::{ErrorCode, LookupError, Result};
 use crate::expression::{Condition, TimeZone, parse_filter};
+use crate::key_permission::KeyPermission;
 use crate::large_lookups::Slot;
 use crate::memory::{LookupMemory, TransientMemory};
 use crate::stage::{Stage, Timeline};
@@ -58,12 +59,11 @@ pub struct Query {
     pub keys: Vec<KeyText>,
     /// If the request repeats a key, the index in `keys` of each requested one.
     pub(crate) key_indexes: Option<Vec<usize>>,
-    /// The text form of the only key that the caller may read.
-    pub permitted_key: Option<Arc<str>>,
-    /// Whether `permitted_key` applies only to the first key column that the index has had.
-    pub needs_first_key_column: bool,
-    /// Whether the keys are bytes in Base64, if the caller has said so.
-    pub has_binary_keys: Option<bool>,
+    /// Limits the keys that the caller may read.
+    pub permission: Option<KeyPermission>,
+    /// Whether each part of the keys is bytes in Base64, if the caller has said so. A single value
+    /// applies to all parts.
+    pub binary_parts: PerKeyPart<bool>,
     /// Lookups of one index with the same value share a fair part of a saturated node.
     pub caller_hash: u64,
     /// The other parameters.
@@ -127,9 +127,8 @@ impl Query {
             operation,
             keys,
             key_indexes,
-            permitted_key: None,
-            needs_first_key_column: false,
-            has_binary_keys: None,
+            permission: None,
+            binary_parts: PerKeyPart::new(),
             caller_hash: 0,
             condition,
             time_zone: TimeZone::from_name(request.time_zone.as_deref())?,
@@ -178,30 +177,31 @@ impl Query {
         self.memory.reserve_response(body)
     }
 
-    /// Text of one type can spell another key in the other type.
-    pub(crate) fn check_key_encoding(&self, key_type: KeyType) -> Result<()> {
-        let is_binary = matches!(key_type, KeyType::Binary | KeyType::Fixed { .. });
-        match (self.has_binary_keys, is_binary) {
-            (Some(true), false) => Err(ErrorCode::BadRequest
-                .with_message("the key is bytes, but the key column is not binary")),
-            (Some(false), true) => Err(ErrorCode::BadRequest
-                .with_message("the key column is binary, but the key is not bytes")),
-            _ => Ok(()),
+    /// Refuses keys with a wrong number of parts or a wrong encoding, and those that the caller may
+    /// not read.
+    pub(crate) fn check_keys(&self, codec: &KeyCodec) -> Result<()> {
+        for key in &self.keys {
+            let count_check = codec.check_part_count(key.0.len());
+            count_check.map_err(|error| ErrorCode::BadRequest.with_message(error))?;
         }
-    }
-
-    /// Refuses unless every key equals `permitted_key` in canonical form.
-    pub(crate) fn check_key_permission(&self, key_type: KeyType) -> Result<()> {
-        let Some(permitted_text) = &self.permitted_key else {
-            return Ok(());
-        };
-        let parse_key = |text: &str| key_type.parse_key(text).ok();
-        // To the issuer, "7 " is another subject than "7".
-        let is_padded = permitted_text.trim() != &**permitted_text;
-        let permitted =
-            parse_key(permitted_text).filter(|_| !is_padded || key_type == KeyType::String);
-        if permitted.is_none() || self.keys.iter().any(|text| parse_key(&text.0) != permitted) {
-            return Err(ErrorCode::Forbidden.with_message("the token is limited to another key"));
+        if let Some(permission) = &self.permission {
+            permission.check_keys(codec, &self.keys)?;
+        }
+        // Text of one type can spell another key in the other type.
+        for (key_type, is_bytes) in codec
+            .part_types()
+            .iter()
+            .zip(self.binary_parts.iter().cycle())
+        {
+            let message = match (
+                is_bytes,
+                matches!(key_type, KeyType::Binary | KeyType::Fixed { .. }),
+            ) {
+                (true, false) => "the key is bytes, but the key column is not binary",
+                (false, true) => "the key column is binary, but the key is not bytes",
+                _ => continue,
+            };
+            return Err(ErrorCode::BadRequest.with_message(message));
         }
         Ok(())
     }
@@ -311,13 +311,12 @@ fn check_key_limits(keys: &[KeyText], limits: &QueryLimits) -> Result<()> {
             limits.get_max_batch_keys()
         )));
     }
-    match keys
+    let mut sizes = keys
         .iter()
-        .find(|key| key.0.len() as u64 > limits.max_key_size.as_u64())
-    {
-        Some(key) => Err(ErrorCode::KeyTooLong.with_message(format_args!(
-            "a key has {} bytes; limits.max_key_size is {}",
-            key.0.len(),
+        .map(|key| key.0.iter().map(String::len).sum::<usize>());
+    match sizes.find(|size| *size as u64 > limits.max_key_size.as_u64()) {
+        Some(size) => Err(ErrorCode::KeyTooLong.with_message(format_args!(
+            "a key has {size} bytes; limits.max_key_size is {}",
             limits.max_key_size
         ))),
         None => Ok(()),

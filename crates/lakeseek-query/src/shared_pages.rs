@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use arrow::array::{RecordBatch, UInt32Array};
 use arrow::compute::take_record_batch;
-use lakeseek_types::{ByteRange, Entry, KeyColumn, Location, ProbeHit, RowSet};
+use lakeseek_types::{ByteRange, Entry, Location, ProbeHit, RowSet};
 use smallvec::SmallVec;
 
 use crate::error::{ErrorCode, Result};
@@ -161,8 +161,10 @@ impl JointEntry {
             let rows = index.get_hit(lookup).entry.rows.iter();
             let offsets = rows.map(|row| all_rows.partition_point(|other| *other < row) as u32);
             let part = take_record_batch(batch, &UInt32Array::from_iter_values(offsets))?;
-            let keys = KeyColumn::new(part.column(lookup.plan.key_index))?;
-            if !keys.contains_only(&lookup.histories[index.history].key) {
+            if !lookup
+                .plan
+                .has_only_key(&part, &lookup.histories[index.history].key)?
+            {
                 return Err(ErrorCode::DataMismatch.with_message(format_args!(
                     "{}: a row that the index lists has another key",
                     self.hit.file.path

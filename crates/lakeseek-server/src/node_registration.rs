@@ -78,8 +78,7 @@ fn remove_unsearchable_results(api: &Api, index_name: &str) {
     for (name, index) in api.indexes.iter() {
         let other = index.service.versions.get_last_active();
         if own.as_ref().zip(other).is_none_or(|(own, other)| {
-            own.table_uuid == other.table_uuid
-                && own.definition.key_field_id != other.definition.key_field_id
+            own.table_uuid == other.table_uuid && own.definition.key != other.definition.key
         }) {
             api.results.remove_results(name);
         }

@@ -3,7 +3,7 @@
 //! An extent narrows the refusals for a file that cannot be read, and decides nothing else. Indexing
 //! compares it with the values of every file that it reads.
 
-use lakeseek_types::{Key, OrderBounds, OrderRange};
+use lakeseek_types::{Key, KeySpec, OrderBounds, OrderRange};
 use serde::{Deserialize, Serialize};
 
 use crate::{KeyBucket, Scalar, ValueRange};
@@ -11,7 +11,7 @@ use crate::{KeyBucket, Scalar, ValueRange};
 /// The default allows every row. Extents are ordered by their lower key bound.
 #[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FileExtent {
-    /// Inclusive. Strings and binary values may be truncated.
+    /// Of the key's leading part. Inclusive. Strings and binary values may be truncated.
     key_bounds: Option<(Scalar, Scalar)>,
     /// The bucket count and the recorded bucket, which is no proof.
     key_bucket: Option<(u32, i64)>,
@@ -113,7 +113,7 @@ impl FileExtent {
     }
 
     /// Returns false only if the file has no row of `key` in `range`.
-    pub fn may_contain(&self, key: &Key, range: OrderRange) -> bool {
+    pub fn may_contain(&self, spec: KeySpec, key: &Key, range: OrderRange) -> bool {
         let overlaps_range = |(min, max)| {
             range.overlaps(&OrderBounds {
                 min,
@@ -121,12 +121,12 @@ impl FileExtent {
                 has_nulls: true,
             })
         };
-        self.order_bounds.is_none_or(overlaps_range) && self.may_contain_key(key)
+        self.order_bounds.is_none_or(overlaps_range) && self.may_contain_key(spec, key)
     }
 
-    pub fn may_contain_key(&self, key: &Key) -> bool {
+    pub fn may_contain_key(&self, spec: KeySpec, key: &Key) -> bool {
         const REPLACEMENT_CHARACTER: &[u8] = "\u{fffd}".as_bytes();
-        let bytes = key.as_bytes();
+        let bytes = spec.get_leading_part(key);
         let is_in_bounds = match &self.key_bounds {
             Some((Scalar::Long(lower), Scalar::Long(upper))) => bytes
                 .try_into()
@@ -182,8 +182,9 @@ mod tests {
             for key in texts.map(|text| Key::from_bytes(text.as_bytes())) {
                 assert_eq!(
                     left.intersect_keys(right)
-                        .is_some_and(|extent| extent.may_contain_key(&key)),
-                    left.may_contain_key(&key) && right.may_contain_key(&key)
+                        .is_some_and(|extent| extent.may_contain_key(KeySpec::default(), &key)),
+                    left.may_contain_key(KeySpec::default(), &key)
+                        && right.may_contain_key(KeySpec::default(), &key)
                 );
             }
         }
@@ -196,7 +197,7 @@ mod tests {
             ..FileExtent::default()
         };
         let may_contain = |extent: &FileExtent, text: &str| {
-            extent.may_contain_key(&Key::from_bytes(text.as_bytes()))
+            extent.may_contain_key(KeySpec::default(), &Key::from_bytes(text.as_bytes()))
         };
         for (text, expected) in [
             ("a", false),

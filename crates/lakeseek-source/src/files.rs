@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use lakeseek_types::{FileId, FileRecord, KeyDelete, RowSet, Version};
+use lakeseek_types::{FileId, FileRecord, KeyDelete, KeySpec, RowSet, Version};
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
@@ -97,6 +97,13 @@ pub fn hash_path(path: &str) -> u128 {
 }
 
 impl DeleteFile {
+    /// Returns whether this is an equality delete on exactly the parts of `key`. One on some of them
+    /// removes rows of many keys, and is resolved in each data file.
+    pub fn is_key_delete(&self, key: KeySpec) -> bool {
+        self.equality_field_ids()
+            .is_some_and(|ids| key.has_same_columns(ids))
+    }
+
     /// Returns the ascending equality field ids, or `None` for deletes by position.
     pub fn equality_field_ids(&self) -> Option<&[i32]> {
         match &self.kind {

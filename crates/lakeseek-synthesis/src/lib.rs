@@ -36,6 +36,7 @@ use lakeseek_server::Config;
 use lakeseek_server::cluster_record::format_store;
 use lakeseek_source::{TableReader, TableState};
 use lakeseek_storage::{Storage, StorageConfig};
+use lakeseek_types::KeySpec;
 
 use exchange::{Exchange, retry_until_timeout};
 use part::{Part, PartResult};
@@ -58,11 +59,13 @@ pub fn synthesize_index(spec: &SynthesisSpec) -> Result<Option<SynthesisReport>>
     }
     let index = config.indexes.first();
     ensure!(
-        index.is_some_and(|index| index.key_column == Column::ListenerId.get_name()
-            && index.order_column.as_deref() == Some(Column::PlayedAt.get_name())
-            && index.sum_columns.is_empty()
-            && index.included_columns.is_empty()
-            && index.covering_rows_percent == 0.0),
+        index.is_some_and(
+            |index| *index.key_columns == [Column::ListenerId.get_name()]
+                && index.order_column.as_deref() == Some(Column::PlayedAt.get_name())
+                && index.sum_columns.is_empty()
+                && index.included_columns.is_empty()
+                && index.covering_rows_percent == 0.0
+        ),
         "the first index of {} must have the key listener_id, the order played_at and no stored values",
         spec.config_path.display()
     );
@@ -74,7 +77,7 @@ pub fn synthesize_index(spec: &SynthesisSpec) -> Result<Option<SynthesisReport>>
             retry_until_timeout(spec.timeout, "the table", || load_table(&config, &storage))
                 .await?;
         let definition = IndexDefinition {
-            key_field_id: Column::ListenerId.get_field_id(),
+            key: KeySpec::from_field_id(Column::ListenerId.get_field_id()),
             order_field_id: Some(Column::PlayedAt.get_field_id()),
             configured: config.build_configured_definition(&config.indexes[0]),
             ..IndexDefinition::default()

@@ -10,6 +10,7 @@ use lakeseek_bench::virtual_files::{FileShape, VirtualFile};
 use lakeseek_source::{
     DiffOptions, FileTask, FileTracker, TableChange, TableReader, TableState, TrackerChange,
 };
+use lakeseek_types::KeySpec;
 use tokio::task::spawn_blocking;
 
 use crate::plan::{ArchiveRange, FileList, TrackedFile};
@@ -31,7 +32,7 @@ pub async fn track_files(
     let mut is_complete = false;
     while !is_complete {
         let options = DiffOptions {
-            key_field_id: Column::ListenerId.get_field_id(),
+            key: KeySpec::from_field_id(Column::ListenerId.get_field_id()),
             next_file_id: tracker.get_totals().data_file_count,
             max_new_file_count: FILES_PER_DIFF,
         };

@@ -1,14 +1,15 @@
 //! Reads keys and order values from Arrow arrays of the table's output types.
 
 use arrow::array::{
-    Array, AsArray, BinaryArray, Decimal128Array, FixedSizeBinaryArray, Int64Array, StringArray,
+    Array, ArrayRef, AsArray, BinaryArray, Decimal128Array, FixedSizeBinaryArray, Int64Array,
+    StringArray,
 };
 use arrow::datatypes::{
     DataType, Date32Type, Int32Type, Int64Type, Time64MicrosecondType, TimeUnit,
     TimestampMicrosecondType, TimestampNanosecondType,
 };
 
-use crate::Key;
+use crate::{Key, PerKeyPart};
 
 /// An array whose type cannot be a key or order column.
 #[derive(Debug, thiserror::Error)]
@@ -38,7 +39,52 @@ fn describe_type(data_type: &DataType) -> String {
     }
 }
 
-/// A view of an array as keys.
+/// A view of one array for each part of a key. A row with a null part has no key.
+pub struct KeyColumns<'a>(PerKeyPart<KeyColumn<'a>>);
+
+impl<'a> KeyColumns<'a> {
+    pub fn new(
+        arrays: impl IntoIterator<Item = &'a ArrayRef>,
+    ) -> Result<Self, UnsupportedColumnType> {
+        let mut parts = PerKeyPart::new();
+        for array in arrays {
+            parts.push(KeyColumn::new(array)?);
+        }
+        Ok(Self(parts))
+    }
+
+    pub fn parts(&self) -> &[KeyColumn<'a>] {
+        &self.0
+    }
+
+    #[inline]
+    pub fn get(&self, row: usize) -> Option<Key> {
+        match &self.0[..] {
+            [column] => column.get(row),
+            _ => self.encode_key(row, &mut Vec::new()).map(Key::from_bytes),
+        }
+    }
+
+    /// Like `get`, but replaces the contents of `buffer` instead of allocating.
+    #[inline]
+    pub fn encode_key<'b>(&self, row: usize, buffer: &'b mut Vec<u8>) -> Option<&'b [u8]> {
+        buffer.clear();
+        for (index, column) in self.0.iter().enumerate() {
+            let is_last = index + 1 == self.0.len();
+            column.visit_value(row, |part| Key::write_part(buffer, part, is_last))?;
+        }
+        Some(buffer)
+    }
+
+    /// Returns whether every row holds `key`.
+    pub fn contains_only(&self, key: &Key) -> bool {
+        key.split_parts(self.0.len()).is_some_and(|parts| {
+            (self.0.iter().zip(parts)).all(|(column, part)| column.contains_only(part))
+        })
+    }
+}
+
+/// A view of an array as keys of one part.
 pub enum KeyColumn<'a> {
     Integer(Int64Array),
     String(&'a StringArray),
@@ -69,29 +115,33 @@ impl<'a> KeyColumn<'a> {
     /// Returns the key at `row`, or `None` if it is null.
     #[inline]
     pub fn get(&self, row: usize) -> Option<Key> {
+        self.visit_value(row, Key::from_bytes)
+    }
+
+    /// Passes the canonical form of the value at `row` to `visit`, unless it is null.
+    #[inline(always)]
+    fn visit_value<T>(&self, row: usize, visit: impl FnOnce(&[u8]) -> T) -> Option<T> {
         match self {
-            Self::Integer(array) => array.is_valid(row).then(|| Key::from_i64(array.value(row))),
+            Self::Integer(array) => array
+                .is_valid(row)
+                .then(|| visit(&array.value(row).to_le_bytes())),
             Self::String(array) => array
                 .is_valid(row)
-                .then(|| Key::from_bytes(array.value(row).as_bytes())),
-            Self::Binary(array) => array
-                .is_valid(row)
-                .then(|| Key::from_bytes(array.value(row))),
-            Self::Fixed(array) => array
-                .is_valid(row)
-                .then(|| Key::from_bytes(array.value(row))),
+                .then(|| visit(array.value(row).as_bytes())),
+            Self::Binary(array) => array.is_valid(row).then(|| visit(array.value(row))),
+            Self::Fixed(array) => array.is_valid(row).then(|| visit(array.value(row))),
             Self::Decimal(array) => array
                 .is_valid(row)
-                .then(|| Key::from_decimal(array.value(row))),
+                .then(|| visit(Key::from_decimal(array.value(row)).as_bytes())),
         }
     }
 
-    /// Returns whether every row holds `key`.
-    pub fn contains_only(&self, key: &Key) -> bool {
-        let expected = Some(key.as_bytes());
+    /// Returns whether every row holds the value whose canonical form is `bytes`.
+    fn contains_only(&self, bytes: &[u8]) -> bool {
+        let expected = Some(bytes);
         match self {
             Self::Integer(array) => {
-                let expected = key.as_bytes().try_into().ok().map(i64::from_le_bytes);
+                let expected = bytes.try_into().ok().map(i64::from_le_bytes);
                 array.null_count() == 0
                     && array.values().iter().all(|value| Some(*value) == expected)
             }
@@ -100,9 +150,9 @@ impl<'a> KeyColumn<'a> {
                 .all(|value| value.map(str::as_bytes) == expected),
             Self::Binary(array) => array.iter().all(|value| value == expected),
             Self::Fixed(array) => array.iter().all(|value| value == expected),
-            Self::Decimal(array) => array
-                .iter()
-                .all(|value| value.map(Key::from_decimal).as_ref() == Some(key)),
+            Self::Decimal(array) => array.iter().all(|value| {
+                value.is_some_and(|value| Key::from_decimal(value).as_bytes() == bytes)
+            }),
         }
     }
 }

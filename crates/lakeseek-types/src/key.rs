@@ -9,12 +9,15 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use utoipa::openapi::{ObjectBuilder, RefOr, Schema};
 
+use crate::PerKeyPart;
 use crate::decimal::parse_decimal;
 use crate::temporal::parse_date;
+use crate::varint::{read_varint, write_varint};
 
 /// A non-null key value, as the bytes that Iceberg's bucket transform hashes.
 ///
-/// The form does not change when `int` is promoted to `long` or a decimal is widened.
+/// The form does not change when `int` is promoted to `long` or a decimal is widened. A key of several
+/// parts is their concatenation, in which each part but the last follows its length as a varint.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Key(SmallVec<[u8; 16]>);
 
@@ -23,6 +26,35 @@ impl Key {
     #[inline]
     pub fn from_bytes(bytes: &[u8]) -> Self {
         Self(SmallVec::from_slice(bytes))
+    }
+
+    /// Builds a key from the canonical forms of its parts.
+    pub fn from_parts(parts: &[impl AsRef<[u8]>]) -> Self {
+        let mut bytes = Vec::with_capacity(parts.iter().map(|part| part.as_ref().len() + 1).sum());
+        for (index, part) in parts.iter().enumerate() {
+            Self::write_part(&mut bytes, part.as_ref(), index + 1 == parts.len());
+        }
+        Self(bytes.into())
+    }
+
+    #[inline]
+    pub(crate) fn write_part(output: &mut Vec<u8>, part: &[u8], is_last: bool) {
+        if !is_last {
+            write_varint(output, part.len() as u64);
+        }
+        output.extend_from_slice(part);
+    }
+
+    /// The inverse of `from_parts`. Returns `None` if the key does not have `part_count` parts.
+    #[inline]
+    pub fn split_parts(&self, part_count: usize) -> Option<PerKeyPart<&[u8]>> {
+        let (mut parts, mut remaining) = (PerKeyPart::new(), self.as_bytes());
+        for _ in 1..part_count {
+            let length = read_varint(&mut remaining)?.try_into().ok()?;
+            parts.push(remaining.split_off(..length)?);
+        }
+        parts.push(remaining);
+        Some(parts)
     }
 
     /// Builds an int, long or date (days since 1970) key.
@@ -135,11 +167,16 @@ impl utoipa::PartialSchema for KeyType {
 
 impl utoipa::ToSchema for KeyType {}
 
-/// Text that is not a value of the key column's type.
+/// Text that is not a value of the key's types.
 #[derive(Debug, thiserror::Error)]
-#[error("key is not {expected}")]
-pub struct InvalidKey {
-    expected: String,
+pub enum InvalidKey {
+    #[error("key is not {}", .0.describe_text_form())]
+    Value(KeyType),
+    /// The first part has the number 1.
+    #[error("part {} of the key is not {}", .0, .1.describe_text_form())]
+    Part(usize, KeyType),
+    #[error("the key has {found} part(s), but the index has {expected} key column(s)")]
+    PartCount { found: usize, expected: usize },
 }
 
 impl KeyType {
@@ -169,9 +206,7 @@ impl KeyType {
             Self::Date => parse_date(text).map(|date| Key::from_i64(date.to_epoch_days().into())),
             Self::Decimal { scale } => parse_decimal(text, scale as i8).map(Key::from_decimal),
         };
-        key.ok_or_else(|| InvalidKey {
-            expected: self.describe_text_form(),
-        })
+        key.ok_or(InvalidKey::Value(self))
     }
 
     /// The inverse of `parse_key`. Returns `None` if `key` is not of this type.

@@ -9,6 +9,8 @@ mod envelope;
 pub mod field_packing;
 mod json_rows;
 mod key;
+mod key_spec;
+mod key_text;
 mod location;
 mod order;
 pub mod outliers;
@@ -22,7 +24,7 @@ mod terms;
 pub mod varint;
 pub mod wire;
 
-pub use columns::{KeyColumn, UnsupportedColumnType, read_order_values};
+pub use columns::{KeyColumn, KeyColumns, UnsupportedColumnType, read_order_values};
 pub use decimal::{parse_decimal, parse_scaled_number};
 pub use entry::{
     Entry, FileId, FileRecord, KeyDelete, ProbeHit, RowDelete, Version, encode_included_rows,
@@ -32,6 +34,7 @@ pub use envelope::{
     BodyError, FormatError, StoredFormat, convert_by_field_name, decode_named_fields,
 };
 pub use key::{InvalidKey, Key, KeyType};
+pub use key_spec::{InvalidKeySpec, KeyCodec, KeyNames, KeySpec, MAX_KEY_PART_COUNT, PerKeyPart};
 pub use location::{ByteRange, ColumnPages, Location, PageRun, PagedRowGroup, SmallRowGroup};
 pub use order::{InvalidOrderBound, OrderBounds, OrderRange, OrderType};
 pub use placement::{NodeId, NodeInfo, REPLICA_COUNT, ReplicaIndexes, Roles, Shard, place_shards};

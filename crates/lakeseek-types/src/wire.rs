@@ -5,14 +5,16 @@ use std::collections::BTreeMap;
 use chrono::{DateTime, Utc};
 use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::Value;
-use utoipa::openapi::{RefOr, Schema};
-use utoipa::{PartialSchema, ToSchema};
+use utoipa::ToSchema;
 
 use crate::json_rows::deserialize_rows;
-use crate::{KeyType, NodeId, NodeInfo, Version};
+use crate::key_text::take_text;
+pub use crate::key_text::{KeyParts, KeyText};
+use crate::{KeyCodec, KeyType, NodeId, NodeInfo, Version};
 
 pub const ARROW_CONTENT_TYPE: &str = "application/vnd.apache.arrow.stream";
 /// A request header: `base64` if the caller passed its keys as bytes, and `text` if as other values.
+/// Several comma-separated values apply to one part each.
 pub const KEY_ENCODING_HEADER: &str = "lakeseek-key-encoding";
 /// A `stale_reason`: the next version is published once replicas have loaded it.
 pub const REPLICAS_LOADING: &str = "replicas_loading";
@@ -59,31 +61,6 @@ pub enum Order {
     #[serde(alias = "DESC", alias = "Desc")]
     Desc,
 }
-
-/// A key in text form. JSON bodies may also give an integer.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct KeyText(pub String);
-
-impl<'de> Deserialize<'de> for KeyText {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        match Value::deserialize(deserializer)? {
-            Value::String(text) => Ok(Self(text)),
-            Value::Number(number) if !number.is_f64() => Ok(Self(number.to_string())),
-            _ => Err(serde::de::Error::custom(
-                "a key must be a string or an integer",
-            )),
-        }
-    }
-}
-
-/// Not a union with integers: generated clients send a union's type name in a URL.
-impl PartialSchema for KeyText {
-    fn schema() -> RefOr<Schema> {
-        String::schema()
-    }
-}
-
-impl ToSchema for KeyText {}
 
 /// Column names: a list, or one comma-separated string.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize)]
@@ -210,9 +187,11 @@ pub struct LookupRequest {
 fn deserialize_bound<'de, D: Deserializer<'de>>(
     deserializer: D,
 ) -> Result<Option<String>, D::Error> {
-    let bound = Option::<KeyText>::deserialize(deserializer)
-        .map_err(|_| serde::de::Error::custom("from and to must be strings or integers"))?;
-    Ok(bound.map(|text| text.0))
+    let invalid = "from and to must be strings or integers";
+    let take_bound = |value| take_text(value).ok_or_else(|| serde::de::Error::custom(invalid));
+    Option::deserialize(deserializer)?
+        .map(take_bound)
+        .transpose()
 }
 
 /// The snapshot that an answer is exact for, and its freshness.
@@ -261,7 +240,9 @@ pub struct BatchResponse {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct BatchResult {
-    pub key: String,
+    /// As the request spelled it.
+    #[schema(value_type = String)]
+    pub key: KeyParts,
     pub row_count: u64,
     /// Continues this key through `rows`.
     pub next_cursor: Option<String>,
@@ -342,12 +323,39 @@ pub struct Topology {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct IndexRouting {
+    /// Of the first key column.
     pub key_type: KeyType,
+    /// Of all key columns, if there are several.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub key_types: Vec<KeyType>,
     /// The number of low bits of a key's hash that select an element of `replicas`. The index can
     /// have more shards than that.
     pub shard_bits: u8,
     /// For each range of keys, the indexes in `nodes` of the replicas that have loaded it.
     pub replicas: Vec<Vec<usize>>,
+}
+
+impl IndexRouting {
+    pub fn new(codec: &KeyCodec, replicas: Vec<Vec<usize>>) -> Self {
+        let types = codec.part_types();
+        Self {
+            key_type: types[0],
+            key_types: if types.len() > 1 {
+                types.into()
+            } else {
+                Vec::new()
+            },
+            shard_bits: replicas.len().ilog2() as u8,
+            replicas,
+        }
+    }
+
+    pub fn build_key_codec(&self) -> KeyCodec {
+        match self.key_types.is_empty() {
+            true => KeyCodec::from_iter([self.key_type]),
+            false => self.key_types.iter().copied().collect(),
+        }
+    }
 }
 
 /// The answer of `GET /v1/status`.
@@ -434,7 +442,11 @@ pub struct IndexStatus {
     /// Absent while `ready` is false.
     #[serde(flatten)]
     pub snapshot: Option<SnapshotInfo>,
+    /// The names of `key_columns`, separated by commas.
     pub key_column: String,
+    /// In the order of a key's parts, with dots for members of structs.
+    #[serde(default)]
+    pub key_columns: Vec<String>,
     pub order_column: Option<String>,
     pub schema: Vec<ColumnInfo>,
     pub file_count: u64,

@@ -60,7 +60,7 @@ async fn arrow_pages_batches_and_summary_agree_with_json_rows() -> anyhow::Resul
     let rows = client.get_json_rows("history", &request).await?.rows;
     let expected: Vec<_> = rows.iter().map(|row| row["ms_played"].as_i64()).collect();
     assert!(rows.len() > 200);
-    assert!(rows.iter().all(|row| row["listener_id"] == key.0));
+    assert!(rows.iter().all(|row| row["listener_id"] == key.0[0]));
 
     let paged_request = LookupRequest {
         limit: Some(100),

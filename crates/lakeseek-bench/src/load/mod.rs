@@ -120,7 +120,7 @@ impl LoadGenerator {
             (0..key_count).map(|_| sample_query().key.format_text(&self.schedule.population));
         LookupRequest {
             key: None,
-            keys: Some(keys.map(KeyText).collect()),
+            keys: Some(keys.map(|text| KeyText(text.into())).collect()),
             ..build_request(String::new(), &sample_query())
         }
     }

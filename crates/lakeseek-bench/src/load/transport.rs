@@ -173,7 +173,7 @@ pub fn build_request(key: String, query: &Query) -> LookupRequest {
         .iter()
         .map(|column| column.get_name().to_owned());
     LookupRequest {
-        key: Some(KeyText(key)),
+        key: Some(KeyText(key.into())),
         from: format_bound(query.range.start),
         to: format_bound(query.range.end),
         columns: (query.columns != Column::ALL).then(|| Columns::List(names.collect())),

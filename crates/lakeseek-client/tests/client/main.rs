@@ -22,7 +22,7 @@ fn build_config(node: &MockNode) -> ClientConfig {
 
 async fn look_up_key(client: &Client, key: u32) -> Result<RowsResponse> {
     let request = LookupRequest {
-        key: Some(KeyText(key.to_string())),
+        key: Some(KeyText(key.to_string().into())),
         ..LookupRequest::default()
     };
     client.get_json_rows("history", &request).await
@@ -44,6 +44,7 @@ async fn start_cluster(min_hedge_delay: Duration) -> (Client, [MockNode; 2]) {
     let routing = IndexRouting {
         replicas: vec![vec![1]],
         key_type: KeyType::Long,
+        key_types: Vec::new(),
         shard_bits: 0,
     };
     let topology = Topology {

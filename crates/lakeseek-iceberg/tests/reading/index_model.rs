@@ -9,7 +9,7 @@ use lakeseek_source::{
     TableState, TrackerChange,
 };
 use lakeseek_storage::Storage;
-use lakeseek_types::{FileId, Key, KeyColumn, KeyDelete};
+use lakeseek_types::{FileId, Key, KeyColumn, KeyDelete, KeySpec};
 use roaring::RoaringTreemap;
 
 pub struct IndexModel {
@@ -28,7 +28,7 @@ impl IndexModel {
             storage: storage.clone(),
             tracker: FileTracker::default(),
             options: DiffOptions {
-                key_field_id,
+                key: KeySpec::from_field_id(key_field_id),
                 next_file_id: 1,
                 max_new_file_count: usize::MAX,
             },
@@ -97,11 +97,7 @@ impl IndexModel {
     }
 
     async fn run_task(&mut self, state: &TableState, task: FileTask) -> Result<(), TableError> {
-        let (reader, schema, key_field_id) = (
-            self.create_reader(),
-            &state.schema,
-            self.options.key_field_id,
-        );
+        let (reader, schema, spec) = (self.create_reader(), &state.schema, self.options.key);
         match task {
             FileTask::IndexFile { file_id, mut scan } => {
                 let deleted = reader.load_deleted_positions(schema, &scan).await?;
@@ -110,9 +106,7 @@ impl IndexModel {
             }
             FileTask::ResolveDeletes { file_id, deletes } => {
                 assert_eq!(self.files[&file_id].0.file, deletes.scan.file);
-                let batches = reader
-                    .resolve_row_deletes(schema, key_field_id, &deletes)
-                    .await?;
+                let batches = reader.resolve_row_deletes(schema, spec, &deletes).await?;
                 for (key, rows) in batches.try_collect::<Vec<_>>().await?.into_iter().flatten() {
                     self.row_deletes
                         .extend(rows.iter().map(|position| (key.clone(), file_id, position)));
@@ -123,7 +117,7 @@ impl IndexModel {
                 file,
                 file_id_limit,
             } => {
-                let batches = reader.load_key_deletes(schema, key_field_id, &file).await?;
+                let batches = reader.load_key_deletes(schema, spec, &file).await?;
                 for key in batches.try_concat().await? {
                     self.key_deletes
                         .entry(key)
@@ -141,7 +135,7 @@ impl IndexModel {
             .schema
             .field_ids()
             .iter()
-            .position(|id| *id == self.options.key_field_id)
+            .position(|id| *id == self.options.key.get_leading_id())
             .unwrap();
         let mut batches = Vec::new();
         for (&file_id, (scan, deleted)) in &self.files {

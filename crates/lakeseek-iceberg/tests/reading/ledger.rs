@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use lakeseek_ledger::{Cursor, Hold, Ledger, Policy, ServedState, StateHistory};
 use lakeseek_source::files::hash_path;
 use lakeseek_source::{DeleteId, PathHash, PositionSource, PositionsByFile, TableError};
-use lakeseek_types::Key;
+use lakeseek_types::{Key, KeySpec};
 
 use crate::test_files::{Content, KEY, Row};
 use crate::test_table::{TestFile, TestTable, build_rows};
@@ -235,7 +235,7 @@ impl Scenario {
             .await;
         Vec::from_iter(
             rows.unwrap()
-                .list_keys(&reader, &schema, KEY)
+                .list_keys(&reader, &schema, KeySpec::from_field_id(KEY))
                 .await
                 .unwrap(),
         )

@@ -29,5 +29,5 @@ pub(crate) fn choose_bucket_view(
         && writer.served.is_none()
         && build.definition.included_columns.is_none()
         && writer.context.cluster.get_format_level() >= FormatLevel::V0_4;
-    is_partial.then(|| BucketView::new(table, build.definition.key_field_id, step_bytes))?
+    is_partial.then(|| BucketView::new(table, build.definition.key, step_bytes))?
 }

@@ -393,7 +393,7 @@ impl Build {
         let pending_files = &self.state.pending_files.0;
         let max_file_count = writer.context.thresholds.max_step_file_count;
         let options = DiffOptions {
-            key_field_id: self.state.definition.key_field_id,
+            key: self.state.definition.key,
             next_file_id: writer.get_next_file_id(),
             max_new_file_count: max_file_count.saturating_sub(pending_files.len() as usize),
         };
@@ -619,12 +619,18 @@ impl Build {
         change.set_fingerprints(&output.fingerprints);
         tracker.apply(&change)?;
         let store = writer.open_tracker_store(self.state.generation);
-        let key_field_id = self.state.definition.key_field_id;
         let log_holds_keys = self
-            .tracker
-            .loses_deletes_partitioned_by(&tracker, key_field_id)
-            || poll.table.has_partition_values_of(key_field_id)
-                && self.tracker.loses_partition(&tracker);
+            .state
+            .definition
+            .key
+            .field_ids()
+            .iter()
+            .any(|&field_id| {
+                self.tracker
+                    .loses_deletes_partitioned_by(&tracker, field_id)
+                    || poll.table.has_partition_values_of(field_id)
+                        && self.tracker.loses_partition(&tracker)
+            });
         writer.check_publisher().await?;
         self.state.tracker_log = store
             .append_change(

@@ -71,9 +71,10 @@ impl StoredFormat for BuildState {
     const MAGIC: [u8; 4] = *b"LSBS";
     const FORMAT_VERSION: u8 = 3;
 
-    /// A reader of version 2 would ignore `bucket_view`, and publish the planned step as complete.
+    /// A reader of version 2 would ignore `bucket_view`, and publish the planned step as complete. It
+    /// knows only keys of one top-level column.
     fn choose_format_version(&self) -> u8 {
-        2 + u8::from(self.bucket_view.is_some())
+        2 + u8::from(self.bucket_view.is_some() || !self.schema.is_plain_key(self.definition.key))
     }
 
     fn upgrade_body(version: u8, body: &[u8]) -> Option<std::result::Result<Self, BodyError>> {
@@ -164,7 +165,13 @@ impl BuildState {
                 && !table.schema.preserves_values(&self.schema, field_id)
         };
         if self.table_uuid != table.table_uuid
-            || !is_valid(self.definition.key_field_id)
+            || !self
+                .definition
+                .key
+                .field_ids()
+                .iter()
+                .copied()
+                .all(is_valid)
             || format_level < FormatLevel::V0_4
                 && self.definition.list_field_ids().into_iter().any(is_retyped)
         {

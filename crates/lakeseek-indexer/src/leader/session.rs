@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use lakeseek_cluster::FormatLevel;
 use lakeseek_metadata::{ConfiguredDefinition, IndexDefinition, Origin};
 use lakeseek_runtime::RetryPolicy;
 use lakeseek_source::TableState;
@@ -524,6 +525,7 @@ impl Session {
                 build
             }
             None => {
+                check_key_format_level(&self.writer, &definition, table)?;
                 let (generation, _) = self.writer.allocate_version(0).await?;
                 tracing::info!(
                     index = self.writer.index.config.name,
@@ -695,6 +697,23 @@ impl Session {
             self.collector.start_pass(&self.writer, &builds).await;
         }
         Ok(())
+    }
+}
+
+/// A node of release 0.3.2 reads only keys of one top-level column.
+fn check_key_format_level(
+    writer: &IndexWriter,
+    definition: &IndexDefinition,
+    table: &TableState,
+) -> Result<()> {
+    let format_level = writer.context.cluster.get_format_level();
+    match table.schema.is_plain_key(definition.key) || format_level >= FormatLevel::V0_4 {
+        true => Ok(()),
+        false => Err(IndexingError::InvalidDefinition(
+            "a key of several columns or of a struct member is indexed once every node has release \
+             0.4.0 or a later one, and the format level has risen"
+                .into(),
+        )),
     }
 }
 

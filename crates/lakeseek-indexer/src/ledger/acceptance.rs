@@ -7,7 +7,7 @@ use lakeseek_metadata::{ConfiguredDefinition, SourceError, SourceRecord, write_o
 use lakeseek_runtime::RetryPolicy;
 use lakeseek_source::{TableSource, TableState};
 use lakeseek_storage::Storage;
-use lakeseek_types::KeyType;
+use lakeseek_types::{KeyCodec, KeySpec};
 
 use super::IndexLedger;
 use super::store::{LedgerState, LedgerStore};
@@ -23,7 +23,7 @@ pub struct PendingRollback {
     reviewed: LedgerState,
     table: Arc<TableState>,
     /// `None` if `key_column` names no single column.
-    key_field_id: Option<i32>,
+    key: Option<KeySpec>,
 }
 
 impl PendingRollback {
@@ -55,15 +55,13 @@ impl PendingRollback {
             return Ok(None);
         }
         let columns = StoredColumns::read(storage, index_store, &index.name).await;
-        let key_field_id = columns
-            .build_resolver(index, &table)
-            .find_key_id(&index.key_column);
+        let key = columns.build_resolver(index, &table).find_key();
         Ok(Some(Self {
             ledger,
             store,
             reviewed,
             table,
-            key_field_id: key_field_id.unwrap_or_default(),
+            key: key.unwrap_or_default(),
         }))
     }
 
@@ -75,13 +73,13 @@ impl PendingRollback {
         Some(self.table.snapshot.as_ref()?.snapshot_id)
     }
 
-    pub fn find_key_type(&self) -> Option<KeyType> {
-        self.table.schema.find_by_id(self.key_field_id?)?.key_type()
+    pub fn find_key_codec(&self) -> Option<KeyCodec> {
+        self.table.schema.find_key_codec(self.key?)
     }
 
-    /// Lists the keys whose rows may return, as requests spell them.
-    pub async fn list_restored_keys(&self) -> Result<Vec<String>> {
-        let key_field_id = self.key_field_id.ok_or_else(|| {
+    /// Lists the keys whose rows may return, with their parts as requests spell them.
+    pub async fn list_restored_keys(&self) -> Result<Vec<Vec<String>>> {
+        let (key, codec) = self.key.zip(self.find_key_codec()).ok_or_else(|| {
             IndexingError::InvalidDefinition(
                 "key_column names no single column; see `lakeseek check`".into(),
             )
@@ -90,9 +88,9 @@ impl PendingRollback {
         let rows = get_ledger(&self.reviewed)?
             .find_restored_rows(&history)
             .await?;
-        let keys = rows.list_keys(&self.ledger.reader, &self.table.schema, key_field_id);
-        let (keys, key_type) = (keys.await?, self.find_key_type());
-        let mut texts = Vec::from_iter(keys.iter().filter_map(|key| key_type?.format_key(key)));
+        let keys = rows.list_keys(&self.ledger.reader, &self.table.schema, key);
+        let keys = keys.await?;
+        let mut texts = Vec::from_iter(keys.iter().filter_map(|key| codec.format_key(key)));
         texts.sort_unstable();
         Ok(texts)
     }

@@ -317,7 +317,10 @@ impl LedgerSession {
         }) = self.index.versions.get_last_active().as_deref()
         {
             link.table_id.clone_from(table_uuid);
-            link.field_ids = definition.iter_sort_columns().collect();
+            link.field_ids = definition
+                .iter_key_columns()
+                .chain(definition.get_order_column())
+                .collect();
         }
         if !link.has_retired_records && self.has_only_ledger_leaders() {
             self.ledger.retire_records().await?;

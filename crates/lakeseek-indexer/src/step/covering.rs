@@ -7,7 +7,7 @@ use lakeseek_index::included::{CoveringEncoder, CoveringHeader, EncodedRows};
 use lakeseek_metadata::{CoveringLayout, FileIdSet};
 use lakeseek_parquet::{FileScanner, PageBudget};
 use lakeseek_source::{FileTask, TableSchema};
-use lakeseek_types::{FileRecord, RowSet};
+use lakeseek_types::{FileRecord, KeySpec, RowSet};
 use serde::{Deserialize, Serialize};
 
 use crate::IndexConfig;
@@ -90,7 +90,7 @@ impl CoveringWriter {
             // A lookup of a file that is not covered reads it, and reports what is wrong with it.
             encoder = read_all_rows(
                 &context.schema,
-                context.definition.key_field_id,
+                context.definition.key,
                 file,
                 scanner,
                 page_budget,
@@ -126,15 +126,12 @@ impl CoveringWriter {
 
 async fn read_all_rows(
     schema: &TableSchema,
-    key_field_id: i32,
+    key: KeySpec,
     file: &FileRecord,
     scanner: &FileScanner,
     page_budget: Option<PageBudget>,
 ) -> anyhow::Result<CoveringEncoder> {
-    let (layout, file_schema) = (
-        CoveringLayout::new(schema, key_field_id),
-        scanner.arrow_schema(),
-    );
+    let (layout, file_schema) = (CoveringLayout::new(schema, key), scanner.arrow_schema());
     let projection = schema.plan_projection(&file_schema, &layout.field_ids)?;
     let reader = scanner.read(projection.source_columns(), |_| true)?;
     let mut reader = reader.with_page_budget(page_budget);

@@ -78,7 +78,7 @@ pub(crate) async fn list_sample_tasks(
     definition: &IndexDefinition,
 ) -> Result<Vec<FileTask>, TableError> {
     let options = DiffOptions {
-        key_field_id: definition.key_field_id,
+        key: definition.key,
         next_file_id: 0,
         max_new_file_count: MAX_LISTED_FILE_COUNT,
     };

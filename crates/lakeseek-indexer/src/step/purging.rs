@@ -139,7 +139,7 @@ impl StepPlan {
         let mut tracker = tracker.clone();
         tracker.apply(&TrackerChange::decode(&self.tracker_change)?)?;
         let options = DiffOptions {
-            key_field_id: self.context.definition.key_field_id,
+            key: self.context.definition.key,
             next_file_id: self.added_file_ids.end,
             max_new_file_count: 0,
         };

@@ -7,10 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use lakeseek_cluster::rpc::methods::RUN_BATCH_METHOD;
 use lakeseek_index::SegmentRef;
-use lakeseek_metadata::{
-    ConfiguredDefinition, CoveredFiles, FileIdSet, GenerationPaths, IncludedColumn,
-    IndexDefinition, RetypedColumns,
-};
+use lakeseek_metadata::{CoveredFiles, FileIdSet, GenerationPaths, IndexDefinition};
 use lakeseek_source::{FileFingerprint, FileScan, FileTask, TableSchema, ValueRange};
 use lakeseek_types::{FileId, Shard, Version};
 use serde::{Deserialize, Deserializer, Serialize};
@@ -18,6 +15,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use crate::step::covering::CoveringPlan;
 use crate::step::failures::TaskFailure;
 use crate::step::withholding::WithheldKeys;
+use crate::tasks::context_encoding::WorkerContext;
 use crate::tasks::dispatch::WorkerRequest;
 
 /// The key of the node status that holds how many batches a worker runs at once, and its
@@ -52,33 +50,13 @@ pub(crate) struct TaskContext {
     /// Names the step's objects and dates its deletes. It is at most the version that publishes them.
     pub version: Version,
     pub schema: Arc<TableSchema>,
-    #[serde(with = "WorkerDefinition")]
     pub definition: IndexDefinition,
     pub covering: CoveringPlan,
 }
 
-/// The fields that determine the records. Requests are decoded by position, so this layout is fixed.
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "IndexDefinition")]
-struct WorkerDefinition {
-    key_field_id: i32,
-    order_field_id: Option<i32>,
-    sum_field_ids: Vec<i32>,
-    #[serde(default)]
-    missing_sum_columns: Vec<String>,
-    #[serde(default)]
-    earlier_sum_field_ids: Vec<Vec<i32>>,
-    #[serde(default)]
-    included_columns: Option<Vec<IncludedColumn>>,
-    #[serde(default)]
-    excluded_percent: Option<u64>,
-    configured: ConfiguredDefinition,
-    #[serde(skip)]
-    retyped_columns: RetypedColumns,
-}
-
 #[derive(Serialize, Deserialize)]
 pub(crate) struct BatchRequest {
+    #[serde(with = "WorkerContext")]
     pub context: TaskContext,
     #[serde(with = "crate::tasks::task_encoding")]
     pub tasks: Vec<FileTask>,

@@ -1,5 +1,6 @@
 //! The tasks that the leader sends to workers, and their dispatch.
 
 pub(crate) mod batch;
+mod context_encoding;
 pub(crate) mod dispatch;
 pub(crate) mod task_encoding;

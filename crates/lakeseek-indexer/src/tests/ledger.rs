@@ -244,7 +244,7 @@ async fn the_dry_run_finds_a_dropped_delete_that_no_leader_has_seen() {
     assert!(table.drop_last_delete().await);
     let before = table.world.objects.lock().clone();
     let rollback = table.find_rollback().await.unwrap();
-    assert_eq!(rollback.list_restored_keys().await.unwrap(), ["3"]);
+    assert_eq!(rollback.list_restored_keys().await.unwrap(), [["3"]]);
     assert_eq!(list_ledger_objects(&table), {
         let mut objects = before;
         objects.retain(|path, _| path.contains("ledgers/"));

@@ -166,7 +166,7 @@ impl TestNode {
         key: i64,
     ) -> Result<((Version, Option<i64>), Vec<Row>), LookupError> {
         let request = LookupRequest {
-            key: Some(KeyText(key.to_string())),
+            key: Some(KeyText(key.to_string().into())),
             ..Default::default()
         };
         let query = Query::new(Operation::Rows, request, &self.engine.settings)?;

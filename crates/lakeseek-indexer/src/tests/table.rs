@@ -79,7 +79,7 @@ impl TestConfig {
             catalog: None,
             table: index.metadata_location.clone().unwrap(),
             reference: index.get_reference().into(),
-            key_column: index.key_column.clone(),
+            key_columns: index.key_columns.clone(),
             order_column: index.order_column.clone(),
             sum_columns: index.sum_columns.clone(),
             included_columns: index.included_columns.clone(),

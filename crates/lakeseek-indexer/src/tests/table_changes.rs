@@ -1,7 +1,7 @@
 //! The index follows, or refuses to follow, changes to the table and to its own definition.
 
 use lakeseek_test_support::wait_until;
-use lakeseek_types::{Key, OrderRange, Sum, Sums};
+use lakeseek_types::{Key, KeySpec, OrderRange, Sum, Sums};
 
 use super::node::TestNode;
 use super::table::TestTable;
@@ -54,7 +54,14 @@ async fn unreadable_files_are_left_out_until_they_are_removed_or_restored() {
         assert_eq!(files.len(), unreadable_paths.len());
         for file in files.iter() {
             assert!(unreadable_paths.contains(&file.path.to_string()));
-            let affects_key = |key| file.affects_lookup(&Key::from_i64(key), OrderRange::ALL, &[]);
+            let affects_key = |key| {
+                file.affects_lookup(
+                    KeySpec::default(),
+                    &Key::from_i64(key),
+                    OrderRange::ALL,
+                    &[],
+                )
+            };
             assert_eq!([19, 20].map(affects_key), [true, false]);
         }
     };
@@ -92,7 +99,7 @@ async fn rollback_that_restores_rows_needs_acceptance_every_time() {
         let rollback = table.find_rollback().await.unwrap();
         assert_eq!(
             rollback.list_restored_keys().await.unwrap(),
-            [erased_key.to_string()]
+            [[erased_key.to_string()]]
         );
         let version = node.check_snapshot(&erased).await.manifest.version;
         assert_eq!(

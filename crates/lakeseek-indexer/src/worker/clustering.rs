@@ -1,9 +1,12 @@
 //! Decides, while a file is scanned, whether it is clustered: a key is then in one small part of it.
 
+use std::cmp::Ordering;
+
 use arrow::array::{Array, ArrayRef, make_comparator};
 use arrow::compute::SortOptions;
 use arrow::error::ArrowError;
 use lakeseek_parquet::FileScanner;
+use lakeseek_types::PerKeyPart;
 
 /// A file of this size is one read, whatever its layout.
 const MAX_SMALL_FILE_BYTES: u64 = 512 << 10;
@@ -16,7 +19,7 @@ const MAX_REVERSAL_SHARE: f64 = 0.1;
 /// Compares some keys of each batch with the sampled key before them.
 #[derive(Default)]
 pub(super) struct KeyOrderSample {
-    last_key: Option<ArrayRef>,
+    last_key: Option<PerKeyPart<ArrayRef>>,
     ascent_count: u64,
     descent_count: u64,
 }
@@ -27,13 +30,20 @@ impl KeyOrderSample {
         (scanner.size_bytes() > MAX_SMALL_FILE_BYTES).then(Self::default)
     }
 
-    pub fn add_keys(&mut self, keys: &ArrayRef) -> Result<(), ArrowError> {
-        let step = keys.len().div_ceil(SAMPLED_KEYS_PER_BATCH).max(1);
-        for row in (0..keys.len()).step_by(step) {
-            let Some(previous) = self.last_key.replace(keys.slice(row, 1)) else {
+    /// `keys` has an array for each part.
+    pub fn add_keys(&mut self, keys: &[ArrayRef]) -> Result<(), ArrowError> {
+        let step = keys[0].len().div_ceil(SAMPLED_KEYS_PER_BATCH).max(1);
+        for row in (0..keys[0].len()).step_by(step) {
+            let key = keys.iter().map(|part| part.slice(row, 1)).collect();
+            let Some(previous) = self.last_key.replace(key) else {
                 continue;
             };
-            let ordering = make_comparator(&previous, keys, SortOptions::default())?(0, row);
+            let mut ordering = Ordering::Equal;
+            for (left, right) in previous.iter().zip(keys) {
+                ordering = ordering.then(make_comparator(left, right, SortOptions::default())?(
+                    0, row,
+                ));
+            }
             self.ascent_count += u64::from(ordering.is_lt());
             self.descent_count += u64::from(ordering.is_gt());
         }

@@ -10,7 +10,7 @@ use futures::TryStreamExt;
 use lakeseek_parquet::{FileScanner, StorageSource};
 use lakeseek_source::{FileExtent, FileFingerprint, NewDeletes, TableReader};
 use lakeseek_storage::Storage;
-use lakeseek_types::{Key, KeyColumn, Location};
+use lakeseek_types::{Key, KeyColumns, Location};
 use roaring::RoaringTreemap;
 use tokio::task::yield_now;
 
@@ -72,7 +72,7 @@ impl FileComparer<'_> {
         let projection = schema
             .plan_projection(
                 &scanner.arrow_schema(),
-                &[self.context.definition.key_field_id],
+                self.context.definition.key.field_ids(),
             )
             .map_err(|error| describe(error.into()))?;
         let mut row_groups = scanner
@@ -111,7 +111,7 @@ impl FileComparer<'_> {
                     )
                     .map_err(|error| describe(error.into()))?;
                 let keys =
-                    KeyColumn::new(batch.column(0)).map_err(|error| describe(error.into()))?;
+                    KeyColumns::new(batch.columns()).map_err(|error| describe(error.into()))?;
                 for row in 0..batch.num_rows() {
                     let may_be_live = !deleted.contains(position);
                     let is_remaining = may_be_live && !copied_positions.contains(position);
@@ -124,7 +124,7 @@ impl FileComparer<'_> {
                         && remaining_keys.len() < MAX_PROBED_KEY_COUNT;
                     if (is_sampled || is_added)
                         && let Some(key) = keys.get(row)
-                        && !is_withheld(self.withheld_extents, &key)
+                        && !is_withheld(self.withheld_extents, self.context.definition.key, &key)
                     {
                         if is_sampled {
                             live_keys.insert(key);
@@ -166,12 +166,10 @@ impl FileComparer<'_> {
         {
             return Ok(false);
         }
-        let (schema, key_field_id) = (&self.context.schema, self.context.definition.key_field_id);
+        let (schema, spec) = (&self.context.schema, self.context.definition.key);
         let positions = self.reader.load_new_positions(schema, self.deletes).await;
         let mut positions = positions.map_err(TaskError::from)?;
-        let resolution = self
-            .reader
-            .resolve_row_deletes(schema, key_field_id, self.deletes);
+        let resolution = self.reader.resolve_row_deletes(schema, spec, self.deletes);
         let (mut batches, mut key_count) = (resolution.await.map_err(TaskError::from)?, 0);
         while let Some(rows_by_key) = batches.try_next().await.map_err(TaskError::from)? {
             key_count += rows_by_key.len();

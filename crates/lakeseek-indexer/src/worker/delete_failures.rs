@@ -67,7 +67,7 @@ impl DeleteFailures {
                 .deletes
                 .extract_if(.., |file| errors.contains_key(&*file.path))
             {
-                if file.equality_field_ids() == Some(&[context.definition.key_field_id]) {
+                if file.is_key_delete(context.definition.key) {
                     let mut omitted = self.omitted_key_deletes.lock();
                     let file_id_limit = omitted.entry(file).or_default();
                     *file_id_limit = (file_id + 1).max(*file_id_limit);

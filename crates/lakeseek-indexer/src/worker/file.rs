@@ -11,7 +11,7 @@ use lakeseek_metadata::{IndexDefinition, PageDirectories};
 use lakeseek_parquet::{Batches, FileScanner, ScannedRowGroup};
 use lakeseek_source::calendar::{LEGACY_CALENDAR_REASON, find_legacy_calendar_column};
 use lakeseek_source::{DataFile, Projection, SchemaError, ValueRange};
-use lakeseek_types::{Entry, FileId, FileRecord, KeyColumn, Location, Shard};
+use lakeseek_types::{Entry, FileId, FileRecord, KeyColumns, Location, PerKeyPart, Shard};
 use roaring::RoaringTreemap;
 use tokio::task::yield_now;
 
@@ -76,7 +76,11 @@ pub(super) async fn write_entries(
     let record = Arc::new(file.to_file_record(file_id, scanner.physical_schema()));
     let mut indexer = FileIndexer {
         plan: load_plan(scanner, sink).map_err(|error| TaskError::in_file(path, error))?,
-        grouper: RowGrouper::new(definition.order_field_id.is_some(), deleted),
+        grouper: RowGrouper::new(
+            definition.key.part_count(),
+            definition.order_field_id.is_some(),
+            deleted,
+        ),
         key_order: KeyOrderSample::start(scanner),
         key_shard: None,
         value_ranges: Default::default(),
@@ -161,7 +165,7 @@ struct FileIndexer<'a> {
     grouper: RowGrouper<'a>,
     key_order: Option<KeyOrderSample>,
     key_shard: Option<Shard>,
-    /// Of the key and the order column, in all rows.
+    /// Of the key's leading part and the order column, in all rows.
     value_ranges: [ValueRange; 2],
     covering_writer: CoveringWriter,
     shared_directories: PageDirectories,
@@ -271,12 +275,12 @@ impl FileIndexer<'_> {
         Ok(())
     }
 
-    /// Returns the key column.
+    /// Returns the key columns.
     fn add_batch(
         &mut self,
         sorter: &mut RunSorter,
         batch: &RecordBatch,
-    ) -> Result<ArrayRef, TaskError> {
+    ) -> Result<PerKeyPart<ArrayRef>, TaskError> {
         let FileRecord {
             path,
             partition_values,
@@ -291,7 +295,9 @@ impl FileIndexer<'_> {
             batch = take_included_values(&self.sink.context.definition, batch, rows)
                 .map_err(|error| TaskError::in_file(path, error))?;
         }
-        let distinct_keys = drop_repeated_key(batch.column(0));
+        let part_count = self.sink.context.definition.key.part_count();
+        let (key_arrays, other_arrays) = batch.columns().split_at(part_count);
+        let distinct_keys = drop_repeated_key(key_arrays);
         if let Some(sample) = &mut self.key_order {
             sample
                 .add_keys(&distinct_keys)
@@ -300,34 +306,37 @@ impl FileIndexer<'_> {
         widen_shard(&mut self.key_shard, &distinct_keys)
             .map_err(|error| TaskError::in_file(path, error))?;
         let [keys, order_values] = &mut self.value_ranges;
-        keys.add_values(&distinct_keys);
+        keys.add_values(&distinct_keys[0]);
         if self.sink.context.definition.order_field_id.is_some() {
-            order_values.add_values(batch.column(1));
+            order_values.add_values(&other_arrays[0]);
         }
         self.grouper
             .add_batch(sorter, &batch)
             .map_err(|error| TaskError::in_file(path, error))?;
-        Ok(batch.column(0).clone())
+        Ok(key_arrays.into())
     }
 }
 
 /// Returns only the first of `keys` if all are equal, as in most row groups of a long history.
-fn drop_repeated_key(keys: &ArrayRef) -> ArrayRef {
-    let has_one_key =
-        |column: KeyColumn| column.get(0).is_some_and(|key| column.contains_only(&key));
-    match keys.len() > 1 && KeyColumn::new(keys).is_ok_and(has_one_key) {
-        true => keys.slice(0, 1),
-        false => keys.clone(),
+fn drop_repeated_key(keys: &[ArrayRef]) -> PerKeyPart<ArrayRef> {
+    let has_one_key = |columns: KeyColumns| {
+        columns
+            .get(0)
+            .is_some_and(|key| columns.contains_only(&key))
+    };
+    match keys[0].len() > 1 && KeyColumns::new(keys).is_ok_and(has_one_key) {
+        true => keys.iter().map(|part| part.slice(0, 1)).collect(),
+        false => keys.into(),
     }
 }
 
 /// Returns whether `keys` are in each of 64 shards. No proven bucket of such a file excludes a shard,
 /// so the repair of any shard indexes it again, with its shared directories.
-fn has_keys_of_all_shards(keys: &ArrayRef) -> bool {
-    let Ok(column) = KeyColumn::new(keys) else {
+fn has_keys_of_all_shards(keys: &[ArrayRef]) -> bool {
+    let Ok(column) = KeyColumns::new(keys) else {
         return false;
     };
-    let keys = (0..keys.len()).filter_map(|row| column.get(row));
+    let keys = (0..keys[0].len()).filter_map(|row| column.get(row));
     keys.fold(0_u64, |mask, key| {
         mask | 1 << (key.bucket_hash() % u64::BITS)
     }) == u64::MAX
@@ -349,7 +358,11 @@ pub(super) fn take_included_values(
 ) -> Result<RecordBatch, ArrowError> {
     let other_count = definition.list_field_ids().len();
     let mut arrays = batch.columns()[other_count..].iter();
-    let mut columns = vec![definition.order_field_id.map(|_| batch.column(1))];
+    let mut columns = vec![
+        definition
+            .order_field_id
+            .map(|_| batch.column(definition.key.part_count())),
+    ];
     for column in definition.included_columns.iter().flatten() {
         columns.push(column.field_id.and_then(|_| arrays.next()));
     }

@@ -11,7 +11,7 @@ use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, Int64Array, RecordBatch};
 use arrow::compute::partition;
-use lakeseek_types::{Entry, KeyColumn, OrderBounds, Sums, read_order_values};
+use lakeseek_types::{Entry, KeyColumn, KeyColumns, OrderBounds, Sums, read_order_values};
 use roaring::RoaringTreemap;
 
 use super::run_sorter::{MAX_RUN_ROW_COUNT, Run, RunSorter, SortedPartition};
@@ -23,6 +23,7 @@ const SUM_BYTES: usize = 56;
 
 /// Splits the batches of one file into runs, in file order.
 pub(super) struct RowGrouper<'a> {
+    key_part_count: usize,
     has_order_column: bool,
     deleted: Peekable<roaring::treemap::Iter<'a>>,
     /// The file positions of the first rows of the row group and of the next batch.
@@ -37,8 +38,9 @@ pub(super) struct RowGrouper<'a> {
 }
 
 impl<'a> RowGrouper<'a> {
-    pub fn new(has_order_column: bool, deleted: &'a RoaringTreemap) -> Self {
+    pub fn new(key_part_count: usize, has_order_column: bool, deleted: &'a RoaringTreemap) -> Self {
         Self {
+            key_part_count,
             has_order_column,
             deleted: deleted.iter().peekable(),
             first_row: 0,
@@ -56,18 +58,19 @@ impl<'a> RowGrouper<'a> {
         (self.page_starts, self.next_page) = (page_starts, 0);
     }
 
-    /// Adds the runs of `batch`, which holds the key column, the order column if any, and the sum columns.
+    /// Adds the runs of `batch`, which holds the key columns, the order column if any, and the sum columns.
     pub fn add_batch(&mut self, sorter: &mut RunSorter, batch: &RecordBatch) -> anyhow::Result<()> {
-        let keys = KeyColumn::new(batch.column(0))?;
+        let (key_arrays, other_arrays) = batch.columns().split_at(self.key_part_count);
+        let keys = KeyColumns::new(key_arrays)?;
         let order_values = self
             .has_order_column
-            .then(|| read_order_values(batch.column(1)))
+            .then(|| read_order_values(&other_arrays[0]))
             .transpose()?;
-        let sum_columns = &batch.columns()[1 + usize::from(self.has_order_column)..];
+        let sum_columns = &other_arrays[usize::from(self.has_order_column)..];
         self.sum_column_count = sum_columns.len();
         let columns = (order_values.as_ref(), sum_columns);
-        match &keys {
-            KeyColumn::Integer(keys) if keys.null_count() == 0 => {
+        match keys.parts() {
+            [KeyColumn::Integer(keys)] if keys.null_count() == 0 => {
                 let mut start = 0;
                 for run in keys.values().chunk_by(i64::eq) {
                     self.add_rows(
@@ -80,9 +83,10 @@ impl<'a> RowGrouper<'a> {
                 }
             }
             _ => {
-                for rows in partition(&batch.columns()[..1])?.ranges() {
-                    if let Some(key) = keys.get(rows.start) {
-                        self.add_rows(sorter, key.as_bytes(), rows, columns)?;
+                let mut buffer = Vec::new();
+                for rows in partition(key_arrays)?.ranges() {
+                    if let Some(key) = keys.encode_key(rows.start, &mut buffer) {
+                        self.add_rows(sorter, key, rows, columns)?;
                     }
                 }
             }
@@ -271,7 +275,7 @@ mod tests {
         page_row_count: usize,
         batch_row_count: usize,
     ) -> Vec<(Key, Entry)> {
-        let mut grouper = RowGrouper::new(true, deleted);
+        let mut grouper = RowGrouper::new(1, true, deleted);
         grouper.start_row_group(0, (0..rows.len() as u64).step_by(page_row_count).collect());
         let mut sorter = RunSorter::default();
         sorter.set_row_count(rows.len() as u64);

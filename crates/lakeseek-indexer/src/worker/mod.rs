@@ -365,7 +365,7 @@ impl Worker {
                 let context = sink.context;
                 let mut batches = self
                     .table_reader
-                    .load_key_deletes(&context.schema, context.definition.key_field_id, file)
+                    .load_key_deletes(&context.schema, context.definition.key, file)
                     .await?;
                 let delete = file.to_key_delete(context.version, *file_id_limit);
                 while let Some(keys) = batches.try_next().await? {
@@ -529,7 +529,7 @@ impl Worker {
         let context = sink.context;
         let mut batches = self
             .table_reader
-            .resolve_row_deletes(&context.schema, context.definition.key_field_id, deletes)
+            .resolve_row_deletes(&context.schema, context.definition.key, deletes)
             .await?;
         while let Some(rows_by_key) = batches.try_next().await? {
             let selection = filter.select_deletes(Some(file_id), Vec::from_iter(rows_by_key));

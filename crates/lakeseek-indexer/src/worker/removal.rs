@@ -8,7 +8,7 @@ use lakeseek_index::included::{EncodedRows, hash_row};
 use lakeseek_parquet::{FileScanner, StorageSource};
 use lakeseek_source::DataFile;
 use lakeseek_storage::Storage;
-use lakeseek_types::KeyColumn;
+use lakeseek_types::KeyColumns;
 use tokio::task::yield_now;
 
 use super::file::{list_scanned_field_ids, take_included_values};
@@ -47,7 +47,7 @@ pub(super) async fn write_removed_rows(
                 rows.restart_at(0);
                 let batch = projection.apply(&stored, &file.partition_values)?;
                 let batch = take_included_values(definition, batch, &mut rows)?;
-                let keys = KeyColumn::new(batch.column(0))?;
+                let keys = KeyColumns::new(&batch.columns()[..definition.key.part_count()])?;
                 let hash = |row| Some((keys.get(row)?, hash_row(rows.get_row(row as u64))));
                 Ok(Vec::from_iter((0..batch.num_rows()).filter_map(hash)))
             };

@@ -2,14 +2,16 @@
 
 use futures::TryStreamExt;
 use lakeseek_source::{DataFile, FieldIds, FileExtent, FileScan, TableReader};
-use lakeseek_types::{Key, KeyColumn};
+use lakeseek_types::{Key, KeyColumns, KeySpec};
 use roaring::RoaringTreemap;
 
 use crate::error::TaskError;
 use crate::tasks::batch::TaskContext;
 
-pub(super) fn is_withheld(extents: &[FileExtent], key: &Key) -> bool {
-    extents.iter().any(|extent| extent.may_contain_key(key))
+pub(super) fn is_withheld(extents: &[FileExtent], spec: KeySpec, key: &Key) -> bool {
+    extents
+        .iter()
+        .any(|extent| extent.may_contain_key(spec, key))
 }
 
 /// Returns the positions of the keys that one of `extents` may contain.
@@ -23,16 +25,18 @@ pub(super) async fn find_withheld_rows(
         file: file.clone(),
         deletes: Vec::new(),
     };
-    let field_ids = [context.definition.key_field_id];
+    let spec = context.definition.key;
     let mut batches = reader
-        .scan_file(&context.schema, &scan, &field_ids, FieldIds::Omit)
+        .scan_file(&context.schema, &scan, spec.field_ids(), FieldIds::Omit)
         .await?;
     let (mut positions, mut first_position) = (RoaringTreemap::new(), 0);
     while let Some(batch) = batches.try_next().await? {
-        let keys = KeyColumn::new(batch.column(0))
+        let keys = KeyColumns::new(batch.columns())
             .map_err(|error| TaskError::in_file(&file.path, anyhow::Error::from(error)))?;
-        let rows = (0..batch.num_rows())
-            .filter(|row| keys.get(*row).is_some_and(|key| is_withheld(extents, &key)));
+        let rows = (0..batch.num_rows()).filter(|row| {
+            keys.get(*row)
+                .is_some_and(|key| is_withheld(extents, spec, &key))
+        });
         positions.extend(rows.map(|row| first_position + row as u64));
         first_position += batch.num_rows() as u64;
     }

@@ -133,8 +133,10 @@ impl VersionState {
     pub fn suspects_lookup(&self, key: &Key, range: OrderRange) -> bool {
         let affects_lookup = |findings: &AuditFindings| {
             let mut files = findings.suspect_files.iter();
-            files
-                .any(|(id, extent)| self.live_files.contains(*id) && extent.may_contain(key, range))
+            files.any(|(id, extent)| {
+                self.live_files.contains(*id)
+                    && extent.may_contain(self.manifest.definition.key, key, range)
+            })
         };
         self.needs_inspection()
             && (self.suspects_all_keys() || affects_lookup(&self.audit_findings.borrow()))

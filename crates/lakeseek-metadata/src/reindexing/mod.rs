@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use lakeseek_index::PositionRange;
 use lakeseek_source::FileExtent;
-use lakeseek_types::{FileId, Key};
+use lakeseek_types::{FileId, Key, KeySpec};
 use serde::{Deserialize, Serialize};
 
 pub use self::audit::Audit;
@@ -35,8 +35,9 @@ pub struct Gap {
 }
 
 impl Gap {
-    pub fn contains_key(&self, key: &Key) -> bool {
-        let has_key = |extents: &Vec<FileExtent>| extents.iter().any(|it| it.may_contain_key(key));
+    pub fn contains_key(&self, spec: KeySpec, key: &Key) -> bool {
+        let has_key =
+            |extents: &Vec<FileExtent>| extents.iter().any(|it| it.may_contain_key(spec, key));
         self.positions.contains_key(key) && self.extents.as_ref().is_none_or(has_key)
     }
 }

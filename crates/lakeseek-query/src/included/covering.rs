@@ -41,11 +41,11 @@ pub(crate) struct LayoutPlan {
 
 /// Returns a plan for each layout of `manifest` that has the current values of all `field_ids`.
 pub(crate) fn plan_layouts(manifest: &VersionManifest, field_ids: &[i32]) -> Vec<LayoutPlan> {
-    let (schema, key_field_id) = (&manifest.schema, manifest.definition.key_field_id);
+    let (schema, key) = (&manifest.schema, manifest.definition.key);
     let plan_layout = |written: &Arc<TableSchema>| {
-        let (layout, mut has_added_columns) = (CoveringLayout::new(written, key_field_id), false);
+        let (layout, mut has_added_columns) = (CoveringLayout::new(written, key), false);
         let find_column = |&field_id| match layout.field_ids.iter().position(|id| *id == field_id) {
-            _ if field_id == key_field_id => Some(None),
+            _ if key.find_part(field_id).is_some() => Some(None),
             Some(index) => schema
                 .preserves_covering_values(written, field_id)
                 .then_some(Some(index)),
@@ -96,9 +96,9 @@ impl PreparedLookup {
             .map_err(|error| ErrorCode::DataMismatch.with_message(error))?;
         let key = &self.histories[first_hit.history].key;
         let fields = plan.decoded_schema.fields().iter().enumerate();
-        let columns = fields.map(|(index, field)| match index == plan.key_index {
-            true => build_key_array(key, decoder.count_rows(), field.data_type()),
-            false => decoder.build_array(layout_plan.column_indexes[index], field.data_type()),
+        let columns = fields.map(|(index, field)| match plan.find_key_part(key, index) {
+            Some(part) => build_key_array(&part, decoder.count_rows(), field.data_type()),
+            None => decoder.build_array(layout_plan.column_indexes[index], field.data_type()),
         });
         let batch = RecordBatch::try_new(
             plan.decoded_schema.clone(),

@@ -50,7 +50,7 @@ pub(crate) type RowRuns = BTreeMap<(FileId, u64), u64>;
 /// Where the values of a decoded column are.
 #[derive(Clone, Copy)]
 pub(crate) enum ColumnSource {
-    Key,
+    KeyPart(usize),
     Order,
     /// An index into `IndexDefinition::included_columns`.
     Included(usize),
@@ -64,7 +64,9 @@ pub(crate) fn find_sources(
     let (definition, usage) = (&manifest.definition, &manifest.covering.included);
     let columns = definition.included_columns.as_ref()?;
     let find_source = |&field_id| match Some(field_id) {
-        _ if field_id == definition.key_field_id => Some(ColumnSource::Key),
+        _ if let Some(index) = definition.key.find_part(field_id) => {
+            Some(ColumnSource::KeyPart(index))
+        }
         id if id == definition.order_field_id => Some(ColumnSource::Order),
         _ if !usage.has_exact_values(&manifest.schema, field_id) => None,
         id => columns
@@ -232,11 +234,17 @@ fn build_batch(
     buffer: &RowBuffer,
     rows: &[usize],
 ) -> Result<RecordBatch> {
+    let parts = key.split_parts(plan.definition.key.part_count());
+    let parts = parts.expect("`plan.key_codec` has encoded the key");
     let sources = plan.included_sources.iter().flatten();
     let columns = sources
         .zip(plan.decoded_schema.fields())
         .map(|(source, field)| match source {
-            ColumnSource::Key => build_key_array(key, rows.len(), field.data_type()),
+            ColumnSource::KeyPart(index) => build_key_array(
+                &Key::from_bytes(parts[*index]),
+                rows.len(),
+                field.data_type(),
+            ),
             ColumnSource::Order => buffer.build_array(None, rows, field.data_type()),
             ColumnSource::Included(index) => {
                 buffer.build_array(Some(*index), rows, field.data_type())

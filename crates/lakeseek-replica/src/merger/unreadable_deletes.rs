@@ -92,7 +92,7 @@ fn build_delete_segments(
     let mut segments = Vec::new();
     for segment in &state.segments {
         let mut keys = segment.list_keys(shard)?;
-        keys.retain(|key| gap.contains_key(key));
+        keys.retain(|key| gap.contains_key(state.version.manifest.definition.key, key));
         for chunk in keys.chunks(MAX_SEGMENT_KEY_COUNT) {
             let mut builder = SegmentBuilder::default();
             for key in chunk {

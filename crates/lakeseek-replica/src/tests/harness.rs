@@ -20,8 +20,8 @@ use lakeseek_test_support::executor::ProcessState;
 use lakeseek_test_support::wait_until;
 use lakeseek_test_support::world::{INDEX_STORE, Process, World};
 use lakeseek_types::{
-    ByteRange, Entry, FileRecord, Key, KeyDelete, Location, OrderBounds, OrderRange, ProbeHit,
-    SmallRowGroup, Version,
+    ByteRange, Entry, FileRecord, Key, KeyDelete, KeySpec, Location, OrderBounds, OrderRange,
+    ProbeHit, SmallRowGroup, Version,
 };
 use roaring::RoaringTreemap;
 
@@ -294,7 +294,7 @@ impl TestLeader {
             ledger: None,
             schema: Arc::new(TableSchema::new(0, Vec::new())),
             definition: IndexDefinition {
-                key_field_id: 1,
+                key: KeySpec::from_field_id(1),
                 included_columns: self.model.includes_values.then(Vec::new),
                 ..IndexDefinition::default()
             },

@@ -3,11 +3,13 @@
 use std::num::NonZeroU32;
 use std::sync::{Arc, LazyLock};
 
-use lakeseek_query::{ErrorCode, LookupError};
-use lakeseek_types::KeyType;
+use lakeseek_query::{ErrorCode, KeyPermission, LookupError};
+use lakeseek_types::wire::KeyParts;
+use lakeseek_types::{KeyCodec, KeyNames};
 use prometheus::{IntCounter, IntCounterVec, register_int_counter_vec};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::key_claims::ClaimedKey;
 use super::rate_limiter::SubjectLimiters;
 use super::{TokenDigest, compute_digest};
 use crate::config::ALL_INDEXES;
@@ -28,10 +30,8 @@ pub struct Caller {
     pub can_monitor: bool,
     /// Whether the caller may change the state of an index.
     pub is_admin: bool,
-    /// The text form of the only key that the caller may read.
-    pub permitted_key: Option<Arc<str>>,
-    /// Whether `permitted_key` applies only to the first key column that the index has had.
-    pub needs_first_key_column: bool,
+    /// Limits the keys that the caller may read.
+    pub(super) claimed_key: Option<ClaimedKey>,
     /// Selects the caller's limit among `rate_limiters`.
     pub(super) subject: TokenDigest,
     name_hash: u64,
@@ -50,8 +50,7 @@ impl Caller {
             indexes: indexes.into(),
             can_monitor,
             is_admin: false,
-            permitted_key: None,
-            needs_first_key_column: false,
+            claimed_key: None,
             subject: TokenDigest::default(),
             name_hash: xxh3_64(name.as_bytes()),
             rate_limiters: rate.map(|rate| Arc::new(SubjectLimiters::new(rate))),
@@ -84,10 +83,24 @@ impl Caller {
         self.can_monitor || self.can_read_index(index)
     }
 
-    /// A caller that is limited to one key acts for an end user, who is not told storage paths,
+    /// A caller that is limited to some keys acts for an end user or a tenant, who is not told storage paths,
     /// table sizes or the causes of failures.
     pub fn is_key_scoped(&self) -> bool {
-        self.permitted_key.is_some()
+        self.claimed_key.is_some()
+    }
+
+    /// Returns the limit on the keys of an index with `key_columns`, if the caller has one.
+    pub fn find_key_permission(
+        &self,
+        key_columns: &KeyNames,
+    ) -> Result<Option<KeyPermission>, LookupError> {
+        let bind_claims = |claimed: &ClaimedKey| {
+            claimed.bind_to_columns(key_columns).ok_or_else(|| {
+                ErrorCode::Forbidden
+                    .with_message("the token's claims do not fit the index's key columns")
+            })
+        };
+        self.claimed_key.as_ref().map(bind_claims).transpose()
     }
 
     /// Counts `key_count` lookups against the caller's rate limit. All spellings of a claimed key
@@ -95,7 +108,8 @@ impl Caller {
     pub fn charge_lookups(
         &self,
         key_count: usize,
-        get_key_type: impl FnOnce() -> Option<KeyType>,
+        permission: Option<&KeyPermission>,
+        get_key_codec: impl FnOnce() -> Option<KeyCodec>,
     ) -> Result<(), LookupError> {
         self.requested_keys.inc_by(key_count as u64);
         let Some(limiters) = &self.rate_limiters else {
@@ -107,9 +121,16 @@ impl Caller {
                 "a batch of {key_count} keys exceeds max_lookups_per_second ({rate}); split it"
             )));
         }
-        let canonical_key = self.permitted_key.as_ref().and_then(|text| {
-            let key_type = get_key_type()?;
-            key_type.format_key(&key_type.parse_key(text).ok()?)
+        let canonical_key = permission.and_then(|permission| {
+            let codec = get_key_codec()?;
+            let parts = permission
+                .parse_parts(&codec)?
+                .into_iter()
+                .zip(codec.part_types());
+            let texts: Option<Vec<_>> = parts
+                .map(|(part, key_type)| key_type.format_key(&part))
+                .collect();
+            Some(KeyParts::from(texts?).to_string())
         });
         let subject = canonical_key.map_or(self.subject, |text| compute_digest(&text));
         limiters

@@ -8,11 +8,12 @@ use std::sync::Arc;
 use anyhow::Context;
 use jsonwebtoken::errors::ErrorKind;
 use jsonwebtoken::{Header, Validation, get_current_timestamp};
-use lakeseek_query::{ErrorCode, LookupError};
+use lakeseek_query::{ErrorCode, KeyPermission, LookupError};
 use quick_cache::sync::Cache;
 use serde_json::Value;
 
 use super::jwks::{KeySet, KeySource};
+use super::key_claims::ClaimedKey;
 use super::{Caller, TokenDigest, compute_digest};
 use crate::config::JwtConfig;
 
@@ -178,11 +179,25 @@ impl Issuer {
                 ))
             })
         };
-        let key = self.config.key_claim.as_ref().map(get_key).transpose()?;
-        let subject = key.clone().or_else(|| get_claim_text(claims, "sub"));
         let mut caller = self.base_caller.clone();
-        caller.needs_first_key_column = key.is_some() && self.config.key_columns.is_empty();
-        caller.permitted_key = key.map(Arc::from);
+        let mut subject = get_claim_text(claims, "sub");
+        if let Some(key) = self.config.key_claim.as_ref().map(get_key).transpose()? {
+            subject = Some(key.clone());
+            caller.claimed_key = Some(ClaimedKey::Whole(KeyPermission {
+                leading_parts: [key].into(),
+                needs_first_key_column: self.config.key_columns.is_empty(),
+            }));
+        } else if let Some(claims_by_column) = self.config.key_claims.clone() {
+            let values = claims_by_column
+                .values()
+                .map(|name| Ok((name.clone(), get_key(name)?)));
+            let values_by_claim = values.collect::<Result<_, LookupError>>()?;
+            subject = Some(format!("{values_by_claim:?}"));
+            caller.claimed_key = Some(ClaimedKey::Parts {
+                claims_by_column,
+                values_by_claim,
+            });
+        }
         // A new token of the same subject does not reset its limit.
         caller.subject = compute_digest(&subject.unwrap_or_default());
         Ok(caller)

@@ -8,6 +8,7 @@ mod caller;
 mod host_filter;
 mod jwks;
 mod jwt;
+pub(crate) mod key_claims;
 mod rate_limiter;
 mod tokens;
 

@@ -1,8 +1,9 @@
 //! The `[auth]` and `[tls]` sections.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::num::NonZeroU32;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
@@ -12,6 +13,7 @@ use url::{Host, Url};
 
 use super::IndexConfig;
 use super::ranges::check_duration;
+use crate::auth::key_claims::list_leading_claims;
 
 /// In a list of indexes, every index.
 pub const ALL_INDEXES: &str = "*";
@@ -93,6 +95,9 @@ pub struct JwtConfig {
     /// The key columns whose values the claim holds. The default is each index's first one.
     #[serde(default)]
     pub key_columns: Vec<String>,
+    /// For keys of several columns: by key column, the claim that holds its only permitted value.
+    /// The columns must lead the key. The caller may choose any value of the later ones.
+    pub key_claims: Option<Arc<BTreeMap<String, String>>>,
     /// Allows every key. It is explicit, so that omitting `key_claim` grants nothing.
     #[serde(default)]
     pub all_keys: bool,
@@ -100,6 +105,31 @@ pub struct JwtConfig {
     pub monitor: bool,
     /// Applies to each key, or with `all_keys` to each `sub`.
     pub max_lookups_per_second: Option<NonZeroU32>,
+}
+
+fn check_key_claims(
+    claims_by_column: &BTreeMap<String, String>,
+    listed: &[&IndexConfig],
+) -> anyhow::Result<()> {
+    ensure!(!claims_by_column.is_empty(), "key_claims must not be empty");
+    for (column, claim) in claims_by_column {
+        ensure!(
+            !claim.is_empty(),
+            "key_claims gives {column:?} an empty claim"
+        );
+        ensure!(
+            listed
+                .iter()
+                .any(|index| index.key_columns.contains(column)),
+            "key_claims binds {column:?}, which is no key column of indexes"
+        );
+    }
+    for index in listed {
+        if let Err(reason) = list_leading_claims(claims_by_column, &index.key_columns) {
+            bail!("index {:?}: {reason}", index.name);
+        }
+    }
+    Ok(())
 }
 
 fn default_audience_claim() -> String {
@@ -197,10 +227,14 @@ impl JwtConfig {
             _ => bail!("set either jwks_url or jwks_file"),
         }
         ensure!(
-            self.key_claim.is_some() != self.all_keys,
-            "set either key_claim, which limits a token to one key, or all_keys = true"
+            usize::from(self.key_claim.is_some())
+                + usize::from(self.key_claims.is_some())
+                + usize::from(self.all_keys)
+                == 1,
+            "set either key_claim, which limits a token to one key, or all_keys = true, or key_claims \
+             for a key of several columns"
         );
-        if self.key_claim.is_some() {
+        if !self.all_keys {
             ensure!(!self.monitor, "monitor cannot be combined with key_claim");
             ensure!(
                 self.indexes.iter().all(|name| name != ALL_INDEXES),
@@ -209,21 +243,30 @@ impl JwtConfig {
             );
         }
         validate_scope(&self.indexes, self.monitor, indexes)?;
-        if self.all_keys {
-            ensure!(self.key_columns.is_empty(), "key_columns needs key_claim");
-            return Ok(());
+        ensure!(
+            self.key_claim.is_some() || self.key_columns.is_empty(),
+            "key_columns needs key_claim"
+        );
+        let listed = Vec::from_iter(indexes.iter().filter(|it| self.indexes.contains(&it.name)));
+        match &self.key_claims {
+            Some(claims_by_column) => check_key_claims(claims_by_column, &listed),
+            None if self.all_keys => Ok(()),
+            None => self.check_key_columns(&listed),
         }
-        self.check_key_columns(indexes)
     }
 
     /// In an index on a column with another meaning, the claim would select other people's rows.
-    fn check_key_columns(&self, indexes: &[IndexConfig]) -> anyhow::Result<()> {
-        let listed: Vec<_> = indexes
-            .iter()
-            .filter(|index| self.indexes.contains(&index.name))
-            .collect();
-        for index in &listed {
-            let (first, column) = (listed[0], &index.key_column);
+    fn check_key_columns(&self, listed: &[&IndexConfig]) -> anyhow::Result<()> {
+        for index in listed {
+            let (first, [column]) = (listed[0], &index.key_columns[..]) else {
+                bail!(
+                    "index {:?} has key_columns {:?}, and key_claim binds only a key of one column; \
+                     set key_claims = {{ {:?} = CLAIM, ... }}, with the leading columns or all",
+                    index.name,
+                    index.key_columns,
+                    index.key_columns[0]
+                );
+            };
             if !self.key_columns.is_empty() {
                 ensure!(
                     self.key_columns.contains(column),
@@ -236,11 +279,11 @@ impl JwtConfig {
                 == (&first.catalog, first.describe_table());
             let is_generic = GENERIC_COLUMN_NAMES.contains(&column.to_lowercase().as_str());
             ensure!(
-                *column == first.key_column && (is_same_table || !is_generic),
+                index.key_columns == first.key_columns && (is_same_table || !is_generic),
                 "key_claim is ambiguous: it would select by column {:?} of index {:?} and by \
                  column {column:?} of index {:?}; remove one from indexes or, if both columns \
                  hold the claim's values, list them in key_columns",
-                first.key_column,
+                first.key_columns,
                 first.name,
                 index.name
             );

@@ -22,7 +22,7 @@ impl Config {
                 .and_then(|name| self.describe_catalog(name)),
             table: index.describe_table().unwrap_or_default(),
             reference: index.get_reference().into(),
-            key_column: index.key_column.clone(),
+            key_columns: index.key_columns.clone(),
             order_column: index.order_column.clone(),
             sum_columns: index.sum_columns.clone(),
             included_columns: index.included_columns.clone(),

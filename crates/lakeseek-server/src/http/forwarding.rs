@@ -15,7 +15,8 @@ use futures::FutureExt;
 use lakeseek_cluster::FormatLevel;
 use lakeseek_cluster::rpc::methods::FORWARD_LOOKUP_METHOD;
 use lakeseek_metadata::ConfiguredDefinition;
-use lakeseek_query::{ErrorCode, LookupError, Operation, Query};
+use lakeseek_query::{ErrorCode, KeyPermission, LookupError, Operation, Query};
+use lakeseek_types::PerKeyPart;
 use lakeseek_types::wire::{Explain, LookupRequest, SnapshotInfo};
 use parking_lot::Mutex;
 use prometheus::{IntCounterVec, register_int_counter_vec};
@@ -92,9 +93,8 @@ struct ForwardedLookup {
     operation: Operation,
     format: Format,
     request: LookupRequest,
-    permitted_key: Option<String>,
-    needs_first_key_column: bool,
-    has_binary_keys: Option<bool>,
+    permission: Option<KeyPermission>,
+    binary_parts: PerKeyPart<bool>,
 }
 
 /// The first line of a reply, as JSON. The body of an answer follows it.
@@ -269,9 +269,8 @@ impl Lookup<'_> {
             operation: query.operation,
             format: self.format,
             request,
-            permitted_key: query.permitted_key.as_deref().map(str::to_owned),
-            needs_first_key_column: query.needs_first_key_column,
-            has_binary_keys: query.has_binary_keys,
+            permission: query.permission.clone(),
+            binary_parts: query.binary_parts.clone(),
         };
         serde_json::to_vec(&lookup).expect("a lookup is serializable")
     }
@@ -336,9 +335,7 @@ impl ForwardedLookup {
         check_format(api, index_name).map_err(|error| error.message)?;
         let mut query = Query::new(self.operation, self.request, &api.engine.settings)
             .map_err(|error| error.message)?;
-        query.permitted_key = self.permitted_key.map(Arc::from);
-        query.needs_first_key_column = self.needs_first_key_column;
-        query.has_binary_keys = self.has_binary_keys;
+        (query.permission, query.binary_parts) = (self.permission, self.binary_parts);
         let lookup = Lookup {
             api,
             index_name,

@@ -13,7 +13,7 @@ use lakeseek_query::{
 };
 use lakeseek_runtime::Reservation;
 use lakeseek_types::redaction::{redact_serde_message, redact_urls};
-use lakeseek_types::wire::{KEY_ENCODING_HEADER, LookupRequest, headers};
+use lakeseek_types::wire::{KEY_ENCODING_HEADER, KeyText, LookupRequest, headers};
 use prometheus::{HistogramVec, IntCounterVec, register_histogram_vec, register_int_counter_vec};
 
 use super::Api;
@@ -21,7 +21,6 @@ use super::forwarding::{ForwardingCause, Lookup};
 use super::negotiation::choose_format;
 use super::request_id::RequestId;
 use super::response::{EncodedAnswer, HttpResponse, build_answer, get_status};
-use super::status::get_key_type;
 use crate::auth::Caller;
 use crate::config::Limits;
 use crate::encode::{Format, encode_content};
@@ -73,16 +72,19 @@ pub(super) async fn handle_lookup(
         };
         request.explain = request.explain.filter(|_| format == Format::Json);
         let mut query = Query::new(operation, request, &api.engine.settings)?;
-        query.permitted_key = caller.permitted_key.clone();
+        let key_columns = &service.get_configured_definition().key_columns;
+        query.permission = caller.find_key_permission(key_columns)?;
         query.caller_hash = caller.get_share_hash();
-        query.needs_first_key_column = caller.needs_first_key_column;
-        query.has_binary_keys = head
-            .headers
-            .get(KEY_ENCODING_HEADER)
-            .map(|value| value == "base64");
+        if let Some(value) = head.headers.get(KEY_ENCODING_HEADER) {
+            let encodings = value.as_bytes().split(|byte| *byte == b',');
+            query.binary_parts = encodings
+                .map(|name| name.trim_ascii() == b"base64")
+                .collect();
+        }
         query.client_round_trip = round_trip;
-        let find_key_type = || get_key_type(&*service.versions.get_last_active()?);
-        caller.charge_lookups(query.iter_requested_keys().len(), find_key_type)?;
+        let find_key_codec = || service.versions.get_last_active()?.find_key_codec();
+        let key_count = query.iter_requested_keys().len();
+        caller.charge_lookups(key_count, query.permission.as_ref(), find_key_codec)?;
         let lookup = Lookup {
             api,
             index_name: index,
@@ -228,12 +230,7 @@ async fn read_request(
         {
             return Err(ErrorCode::BadRequest.with_message("the query string is not UTF-8"));
         }
-        let deserializer = serde_urlencoded::Deserializer::new(url::form_urlencoded::parse(
-            query_string.as_bytes(),
-        ));
-        return serde_path_to_error::deserialize(deserializer).map_err(|error| {
-            ErrorCode::BadRequest.with_message(format_args!("invalid query string: {error}"))
-        });
+        return parse_query_string(query_string);
     }
     if !query_string.is_empty() {
         return Err(ErrorCode::BadRequest
@@ -270,6 +267,37 @@ async fn read_request(
     serde_json::from_slice(&bytes).map_err(|error| {
         ErrorCode::BadRequest
             .with_message(redact_serde_message(&format!("invalid JSON body: {error}")))
+    })
+}
+
+/// The parameter `key` is repeated for each part of a key.
+fn parse_query_string(text: &str) -> Result<LookupRequest, LookupError> {
+    let deserialize_pairs = |text: &str| {
+        let pairs = url::form_urlencoded::parse(text.as_bytes());
+        serde_path_to_error::deserialize(serde_urlencoded::Deserializer::new(pairs)).map_err(
+            |error| {
+                ErrorCode::BadRequest.with_message(format_args!("invalid query string: {error}"))
+            },
+        )
+    };
+    if text
+        .split('&')
+        .filter(|pair| pair.starts_with("key"))
+        .count()
+        < 2
+    {
+        return deserialize_pairs(text);
+    }
+    let (mut parts, mut other_pairs) = (Vec::new(), String::with_capacity(text.len()));
+    for pair in text.split('&') {
+        match url::form_urlencoded::parse(pair.as_bytes()).next() {
+            Some((name, value)) if name == "key" => parts.push(value.into_owned()),
+            _ => other_pairs.extend([pair, "&"]),
+        }
+    }
+    Ok(LookupRequest {
+        key: Some(KeyText(parts.into())),
+        ..deserialize_pairs(&other_pairs)?
     })
 }
 

@@ -13,7 +13,6 @@ use lakeseek_cluster::ClusterError;
 use lakeseek_indexer::{IndexingStatus, ROLLBACK};
 use lakeseek_metadata::{VersionManifest, VersionState};
 use lakeseek_query::{ErrorCode, IndexService, LookupError};
-use lakeseek_types::KeyType;
 use lakeseek_types::redaction::redact_urls;
 use lakeseek_types::wire::{
     BlockedStatus, ClusterStatus, ColumnInfo, IndexRouting, IndexStatus, LayoutStatus, LostNode,
@@ -256,6 +255,7 @@ pub(super) async fn describe_index(
         ready: status.ready,
         snapshot: status.snapshot,
         key_column: status.key_column,
+        key_columns: status.key_columns,
         order_column: status.order_column,
         schema: status.schema,
         ..IndexStatus::default()
@@ -343,6 +343,7 @@ pub(super) async fn build_index_status(
         ..
     } = &*state.manifest;
     let find_name = |field_id| schema.find_by_id(field_id).map(|field| field.name.clone());
+    let key_names = schema.find_key_names(definition.key).unwrap_or_default();
     let columns = schema.fields.iter().map(|field| ColumnInfo {
         id: field.id,
         name: field.name.clone(),
@@ -376,7 +377,8 @@ pub(super) async fn build_index_status(
             })
             .collect(),
         snapshot: Some(service.describe_snapshot(&state)),
-        key_column: find_name(definition.key_field_id).unwrap_or_default(),
+        key_column: key_names.to_string(),
+        key_columns: key_names.to_vec(),
         order_column,
         schema: columns.collect(),
         file_count: totals.file_count,
@@ -414,20 +416,11 @@ pub(super) async fn describe_topology(api: &Api, caller: &Caller) -> Topology {
             let state = service.versions.subscribe().borrow().active.clone()?;
             let is_served = explain_mismatch(service).await.is_none();
             let replicas = service.prober.list_routes(nodes).filter(|_| is_served)?;
-            let routing = IndexRouting {
-                key_type: get_key_type(&state.manifest)?,
-                shard_bits: replicas.len().ilog2() as u8,
-                replicas,
-            };
+            let routing = IndexRouting::new(&state.manifest.find_key_codec()?, replicas);
             Some((name.clone(), routing))
         });
     Topology {
         indexes: join_all(routings).await.into_iter().flatten().collect(),
         nodes: nodes.to_vec(),
     }
-}
-
-pub(super) fn get_key_type(manifest: &VersionManifest) -> Option<KeyType> {
-    let field = manifest.schema.find_by_id(manifest.definition.key_field_id);
-    field?.key_type()
 }

@@ -1,7 +1,6 @@
 //! Reads the columns of position and equality delete files, in the Parquet or the Avro format.
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch};
-use arrow::compute::{is_null, nullif};
+use arrow::array::{ArrayRef, RecordBatch};
 use arrow::error::ArrowError;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
@@ -12,6 +11,7 @@ use tokio::task::spawn_blocking;
 use super::TableReader;
 use super::parquet_file::ParquetFile;
 use crate::avro::read_avro_columns;
+use crate::schema::extract_leaf;
 use crate::{DeleteFile, Field, FieldIds, FieldType, TableError, TableSchema};
 
 /// Batches of the primitive fields of a delete file.
@@ -87,11 +87,5 @@ fn require_path(path: &mut Field) {
 
 /// Returns the primitive at the end of each column's path, null wherever an enclosing struct is.
 pub(super) fn extract_leaves(batch: &RecordBatch) -> Result<Vec<ArrayRef>, ArrowError> {
-    let mut columns = batch.columns().to_vec();
-    for column in &mut columns {
-        while let Some(parent) = column.as_struct_opt() {
-            *column = nullif(parent.column(0), &is_null(parent)?)?;
-        }
-    }
-    Ok(columns)
+    batch.columns().iter().map(extract_leaf).collect()
 }

@@ -25,7 +25,7 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use lakeseek_parquet::{ExcessPolicy, PageBudget};
 use lakeseek_runtime::MemoryBudget;
 use lakeseek_storage::Storage;
-use lakeseek_types::{Key, KeyColumn, RowSet};
+use lakeseek_types::{Key, KeyColumns, KeySpec, RowSet};
 use roaring::RoaringTreemap;
 
 use cache::DeleteCache;
@@ -129,11 +129,11 @@ impl TableReader {
     pub async fn resolve_row_deletes(
         &self,
         schema: &TableSchema,
-        key_field_id: i32,
+        key: KeySpec,
         deletes: &NewDeletes,
     ) -> Result<BatchStream<BTreeMap<Key, RowSet>>, TableError> {
         let positions = self.load_new_positions(schema, deletes).await?;
-        self.group_rows_by_key(schema, key_field_id, &deletes.scan.file, positions)
+        self.group_rows_by_key(schema, key, &deletes.scan.file, positions)
             .await
     }
 
@@ -162,16 +162,24 @@ impl TableReader {
     pub async fn load_key_deletes(
         &self,
         schema: &TableSchema,
-        key_field_id: i32,
+        key: KeySpec,
         file: &DeleteFile,
     ) -> Result<BatchStream<BTreeSet<Key>>, TableError> {
-        let fields = select_fields(schema, &[key_field_id], &file.path)?;
+        let mut fields = select_fields(schema, key.field_ids(), &file.path)?;
+        for field in &mut fields {
+            if let Some(path) = schema.find_member_path(field.id) {
+                *field = path;
+            }
+        }
         // An unreadable file must yield no key. So a large one is read twice.
         let read_keys = || self.read_delete_columns(schema, file, &fields, ExcessPolicy::Wait);
         let mut batches = read_keys().await?;
         let (mut kept_batches, mut size_bytes) = (Vec::new(), 0);
         while let Some(columns) = batches.try_next().await? {
-            size_bytes += columns[0].get_array_memory_size();
+            size_bytes += columns
+                .iter()
+                .map(|it| it.get_array_memory_size())
+                .sum::<usize>();
             kept_batches.extend((size_bytes <= MAX_KEPT_KEY_BYTES).then_some(Ok(columns)));
         }
         let batches = match size_bytes <= MAX_KEPT_KEY_BYTES {
@@ -180,10 +188,12 @@ impl TableReader {
         };
         let path = file.path.clone();
         let list_keys = move |columns: Result<Vec<ArrayRef>, TableError>| {
-            let array = columns?.remove(0);
-            let column =
-                KeyColumn::new(&array).map_err(|error| TableError::schema(&path, error))?;
-            Ok((0..array.len()).filter_map(|row| column.get(row)).collect())
+            let arrays = columns?;
+            let keys =
+                KeyColumns::new(&arrays).map_err(|error| TableError::schema(&path, error))?;
+            Ok((0..arrays[0].len())
+                .filter_map(|row| keys.get(row))
+                .collect())
         };
         Ok(batches.map(list_keys).boxed())
     }
@@ -232,18 +242,18 @@ impl TableReader {
         Ok(stream.boxed())
     }
 
-    /// Reads the key column of the row groups that contain `positions`.
+    /// Reads the key columns of the row groups that contain `positions`.
     pub async fn group_rows_by_key(
         &self,
         schema: &TableSchema,
-        key_field_id: i32,
+        key: KeySpec,
         file: &DataFile,
         positions: RoaringTreemap,
     ) -> Result<BatchStream<BTreeMap<Key, RowSet>>, TableError> {
         if positions.is_empty() {
             return Ok(stream::empty().boxed());
         }
-        let fields = select_fields(schema, &[key_field_id], &file.path)?;
+        let fields = select_fields(schema, key.field_ids(), &file.path)?;
         let parquet_file = ParquetFile::open_data(&self.storage, file).await?;
         let batches = parquet_file.read_fields(schema, &fields, FieldIds::Omit, |rows| {
             iter_range(&positions, rows).next().is_some()
@@ -255,7 +265,7 @@ impl TableReader {
             while row_count < MAX_GROUPED_ROW_COUNT
                 && let Some((first_position, batch)) = batches.next_batch().await?
             {
-                let keys = KeyColumn::new(batch.column(0))
+                let keys = KeyColumns::new(batch.columns())
                     .map_err(|error| TableError::schema(&path, error))?;
                 let end = first_position + batch.num_rows() as u64;
                 for position in iter_range(&positions, first_position..end) {

@@ -8,7 +8,7 @@ use arrow::array::RecordBatch;
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
 use lakeseek_runtime::MemoryBudget;
-use lakeseek_types::Key;
+use lakeseek_types::{Key, KeySpec};
 use parquet::arrow::arrow_reader::RowSelection;
 use roaring::RoaringTreemap;
 use tokio::runtime::Handle;
@@ -33,10 +33,10 @@ impl TableReader {
         schema: &TableSchema,
         scan: &FileScan,
         field_ids: &[i32],
-        key_field_id: i32,
+        key: KeySpec,
         is_selected: impl Fn(&Key) -> bool + Send + Sync + 'static,
     ) -> Result<BoxStream<'static, Result<RecordBatch, TableError>>, TableError> {
-        let filter = Some((key_field_id, is_selected));
+        let filter = Some((key, is_selected));
         self.scan_reference_rows(schema, scan, field_ids, filter)
             .await
     }
@@ -48,7 +48,7 @@ impl TableReader {
         scan: &FileScan,
         field_ids: &[i32],
     ) -> Result<BoxStream<'static, Result<RecordBatch, TableError>>, TableError> {
-        let filter = None::<(i32, fn(&Key) -> bool)>;
+        let filter = None::<(KeySpec, fn(&Key) -> bool)>;
         self.scan_reference_rows(schema, scan, field_ids, filter)
             .await
     }
@@ -58,7 +58,7 @@ impl TableReader {
         schema: &TableSchema,
         scan: &FileScan,
         field_ids: &[i32],
-        key_filter: Option<(i32, impl Fn(&Key) -> bool + Send + Sync + 'static)>,
+        key_filter: Option<(KeySpec, impl Fn(&Key) -> bool + Send + Sync + 'static)>,
     ) -> Result<BoxStream<'static, Result<RecordBatch, TableError>>, TableError> {
         let deleted = self.load_deleted_positions(schema, scan).await?;
         let partition = scan.file.partition_values.clone();
@@ -71,8 +71,8 @@ impl TableReader {
             self.run_on_thread(&scan.file.path, move |file, send_batch| {
                 let plan = file.plan_columns(&schema, &field_ids, &partition)?;
                 let key_filter = match key_filter {
-                    Some((field_id, is_selected)) => Some((
-                        file.plan_columns(&schema, &[field_id], &partition)?,
+                    Some((key, is_selected)) => Some((
+                        file.plan_columns(&schema, key.field_ids(), &partition)?,
                         is_selected,
                     )),
                     None => None,

@@ -14,7 +14,7 @@ use lakeseek_parquet::format::footer::{TRAILER_BYTES, parse_trailer};
 use lakeseek_parquet::{DecodeError, convert_to_raw_type, parse_footer_schema};
 use lakeseek_runtime::{MemoryBudget, Reservation};
 use lakeseek_storage::{Storage, StorageError};
-use lakeseek_types::{Key, KeyColumn};
+use lakeseek_types::{Key, KeyColumns};
 use parking_lot::Mutex;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, RowSelection,
@@ -218,7 +218,7 @@ impl ReferenceFile {
         Ok(ControlFlow::Continue(()))
     }
 
-    /// Passes the key of each selected row to `visit_key`. `key_plan` has only the key field.
+    /// Passes the key of each selected row to `visit_key`. `key_plan` has only the parts of the key.
     pub fn visit_keys(
         &self,
         group: &RowGroup,
@@ -227,7 +227,7 @@ impl ReferenceFile {
         mut visit_key: impl FnMut(Option<Key>),
     ) -> Result<(), TableError> {
         let visit_batch = |batch: RecordBatch| {
-            let keys = KeyColumn::new(batch.column(0))?;
+            let keys = KeyColumns::new(batch.columns())?;
             (0..batch.num_rows()).for_each(|row| visit_key(keys.get(row)));
             Ok(ControlFlow::Continue(()))
         };

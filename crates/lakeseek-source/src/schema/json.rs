@@ -57,6 +57,17 @@ impl SchemaJson {
     }
 
     /// Returns the distinct types of each field outside lists and maps that has several in `schemas`.
+    pub fn iter_members(&self) -> impl Iterator<Item = (String, i32)> {
+        let has_struct =
+            (self.fields.iter()).any(|it| matches!(it.r#type, TypeJson::Struct { .. }));
+        let members =
+            has_struct.then(|| super::members::list_members(&convert_fields(&self.fields)));
+        members
+            .into_iter()
+            .flatten()
+            .map(|member| (member.name, member.id))
+    }
+
     pub fn collect_changed_types(schemas: &[Self]) -> HashMap<i32, Vec<FieldType>> {
         let mut types_by_id = HashMap::<_, Vec<_>>::new();
         let mut fields = Vec::from_iter(schemas.iter().flat_map(|schema| &schema.fields));

@@ -5,6 +5,7 @@ mod constants;
 mod former_names;
 mod json;
 mod matching;
+mod members;
 mod primitives;
 mod projection;
 mod stored_ids;
@@ -13,12 +14,14 @@ mod types;
 mod variant;
 mod variant_encoding;
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::datatypes::{Fields, Schema, SchemaRef};
 pub(crate) use constants::{convert_scalars, parse_integer_text};
 pub use json::SchemaJson;
 pub use matching::{ColumnMatching, is_same_name};
+pub(crate) use members::extract_leaf;
 pub use projection::Projection;
 use serde::{Deserialize, Serialize};
 pub(crate) use stored_path::find_stored_path;
@@ -191,7 +194,7 @@ impl TableSchema {
         build_arrow_schema(&self.fields, FieldIds::Include)
     }
 
-    /// Plans how to produce the top-level columns `field_ids` from files with `file_schema`.
+    /// Plans how to produce the columns `field_ids`, as in `find_column`, from files with `file_schema`.
     pub fn plan_projection(
         &self,
         file_schema: &Schema,
@@ -224,20 +227,11 @@ impl TableSchema {
     pub fn preserves_values(&self, previous: &Self, field_id: i32) -> bool {
         let (Some(old), Some(new)) = (previous.find_by_id(field_id), self.find_by_id(field_id))
         else {
-            return false;
-        };
-        let is_compatible = match (&old.field_type, &new.field_type) {
-            (FieldType::Int, FieldType::Long) => true,
-            // A default such as 0.1 is another number as a double.
-            (FieldType::Float, FieldType::Double) => old.initial_default.is_none(),
-            (FieldType::Decimal { scale: old, .. }, FieldType::Decimal { scale: new, .. }) => {
-                old == new
-            }
-            (old, new) => old == new,
+            return self.preserves_member(previous, field_id);
         };
         let [(_, old_children), (_, new_children)] =
             [previous, self].map(|schema| MappedField::find(&schema.name_mapping, field_id));
-        is_compatible
+        new.preserves_type(old)
             && (self.allows_renames() || old.name == new.name)
             && (previous.name_mapping.is_empty() || old_children == new_children)
             && old.initial_default == new.initial_default
@@ -265,8 +259,8 @@ impl TableSchema {
 
     pub(crate) fn select_fields(&self, field_ids: &[i32]) -> Result<Vec<Field>, SchemaError> {
         let select = |&field_id| {
-            self.find_by_id(field_id)
-                .cloned()
+            self.find_column(field_id)
+                .map(Cow::into_owned)
                 .ok_or(SchemaError::UnknownField { field_id })
         };
         field_ids.iter().map(select).collect()

@@ -6,6 +6,7 @@
 //!
 //! Files are decoded with raw values, so strings and INT96 timestamps are converted here.
 
+use std::borrow::Cow;
 use std::cell::LazyCell;
 use std::sync::Arc;
 
@@ -17,6 +18,7 @@ use arrow::datatypes::{DataType, FieldRef, Fields, Schema, SchemaRef};
 
 use super::constants::{build_default, convert_scalar, repeat_constant};
 use super::matching::{ColumnMatch, ColumnMatcher, ColumnMatching};
+use super::members::{extract_leaf, find_nested_field};
 use super::primitives::{ConversionError, PrimitiveConversion};
 use super::stored_ids::{StoredIds, get_child_fields};
 use super::variant::convert_variants;
@@ -34,6 +36,8 @@ pub struct Projection {
     source_columns: Vec<usize>,
     output_schema: SchemaRef,
     columns: Vec<FieldPlan>,
+    /// The indexes of the `columns` that are paths to a member, of which the output has the member.
+    member_indexes: Vec<usize>,
 }
 
 #[derive(Debug)]
@@ -80,13 +84,25 @@ impl Projection {
         field_ids: FieldIds,
     ) -> Result<Self, SchemaError> {
         let output_schema = build_arrow_schema(fields, field_ids)?;
+        let (mut fields, mut member_indexes) = (Cow::Borrowed(fields), Vec::new());
+        for index in 0..fields.len() {
+            if let Some(path) = schema.find_member_path(fields[index].id) {
+                fields.to_mut()[index] = path;
+                member_indexes.push(index);
+            }
+        }
+        let path_schema = match member_indexes.is_empty() {
+            true => output_schema.clone(),
+            false => build_arrow_schema(&fields, field_ids)?,
+        };
         let planner = Planner {
+            schema,
             is_exact: field_ids == FieldIds::Include,
             stored_ids: StoredIds::new(schema, file_schema.fields()),
         };
         let mut columns = planner.plan_struct(
-            fields,
-            output_schema.fields(),
+            &fields,
+            path_schema.fields(),
             file_schema.fields(),
             &schema.name_mapping,
             FIRST_FIELD_ID,
@@ -109,6 +125,7 @@ impl Projection {
             source_columns,
             output_schema,
             columns,
+            member_indexes,
         })
     }
 
@@ -157,7 +174,11 @@ impl Projection {
     ) -> Result<RecordBatch, SchemaError> {
         let decode_partition = || Partition::decode(partition_values);
         let partition: LazyPartition = LazyCell::new(&decode_partition);
-        let columns = build_columns(&self.columns, batch.columns(), batch.num_rows(), &partition)?;
+        let mut columns =
+            build_columns(&self.columns, batch.columns(), batch.num_rows(), &partition)?;
+        for &index in &self.member_indexes {
+            columns[index] = extract_leaf(&columns[index])?;
+        }
         let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
         Ok(RecordBatch::try_new_with_options(
             self.output_schema.clone(),
@@ -167,12 +188,13 @@ impl Projection {
     }
 }
 
-struct Planner {
+struct Planner<'a> {
+    schema: &'a TableSchema,
     is_exact: bool,
     stored_ids: StoredIds,
 }
 
-impl Planner {
+impl Planner<'_> {
     fn plan_struct(
         &self,
         fields: &[Field],
@@ -235,6 +257,13 @@ impl Planner {
         })
     }
 
+    /// `parent` may be a path, which lacks the other members.
+    fn find_first_member_id(&self, parent: &Field) -> i32 {
+        let members = find_nested_field(&self.schema.fields, parent.id).unwrap_or(parent);
+        let member_ids = members.children().iter().map(|member| member.id);
+        member_ids.min().unwrap_or(0)
+    }
+
     fn plan_primitive(
         &self,
         stored: &DataType,
@@ -263,7 +292,7 @@ impl Planner {
                 &output_children,
                 &stored_children,
                 mapping,
-                children.iter().map(|child| child.id).min().unwrap_or(0),
+                self.find_first_member_id(field),
             )?),
             (DataType::List(_), DataType::List(_)) | (DataType::Map(..), DataType::Map(..)) => {
                 let plans = children.iter().enumerate().map(|(index, child)| {

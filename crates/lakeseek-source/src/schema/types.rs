@@ -143,6 +143,19 @@ impl Field {
         }
     }
 
+    /// Returns whether the values that were read in the type of `old` are those of this field's.
+    pub(super) fn preserves_type(&self, old: &Self) -> bool {
+        match (&old.field_type, &self.field_type) {
+            (FieldType::Int, FieldType::Long) => true,
+            // A default such as 0.1 is another number as a double.
+            (FieldType::Float, FieldType::Double) => old.initial_default.is_none(),
+            (FieldType::Decimal { scale: old, .. }, FieldType::Decimal { scale: new, .. }) => {
+                old == new
+            }
+            (old, new) => old == new,
+        }
+    }
+
     /// Returns whether this field or one of its descendants is a variant.
     pub fn has_variant(&self) -> bool {
         self.field_type.is_variant() || self.children().iter().any(Self::has_variant)

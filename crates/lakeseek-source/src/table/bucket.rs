@@ -7,6 +7,8 @@
 use std::collections::HashMap;
 use std::num::NonZero;
 
+use lakeseek_types::KeySpec;
+
 use super::PartitionField;
 use crate::{DataFile, KeyBucket, Partition, Scalar, TableState};
 
@@ -15,19 +17,19 @@ impl TableState {
     pub fn find_proven_bucket(
         &self,
         file: &DataFile,
-        key_field_id: i32,
+        key: KeySpec,
         is_checked: bool,
     ) -> Option<KeyBucket> {
         (is_checked || file.is_written_by_lakeseek())
-            .then(|| self.find_recorded_bucket(&file.partition_values, key_field_id))?
+            .then(|| self.find_recorded_bucket(&file.partition_values, key))?
     }
 
     pub(crate) fn find_recorded_bucket(
         &self,
         partition_values: &[u8],
-        key_field_id: i32,
+        key: KeySpec,
     ) -> Option<KeyBucket> {
-        find_recorded_bucket(&self.partition_specs, partition_values, key_field_id)
+        find_recorded_bucket(&self.partition_specs, partition_values, key)
     }
 }
 
@@ -42,17 +44,18 @@ impl PartitionField {
 pub(super) fn find_written_bucket(
     specs: &HashMap<i32, Vec<PartitionField>>,
     file: &DataFile,
-    key_field_id: i32,
+    key: KeySpec,
 ) -> Option<KeyBucket> {
     file.is_written_by_lakeseek()
-        .then(|| find_recorded_bucket(specs, &file.partition_values, key_field_id))?
+        .then(|| find_recorded_bucket(specs, &file.partition_values, key))?
 }
 
 fn find_recorded_bucket(
     specs: &HashMap<i32, Vec<PartitionField>>,
     partition_values: &[u8],
-    key_field_id: i32,
+    key: KeySpec,
 ) -> Option<KeyBucket> {
+    let key_field_id = key.get_single_id()?;
     let partition = Partition::decode(partition_values)?;
     let mut fields = specs.get(&partition.spec_id)?.iter().zip(partition.values);
     fields.find_map(|(field, item)| match item.value {

@@ -10,7 +10,7 @@
 use std::num::NonZero;
 
 use futures::{StreamExt, TryStreamExt};
-use lakeseek_types::Key;
+use lakeseek_types::{Key, KeySpec};
 use serde::{Deserialize, Serialize};
 
 use super::bucket::find_written_bucket;
@@ -37,7 +37,8 @@ pub struct BucketView {
 impl BucketView {
     /// Returns the view of the first level. Returns `None` unless the key buckets the table, and the
     /// table has sequence numbers and is known to exceed `step_bytes`.
-    pub fn new(table: &TableState, key_field_id: i32, step_bytes: u64) -> Option<Self> {
+    pub fn new(table: &TableState, key: KeySpec, step_bytes: u64) -> Option<Self> {
+        let key_field_id = key.get_single_id()?;
         let snapshot = table.snapshot.as_ref()?;
         let fields = table.partition_specs.get(&table.default_spec_id)?;
         let mut key_fields = fields
@@ -115,7 +116,11 @@ impl BucketView {
         let filtered = loads.map_ok(move |(manifest, mut entries)| {
             let level = self.compute_manifest_level(&manifest);
             entries.retain(|entry| {
-                let bucket = find_written_bucket(&specs, &entry.file, self.key_field_id);
+                let bucket = find_written_bucket(
+                    &specs,
+                    &entry.file,
+                    KeySpec::from_field_id(self.key_field_id),
+                );
                 level == LEVEL_COUNT
                     || bucket.is_none_or(|bucket| {
                         bucket.count != self.bucket_count

@@ -1,6 +1,7 @@
 //! Derives the extent of a file from the bounds and the partition in its manifest entry.
 
 use chrono::{Months, NaiveDate};
+use lakeseek_types::KeySpec;
 
 use crate::manifest::FileBounds;
 use crate::schema::NANOSECONDS_PER_DAY;
@@ -9,22 +10,25 @@ use crate::{Field, FieldType, FileExtent, Partition, Scalar, TableState};
 impl TableState {
     pub(crate) fn build_extent(
         &self,
-        key_field_id: i32,
+        key: KeySpec,
         order_field_id: Option<i32>,
         bounds: &FileBounds,
         partition_values: &[u8],
     ) -> FileExtent {
         // The bounds of a column that has had another type can be in either.
         let find_field = |field_id| {
-            let field = self.schema.find_by_id(field_id);
+            let field = self.schema.find_column(field_id);
             field.filter(|field| self.iter_other_types(field).next().is_none())
         };
+        let key_field_id = key.get_leading_id();
         let (key_field, order_field) = (
             find_field(key_field_id),
             order_field_id.and_then(find_field),
         );
-        let mut key_bounds = key_field.and_then(|field| bounds.get_reliable_bounds(field));
-        let mut order_bounds = match order_field.and_then(|field| bounds.get_reliable_bounds(field))
+        let mut key_bounds = key_field.and_then(|field| bounds.get_reliable_bounds(&field));
+        let mut order_bounds = match order_field
+            .as_ref()
+            .and_then(|field| bounds.get_reliable_bounds(field))
         {
             Some((Scalar::Long(lower), Scalar::Long(upper))) => Some((lower, upper)),
             _ => None,
@@ -32,7 +36,7 @@ impl TableState {
         let partition = Partition::decode(partition_values).unwrap_or_default();
         let spec = self.partition_specs.get(&partition.spec_id);
         for (field, item) in spec.into_iter().flatten().zip(partition.values) {
-            if let (Some(order_field), Scalar::Long(value)) = (order_field, &item.value)
+            if let (Some(order_field), Scalar::Long(value)) = (&order_field, &item.value)
                 && field.source_id == Some(order_field.id)
             {
                 order_bounds = order_bounds
@@ -42,7 +46,7 @@ impl TableState {
                 key_bounds.get_or_insert((item.value.clone(), item.value));
             }
         }
-        let bucket = self.find_recorded_bucket(partition_values, key_field_id);
+        let bucket = self.find_recorded_bucket(partition_values, key);
         FileExtent::new(key_bounds, bucket, order_bounds)
     }
 }

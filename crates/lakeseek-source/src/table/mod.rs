@@ -38,6 +38,7 @@ pub struct TableState {
     /// It can change while the snapshot does not.
     pub schema: Arc<TableSchema>,
     /// The ids of the top-level columns that have had each name, in the order of the table's schemas.
+    /// A name with dots that no column has had gives the ids of struct members.
     pub field_ids_by_name: Arc<HashMap<String, Vec<i32>>>,
     /// By field id, the types of each field that has had several. `CREATE OR REPLACE TABLE` keeps a
     /// column's id whatever its new type is.

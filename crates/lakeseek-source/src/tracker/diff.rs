@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryStreamExt};
-use lakeseek_types::FileId;
+use lakeseek_types::{FileId, KeySpec};
 
 use super::data_diff::{ChangedDeletes, DataDiff};
 use super::delete_diff::DeleteDiff;
@@ -26,7 +26,7 @@ const MAX_PLANNED_DELETE_COUNT: usize = 2_000_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct DiffOptions {
-    pub key_field_id: i32,
+    pub key: KeySpec,
     /// New files get consecutive ids from this one, which must exceed every id given before.
     /// Equal inputs give equal ids.
     pub next_file_id: FileId,
@@ -81,7 +81,7 @@ impl Retries {
 pub struct TableChange {
     pub tasks: Vec<FileTask>,
     /// Of the files of the `IndexFile` and `ResolveDeletes` tasks,
-    /// and of the new and retried deletes on the key column.
+    /// and of the new and retried deletes on the key columns.
     pub extents: HashMap<TaskId, FileExtent>,
     /// The ids of the `IndexFile` tasks. After `diff_with_retries` the last ones can lack a task, and
     /// must be among the `Retries::unindexed_files` of the next diff.
@@ -230,7 +230,7 @@ impl DiffContext<'_> {
                 deletes
                     .added
                     .iter()
-                    .filter(|delete| !delete.is_key_delete(self.options.key_field_id))
+                    .filter(|delete| !delete.file.is_key_delete(self.options.key))
                     .chain(overdue_deletes),
             ),
             removed: DeleteIndex::new(&deletes.removed),
@@ -308,16 +308,16 @@ impl DiffContext<'_> {
             ),
             added: DeleteIndex::new(&deletes.added),
             removed: DeleteIndex::new(&deletes.removed),
-            key_field_id: self.options.key_field_id,
+            key: self.options.key,
         }
     }
 
-    /// Lists the equality deletes on the key column that indexed files lack.
+    /// Lists the equality deletes on the key columns that indexed files lack.
     fn list_key_deletes<'a>(&self, deletes: &'a DeleteDiff) -> Vec<&'a Arc<TrackedDelete>> {
         let mut listed: Vec<_> = deletes
             .added
             .iter()
-            .filter(|delete| delete.is_key_delete(self.options.key_field_id))
+            .filter(|delete| delete.file.is_key_delete(self.options.key))
             .collect();
         if !self.retries.key_deletes.is_empty() {
             let live = deletes
@@ -331,14 +331,14 @@ impl DiffContext<'_> {
 
     /// Lists the columns whose bounds make up extents.
     pub fn list_bounded_field_ids(&self) -> Vec<i32> {
-        let mut field_ids = vec![self.options.key_field_id];
+        let mut field_ids = vec![self.options.key.get_leading_id()];
         field_ids.extend(self.order_field_id);
         field_ids
     }
 
     fn build_extent(&self, bounds: &FileBounds, partition_values: &[u8]) -> FileExtent {
         let mut extent = self.state.build_extent(
-            self.options.key_field_id,
+            self.options.key,
             self.order_field_id,
             bounds,
             partition_values,

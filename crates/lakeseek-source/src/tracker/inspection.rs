@@ -9,7 +9,7 @@ use lakeseek_parquet::{
     DecodeError, FileScanner, FileSchema, OtherFormat, ScanError, StorageSource,
 };
 use lakeseek_storage::Storage;
-use lakeseek_types::FileId;
+use lakeseek_types::{FileId, KeySpec};
 
 use super::FileTracker;
 use super::delete_index::DeleteIndex;
@@ -25,9 +25,9 @@ const FOOTER_CONCURRENCY: usize = 128;
 /// What an index has stored of each file, and why that may be wrong.
 pub struct Inspection<'a> {
     pub cause: InspectionCause<'a>,
-    pub key_field_id: i32,
+    pub key: KeySpec,
     pub order_field_id: Option<i32>,
-    /// All top-level columns whose values are in the index.
+    /// All columns and members whose values are in the index.
     pub stored_field_ids: Vec<i32>,
 }
 
@@ -170,9 +170,12 @@ impl FileTracker {
         let paths = BTreeSet::from_iter(field_ids)
             .into_iter()
             .filter_map(|id| schema.find_leaf_path(*id).ok());
-        let columns = stored_field_ids
-            .iter()
-            .filter_map(|id| schema.find_by_id(*id).cloned());
+        let columns = stored_field_ids.iter().filter_map(|id| {
+            schema
+                .find_by_id(*id)
+                .cloned()
+                .or_else(|| schema.find_member_path(*id))
+        });
         columns.chain(paths).collect()
     }
 }
@@ -180,12 +183,12 @@ impl FileTracker {
 impl Inspector<'_> {
     async fn inspect_files(&self, file_ids: &[FileId]) -> Result<Vec<InspectedFile>, TableError> {
         let Inspection {
-            key_field_id,
+            key,
             order_field_id,
             ..
         } = *self.inspection;
         let (tracker, storage) = (self.tracker, &self.reader.storage);
-        let field_ids = Vec::from_iter(order_field_id.into_iter().chain([key_field_id]));
+        let field_ids = Vec::from_iter(order_field_id.into_iter().chain([key.get_leading_id()]));
         let load = tracker.load_entries(storage, self.table, &self.manifests, file_ids, &field_ids);
         let entries = load.await?;
         let is_repair = matches!(self.inspection.cause, InspectionCause::Repair);
@@ -215,7 +218,7 @@ impl Inspector<'_> {
             suspect_extent: is_suspect(&entry).then(|| {
                 let partition = &entry.file.partition_values;
                 self.table
-                    .build_extent(key_field_id, order_field_id, &entry.bounds, partition)
+                    .build_extent(key, order_field_id, &entry.bounds, partition)
             }),
             read_error: suspect_paths.get(&entry.file.path).cloned().flatten(),
             file: entry.file,

@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 
 use futures::TryStreamExt;
+use lakeseek_types::KeySpec;
 
 use super::FileTracker;
 use super::delete_diff::DeleteDiff;
@@ -70,7 +71,7 @@ pub async fn visit_files(
         state,
         // The options affect only data files.
         options: DiffOptions {
-            key_field_id: 0,
+            key: KeySpec::default(),
             next_file_id: 0,
             max_new_file_count: 0,
         },
@@ -86,7 +87,7 @@ pub async fn visit_files(
             .flat_map(|manifest| &manifest.deletes),
     );
     let field_ids = Vec::from_iter(key_field_id.into_iter().chain(order_field_id));
-    let key_field = key_field_id.and_then(|id| state.schema.find_by_id(id));
+    let key_field = key_field_id.and_then(|id| state.schema.find_column(id));
     let order_field = order_field_id.and_then(|id| state.schema.find_by_id(id));
     let mut manifests = context.manifests;
     manifests.retain(|manifest| !manifest.holds_deletes);
@@ -104,6 +105,7 @@ pub async fn visit_files(
             });
             let file = LiveFile {
                 key_bounds: key_field
+                    .as_deref()
                     .and_then(|field| entry.bounds.get_reliable_bounds(field))
                     .map(Box::new),
                 order_bounds: order_field.and_then(|field| entry.bounds.get_integer_bounds(field)),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use futures::TryStreamExt;
-use lakeseek_types::{FileId, FileRecord};
+use lakeseek_types::{FileId, FileRecord, KeySpec};
 use roaring::RoaringTreemap;
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
@@ -65,7 +65,7 @@ impl FileTracker {
         };
         let (mut tracker, state) = (Self::default(), table.at_snapshot(snapshot));
         let options = DiffOptions {
-            key_field_id: 0,
+            key: KeySpec::default(),
             next_file_id: 0,
             max_new_file_count: 0,
         };

@@ -7,6 +7,8 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use lakeseek_types::KeySpec;
+
 use super::delete_index::DeleteIndex;
 use super::state::TrackedDelete;
 use crate::manifest::ManifestEntry;
@@ -26,7 +28,7 @@ pub(super) struct RetainedFilePlanner<'a> {
     /// older file, so a commit must not compare all of them for each file.
     pub added: DeleteIndex<'a>,
     pub removed: DeleteIndex<'a>,
-    pub key_field_id: i32,
+    pub key: KeySpec,
 }
 
 impl RetainedFilePlanner<'_> {
@@ -45,7 +47,7 @@ impl RetainedFilePlanner<'_> {
         );
         let mut added = subtract_deletes(&current, &previous);
         added.extend(self.added.iter_equality_deletes(file));
-        added.retain(|delete| !delete.is_key_delete(self.key_field_id));
+        added.retain(|delete| !delete.file.is_key_delete(self.key));
         let mut deletes = list_files(&added);
         let dropped_deletes = list_files(&subtract_deletes(&previous, &current));
 
@@ -81,7 +83,7 @@ impl RetainedFilePlanner<'_> {
     pub fn list_row_deletes(&self, entry: &ManifestEntry) -> NewDeletes {
         let mut scan = self.build_scan(entry);
         scan.deletes
-            .retain(|delete| delete.equality_field_ids() != Some(&[self.key_field_id]));
+            .retain(|delete| !delete.is_key_delete(self.key));
         scan.into()
     }
 
@@ -91,12 +93,6 @@ impl RetainedFilePlanner<'_> {
             file: entry.file.clone(),
             deletes: list_files(&self.current.find_deletes(&entry.file)),
         }
-    }
-}
-
-impl TrackedDelete {
-    pub(super) fn is_key_delete(&self, key_field_id: i32) -> bool {
-        self.file.equality_field_ids() == Some(&[key_field_id])
     }
 }
 

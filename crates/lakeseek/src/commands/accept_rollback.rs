@@ -6,7 +6,6 @@ use anyhow::Context;
 use lakeseek_indexer::{IndexConfig, IndexingError, PendingRollback};
 use lakeseek_server::Config;
 use lakeseek_storage::Storage;
-use lakeseek_types::KeyType;
 
 use super::config_file::ConfigFile;
 use super::verify::keys_file::encode_line;
@@ -78,9 +77,11 @@ async fn print_restored_keys(index_name: &str, rollback: PendingRollback) -> any
          restored; in that case, also run `lakeseek verify --keys-file` for past erasures"
     );
     let mut output = io::BufWriter::new(io::stdout().lock());
-    let key_type = rollback.find_key_type().unwrap_or(KeyType::String);
+    let codec = rollback
+        .find_key_codec()
+        .context("the table has no valid key columns")?;
     for key in keys {
-        writeln!(output, "{}", encode_line(&key, key_type))?;
+        writeln!(output, "{}", encode_line(&key, &codec))?;
     }
     Ok(output.flush()?)
 }

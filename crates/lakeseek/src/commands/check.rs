@@ -106,7 +106,7 @@ fn describe_access(config: &Config) -> String {
 fn describe_table(index: &IndexConfig, table: &TableState) -> String {
     let snapshot = table.snapshot.as_ref();
     let parts = [
-        Some(format!("key {}", index.key_column)),
+        Some(format!("key {}", index.key_columns)),
         index
             .order_column
             .as_ref()

@@ -20,9 +20,9 @@ const ROW_OPTIONS: [&str; 3] = ["columns", "order", "cursor"];
 pub struct Arguments {
     /// The name of the index.
     index: String,
-    /// A value of the index's key column.
-    #[arg(allow_negative_numbers = true)]
-    key: String,
+    /// A value of the index's key column, or one for each of its key columns.
+    #[arg(allow_negative_numbers = true, required = true)]
+    key: Vec<String>,
     /// Inclusive lower bound on the order column: an integer, a date or an RFC 3339 timestamp.
     #[arg(long, allow_negative_numbers = true)]
     from: Option<String>,
@@ -79,7 +79,7 @@ enum OutputFormat {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let (client, index) = (arguments.connection.create_client()?, &arguments.index);
     let request = LookupRequest {
-        key: Some(KeyText(arguments.key)),
+        key: Some(KeyText(arguments.key.into())),
         from: arguments.from,
         to: arguments.to,
         columns: arguments.columns.map(Columns::CommaSeparated),

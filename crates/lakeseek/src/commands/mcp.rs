@@ -8,7 +8,7 @@ use std::num::NonZeroU64;
 use anyhow::{Context, bail, ensure};
 use futures::future::try_join_all;
 use lakeseek_client::wire::{IndexStatus, RowsResponse};
-use lakeseek_client::{Client, Columns, Format, KeyText, LookupRequest, Order};
+use lakeseek_client::{Client, Columns, Format, KeyParts, KeyText, LookupRequest, Order};
 use rmcp::handler::server::wrapper::Parameters;
 use rmcp::model::{CallToolResult, ContentBlock};
 use rmcp::{ServerHandler, ServiceExt, schemars, tool, tool_handler, tool_router};
@@ -25,14 +25,14 @@ pub struct Arguments {
     /// Offer only these indexes. Separate several with commas [default: all].
     #[arg(long = "index", value_name = "INDEX", value_delimiter = ',')]
     indexes: Vec<String>,
-    /// Allow only this key, which the assistant then need not know. Needs exactly one --index.
+    /// Allow only this key, which the assistant then need not know. Needs exactly one --index. For a key of several columns, repeat it for each part, or only for the leading ones.
     #[arg(
         long,
         env = "LAKESEEK_KEY",
         hide_env_values = true,
         allow_negative_numbers = true
     )]
-    key: Option<String>,
+    key: Vec<String>,
     /// The largest page, in rows. It bounds the use of the assistant's context window.
     #[arg(long, default_value = "500")]
     max_rows: NonZeroU64,
@@ -40,13 +40,23 @@ pub struct Arguments {
     connection: ConnectionArguments,
 }
 
+#[derive(schemars::JsonSchema)]
+#[schemars(untagged, inline)]
+#[expect(dead_code, reason = "it only describes `KeyText`")]
+enum KeySchema {
+    One(String),
+    List(Vec<String>),
+}
+
 #[derive(Deserialize, schemars::JsonSchema)]
 #[serde(deny_unknown_fields)]
 struct Selection {
     /// The index name from list_indexes. Optional if there is only one.
     index: Option<String>,
-    /// A value of the key column, as a string. Omit it if list_indexes reports a fixed_key.
-    key: Option<String>,
+    /// A value of the key column, as a string, or a list with a string for each of several key_columns.
+    /// Omit it if list_indexes reports a fixed_key with all parts; otherwise start it with those.
+    #[schemars(with = "Option<KeySchema>")]
+    key: Option<KeyText>,
     /// Inclusive lower bound on the order column: a date, an RFC 3339 timestamp or an integer.
     from: Option<String>,
     /// Exclusive upper bound on the order column.
@@ -113,19 +123,20 @@ struct LookupTools {
     client: Client,
     /// Empty if all indexes are allowed.
     allowed_indexes: Vec<String>,
-    fixed_key: Option<String>,
+    /// The leading parts of every allowed key.
+    fixed_key: Option<KeyParts>,
     max_rows: NonZeroU64,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     ensure!(
-        arguments.key.is_none() || arguments.indexes.len() == 1,
+        arguments.key.is_empty() || arguments.indexes.len() == 1,
         "--key needs exactly one --index: in another index, the same key selects other rows"
     );
     let tools = LookupTools {
         client: Client::new(arguments.connection.into_config()?)?,
         allowed_indexes: arguments.indexes,
-        fixed_key: arguments.key,
+        fixed_key: (!arguments.key.is_empty()).then(|| arguments.key.into()),
         max_rows: arguments.max_rows,
     };
     let session = tools.serve(StdioTransport::new()).await;
@@ -268,9 +279,11 @@ impl LookupTools {
         &self,
         selection: Selection,
     ) -> anyhow::Result<(String, LookupRequest)> {
-        let key = match (selection.key, self.fixed_key.clone()) {
-            (Some(key), Some(fixed_key)) if key != fixed_key => {
-                bail!("this server is limited to one key; omit the parameter key")
+        let key = match (selection.key.map(|key| key.0), self.fixed_key.clone()) {
+            (Some(key), Some(fixed_key)) if !key.starts_with(&fixed_key) => {
+                bail!(
+                    "this server is limited to one key; omit the parameter key, or start it with the fixed_key of list_indexes"
+                )
             }
             (key, fixed_key) => key.or(fixed_key).context("the parameter key is required")?,
         };
@@ -302,6 +315,7 @@ fn describe_index(status: &IndexStatus) -> Value {
         "name": status.name,
         "ready": status.ready,
         "key_column": status.key_column,
+        "key_columns": status.key_columns,
         "order_column": status.order_column,
         "columns": status.schema,
         "included_columns": status.included_columns,

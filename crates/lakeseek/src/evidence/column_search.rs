@@ -16,7 +16,7 @@ pub fn plan_column_search(
     let definition = &version.definition;
     let mut covering_indexes = BTreeMap::new();
     for schema in version.covering.iter_schemas(&version.schema) {
-        let layout = CoveringLayout::new(schema, definition.key_field_id);
+        let layout = CoveringLayout::new(schema, definition.key);
         let index = layout.field_ids.iter().position(|id| *id == field_id);
         let cleared_id = layout.compare_schemas(schema, &version.schema).cleared_id;
         covering_indexes.extend([(layout.id, index), (cleared_id, index)]);

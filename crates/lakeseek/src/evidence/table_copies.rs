@@ -13,8 +13,8 @@ use lakeseek_source::{
     TableSchema, TableState,
 };
 use lakeseek_storage::Storage;
-use lakeseek_types::Key;
 use lakeseek_types::redaction::redact_urls;
+use lakeseek_types::{Key, KeySpec};
 use serde::Serialize;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -101,7 +101,7 @@ impl FileFilter<'_> {
                 .contains(&bucket.index)
         };
         self.table
-            .find_proven_bucket(file, keys.field_id, false)
+            .find_proven_bucket(file, KeySpec::from_field_id(keys.field_id), false)
             .is_none_or(may_match_bucket)
     }
 }
@@ -121,7 +121,9 @@ impl KeySearch {
             table.table_uuid == version.table_uuid,
             "the table was replaced, and the index still serves the earlier one"
         );
-        let key_field = version.schema.find_by_id(version.definition.key_field_id);
+        let key_field = version
+            .schema
+            .find_by_id(version.definition.key.get_leading_id());
         let key_field = key_field.context("the served schema lacks the key column")?;
         let search_column = async |schema: &TableSchema, field: &Field, keys: &[Key]| {
             Self::search_column(storage, reader, table.clone(), version, schema, field, keys).await
@@ -165,7 +167,7 @@ impl KeySearch {
         key_field: &Field,
         keys: &[Key],
     ) -> anyhow::Result<Self> {
-        let key_field_id = version.definition.key_field_id;
+        let key_field_id = version.definition.key.get_leading_id();
         let is_indexed = version.schema.find_by_id(key_field_id) == Some(key_field);
         let has_key_id = key_field.id == key_field_id;
         let keys = Arc::new(KeySet::new(key_field, keys.iter().cloned()));

@@ -11,7 +11,7 @@ use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use lakeseek_metadata::VersionManifest;
 use lakeseek_source::{BoundColumns, FileScan, LiveFile, TableReader, TableSource, TableState};
-use lakeseek_types::{Key, KeyColumn, RowDigest, Shard};
+use lakeseek_types::{Key, KeyColumns, RowDigest, Shard};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::progress::Progress;
@@ -112,9 +112,9 @@ impl TableScan {
         let Some(table) = select_served_snapshot(&*self.source.load().await?, version)? else {
             return Ok(Vec::new());
         };
-        let (key_field_id, mut scans) = (version.definition.key_field_id, Vec::new());
+        let (key, mut scans) = (version.definition.key, Vec::new());
         let visit = |_: &str, LiveFile { scan, .. }| {
-            let bucket = table.find_proven_bucket(&scan.file, key_field_id, false);
+            let bucket = table.find_proven_bucket(&scan.file, key, false);
             if bucket.is_none_or(|bucket| bucket.overlaps_shard(self.shard)) {
                 scans.push(scan);
             }
@@ -153,20 +153,21 @@ async fn digest_file(
     shard: Shard,
     scan: FileScan,
 ) -> anyhow::Result<(FileScan, FileDigests, u64)> {
-    let (schema, key_field_id) = (&version.schema, version.definition.key_field_id);
-    let field_ids = schema.list_readable_field_ids();
-    let key_index = field_ids.iter().position(|id| *id == key_field_id);
-    let key_index = key_index.context("the served schema lacks the key column")?;
+    let (schema, spec) = (&version.schema, version.definition.key);
+    let mut field_ids = schema.list_readable_field_ids();
+    let column_count = field_ids.len();
+    field_ids.extend(spec.field_ids());
     let is_selected = move |key: &Key| Shard::from_key(key, shard.bits) == shard;
     let mut batches = reader
-        .scan_with_reference_reader(schema, &scan, &field_ids, key_field_id, is_selected)
+        .scan_with_reference_reader(schema, &scan, &field_ids, spec, is_selected)
         .await?;
     let (mut digests, mut byte_count) = (HashMap::<Key, RowDigest>::new(), 0);
     while let Some(batch) = batches.try_next().await? {
-        for column in batch.columns() {
+        for column in &batch.columns()[..column_count] {
             byte_count += column.to_data().get_slice_memory_size()? as u64;
         }
-        let keys = KeyColumn::new(batch.column(key_index))?;
+        let keys = KeyColumns::new(&batch.columns()[column_count..])?;
+        let batch = batch.project(&Vec::from_iter(0..column_count))?;
         for (row, key) in (0..batch.num_rows()).filter_map(|row| Some((row, keys.get(row)?))) {
             *digests.entry(key).or_default() += RowDigest::from_row(&batch, row);
         }

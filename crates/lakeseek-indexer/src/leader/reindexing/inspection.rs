@@ -94,7 +94,7 @@ pub(crate) fn build_inspection<'a>(
     }
     Inspection {
         cause,
-        key_field_id: definition.key_field_id,
+        key: definition.key,
         order_field_id: definition.order_field_id,
         stored_field_ids,
     }

@@ -130,7 +130,7 @@ impl LocalAudit<'_> {
                     .context
                     .limit_page_memory(TableReader::new(storage.clone())),
                 table: &table,
-                key_field_id: manifest.definition.key_field_id,
+                key_field_id: manifest.definition.key.get_leading_id(),
                 file_ids: remaining_ids.cloned().unwrap_or(0..FileId::MAX),
             };
             statistics.check_version(&version).await?;

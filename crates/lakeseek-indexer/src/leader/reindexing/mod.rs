@@ -188,13 +188,10 @@ impl ReindexingPlanner<'_> {
         let max_count = self.writer.context.thresholds.max_step_file_count;
         let (candidates, end) = self.list_candidates(&pass.file_ids, max_count).await?;
         let shards = Vec::from_iter(pass.ranges.iter().map(|range| range.find_enclosing_shard()));
-        let key_field_id = self.state.definition.key_field_id;
+        let key = self.state.definition.key;
         let affected = candidates.into_iter().filter(|(file_id, file)| {
             let is_checked = self.state.reindexing.checked_files.0.contains(*file_id);
-            let find_bucket = |file| {
-                self.table
-                    .find_proven_bucket(file, key_field_id, is_checked)
-            };
+            let find_bucket = |file| self.table.find_proven_bucket(file, key, is_checked);
             file.as_ref()
                 .and_then(find_bucket)
                 .is_none_or(|bucket| shards.iter().any(|shard| bucket.overlaps_shard(*shard)))

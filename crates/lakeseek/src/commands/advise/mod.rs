@@ -123,7 +123,10 @@ fn build_options(
             .unwrap_or("NAMESPACE.TABLE")
             .to_owned(),
         delta_location: index.delta_location.clone(),
-        writer: WriterOptions::new(&index.key_column, index.order_column.as_deref()),
+        writer: WriterOptions::new(
+            &index.key_columns.to_string(),
+            index.order_column.as_deref(),
+        ),
         shared_row_group_bytes: None,
         columns: Vec::new(),
         reader: config.get_reader_config(),
@@ -151,7 +154,7 @@ async fn load_advice(
     let table = source.load().await?;
     let index = resolve_column_names(&storage, &config.index_store, index, &table).await?;
     (options.writer.key_column, options.writer.order_column) =
-        (index.key_column, index.order_column);
+        (index.key_columns.to_string(), index.order_column);
     if options.columns.is_empty() {
         options.columns = index.included_columns;
     }

@@ -24,7 +24,7 @@ pub(super) fn choose_key_column(table: &TableState) -> anyhow::Result<String> {
 }
 
 /// Returns the only date or timestamp column, or the only one that the table is partitioned by.
-pub(super) fn choose_order_column(table: &TableState, key_column: &str) -> Option<String> {
+pub(super) fn choose_order_column(table: &TableState, key_columns: &[String]) -> Option<String> {
     let candidates: Vec<_> = table
         .schema
         .fields
@@ -35,7 +35,7 @@ pub(super) fn choose_order_column(table: &TableState, key_column: &str) -> Optio
                 FieldType::Date | FieldType::Timestamp { .. }
             )
         })
-        .filter(|field| field.name != key_column)
+        .filter(|field| !key_columns.contains(&field.name))
         .collect();
     let is_time_transform = |name: &str| ["year", "month", "day", "hour"].contains(&name);
     match (

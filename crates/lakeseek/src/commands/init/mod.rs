@@ -15,6 +15,7 @@ use lakeseek_iceberg::catalog::{Catalog, CatalogConfig, CatalogError};
 use lakeseek_server::config::{Config, check_url_spelling};
 use lakeseek_source::{TableSource, TableState};
 use lakeseek_storage::{PathMapping, Storage, StorageConfig};
+use lakeseek_types::KeyNames;
 use serde::Serialize;
 
 const CATALOG_NAME: &str = "lake";
@@ -43,9 +44,9 @@ pub struct Arguments {
     /// The directory of a Delta Lake table, instead of a catalog.
     #[arg(long, value_name = "URL", conflicts_with_all = ["catalog", "metadata_location"])]
     delta_location: Option<String>,
-    /// The column to look rows up by [default: the column that the table is bucketed by]
-    #[arg(long, alias = "key", value_name = "COLUMN")]
-    key_column: Option<String>,
+    /// The column to look rows up by, with dots for a struct member. Repeat it for a key of up to four columns [default: the column that the table is bucketed by]
+    #[arg(long, aliases = ["key", "key-columns"], value_name = "COLUMN")]
+    key_column: Vec<String>,
     /// The column for time ranges and paging [default: the table's time column, if unambiguous]
     #[arg(long, alias = "order", value_name = "COLUMN")]
     order_column: Option<String>,
@@ -96,7 +97,8 @@ struct IndexSection {
     table: Option<String>,
     metadata_location: Option<String>,
     delta_location: Option<String>,
-    key_column: String,
+    key_column: Option<String>,
+    key_columns: Option<KeyNames>,
     order_column: Option<String>,
 }
 
@@ -135,8 +137,9 @@ pub async fn run(mut arguments: Arguments) -> anyhow::Result<()> {
         super::advise::summarize_lookup_cost(&config, &output).await
     );
     println!(
-        "\nNext:\n  lakeseek serve --config {path}\n  lakeseek get {} KEY",
-        index.name
+        "\nNext:\n  lakeseek serve --config {path}\n  lakeseek get {}{}",
+        index.name,
+        " KEY".repeat(config.indexes[0].key_columns.len())
     );
     Ok(())
 }
@@ -168,10 +171,13 @@ async fn inspect_table(arguments: &mut Arguments) -> anyhow::Result<ConfigFile> 
         Storage::new(storage_config.clone())?,
     )
     .await?;
-    let key_column = match &arguments.key_column {
-        Some(name) => name.clone(),
-        None => choose_key_column(&table)?,
-    };
+    let key_columns = KeyNames::new(match &arguments.key_column[..] {
+        [] => vec![choose_key_column(&table)?],
+        [list] if table.schema.find_column_by_name(list).is_none() => {
+            list.split(',').map(|name| name.trim().into()).collect()
+        }
+        names => names.into(),
+    })?;
     let default_store = arguments.output.with_file_name("lakeseek-index");
     Ok(ConfigFile {
         index_store: resolve_url(
@@ -202,8 +208,9 @@ async fn inspect_table(arguments: &mut Arguments) -> anyhow::Result<ConfigFile> 
             order_column: arguments
                 .order_column
                 .clone()
-                .or_else(|| choose_order_column(&table, &key_column)),
-            key_column,
+                .or_else(|| choose_order_column(&table, &key_columns)),
+            key_column: (key_columns.len() == 1).then(|| key_columns[0].clone()),
+            key_columns: (key_columns.len() > 1).then_some(key_columns),
         }],
         catalogs: catalog.map(|lake| Catalogs { lake }),
     })

@@ -8,7 +8,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Write};
 
 use anyhow::ensure;
-use lakeseek_client::ClientError;
+use lakeseek_client::{ClientError, KeyParts};
 use lakeseek_layout::optimize::find_mispartitioned_deletes;
 use lakeseek_types::{Key, Shard};
 use serde::Serialize;
@@ -47,7 +47,7 @@ struct MispartitionedDelete {
 
 #[derive(Serialize)]
 struct Failure {
-    key: String,
+    key: KeyParts,
     message: String,
 }
 
@@ -161,7 +161,12 @@ impl Report {
             return writeln!(output, "{}", serde_json::to_string(self)?);
         }
         for Failure { key, message } in &self.failures {
-            writeln!(output, "{}: key {key:?}: {message}", self.index)?;
+            writeln!(
+                output,
+                "{}: key {}: {message}",
+                self.index,
+                serde_json::to_string(key)?
+            )?;
         }
         for delete in &self.mispartitioned_deletes {
             writeln!(

@@ -34,7 +34,8 @@ pub(super) struct ErasureRequest {
 }
 
 pub(super) struct RequestedKey {
-    pub text: String,
+    /// The parts of `--key`, or one line of `--keys-file`.
+    pub texts: Vec<String>,
     /// In `--keys-file`.
     pub line: Option<usize>,
 }
@@ -157,14 +158,14 @@ impl Verifier<'_> {
     /// Returns the key with its text.
     fn parse_key(
         &self,
-        RequestedKey { text, line }: &RequestedKey,
+        RequestedKey { texts, line }: &RequestedKey,
     ) -> anyhow::Result<(Key, String)> {
         let Some(line) = line else {
-            return Ok((self.key_type.parse_key(text)?, text.clone()));
+            return Ok((self.key_codec.parse_key(texts)?, texts[0].clone()));
         };
         let parse_line = || {
-            let text = decode_line(text, self.key_type)?;
-            anyhow::Ok((self.key_type.parse_key(&text)?, text))
+            let text = decode_line(&texts[0], &self.key_codec)?.remove(0);
+            anyhow::Ok((self.key_codec.part_types()[0].parse_key(&text)?, text))
         };
         parse_line().with_context(|| format!("line {line} of --keys-file"))
     }
@@ -176,7 +177,9 @@ impl Verifier<'_> {
         skips_scan: bool,
     ) -> anyhow::Result<Evidence> {
         let (mut version, mut served_row_counts) = (self.first_version.clone(), Vec::new());
-        let key_field = version.schema.find_by_id(version.definition.key_field_id);
+        let key_field = version
+            .schema
+            .find_by_id(version.definition.key.get_leading_id());
         let request = LookupRequest {
             columns: key_field.map(|field| Columns::List(vec![field.name.clone()])),
             ..self.request.clone()
@@ -192,7 +195,7 @@ impl Verifier<'_> {
         }
         drop(progress);
         let retention = self.stored.find_retention(version.version).await;
-        let key_field_id = self.first_version.definition.key_field_id;
+        let key_field_id = self.first_version.definition.key.get_leading_id();
         let state = async { anyhow::Ok(self.open_source().await?.load().await?) }.await;
         let mut namesakes = Namesakes::default();
         match &state {
@@ -201,7 +204,7 @@ impl Verifier<'_> {
                     state,
                     &version.schema,
                     key_field_id,
-                    self.key_type,
+                    self.key_codec.part_types()[0],
                     keys,
                     key_texts,
                 );
@@ -225,7 +228,7 @@ impl Verifier<'_> {
             table = Some(search.await?);
         }
         let mut indexes = self
-            .search_indexes(key_field_id, self.key_type, false, keys)
+            .search_indexes(key_field_id, self.key_codec.part_types()[0], false, keys)
             .await?;
         indexes.store.errors.extend(namesakes.errors);
         for column in namesakes
@@ -307,6 +310,12 @@ impl Verifier<'_> {
             let version = stored
                 .active
                 .filter(|version| version.table_uuid == own.table_uuid);
+            anyhow::ensure!(
+                version
+                    .as_ref()
+                    .is_none_or(|it| it.schema.is_plain_key(it.definition.key)),
+                "index {name} has a key of several columns or of a struct member, which cannot be searched"
+            );
             let has_other_type = is_retyped
                 && version
                     .as_ref()
@@ -319,10 +328,10 @@ impl Verifier<'_> {
                 continue;
             }
             let has_same_key = name == self.index.name
-                && key_field_id == own.definition.key_field_id
+                && key_field_id == own.definition.key.get_leading_id()
                 || version
                     .as_ref()
-                    .is_some_and(|version| version.definition.key_field_id == key_field_id);
+                    .is_some_and(|version| version.definition.key.get_leading_id() == key_field_id);
             let stores_column = |version: &VersionManifest| {
                 let definition = &version.definition;
                 (index.is_none_or(|index| index.covering_rows_percent > 0.0)
@@ -332,8 +341,9 @@ impl Verifier<'_> {
                     || definition.iter_included_ids().any(|id| id == key_field_id)
             };
             // Searching an index also removes its cached rows, which can have a namesake.
-            let has_own_key =
-                |it: &VersionManifest| it.definition.key_field_id == own.definition.key_field_id;
+            let has_own_key = |it: &VersionManifest| {
+                it.definition.key.get_leading_id() == own.definition.key.get_leading_id()
+            };
             let storing_version = version
                 .as_ref()
                 .filter(|it| !has_same_key && (stores_column(it) || has_own_key(it)));
@@ -382,7 +392,10 @@ impl Verifier<'_> {
         let salted_key = format!("{}:{key_text}", request.request_id);
         let definition = &evidence.version.definition;
         let configured = &definition.configured;
-        let key_field = evidence.version.schema.find_by_id(definition.key_field_id);
+        let key_field = evidence
+            .version
+            .schema
+            .find_by_id(definition.key.get_leading_id());
         let table_copies = evidence
             .table
             .as_ref()
@@ -394,7 +407,7 @@ impl Verifier<'_> {
             index: self.index.name.clone(),
             table: configured.table.clone(),
             key_column: key_field
-                .map_or(&configured.key_column, |field| &field.name)
+                .map_or(&configured.key_columns[0], |field| &field.name)
                 .clone(),
             checked_at: humantime::format_rfc3339_seconds(evidence.checked_at).to_string(),
             snapshot_id: format_snapshot_id(&evidence.version),

@@ -6,8 +6,9 @@
 use std::path::Path;
 use std::sync::LazyLock;
 
-use anyhow::{Context, ensure};
-use lakeseek_types::KeyType;
+use anyhow::{Context, bail, ensure};
+use lakeseek_types::wire::KeyParts;
+use lakeseek_types::{KeyCodec, KeyType};
 use regex::Regex;
 use unicode_normalization::is_nfc;
 
@@ -37,7 +38,7 @@ pub(super) fn read_keys_file(path: &Path) -> anyhow::Result<Vec<RequestedKey>> {
         .flat_map(|line| line.split('\r'));
     let keys = lines.zip(1..).filter(|(text, _)| !text.trim().is_empty());
     let keys = Vec::from_iter(keys.map(|(text, number)| RequestedKey {
-        text: text.into(),
+        texts: vec![text.into()],
         line: Some(number),
     }));
     ensure!(
@@ -48,11 +49,23 @@ pub(super) fn read_keys_file(path: &Path) -> anyhow::Result<Vec<RequestedKey>> {
     Ok(keys)
 }
 
-/// Returns `key` itself if a keys file reads it so, and otherwise a JSON string in ASCII.
-pub(crate) fn encode_line(key: &str, key_type: KeyType) -> String {
-    if !key.is_empty() && decode_line(key, key_type).is_ok_and(|decoded| decoded == key) {
-        return key.into();
+/// Returns the only one of `parts` itself if a keys file reads it so, and otherwise JSON in ASCII.
+pub(crate) fn encode_line(parts: &[String], codec: &KeyCodec) -> String {
+    match parts {
+        [key]
+            if !key.is_empty() && decode_line(key, codec).is_ok_and(|decoded| decoded == parts) =>
+        {
+            key.clone()
+        }
+        [key] => encode_string(key),
+        _ => format!(
+            "[{}]",
+            Vec::from_iter(parts.iter().map(|part| encode_string(part))).join(",")
+        ),
     }
+}
+
+fn encode_string(key: &str) -> String {
     let escape_unit = |unit: u16| match u8::try_from(unit) {
         Ok(byte @ (b'"' | b'\\')) => format!("\\{}", char::from(byte)),
         Ok(byte @ b' '..=b'~') => char::from(byte).into(),
@@ -64,8 +77,21 @@ pub(crate) fn encode_line(key: &str, key_type: KeyType) -> String {
     )
 }
 
-/// Returns the key of one line, as `--key` would spell it.
-pub(super) fn decode_line(line: &str, key_type: KeyType) -> anyhow::Result<String> {
+/// Returns the parts of the key of one line, as `--key` would spell them.
+pub(super) fn decode_line(line: &str, codec: &KeyCodec) -> anyhow::Result<Vec<String>> {
+    if let [key_type] = codec.part_types() {
+        return Ok(vec![decode_single_part(line, *key_type)?]);
+    }
+    check_characters(line)?;
+    let Ok(KeyParts::List(parts)) = serde_json::from_str(line) else {
+        bail!(
+            r#"the index has several key columns, so each line must be a JSON array of strings or integers, such as ["acme", 7]"#
+        );
+    };
+    Ok(parts)
+}
+
+fn decode_single_part(line: &str, key_type: KeyType) -> anyhow::Result<String> {
     if line.starts_with('"') {
         ensure!(
             !CONTROL_ESCAPE.is_match(line),

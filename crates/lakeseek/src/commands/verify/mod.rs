@@ -19,7 +19,7 @@ use lakeseek_server::Config;
 use lakeseek_source::{TableReader, TableSource};
 use lakeseek_storage::Storage;
 use lakeseek_types::wire::{Columns, KeyText};
-use lakeseek_types::{Key, KeyType, NodeId};
+use lakeseek_types::{Key, KeyCodec, NodeId};
 
 use self::erasure::{ErasureRequest, RequestedKey};
 use self::keys_file::read_keys_file;
@@ -36,10 +36,10 @@ pub struct Arguments {
     index: Option<String>,
     #[command(flatten)]
     config: ConfigFile,
-    /// Report every copy of this key, and fail unless there is none.
+    /// Report every copy of this key, and fail unless there is none. For a key of several columns, repeat it for each part.
     #[arg(long, allow_hyphen_values = true, group = "erasure")]
-    key: Option<String>,
-    /// Like --key, for one key per line, in one pass over the files that can hold them.
+    key: Vec<String>,
+    /// Like --key, for one key per line, in one pass over the files that can hold them. A key of several columns is a JSON array.
     #[arg(long, value_name = "FILE", group = "erasure")]
     keys_file: Option<PathBuf>,
     /// With keys: the erasure request that the report is for [default: a random id].
@@ -87,9 +87,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         "raise it above the compressed plus the uncompressed size of the largest Parquet page, or \
          compare fewer keys",
     )?;
-    let keys = match arguments.key {
-        Some(text) => Some(vec![RequestedKey { text, line: None }]),
-        None => arguments
+    let keys = match arguments.key.is_empty() {
+        false => Some(vec![RequestedKey {
+            texts: arguments.key,
+            line: None,
+        }]),
+        true => arguments
             .keys_file
             .as_deref()
             .map(read_keys_file)
@@ -159,7 +162,7 @@ struct Verifier<'a> {
     stored: StoredIndex,
     /// The version that was served at the start.
     first_version: Arc<VersionManifest>,
-    key_type: KeyType,
+    key_codec: KeyCodec,
     /// The parameters that all lookups share.
     request: LookupRequest,
 }
@@ -178,9 +181,8 @@ impl<'a> Verifier<'a> {
         let served = status.snapshot.context("the index is not ready")?;
         let first_version = stored.load_manifest(served.version).await?;
         let schema = &first_version.schema;
-        let key_type = schema
-            .find_by_id(first_version.definition.key_field_id)
-            .and_then(|field| field.key_type())
+        let key_codec = first_version
+            .find_key_codec()
             .context("the served schema has no valid key column")?;
         let names = schema
             .list_readable_field_ids()
@@ -207,7 +209,7 @@ impl<'a> Verifier<'a> {
             client,
             stored,
             first_version,
-            key_type,
+            key_codec,
             request,
         })
     }
@@ -219,7 +221,10 @@ impl<'a> Verifier<'a> {
     }
 
     fn format_key(&self, key: &Key) -> anyhow::Result<KeyText> {
-        let text = self.key_type.format_key(key).map(KeyText);
+        let text = self
+            .key_codec
+            .format_key(key)
+            .map(|parts| KeyText(parts.into()));
         text.context("the index holds a key that does not have the key column's type")
     }
 }
