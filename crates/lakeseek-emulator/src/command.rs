@@ -60,6 +60,12 @@ pub struct Arguments {
     /// Spread the objects whose BUCKET/KEY starts with this prefix over --peers. The first peer holds the others.
     #[arg(long = "partition", value_name = "PREFIX", requires_all = ["peer_urls", "peer_index"], conflicts_with_all = ["primary_url", "replicated_prefix"])]
     pub partitioned_prefix: Option<String>,
+    /// Select an owner by only this many path components after --partition, so that a listing of such a directory needs one peer. The first peer then holds only shorter paths.
+    #[arg(long, value_name = "COUNT", requires = "partitioned_prefix")]
+    pub partition_depth: Option<NonZeroUsize>,
+    /// Redirect reads of at least 1 MiB to the object's owner, instead of forwarding them. Clients must follow status 307.
+    #[arg(long = "redirect-large-reads", requires = "partitioned_prefix")]
+    pub redirects_large_reads: bool,
     /// The URLs of all emulators of a partitioned store, in the same order on each.
     #[arg(long = "peers", value_name = "URL", value_delimiter = ',', value_parser = parse_http_url, requires = "partitioned_prefix")]
     pub peer_urls: Vec<String>,
@@ -104,6 +110,8 @@ pub async fn run(
         partitioning: arguments.partitioned_prefix.zip(arguments.peer_index).map(
             |(prefix, peer_index)| Partitioning {
                 prefix,
+                depth: arguments.partition_depth.map(NonZeroUsize::get),
+                redirects_large_reads: arguments.redirects_large_reads,
                 peer_urls: arguments.peer_urls,
                 peer_index,
             },

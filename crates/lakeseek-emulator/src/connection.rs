@@ -13,6 +13,7 @@ use tokio::io::{AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::time::Instant;
 
+use crate::partitioning::REDIRECTED_PARAMETER;
 use crate::request::Request;
 use crate::response::{Corruption, Delivery, Response};
 use crate::s3::{self, S3Error};
@@ -73,6 +74,9 @@ impl Connection {
                 None if request.is_forwarded() => {
                     connection.serve_forwarded_request(request).await?
                 }
+                None if request.get_parameter(REDIRECTED_PARAMETER).is_some() => {
+                    connection.serve_redirected_read(request).await?
+                }
                 None => keep_alive &= connection.emulate_request(Arc::new(request)).await?,
             }
             if !keep_alive {
@@ -84,13 +88,14 @@ impl Connection {
     async fn send_now(&mut self, response: Response) -> io::Result<()> {
         self.send_response(response, &Delivery::without_delay())
             .await
+            .map(drop)
     }
 
     async fn send_response(
         &mut self,
         mut response: Response,
         delivery: &Delivery,
-    ) -> io::Result<()> {
+    ) -> io::Result<Duration> {
         if self.remaining_request_count == 0 {
             response = response.with_header("Connection", "close");
         }
@@ -104,7 +109,24 @@ impl Connection {
             ..Delivery::without_delay()
         };
         let response = execute_request(&self.state, &Arc::new(request)).await?;
-        self.send_response(response, &delivery).await
+        self.send_response(response, &delivery).await.map(drop)
+    }
+
+    /// The emulator that redirected `request` has counted it, but not its bytes.
+    async fn serve_redirected_read(&mut self, request: Request) -> io::Result<()> {
+        let (state, request) = (&self.state, Arc::new(request));
+        let delivery = Delivery {
+            bytes_per_second: state.profile.read().bytes_per_second.map(NonZeroU64::get),
+            includes_body: request.method != Method::HEAD,
+            ..Delivery::without_delay()
+        };
+        let response = execute_request(state, &request).await?;
+        let counts = RequestCounts {
+            get_bytes: delivery.count_body_bytes(&response),
+            ..RequestCounts::default()
+        };
+        (state.recorder).add_counts(request.split_path().0, self.id, counts);
+        self.send_response(response, &delivery).await.map(drop)
     }
 
     /// Serves an S3 or catalog request. Returns whether the connection stays open.
@@ -133,7 +155,12 @@ impl Connection {
             .or(is_throttled.then_some(Fault::Error { status: 503 }));
 
         let mut delivery = self.plan_delivery(&request, &profile, fault, uptime);
-        let response = execute_with_fault(state, &request, fault).await?;
+        let is_tls = matches!(self.stream.get_ref(), Stream::Right(_));
+        let peers = state.peers.as_ref().filter(|_| is_s3 && fault.is_none());
+        let response = match peers.and_then(|peers| peers.build_redirect(state, &request, is_tls)) {
+            Some(redirect) => Some(redirect),
+            None => execute_with_fault(state, &request, fault).await?,
+        };
         if is_s3 {
             let response_bytes = response
                 .as_ref()
@@ -163,7 +190,10 @@ impl Connection {
             record.lock().reply_us =
                 Some((delivery.first_byte_time - state.start_time).as_micros() as u64);
         }
-        self.send_response(response, &delivery).await?;
+        let delay = self.send_response(response, &delivery).await?;
+        if is_s3 && s3::is_object_read(&request) {
+            (self.state.recorder).add_delay(request.split_path().0, delay);
+        }
         Ok(fault != Some(Fault::Truncate))
     }
 

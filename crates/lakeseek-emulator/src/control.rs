@@ -20,9 +20,13 @@ fn route_request(state: &State, resource: &str, request: &Request) -> serde_json
     let reply = |value: Value| Ok(Response::from_json(200, &value));
     match (request.method.as_str(), resource) {
         ("GET", "counters") => return reply(json!(state.recorder.get_counters())),
+        ("GET", "delays") => return reply(json!(state.recorder.get_delays())),
         ("GET", "faults") => return reply(json!(state.faults.list_rules())),
         ("GET", "held") => return reply(json!({"count": state.faults.count_held_replies()})),
         ("GET", "limits") => return reply(json!(*state.throttle.limits.read())),
+        ("GET", "partitioning") => {
+            return reply(json!(state.peers.as_ref().map(|it| &it.partitioning)));
+        }
         ("GET", "profile") => return reply(json!(*state.profile.read())),
         ("GET", "requests") => return reply(json!(state.recorder.list_requests())),
         ("GET", "replication") => {
@@ -41,6 +45,14 @@ fn route_request(state: &State, resource: &str, request: &Request) -> serde_json
         ("POST", "peer/delete") => {
             let deletion: BatchDeletion = serde_json::from_slice(&request.body)?;
             return reply(json!(deletion.delete_objects(&state.store)));
+        }
+        ("POST", "peer/delete-virtual") => {
+            for path in serde_json::from_slice::<Vec<String>>(&request.body)? {
+                if let Some(objects) = state.store.select_virtual_objects(&path) {
+                    objects.delete_object(&path);
+                }
+            }
+            return reply(Value::Null);
         }
         ("DELETE", "counters") => state.recorder.reset_counters(),
         ("POST", "faults") => state

@@ -22,6 +22,7 @@ mod connection;
 mod control;
 mod faults;
 mod forwarding;
+mod ownership;
 mod partitioning;
 mod profile;
 mod recorder;
@@ -37,7 +38,7 @@ mod virtual_objects;
 
 pub use command::{Arguments, run};
 pub use faults::{Fault, FaultRule};
-pub use partitioning::{Partitioning, find_partition_owner};
+pub use ownership::Partitioning;
 pub use profile::{Bursts, Distribution, LatencyProfile, Penalty};
 pub use recorder::{Counters, RequestCounts, RequestRecord};
 pub use replication::Replication;

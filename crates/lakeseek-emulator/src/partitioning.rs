@@ -1,46 +1,37 @@
 //! Divides one store between several emulators, the *peers*, each of which accepts every request.
 //!
 //! Each object has one owner, which executes all requests for it, so reads and conditional writes
-//! are as consistent as in one emulator. The hash of the path selects the owner of an object under
-//! the partitioned prefix. The first peer owns all other objects, and the catalog. Every peer
+//! are as consistent as in one emulator. The first peer owns the catalog. Every peer
 //! computes the virtual objects itself, and so is told of their deletion.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
 use http::Method;
+use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::forwarding::EmulatorClient;
 use crate::request::Request;
 use crate::response::Response;
 use crate::s3::{self, BatchDeletion, DeletionFailure, ListedItem, ListingQuery, S3Error};
 use crate::server::State;
-use crate::{EmulatorError, catalog};
+use crate::{EmulatorError, Partitioning, catalog};
 
-/// An emulator's part of a store that is divided between several.
-#[derive(Clone, Debug)]
-pub struct Partitioning {
-    /// The objects whose `BUCKET/KEY` starts with this are spread over all peers.
-    pub prefix: String,
-    /// Every peer has the same list, in the same order.
-    pub peer_urls: Vec<String>,
-    /// The index of this emulator in `peer_urls`.
-    pub peer_index: usize,
-}
-
-/// Returns the index of the peer that owns `path`, which is under the partitioned prefix.
-pub fn find_partition_owner(path: &str, peer_count: usize) -> usize {
-    (xxh3_64(path.as_bytes()) % peer_count as u64) as usize
-}
+/// Marks a read to which the redirecting emulator has applied latency and limits.
+pub(crate) const REDIRECTED_PARAMETER: &str = "x-emulator-redirected";
+/// A smaller read is forwarded, which saves the client a connection.
+const MIN_REDIRECTED_BYTES: u64 = 1 << 20;
 
 pub(crate) struct Peers {
-    prefix: String,
+    pub partitioning: Partitioning,
     clients: Vec<EmulatorClient>,
-    own_index: usize,
+    /// The virtual objects whose deletion no broadcast has confirmed.
+    pending_deletions: Mutex<BTreeSet<String>>,
+    broadcast_lock: tokio::sync::Mutex<()>,
 }
 
 impl Peers {
@@ -54,17 +45,43 @@ impl Peers {
         }
         let urls = partitioning.peer_urls.iter();
         Ok(Self {
-            prefix: partitioning.prefix.clone(),
+            partitioning: partitioning.clone(),
             clients: urls.map(|url| EmulatorClient::new(url)).collect(),
-            own_index: peer_index,
+            pending_deletions: Mutex::default(),
+            broadcast_lock: tokio::sync::Mutex::default(),
         })
     }
 
     fn find_owner(&self, path: &str) -> usize {
-        if path.starts_with(catalog::PATH_PREFIX) || !path.starts_with(&self.prefix) {
-            return 0;
-        }
-        find_partition_owner(path, self.clients.len())
+        self.partitioning.find_owner(path)
+    }
+
+    /// Returns the client of the owner of `path`, unless that is this emulator.
+    fn find_other_owner(&self, path: &str) -> Option<&EmulatorClient> {
+        let owner = self.find_owner(path);
+        (owner != self.partitioning.peer_index).then(|| &self.clients[owner])
+    }
+
+    /// Returns a redirect to the owner, if `request` reads a large range of another peer's object.
+    pub fn build_redirect(
+        &self,
+        state: &State,
+        request: &Request,
+        is_tls: bool,
+    ) -> Option<Response> {
+        let is_eligible = self.partitioning.redirects_large_reads
+            && request.method == Method::GET
+            && s3::count_requested_bytes(request)? >= MIN_REDIRECTED_BYTES
+            && s3::is_object_read(request)
+            && !state.store.is_virtual(&request.path)
+            // A client sends no signature to the target of a redirect.
+            && state.s3.credentials.read().is_empty();
+        let owner = is_eligible.then(|| self.find_other_owner(&request.path))??;
+        let authority = owner.get_url().trim_start_matches("http://");
+        let (scheme, target) = (if is_tls { "https" } else { "http" }, request.get_target());
+        let separator = if target.contains('?') { '&' } else { '?' };
+        let location = format!("{scheme}://{authority}{target}{separator}{REDIRECTED_PARAMETER}");
+        Some(Response::new(307).with_header("Location", location))
     }
 
     /// Returns `None` if this emulator executes `request` by itself.
@@ -78,7 +95,10 @@ impl Peers {
         let is_bucket = request.split_path().1.is_empty();
         let result = match request.method {
             _ if path.starts_with(catalog::PATH_PREFIX) => return self.forward(request).await,
-            Method::DELETE if is_virtual => self.broadcast_request(request).await,
+            Method::DELETE if is_virtual => match state.s3.handle_request(request) {
+                response if response.status != 204 => Ok(response),
+                response => self.broadcast_deletion(path).await.map(|()| response),
+            },
             _ if is_virtual => return Ok(None),
             Method::PUT if is_bucket => self.broadcast_request(request).await,
             Method::DELETE if is_bucket => Err(build_unsupported_error("deletion of a bucket")),
@@ -100,10 +120,25 @@ impl Peers {
     }
 
     async fn forward(&self, request: &Request) -> io::Result<Option<Response>> {
-        match self.find_owner(&request.path) {
-            owner if owner == self.own_index => Ok(None),
-            owner => self.clients[owner].forward_request(request).await.map(Some),
+        match self.find_other_owner(&request.path) {
+            Some(owner) => owner.forward_request(request).await.map(Some),
+            None => Ok(None),
         }
+    }
+
+    /// Returns once every peer has deleted the virtual object `path`. Concurrent deletions share one
+    /// request to each peer.
+    async fn broadcast_deletion(&self, path: &str) -> Result<(), S3Error> {
+        self.pending_deletions.lock().insert(path.to_owned());
+        let _guard = self.broadcast_lock.lock().await;
+        let paths = self.pending_deletions.lock().clone();
+        if paths.contains(path) {
+            let calls = self.clients.iter();
+            let calls = calls.map(|peer| call_peer::<()>(peer, "peer/delete-virtual", &paths));
+            try_join_all(calls).await?;
+            (self.pending_deletions.lock()).retain(|path| !paths.contains(path));
+        }
+        Ok(())
     }
 
     /// Returns the response with the highest status, which is a failure if any peer failed.
@@ -123,8 +158,14 @@ impl Peers {
         query: ListingQuery,
         request: &Request,
     ) -> Result<Response, S3Error> {
-        let calls = self
-            .clients
+        let owners = match self
+            .partitioning
+            .find_only_owner(&query.format_path_prefix())
+        {
+            Some(owner) => &self.clients[owner..=owner],
+            None => &self.clients,
+        };
+        let calls = owners
             .iter()
             .map(|peer| call_peer(peer, "peer/list", &query));
         let pages: Vec<Vec<ListedItem>> = try_join_all(calls).await?;

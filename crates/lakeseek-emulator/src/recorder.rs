@@ -1,6 +1,6 @@
 //! Request counters and the request log.
 //!
-//! Both are updated before a reply is sent, so a client that has its reply sees them updated.
+//! Both are updated before a reply is sent, unlike the delays, so a client that has its reply sees them updated.
 
 use std::collections::BTreeMap;
 use std::ops::{AddAssign, Range};
@@ -76,6 +76,16 @@ pub struct Counters {
     pub buckets: BTreeMap<String, RequestCounts>,
 }
 
+/// How much later than the profile says this emulator has begun its replies to reads. It is the
+/// emulator's own delay, from a busy or descheduled thread. Its timers are precise to 1 ms.
+#[derive(Clone, Copy, Default, Serialize)]
+pub(crate) struct ReplyDelays {
+    pub replies: u64,
+    pub total_us: u64,
+    pub over_5_ms: u64,
+    pub over_20_ms: u64,
+}
+
 /// One S3 or catalog request. Times are microseconds since the emulator started.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RequestRecord {
@@ -95,6 +105,8 @@ pub struct RequestRecord {
 #[derive(Default)]
 pub(crate) struct Recorder {
     counter_stripes: [Mutex<BTreeMap<String, RequestCounts>>; COUNTER_STRIPES],
+    /// By bucket.
+    delays: Mutex<BTreeMap<String, ReplyDelays>>,
     is_logging: AtomicBool,
     log: Mutex<Vec<Arc<Mutex<RequestRecord>>>>,
 }
@@ -119,6 +131,22 @@ impl Recorder {
             *counters.buckets.entry(bucket).or_default() += counts;
         }
         counters
+    }
+
+    pub fn add_delay(&self, bucket: &str, delay: Duration) {
+        let mut buckets = self.delays.lock();
+        let delays = match buckets.get_mut(bucket) {
+            Some(delays) => delays,
+            None => buckets.entry(bucket.to_owned()).or_default(),
+        };
+        delays.replies += 1;
+        delays.total_us += delay.as_micros() as u64;
+        delays.over_5_ms += u64::from(delay > Duration::from_millis(5));
+        delays.over_20_ms += u64::from(delay > Duration::from_millis(20));
+    }
+
+    pub fn get_delays(&self) -> BTreeMap<String, ReplyDelays> {
+        self.delays.lock().clone()
     }
 
     pub fn reset_counters(&self) {

@@ -71,7 +71,8 @@ impl Delivery {
         }
     }
 
-    async fn wait_for_byte(&self, offset: u64) {
+    /// Returns the time at which the byte at `offset` is due.
+    async fn wait_for_byte(&self, offset: u64) -> Instant {
         let transfer_seconds = self
             .bytes_per_second
             .map_or(0.0, |rate| offset as f64 / rate as f64);
@@ -79,6 +80,7 @@ impl Delivery {
         if deadline > Instant::now() + MEAN_TIMER_LATENESS {
             tokio::time::sleep_until(deadline - MEAN_TIMER_LATENESS).await;
         }
+        deadline
     }
 }
 
@@ -131,14 +133,15 @@ impl Response {
         self
     }
 
-    /// Sends the response at the pace of `delivery`.
-    pub async fn send(&self, stream: &mut Stream, delivery: &Delivery) -> io::Result<()> {
+    /// Sends the response at the pace of `delivery`. Returns how late its first write began.
+    pub async fn send(&self, stream: &mut Stream, delivery: &Delivery) -> io::Result<Duration> {
+        let mut first_delay = None;
         let body_bytes = delivery.count_body_bytes(self);
         let flipped_offset = (delivery.corruption == Some(Corruption::FlipBit) && body_bytes > 0)
             .then(|| rand::random_range(0..body_bytes));
         for start in (0..body_bytes.max(1)).step_by(WRITE_BYTES as usize) {
             let end = body_bytes.min(start + WRITE_BYTES);
-            delivery.wait_for_byte(end).await;
+            let deadline = delivery.wait_for_byte(end).await;
             let head = if start == 0 {
                 self.format_head()?
             } else {
@@ -162,6 +165,7 @@ impl Response {
             if let Some(offset) = flipped_offset.filter(|offset| (start..end).contains(offset)) {
                 chunk[(offset - start) as usize] ^= 1 << rand::random_range(0..8);
             }
+            first_delay.get_or_insert_with(|| deadline.elapsed());
             stream.write_all(&buffer[..length]).await?;
             SPARE_BUFFER.set(buffer);
             stream.flush().await?;
@@ -170,7 +174,7 @@ impl Response {
                 tokio::task::yield_now().await;
             }
         }
-        Ok(())
+        Ok(first_delay.unwrap_or_default())
     }
 
     pub fn content_length(&self) -> u64 {

@@ -18,14 +18,14 @@ use tokio_util::sync::CancellationToken;
 use crate::catalog::{self, RestCatalog};
 use crate::connection::Connection;
 use crate::faults::FaultInjector;
-use crate::partitioning::{Partitioning, Peers};
+use crate::partitioning::Peers;
 use crate::recorder::Recorder;
 use crate::replication::{Replica, Replication};
 use crate::s3::S3Service;
 use crate::store::Store;
 use crate::throttle::Throttle;
 use crate::virtual_objects::{VirtualObjectSource, VirtualObjects};
-use crate::{Counters, Fault, FaultRule, LatencyProfile, RequestRecord, TlsFiles};
+use crate::{Counters, Fault, FaultRule, LatencyProfile, Partitioning, RequestRecord, TlsFiles};
 
 /// The kernel lowers this to `net.core.somaxconn`.
 const LISTEN_BACKLOG: i32 = 65_535;

@@ -1,5 +1,7 @@
 //! The emulator over real sockets, through `object_store` and plain HTTP.
 
+use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -8,6 +10,7 @@ use lakeseek_emulator::{
     Counters, Distribution, Emulator, EmulatorConfig, Fault, FaultRule, LatencyProfile, TlsFiles,
 };
 use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::multipart::MultipartStore;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, WriteMultipart};
 use reqwest::{Client, Method, RequestBuilder};
@@ -132,6 +135,66 @@ async fn exactly_one_conditional_write_wins() {
         assert_eq!(winners.len(), 1, "round {round}");
         assert_eq!(store.head(&path).await.unwrap().e_tag, winners[0].e_tag);
         mode = PutMode::Update(winners.remove(0).into());
+    }
+}
+
+#[tokio::test]
+async fn a_completion_copies_no_part_and_can_be_repeated() {
+    let fixture = Fixture::start();
+    let (store, path) = (&fixture.store, &Path::from("large"));
+    let contents = [vec![0; 5 << 20], vec![1; 5 << 20], vec![2; 10]];
+    let id = &store.create_multipart(path).await.unwrap();
+    let mut parts = BTreeMap::new();
+    for index in [1, 2, 0, 1] {
+        let part = store.put_part(path, id, index, contents[index].clone().into());
+        parts.insert(index, part.await.unwrap());
+    }
+    let staging_directory = fixture.directory.path().join(".emulator/v1/staging");
+    let list_staged_inodes = || {
+        let entries = staging_directory.read_dir().unwrap();
+        Vec::from_iter(entries.map(|it| it.unwrap().metadata().unwrap().ino()))
+    };
+    let staged_inodes = list_staged_inodes();
+
+    let parts = Vec::from_iter(parts.into_values());
+    let completions = (0..3).map(|_| store.complete_multipart(path, id, parts.clone()));
+    let results = join_all(completions).await;
+    let etag = store.head(path).await.unwrap().e_tag;
+    assert!(results.into_iter().all(|it| it.unwrap().e_tag == etag));
+    let file = fixture.directory.path().join("lake/large");
+    assert_eq!(staged_inodes, [file.metadata().unwrap().ino()]);
+    assert!(list_staged_inodes().is_empty());
+
+    let other_completion = store.complete_multipart(path, id, parts[..1].to_vec());
+    assert!(other_completion.await.is_err());
+    assert!(store.put_part(path, id, 3, "late".into()).await.is_err());
+    assert!(std::fs::read(file).unwrap() == contents.concat());
+}
+
+#[tokio::test]
+async fn uneven_replaced_and_omitted_parts_form_the_requested_object() {
+    const MIN_BYTES: usize = 5 << 20;
+    let fixture = Fixture::start();
+    let (store, path) = (&fixture.store, &Path::from("large"));
+    // Each case has the index and size of each upload, and the number of completed parts.
+    let cases: [(&[(usize, usize)], usize); 4] = [
+        (&[(1, 10), (0, MIN_BYTES)], 2),
+        (&[(0, MIN_BYTES + 1), (1, MIN_BYTES), (2, 10)], 3),
+        (&[(0, MIN_BYTES), (1, 10), (0, MIN_BYTES)], 2),
+        (&[(0, MIN_BYTES), (1, 10)], 1),
+    ];
+    for (uploads, part_count) in cases {
+        let id = &store.create_multipart(path).await.unwrap();
+        let mut parts = BTreeMap::new();
+        for (byte, &(index, size)) in (1..).zip(uploads) {
+            let content = vec![byte; size];
+            let part = store.put_part(path, id, index, content.clone().into());
+            parts.insert(index, (part.await.unwrap(), content));
+        }
+        let (parts, contents): (Vec<_>, Vec<_>) = parts.into_values().take(part_count).unzip();
+        store.complete_multipart(path, id, parts).await.unwrap();
+        let bytes = store.get(path).await.unwrap().bytes().await.unwrap();
+        assert!(bytes == contents.concat(), "{uploads:?}");
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::SystemTime;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use lakeseek_emulator::{
-    Emulator, EmulatorConfig, Partitioning, VirtualObject, VirtualObjectSource,
+    Emulator, EmulatorConfig, Fault, FaultRule, Partitioning, VirtualObject, VirtualObjectSource,
 };
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::path::Path;
@@ -71,6 +71,10 @@ fn reserve_port() -> (Socket, SocketAddr) {
 }
 
 fn start_peers() -> Peers {
+    start_peers_with(Partitioning::default())
+}
+
+fn start_peers_with(options: Partitioning) -> Peers {
     let directory = tempfile::tempdir().unwrap();
     let reservations = [(); PEER_COUNT].map(|()| reserve_port());
     let peer_urls = Vec::from_iter(
@@ -85,6 +89,7 @@ fn start_peers() -> Peers {
                 prefix: "lake/index/".into(),
                 peer_urls: peer_urls.clone(),
                 peer_index,
+                ..options.clone()
             }),
             virtual_objects: Some(Arc::new(CountingObjects)),
             ..EmulatorConfig::new(directory.path().join(peer_index.to_string())).with_bucket("lake")
@@ -261,17 +266,77 @@ async fn every_peer_computes_a_virtual_object_until_one_deletes_it() {
             Err(Error::NotFound { .. })
         ));
     }
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let delete_and_check = async |number| {
+        let path = Path::from(format!("table/{number}.virtual"));
+        let url = format!("{}/lake/{path}", peers.emulators[1].endpoint());
+        assert_eq!(client.delete(url).send().await.unwrap().status(), 204);
+        for store in &peers.stores {
+            let result = store.head(&path).await;
+            assert!(matches!(result, Err(Error::NotFound { .. })));
+        }
+    };
+    join_all((0..32).map(delete_and_check)).await;
+}
+
+#[tokio::test]
+async fn a_large_read_is_redirected_to_the_owner_and_counted_once() {
+    let peers = start_peers_with(Partitioning {
+        depth: Some(1),
+        redirects_large_reads: true,
+        ..Partitioning::default()
+    });
+    let (path, content) = (Path::from("index/0/large"), vec![7; 2 << 20]);
+    let first_store = &peers.stores[0];
+    first_store.put(&path, content.into()).await.unwrap();
+    let count_reads = || {
+        let totals = peers.emulators.iter().map(|it| it.get_counters().total);
+        let (get_counts, byte_counts): (Vec<_>, Vec<_>) =
+            totals.map(|it| (it.gets, it.get_bytes)).unzip();
+        (get_counts, byte_counts[0], byte_counts[1] + byte_counts[2])
+    };
+    let bytes = first_store.get_range(&path, 1..1 + (1 << 20)).await;
+    assert_eq!(bytes.unwrap(), vec![7; 1 << 20]);
+    assert_eq!(count_reads(), (vec![1, 0, 0], 0, 1 << 20));
+    first_store.get_range(&path, 0..10).await.unwrap();
+    assert_eq!(count_reads(), (vec![2, 0, 0], 10, 1 << 20));
+
+    // Only the emulator that the client contacts has the fault, so it must see the body.
+    peers.emulators[0].add_fault(FaultRule::new("lake/", Fault::FlipBit));
+    let bytes = first_store.get_range(&path, 0..1 << 20).await.unwrap();
+    assert_eq!(bytes.iter().filter(|byte| **byte != 7).count(), 1);
+}
+
+#[tokio::test]
+async fn a_directory_at_the_partition_depth_is_listed_without_the_other_peers() {
+    let mut peers = start_peers_with(Partitioning {
+        depth: Some(1),
+        ..Partitioning::default()
+    });
+    let paths = ["index/0/a", "index/0/b/c", "index/1/a", "table/a"].map(Path::from);
+    for path in &paths {
+        peers.stores[0].put(path, "x".into()).await.unwrap();
+    }
+    assert_eq!(list_paths(&peers.stores[0]).await, paths);
+    let has_directory = |index| peers.directory.path().join(format!("{index}/lake/index/1"));
+    let other_owner = (1..PEER_COUNT).find(|index| has_directory(*index).exists());
+    drop(peers.emulators.remove(other_owner.unwrap()));
+    for (directory, expected) in [("index/0", &paths[..2]), ("table", &paths[3..])] {
+        let listing = peers.stores[0].list(Some(&directory.into()));
+        let listed: Vec<_> = listing
+            .map_ok(|it| it.location)
+            .try_collect()
+            .await
+            .unwrap();
+        assert_eq!(listed, expected);
+    }
 }
 
 #[test]
 fn a_peer_index_outside_the_list_is_refused() {
     let directory = tempfile::tempdir().unwrap();
     let config = EmulatorConfig {
-        partitioning: Some(Partitioning {
-            prefix: String::new(),
-            peer_urls: Vec::new(),
-            peer_index: 0,
-        }),
+        partitioning: Some(Partitioning::default()),
         ..EmulatorConfig::new(directory.path())
     };
     let error = Emulator::start(config).err().unwrap();

@@ -2,61 +2,62 @@
 //!
 //! The real indexer scans one file of each shape. Other files differ from those [`template`]s only
 //! in their keys and [`checksums`], so the [`synthesizer`] derives their entries, and the real segment
-//! writer stores them. Each [`part`] of the work writes some shards, and compares a sample of files
-//! with the real indexer. Part 0 also coordinates: it makes the [`plan`], and once every part has
-//! succeeded it does the [`publication`]. Nodes then start as on any existing index.
+//! writer stores them. The coordinator makes the [`plan`], and [`dispatch`]es shards and comparisons
+//! with the real indexer to any number of [`worker`]s. Once all have succeeded, it does the
+//! [`publication`]. Nodes then start as on any existing index.
+//!
+//! Workers may join, fail and stall at any time. A new coordinator keeps the stored shards.
 //!
 //! `journal/design/synthesized-index.md` has the alternatives and the costs.
 
 #![forbid(unsafe_code)]
 
 mod checksums;
-mod exchange;
-mod part;
+mod dispatch;
 mod plan;
 mod polynomial;
+mod protocol;
 mod publication;
+mod queue;
 mod scanner;
 mod synthesizer;
 mod template;
 mod tracking;
+mod worker;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use futures::future::try_join_all;
 use lakeseek_bench::harness::{SynthesisReport, SynthesisSpec};
 use lakeseek_bench::model::{Column, SLOT_COUNT, VirtualListener};
 use lakeseek_bench::process::read_own_usage;
 use lakeseek_bench::virtual_files::VirtualFiles;
+use lakeseek_emulator::Partitioning;
 use lakeseek_indexer::compute_shard_bits;
-use lakeseek_metadata::IndexDefinition;
+use lakeseek_metadata::{IndexDefinition, IndexTotals};
 use lakeseek_server::Config;
 use lakeseek_server::cluster_record::format_store;
-use lakeseek_source::{TableReader, TableState};
-use lakeseek_storage::{Storage, StorageConfig};
+use lakeseek_source::TableState;
+use lakeseek_storage::Storage;
 use lakeseek_types::KeySpec;
+use tokio::net::{TcpListener, TcpStream};
 
-use exchange::{Exchange, retry_until_timeout};
-use part::{Part, PartResult};
+use dispatch::Dispatcher;
 use plan::{FileList, Plan};
+use protocol::{Connection, Request};
 use publication::Leader;
 use scanner::{Scanner, Templates};
 use synthesizer::Synthesizer;
+use worker::Worker;
 
-const PLAN_MESSAGE: &str = "plan";
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
-/// What a part sends last, with the CPU time that it has used.
-type PartOutcome = (Result<PartResult, String>, Duration);
-
-/// Runs one part on all available CPUs. Part 0 returns the report of all parts.
+/// Runs the coordinator or a worker on all available CPUs. Only the coordinator returns a report.
 pub fn synthesize_index(spec: &SynthesisSpec) -> Result<Option<SynthesisReport>> {
     let (start, start_cpu_time) = (Instant::now(), read_own_usage()?.cpu_time);
     let mut config = Config::load(&spec.config_path)?;
-    if let Some(url) = spec.peer_urls.iter().cycle().nth(spec.part_index) {
-        config.storage.endpoint = Some(url.clone());
-    }
+    config.storage.endpoint = spec.endpoint.clone().or(config.storage.endpoint);
     let index = config.indexes.first();
     ensure!(
         index.is_some_and(
@@ -71,7 +72,7 @@ pub fn synthesize_index(spec: &SynthesisSpec) -> Result<Option<SynthesisReport>>
     );
     let files = VirtualFiles::new((*spec.table).clone())?;
     let runtime = tokio::runtime::Runtime::new()?;
-    runtime.block_on(async {
+    let result = runtime.block_on(async {
         let storage = Storage::new(config.storage.clone())?;
         let state =
             retry_until_timeout(spec.timeout, "the table", || load_table(&config, &storage))
@@ -93,25 +94,21 @@ pub fn synthesize_index(spec: &SynthesisSpec) -> Result<Option<SynthesisReport>>
         let run = Run {
             spec,
             templates: scanner.build_templates(&spec.table).await?.into(),
-            exchange: Exchange::new(
-                &storage,
-                &config.index_store,
-                &state.table_uuid,
-                spec.timeout,
-            ),
             config,
             storage,
             scanner,
-            thread_count,
             start,
             start_cpu_time,
         };
-        tracing::info!("Built the templates after {:.1?}", start.elapsed());
-        match spec.part_index {
-            0 => run.coordinate_parts().await.map(Some),
-            _ => run.follow_plan().await.map(|()| None),
+        run.log_step("Built the templates");
+        match &spec.coordinator_address {
+            None => run.coordinate_workers().await.map(Some),
+            Some(address) => run.join_coordinator(address).await.map(|()| None),
         }
-    })
+    });
+    // Abandoned tasks may still be computing.
+    runtime.shutdown_background();
+    result
 }
 
 struct Run<'a> {
@@ -120,15 +117,17 @@ struct Run<'a> {
     storage: Storage,
     scanner: Scanner,
     templates: Arc<Templates>,
-    exchange: Exchange,
-    thread_count: usize,
     start: Instant,
     start_cpu_time: Duration,
 }
 
 impl Run<'_> {
-    async fn coordinate_parts(&self) -> Result<SynthesisReport> {
+    async fn coordinate_workers(&self) -> Result<SynthesisReport> {
         let (spec, storage) = (self.spec, &self.storage);
+        let listener = TcpListener::bind(spec.listen_address).await;
+        let listener =
+            listener.with_context(|| format!("cannot listen on {}", spec.listen_address))?;
+        let own_address = listener.local_addr()?.to_string();
         let state = retry_until_timeout(spec.timeout, "the base snapshot", || {
             self.load_base_snapshot()
         })
@@ -136,56 +135,89 @@ impl Run<'_> {
         let polled_at_unix_ms = chrono::Utc::now().timestamp_millis() as u64;
         let (config, ledger_storage) = (self.config.clone(), storage.clone());
         let formatting = tokio::spawn(async move { format_store(&config, &ledger_storage).await });
-        let (reader, probability) = (
-            TableReader::new(storage.clone()),
-            spec.compared_percent / 100.0,
-        );
-        let ((tracker, files), mut leader) = tokio::try_join!(
-            tracking::track_files(&reader, &state, &spec.table, &self.templates, probability),
+        let (files, mut leader) = tokio::try_join!(
+            tracking::predict_files(storage, &state, &spec.table),
             Leader::start(&self.config, storage)
         )?;
-        let synthesizer = self.create_synthesizer(&files);
-        let definition = self.scanner.indexer.definition.clone();
-        let size = self.choose_size(&synthesizer)?;
-        let manifest = (leader.plan_version(&state, definition, &tracker, size)).await?;
-        let names = Vec::from_iter((1..spec.part_count).map(format_start_message));
-        let starts = try_join_all(names.iter().map(|it| self.exchange.receive_message(it)));
-        let thread_counts = [vec![self.thread_count], starts.await?].concat();
+        let synthesizer = self.create_synthesizer(&files)?;
+        let earlier_manifest = leader.load_version(&state.table_uuid).await?;
+        let is_resumed = earlier_manifest.is_some();
+        let manifest = match earlier_manifest {
+            Some(manifest) => manifest,
+            None => {
+                let (estimated_index_bytes, shard_bits) = self.choose_size(&synthesizer)?;
+                let totals = IndexTotals {
+                    file_count: files.file_count,
+                    table_bytes: files.sum_bytes(&spec.table),
+                    estimated_index_bytes,
+                };
+                let definition = self.scanner.indexer.definition.clone();
+                (leader.plan_version(&state, definition, totals, shard_bits)).await?
+            }
+        };
+        let sampled_files = files.sample_files(&spec.table, spec.compared_percent / 100.0);
         let plan = Arc::new(Plan {
             paths: leader.paths.generation(manifest.generation),
             version: manifest.version,
             nonce: manifest.nonce,
             shard_bits: manifest.shard_bits,
-            thread_counts,
+            partitioning: self.fetch_partitioning().await?,
             files,
         });
-        self.exchange.send_message(PLAN_MESSAGE, &*plan).await?;
-        let (file_count, elapsed) = (manifest.totals.file_count, self.start.elapsed());
-        tracing::info!(
-            "Planned {} shards of {file_count} files after {elapsed:.1?}",
-            1 << plan.shard_bits
-        );
+        let dispatcher = Dispatcher::new(storage.clone(), plan.clone(), &sampled_files, is_resumed);
+        let dispatcher = dispatcher.await?;
+        let (shard_count, file_count) = (1 << plan.shard_bits, plan.files.file_count);
+        self.log_step(&format!(
+            "Planned {shard_count} shards of {file_count} files"
+        ));
 
-        let other_results = (1..spec.part_count).map(|index| self.wait_for_result(index));
-        let (own_result, other_results, (), _) = tokio::try_join!(
-            self.run_part(synthesizer, plan.clone()),
-            try_join_all(other_results),
-            leader.store_version(&manifest, tracker),
-            async { formatting.await? },
-        )?;
+        let run_tasks = async {
+            let progress = dispatcher.run(listener, spec.timeout).await?;
+            self.log_step("Completed all shards and comparisons");
+            Ok(progress)
+        };
+        // Nothing else can do these steps, so this process runs tasks only after them.
+        let store_metadata = async {
+            let store_version = async {
+                let tracker = tracking::track_files(storage, &state, &plan, &synthesizer).await?;
+                leader.store_version(&manifest, tracker).await
+            };
+            tokio::try_join!(store_version, async { formatting.await? })?;
+            self.log_step("Stored the file tracker and the ledger");
+            let worker = self.create_worker(synthesizer.clone(), plan.clone())?;
+            let cpu_time = read_own_usage()?.cpu_time;
+            worker.run(&own_address, cpu_time).await?;
+            anyhow::Ok(cpu_time - self.start_cpu_time)
+        };
+        let (progress, own_cpu_time): (dispatch::Progress, _) =
+            tokio::try_join!(run_tasks, store_metadata)?;
         leader.publish_version(&manifest, polled_at_unix_ms).await?;
-        self.exchange.delete_messages().await?;
-        let other_cpu_time: Duration = other_results.iter().map(|(_, time)| *time).sum();
-        let results = || other_results.iter().map(|it| &it.0).chain([&own_result]);
+        let worker_cpu_time: Duration = progress.cpu_times_by_worker.values().sum();
         Ok(SynthesisReport {
             synthesized_table_bytes: manifest.totals.table_bytes,
             synthesized_files: file_count,
-            synthesized_index_bytes: results().map(|it| it.index_bytes).sum(),
-            compared_files: plan.files.sampled_files.len() as u64,
-            compared_table_bytes: results().map(|it| it.scanned_bytes).sum(),
+            synthesized_index_bytes: progress.index_bytes,
+            compared_files: sampled_files.len() as u64,
+            compared_table_bytes: sampled_files.iter().map(|it| it.size_bytes).sum(),
             synthesis_seconds: self.start.elapsed().as_secs_f64(),
-            synthesis_cpu_seconds: (other_cpu_time + self.measure_cpu_time()?).as_secs_f64(),
+            synthesis_cpu_seconds: (own_cpu_time + worker_cpu_time).as_secs_f64(),
+            synthesis_kept_shards: progress.kept_shard_count,
+            synthesis_failed_attempts: progress.failed_attempt_count,
+            synthesis_repeated_stragglers: dispatcher.count_repetitions(),
         })
+    }
+
+    fn log_step(&self, description: &str) {
+        tracing::info!("{description} after {:.1?}", self.start.elapsed());
+    }
+
+    async fn fetch_partitioning(&self) -> Result<Option<Partitioning>> {
+        let endpoint = self.config.storage.endpoint.as_deref();
+        let endpoint = endpoint.context("the configuration has no storage.endpoint")?;
+        let client = reqwest::Client::builder().no_proxy().build()?;
+        let url = format!("{}/_control/partitioning", endpoint.trim_end_matches('/'));
+        let response = client.get(url).send().await?.error_for_status()?;
+        Ok(response.json().await?)
     }
 
     /// Returns the estimated bytes of the index, and the shard bits that the nodes' leader will keep.
@@ -205,57 +237,31 @@ impl Run<'_> {
         Ok((index_bytes, shard_bits))
     }
 
-    async fn follow_plan(&self) -> Result<()> {
-        let (spec, exchange) = (self.spec, &self.exchange);
-        (exchange.send_message(&format_start_message(spec.part_index), &self.thread_count)).await?;
-        let plan: Plan = exchange.receive_message(PLAN_MESSAGE).await?;
-        let part_count = plan.thread_counts.len();
-        ensure!(
-            spec.part_index < part_count,
-            "part 0 has --part-count {part_count}"
-        );
-        let synthesizer = self.create_synthesizer(&plan.files);
-        let result = self.run_part(synthesizer, plan.into()).await;
-        let outcome: PartOutcome = (
-            result.map_err(|it| format!("{it:#}")),
-            self.measure_cpu_time()?,
-        );
-        (exchange.send_message(&format_result_message(spec.part_index), &outcome)).await?;
-        outcome.0.map(drop).map_err(anyhow::Error::msg)
+    async fn join_coordinator(&self, address: &str) -> Result<()> {
+        let fetch_plan = || async {
+            let mut connection = Connection::new(TcpStream::connect(address).await?)?;
+            connection.send_message(&Request::GetPlan).await?;
+            connection.receive_message().await
+        };
+        let name = format!("the coordinator at {address}");
+        let plan: Plan = retry_until_timeout(self.spec.timeout, &name, fetch_plan).await?;
+        self.log_step("Received the plan");
+        let worker = self.create_worker(self.create_synthesizer(&plan.files)?, plan.into())?;
+        worker.run(address, self.start_cpu_time).await
     }
 
-    fn create_synthesizer(&self, files: &FileList) -> Synthesizer {
+    fn create_synthesizer(&self, files: &FileList) -> Result<Arc<Synthesizer>> {
         let (table, runs) = (self.spec.table.clone(), self.config.get_run_options());
-        Synthesizer::new(table, self.templates.clone(), runs, files)
+        Synthesizer::new(table, self.templates.clone(), runs, files).map(Arc::new)
     }
 
-    async fn run_part(&self, synthesizer: Synthesizer, plan: Arc<Plan>) -> Result<PartResult> {
-        let connect_peer = |url: &String| {
-            Storage::new(StorageConfig {
-                endpoint: Some(url.clone()),
-                ..self.config.storage.clone()
-            })
-        };
-        let part = Part {
-            index: self.spec.part_index,
-            peers: match &self.spec.peer_urls[..] {
-                [] => vec![self.storage.clone()],
-                urls => urls.iter().map(connect_peer).collect::<Result<_, _>>()?,
-            },
-            indexer: self.scanner.indexer.clone(),
-            synthesizer: synthesizer.into(),
+    fn create_worker(&self, synthesizer: Arc<Synthesizer>, plan: Arc<Plan>) -> Result<Arc<Worker>> {
+        Worker::new(
+            &self.storage,
+            self.scanner.indexer.clone(),
+            synthesizer,
             plan,
-        };
-        Arc::new(part).run().await
-    }
-
-    async fn wait_for_result(&self, part_index: usize) -> Result<(PartResult, Duration)> {
-        let name = format_result_message(part_index);
-        let outcome: PartOutcome = self.exchange.receive_message(&name).await?;
-        match outcome {
-            (Ok(result), cpu_time) => Ok((result, cpu_time)),
-            (Err(error), _) => bail!("part {part_index} failed: {error}"),
-        }
+        )
     }
 
     /// The outer result is an error until the writer has committed the base snapshot, and the inner
@@ -274,18 +280,21 @@ impl Run<'_> {
             ),
         }
     }
+}
 
-    fn measure_cpu_time(&self) -> Result<Duration> {
-        Ok(read_own_usage()?.cpu_time - self.start_cpu_time)
+/// `name` says what `attempt` needs in order to succeed.
+async fn retry_until_timeout<T, F: Future<Output = Result<T>>>(
+    timeout: Duration,
+    name: &str,
+    attempt: impl Fn() -> F,
+) -> Result<T> {
+    let start = Instant::now();
+    loop {
+        match attempt().await {
+            Err(_) if start.elapsed() < timeout => tokio::time::sleep(POLL_INTERVAL).await,
+            result => return result.with_context(|| format!("waited {timeout:?} for {name}")),
+        }
     }
-}
-
-fn format_start_message(part_index: usize) -> String {
-    format!("start-of-part-{part_index}")
-}
-
-fn format_result_message(part_index: usize) -> String {
-    format!("result-of-part-{part_index}")
 }
 
 async fn load_table(config: &Config, storage: &Storage) -> Result<Arc<TableState>> {

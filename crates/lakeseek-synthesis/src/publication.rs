@@ -1,14 +1,15 @@
 //! Acts as the cluster's first leader: stores the metadata of the first version, and publishes it.
 
-use std::io::{BufWriter, Seek, Write};
+use std::io::{BufWriter, Write};
 use std::net::Ipv4Addr;
 
 use anyhow::{Context, Result, ensure};
 use lakeseek_cluster::{Cluster, Publisher};
 use lakeseek_metadata::{
     CoveringUsage, FileIdSet, IndexDefinition, IndexPaths, IndexTotals, LiveFileChanges,
-    Reindexing, SnapshotRef, TrackerLog, VersionManifest, write_object,
+    Reindexing, SnapshotRef, TrackerLog, VersionManifest, read_intact_object, write_object,
 };
+use lakeseek_runtime::RetryPolicy;
 use lakeseek_server::Config;
 use lakeseek_source::{FileTracker, TableState};
 use lakeseek_storage::Storage;
@@ -21,6 +22,8 @@ pub struct Leader {
     cluster: Cluster,
     publisher: Publisher,
     pub paths: IndexPaths,
+    /// Beside the index store.
+    plan_directory_url: String,
 }
 
 impl Leader {
@@ -45,29 +48,50 @@ impl Leader {
         Ok(Self {
             storage: storage.clone(),
             paths: IndexPaths::new(index_store, name, publisher.get_state().incarnation),
+            plan_directory_url: format!("{}-synthesis", index_store.trim_end_matches('/')),
             cluster,
             publisher,
         })
     }
 
-    /// Allocates the ids of the files of `tracker`, and returns the version that has them all.
+    /// Returns the version that an earlier synthesis of the table `table_uuid` has planned.
+    pub async fn load_version(&self, table_uuid: &str) -> Result<Option<VersionManifest>> {
+        let url = self.format_plan_url(table_uuid);
+        let manifest: Option<VersionManifest> = read_intact_object(&self.storage, &url).await?;
+        let newest_version = self.publisher.get_state().get_newest_version();
+        ensure!(
+            newest_version.is_none() || newest_version == manifest.as_ref().map(|it| it.version),
+            "the index store already has an index"
+        );
+        Ok(manifest)
+    }
+
+    fn format_plan_url(&self, table_uuid: &str) -> String {
+        let incarnation = self.publisher.get_state().incarnation;
+        format!(
+            "{}/{table_uuid}-{incarnation:016x}",
+            self.plan_directory_url
+        )
+    }
+
+    /// Allocates the ids of the files of `totals`, and saves and returns the version that has them.
     pub async fn plan_version(
         &mut self,
         state: &TableState,
         definition: IndexDefinition,
-        tracker: &FileTracker,
-        (estimated_index_bytes, shard_bits): (u64, u8),
+        totals: IndexTotals,
+        shard_bits: u8,
     ) -> Result<VersionManifest> {
-        let totals = tracker.get_totals();
         let (generation, _) = self.publisher.allocate(0).await?;
-        let (version, file_ids) = self.publisher.allocate(totals.data_file_count).await?;
-        ensure!(file_ids.start == 0, "the index store is not empty");
+        // No version exists, so only an earlier synthesis can have allocated the ids from 0.
+        let (version, _) = self.publisher.allocate(totals.file_count).await?;
+        let file_ids = 0..totals.file_count;
         let mut reindexing = Reindexing::for_new_generation();
         reindexing.checked_files.0.insert_range(file_ids);
         reindexing.checked_files.0.optimize();
         let mut covering = CoveringUsage::default();
         covering.included.has_exact_variants = true;
-        Ok(VersionManifest {
+        let manifest = VersionManifest {
             version,
             parent: None,
             earlier_ancestors: Vec::new(),
@@ -85,11 +109,7 @@ impl Leader {
                 checkpoint: Some(version),
                 changes: Vec::new(),
             },
-            totals: IndexTotals {
-                file_count: totals.data_file_count,
-                table_bytes: totals.size_bytes,
-                estimated_index_bytes,
-            },
+            totals,
             covering,
             unclustered_files: Default::default(),
             unreadable_files: Default::default(),
@@ -98,7 +118,14 @@ impl Leader {
             bucket_view: Default::default(),
             nonce: Some(rand::random()),
             ancestor_nonces: Vec::new(),
-        })
+        };
+        write_object(
+            &self.storage,
+            &self.format_plan_url(&state.table_uuid),
+            &manifest,
+        )
+        .await?;
+        Ok(manifest)
     }
 
     /// Stores `manifest` and the checkpoints that it names.
@@ -110,15 +137,17 @@ impl Leader {
         let (storage, version) = (&self.storage, manifest.version);
         let paths = self.paths.generation(manifest.generation);
         let write_checkpoint = move || {
-            let mut file = tempfile::tempfile()?;
+            let file = tempfile::NamedTempFile::new()?;
             let mut writer = BufWriter::new(&file);
             tracker.write_checkpoint(&mut writer)?;
             writer.flush()?;
             drop(writer);
-            file.rewind().map(|()| file)
+            std::io::Result::Ok(file)
         };
         let file = (spawn_blocking(write_checkpoint).await?).context("cannot write the tracker")?;
-        (storage.upload_open_file(&paths.tracker_checkpoint_url(version), file.into())).await?;
+        let url = paths.tracker_checkpoint_url(version);
+        let upload_file = || storage.upload_file(&url, file.path());
+        RetryPolicy::TRANSIENT.run(upload_file, |_| true).await?;
         let mut live_files = FileIdSet::default();
         live_files.0.insert_range(0..manifest.totals.file_count);
         live_files.0.optimize();
@@ -132,7 +161,9 @@ impl Leader {
         manifest: &VersionManifest,
         polled_at_unix_ms: u64,
     ) -> Result<()> {
-        (self.publisher.publish(manifest.version, polled_at_unix_ms)).await?;
+        if self.publisher.get_state().active.is_none() {
+            (self.publisher.publish(manifest.version, polled_at_unix_ms)).await?;
+        }
         self.cluster.leave().await;
         self.cluster.stop();
         Ok(())

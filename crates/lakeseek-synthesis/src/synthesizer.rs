@@ -9,6 +9,7 @@ use lakeseek_bench::virtual_files::VirtualFile;
 use lakeseek_index::{
     MergeOptions, RunOptions, Segment, SegmentBuilder, SegmentInfo, merge_segments,
 };
+use lakeseek_source::FileFingerprint;
 use lakeseek_types::{FileRecord, Shard};
 
 use crate::plan::{ArchiveRange, FileList};
@@ -23,6 +24,7 @@ pub struct Synthesizer {
     runs: RunOptions,
     /// Ascending.
     archive_ranges: Vec<ArchiveRange>,
+    archive_written_unix_ms: u64,
     /// By bucket.
     recent_files: Vec<Vec<(VirtualFile, Arc<FileRecord>)>>,
 }
@@ -33,11 +35,13 @@ impl Synthesizer {
         templates: Arc<Templates>,
         runs: RunOptions,
         files: &FileList,
-    ) -> Self {
+    ) -> Result<Self> {
         let mut recent_files = vec![Vec::new(); table.bucket_count as usize];
         for tracked in &files.recent_files {
             let file = tracked.file.clone();
-            let schema = templates[&file.shape].physical_schema.clone();
+            let template = (templates.get(&file.shape))
+                .with_context(|| format!("the base snapshot has a file of {:?}", file.shape))?;
+            let schema = template.physical_schema.clone();
             let record = tracked
                 .to_data_file(&table)
                 .to_file_record(tracked.file_id, schema);
@@ -45,13 +49,19 @@ impl Synthesizer {
         }
         let mut archive_ranges = files.archive_ranges.clone();
         archive_ranges.sort_unstable_by_key(|range| range.first_number);
-        Self {
+        Ok(Self {
             table,
             templates,
             runs,
             archive_ranges,
+            archive_written_unix_ms: files.archive_written_unix_ms,
             recent_files,
-        }
+        })
+    }
+
+    /// `url` is that of `file`.
+    pub fn compute_fingerprint(&self, file: &VirtualFile, url: &str) -> FileFingerprint {
+        self.templates[&file.shape].compute_fingerprint(&self.table, file, url)
     }
 
     /// Writes the segment that has all entries of `shard`.
@@ -118,7 +128,7 @@ impl Synthesizer {
         let (range, (_, recent)) = range
             .zip(self.recent_files[listener.bucket as usize].first())
             .with_context(|| format!("the table lacks a file of {listener:?}"))?;
-        let file = VirtualFile::from_archive_number(table, number, range.written_unix_ms);
+        let file = VirtualFile::from_archive_number(table, number, self.archive_written_unix_ms);
         let record = FileRecord {
             file_id: range.first_file_id + number - range.first_number,
             path: file.format_url(table).into(),

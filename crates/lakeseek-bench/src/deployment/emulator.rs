@@ -20,6 +20,8 @@ use crate::process::{ChildProcess, find_free_addresses};
 use crate::table::TABLE_BUCKET;
 
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(600);
+/// The components of `NAME/INCARNATION/GENERATION/shards/SHARD`.
+const SHARD_DIRECTORY_DEPTH: usize = 5;
 
 /// Requests since the emulators started.
 #[derive(Clone, Copy, Debug)]
@@ -70,7 +72,10 @@ impl EmulatorGroup {
             if addresses.len() > 1 {
                 command.args([
                     "--partition",
-                    &format!("{INDEX_BUCKET}/"),
+                    &format!("{}/indexes/", INDEX_STORE_URL.trim_start_matches("s3://")),
+                    "--partition-depth",
+                    &SHARD_DIRECTORY_DEPTH.to_string(),
+                    "--redirect-large-reads",
                     "--bucket",
                     TABLE_BUCKET,
                 ]);

@@ -44,6 +44,8 @@ pub struct LoadRecord {
 pub struct MergeReport {
     pub generators: usize,
     pub worst_generator_p99_ms: f64,
+    /// In the order of `--input`.
+    pub by_generator: Vec<GeneratorReport>,
     /// Known only if the index was synthesized.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub scanned_table_bytes: Option<u64>,
@@ -52,6 +54,26 @@ pub struct MergeReport {
     pub freshness_median_seconds: f64,
     pub freshness_p99_seconds: f64,
     pub freshness_max_seconds: f64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct GeneratorReport {
+    pub p99_ms: f64,
+    pub late_percent: f64,
+    pub late_send_percent: f64,
+    pub send_delay_p99_ms: f64,
+}
+
+impl GeneratorReport {
+    fn new(statistics: &LoadStatistics, latency_limit: Duration) -> Self {
+        let latencies = statistics.build_distribution();
+        Self {
+            p99_ms: latencies.get_quantile_ms(0.99),
+            late_percent: 100.0 * latencies.compute_share_over(latency_limit),
+            late_send_percent: 100.0 * statistics.compute_late_send_rate(),
+            send_delay_p99_ms: statistics.send_delays.get_quantile_ms(0.99),
+        }
+    }
 }
 
 impl PartRecord {
@@ -109,14 +131,16 @@ impl LoadRecord {
 pub fn merge_records(options: &BenchOptions, workload: &Workload) -> Result<Report> {
     let mut commit_times = CommitTimes::new();
     let mut total: Option<LoadRecord> = None;
-    let (mut generator_p99s_ms, mut synthesis) = (Vec::new(), None);
+    let (mut by_generator, mut synthesis) = (Vec::new(), None);
     for path in &options.parts.input_paths {
         match PartRecord::load(path)? {
             PartRecord::Commits(times) => commit_times.extend(times),
             PartRecord::Synthesis(report) => synthesis = Some(report),
             PartRecord::Load(record) => {
-                generator_p99s_ms
-                    .push(record.statistics.build_distribution().get_quantile_ms(0.99));
+                by_generator.push(GeneratorReport::new(
+                    &record.statistics,
+                    options.get_p99_limit(),
+                ));
                 match &mut total {
                     Some(total) => total
                         .merge(&record)
@@ -138,8 +162,9 @@ pub fn merge_records(options: &BenchOptions, workload: &Workload) -> Result<Repo
     );
     Ok(Report {
         merge: Some(MergeReport {
-            generators: generator_p99s_ms.len(),
-            worst_generator_p99_ms: generator_p99s_ms.into_iter().fold(0.0, f64::max),
+            generators: by_generator.len(),
+            worst_generator_p99_ms: by_generator.iter().map(|it| it.p99_ms).fold(0.0, f64::max),
+            by_generator,
             scanned_table_bytes: synthesis.as_ref().map(|it| it.compared_table_bytes),
             commits: delays_ms.len(),
             freshness_median_seconds: find_delay_seconds(0.5),

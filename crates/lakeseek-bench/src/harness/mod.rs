@@ -162,7 +162,7 @@ async fn run_all_parts(
     if options.synthesis.synthesize_index {
         let (config_path, node_count) = (&deployment.config_path, cpu_plan.nodes.len());
         let spec = SynthesisSpec {
-            peer_urls: deployment.emulator.endpoints.clone(),
+            endpoint: deployment.emulator.endpoints.first().cloned(),
             ..SynthesisSpec::new(options, workload, config_path, node_count)?
         };
         pin_current_process(

@@ -57,7 +57,7 @@ pub struct PartOptions {
         ("merge", "input_paths"),
     ])]
     pub part: Option<Part>,
-    /// The emulator's URL, for `write`
+    /// The emulator's URL, for `write`; for `synthesize`, in place of that of --config
     #[arg(long, requires = "part", value_name = "URL")]
     pub endpoint: Option<String>,
     /// A SQL or REST catalog, for `write`

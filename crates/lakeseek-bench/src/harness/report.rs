@@ -258,7 +258,7 @@ impl LoadReport {
                 statistics.uniform_answer_count,
             ),
             response_bytes_per_lookup: divide_counts(statistics.response_bytes, answer_count),
-            late_send_rate: divide_counts(statistics.late_send_count, lookup_count),
+            late_send_rate: statistics.compute_late_send_rate(),
             seconds,
         }
     }

@@ -1,6 +1,7 @@
 //! The options and the report of a synthesized base index. `lakeseek-synthesis` does the work. It
 //! is a crate of its own, so that the oracle's crate depends on no code of the index or the server.
 
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +14,7 @@ use super::BenchOptions;
 use crate::model::{ChangeSchedule, VirtualTable};
 use crate::scenario::Workload;
 
-/// Blocks until one part is done. Only part 0 returns a report.
+/// Blocks until the synthesis has ended. Only the coordinator returns a report.
 pub type IndexSynthesizer = fn(&SynthesisSpec) -> Result<Option<SynthesisReport>>;
 
 #[derive(Clone, Debug, clap::Args)]
@@ -28,40 +29,39 @@ pub struct SynthesisOptions {
     /// The nodes' configuration, for `--part synthesize`
     #[arg(long = "config", requires = "part", value_name = "FILE")]
     pub config_path: Option<PathBuf>,
-    /// The emulators' --peers, for `--part synthesize`. All but the first then get equal
-    /// shares of the segments, directly [default: the endpoint of --config]
+    /// Makes `--part synthesize` a worker of the coordinator at this address. Any number can join
+    #[arg(long = "coordinator", requires = "part", value_name = "HOST:PORT")]
+    pub coordinator_address: Option<String>,
+    /// Where `--part synthesize` without --coordinator accepts workers, with no authentication
     #[arg(
-        long = "peers",
+        long = "listen",
         requires = "part",
-        value_name = "URL",
-        value_delimiter = ','
+        conflicts_with = "coordinator_address",
+        value_name = "ADDRESS",
+        default_value = "127.0.0.1:0"
     )]
-    pub peer_urls: Vec<String>,
-    /// Which of the `--part synthesize` processes this is. Number 0 coordinates, and ends last
-    #[arg(long, requires = "part", value_name = "INDEX", default_value_t = 0)]
-    pub part_index: usize,
-    /// The number of `--part synthesize` processes
-    #[arg(long, requires = "part", value_name = "COUNT", default_value_t = 1)]
-    pub part_count: usize,
+    pub listen_address: SocketAddr,
 }
 
 pub struct SynthesisSpec {
     pub table: Arc<VirtualTable>,
     pub schedule: ChangeSchedule,
     pub config_path: PathBuf,
-    /// If there are any, they replace the endpoint of the configuration.
-    pub peer_urls: Vec<String>,
+    /// Replaces the endpoint of the configuration.
+    pub endpoint: Option<String>,
     /// The serving nodes, on which the shard count depends.
     pub node_count: usize,
-    pub part_index: usize,
-    pub part_count: usize,
+    /// `None` in the coordinator.
+    pub coordinator_address: Option<String>,
+    pub listen_address: SocketAddr,
     pub compared_percent: f64,
-    /// Limits each wait for the writer or for another part.
+    /// Limits each wait for the writer, the coordinator or the next completed task.
     pub timeout: Duration,
 }
 
-/// Sums over all parts.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+/// Sums over the coordinator and its workers.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct SynthesisReport {
     pub synthesized_table_bytes: u64,
     pub synthesized_files: u64,
@@ -72,6 +72,10 @@ pub struct SynthesisReport {
     /// Includes the wait for the table's creation.
     pub synthesis_seconds: f64,
     pub synthesis_cpu_seconds: f64,
+    /// The shards that an earlier synthesis had stored.
+    pub synthesis_kept_shards: u64,
+    pub synthesis_failed_attempts: u64,
+    pub synthesis_repeated_stragglers: u64,
 }
 
 impl SynthesisSpec {
@@ -81,16 +85,7 @@ impl SynthesisSpec {
         config_path: &Path,
         node_count: usize,
     ) -> Result<Self> {
-        let SynthesisOptions {
-            compared_percent,
-            part_index,
-            part_count,
-            ..
-        } = options.synthesis;
-        ensure!(
-            part_index < part_count,
-            "--part-index is {part_index}, but --part-count is {part_count}"
-        );
+        let compared_percent = options.synthesis.compared_percent;
         ensure!(
             (0.0..=100.0).contains(&compared_percent),
             "--compared-percent is {compared_percent}, which is not from 0 to 100"
@@ -100,10 +95,10 @@ impl SynthesisSpec {
             table: table.context("only the index of ravel can be synthesized")?,
             schedule: workload.schedule.clone(),
             config_path: config_path.to_owned(),
-            peer_urls: options.synthesis.peer_urls.clone(),
+            endpoint: options.parts.endpoint.clone(),
             node_count,
-            part_index,
-            part_count,
+            coordinator_address: options.synthesis.coordinator_address.clone(),
+            listen_address: options.synthesis.listen_address,
             compared_percent,
             timeout: options.cluster.startup_timeout,
         })

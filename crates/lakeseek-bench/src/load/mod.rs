@@ -43,7 +43,6 @@ use virtual_traffic::VirtualTrafficSampler;
 /// generator's memory. A lookup past it counts as refused.
 const IN_FLIGHT_LIMIT: usize = 16_384;
 const GENERATOR_REFUSAL_CODE: &str = "generator_in_flight_limit";
-const LATE_SEND_THRESHOLD: Duration = Duration::from_millis(2);
 
 enum Sampler {
     Stored(TrafficSampler),
@@ -221,7 +220,7 @@ impl LoadGenerator {
         key_class: KeyClass,
     ) {
         let scheduled_time = period.start + offset;
-        let is_late = scheduled_time.elapsed() > LATE_SEND_THRESHOLD;
+        let send_delay = scheduled_time.elapsed();
         let record_outcome = |outcome: &Outcome| {
             let mut latency = scheduled_time.elapsed();
             let mut statistics = period.statistics.lock();
@@ -252,7 +251,7 @@ impl LoadGenerator {
                     latency = latency.max(REQUEST_TIMEOUT);
                 }
             }
-            statistics.late_send_count += u64::from(is_late);
+            statistics.send_delays.record_latency(send_delay);
             statistics.add_counts(offset.as_secs() as usize, counts);
             statistics.record_latency(offset, latency);
         };

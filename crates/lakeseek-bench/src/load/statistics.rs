@@ -6,6 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 const SIGNIFICANT_DIGITS: u32 = 3;
+const LATE_SEND_THRESHOLD: Duration = Duration::from_millis(2);
 
 /// Everything recorded about the lookups that were scheduled in one period.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -25,8 +26,9 @@ pub struct LoadStatistics {
     pub response_bytes: u64,
     pub uniform_answer_count: u64,
     pub uniform_cache_hit_count: u64,
-    /// Lookups that the generator sent over 2 ms late. Many of them mean that it is the bottleneck.
-    pub late_send_count: u64,
+    /// From each lookup's scheduled time until the generator sent it. Latencies include this delay.
+    #[serde(default)]
+    pub send_delays: LatencyDistribution,
 }
 
 /// Counts of the lookups that were scheduled in one second.
@@ -97,7 +99,7 @@ impl LoadStatistics {
         self.response_bytes += other.response_bytes;
         self.uniform_answer_count += other.uniform_answer_count;
         self.uniform_cache_hit_count += other.uniform_cache_hit_count;
-        self.late_send_count += other.late_send_count;
+        self.send_delays.merge(&other.send_delays);
     }
 
     fn get_second(&mut self, second: usize) -> &mut LatencyDistribution {
@@ -106,6 +108,11 @@ impl LoadStatistics {
                 .resize_with(second + 1, Default::default);
         }
         &mut self.latencies_by_second[second]
+    }
+
+    /// A high rate means that the generator is the bottleneck.
+    pub fn compute_late_send_rate(&self) -> f64 {
+        self.send_delays.compute_share_over(LATE_SEND_THRESHOLD)
     }
 
     pub fn count_refusals(&self) -> u64 {
@@ -168,6 +175,11 @@ impl LatencyDistribution {
             .range(..=limit.as_micros() as u64)
             .map(|(_, count)| count)
             .sum()
+    }
+
+    pub fn compute_share_over(&self, limit: Duration) -> f64 {
+        let count = self.count_lookups();
+        (count - self.count_within(limit)) as f64 / count.max(1) as f64
     }
 
     /// Returns the nearest-rank quantile, or 0 if there are no samples.

@@ -54,6 +54,11 @@ impl ListingQuery {
         })
     }
 
+    /// Returns what the path of every listed object starts with.
+    pub fn format_path_prefix(&self) -> String {
+        format!("{}/{}", self.bucket, self.prefix)
+    }
+
     /// Returns the items of the page, and the first item of the next page if there is one.
     pub fn list_items(&self, store: &Store) -> Vec<ListedItem> {
         let (delimiter, start_key) = (self.delimiter.as_deref(), self.start_key.clone());

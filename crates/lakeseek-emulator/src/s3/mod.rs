@@ -4,6 +4,7 @@ mod deletion;
 mod listing;
 mod multipart;
 mod objects;
+mod parts;
 mod signature;
 mod xml;
 
@@ -21,7 +22,7 @@ use crate::store::Store;
 pub(crate) use deletion::{BatchDeletion, DeletionFailure};
 pub(crate) use listing::{ListedItem, ListingQuery};
 use multipart::Uploads;
-pub(crate) use objects::parse_copy_source;
+pub(crate) use objects::{count_requested_bytes, parse_copy_source};
 pub(crate) use signature::find_access_key_id;
 pub(crate) use xml::S3Error;
 use xml::{build_xml_response, format_timestamp};

@@ -67,6 +67,12 @@ fn resolve_range(header: Option<&str>, size: u64) -> Result<Option<Range<u64>>, 
     }
 }
 
+/// Returns the length of the range of `request`, if it names both ends.
+pub(crate) fn count_requested_bytes(request: &Request) -> Option<u64> {
+    let range = parse_range(request.get_header("range")?, u64::MAX)?;
+    (range.end != u64::MAX).then_some(range.end - range.start)
+}
+
 fn parse_range(header: &str, size: u64) -> Option<Range<u64>> {
     match header.strip_prefix("bytes=")?.split_once('-')? {
         ("", suffix_length) => Some(size.saturating_sub(suffix_length.parse().ok()?)..size),

@@ -215,6 +215,14 @@ impl Store {
         Ok(file)
     }
 
+    /// Like [`Self::stage_file`], but links to the staged file at `path` instead of copying it.
+    pub fn stage_link(&self, path: &Path) -> io::Result<NamedTempFile> {
+        tempfile::Builder::new().make_in(&self.paths.staging_directory, |link_path| {
+            fs::hard_link(path, link_path)?;
+            File::open(link_path)
+        })
+    }
+
     /// Atomically checks `precondition` and makes `staged` the content of `path`. Without a
     /// `multipart_etag`, the ETag is the MD5 of `staged`.
     pub fn commit_object(
