@@ -2,13 +2,14 @@
 """Runs `lakeseek bench` on many machines.
 
 Each line of the hosts file is `HOST ROLE`. The roles are primary (one emulator, and the table's
-writer), replica (more emulators), serve, load, and optionally index. Without index hosts, the
-serving nodes index too. Every host needs Linux, curl, GNU coreutils, the lakeseek binary and a
-synchronized clock.
+writer), replica (more emulators), serve, load, and optionally index and spare. Without index
+hosts, the serving nodes index too. Every host needs Linux, curl, awk, setsid, GNU coreutils, the
+lakeseek binary and a synchronized clock.
 
 `credentials` writes the files of --credentials. `plan` prints each host's script for each phase.
 `run` executes the phases in order, each on all its hosts at once, then collects the results and
-reports. `report` merges results collected earlier.
+reports. `report` merges results collected earlier. `assign` reads the results of the phase `probe`,
+and prints a hosts file in which the emulators and generators have the fastest hosts.
 """
 
 import argparse
@@ -21,6 +22,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from benchmark_driver.host_speed import print_assignment
 from benchmark_driver.hosts import STORE_NAME, Host
 from benchmark_driver.plan import REPLICAS_PER_NODE, WARMUP_SECONDS, Plan
 from benchmark_driver.report import print_report
@@ -33,7 +35,7 @@ def write_credentials(plan: Plan) -> None:
     options = plan.options
     if not options.credentials:
         sys.exit("credentials needs --credentials DIRECTORY")
-    names = [STORE_NAME, *(host.name for host in plan.fleet.hosts if host.role != "load")]
+    names = [STORE_NAME, *(host.name for host in plan.fleet.all_hosts)]
     command = [options.local_binary or options.binary, "bench", *options.workload]
     command += ["--part", "credentials", "--credentials-dir", options.credentials]
     subprocess.run([*command, "--url", ",".join(f"https://{name}" for name in names)], check=True)
@@ -41,14 +43,13 @@ def write_credentials(plan: Plan) -> None:
 
 def print_plan(plan: Plan) -> None:
     options = plan.options
-    if options.host and not any(host.name == options.host for host in plan.fleet.hosts):
+    if options.host and not any(host.name == options.host for host in plan.fleet.all_hosts):
         sys.exit(f"--host {options.host} is not in {options.hosts}")
-    if options.phase and options.phase not in plan.phases:
-        sys.exit(f"--phase {options.phase} is not among {', '.join(plan.phases)}")
+    steps = plan.list_steps()
     print(SHELL_FUNCTIONS)
-    for phase in [options.phase] if options.phase else plan.phases:
-        for host, script in plan.build_scripts(phase, host_name=options.host).items():
-            print(f"# Phase {phase} on {host.name} ({host.role})\n{script}")
+    for step in steps:
+        for host, script in plan.build_scripts(step, host_name=options.host).items():
+            print(f"# Phase {','.join(step)} on {host.name} ({host.role})\n{script}")
 
 
 def run_scripts(remote_command: str, scripts: dict[Host, str]) -> dict[Host, bytes]:
@@ -69,21 +70,25 @@ def run_scripts(remote_command: str, scripts: dict[Host, str]) -> dict[Host, byt
 
 
 def run_plan(plan: Plan) -> None:
-    options = plan.options
+    options, steps = plan.options, plan.list_steps()
 
-    def run_phase(phase: str) -> None:
-        print(f"Phase {phase}", file=sys.stderr, flush=True)
+    def run_step(step: list[str]) -> None:
+        print(f"Phase {','.join(step)}", file=sys.stderr, flush=True)
         start_time = int(time.time()) + options.settle_seconds + WARMUP_SECONDS
-        run_scripts(options.remote_command, plan.build_scripts(phase, start_time))
+        run_scripts(options.remote_command, plan.build_scripts(step, start_time))
 
     options.results.mkdir(parents=True)
     try:
-        for phase in [phase for phase in plan.phases if phase != "stop"]:
-            run_phase(phase)
+        for step in steps:
+            if step != ["stop"]:
+                run_step(step)
     finally:
-        run_phase("stop")
+        if ["stop"] in steps:
+            run_step(["stop"])
+    hosts = plan.fleet.all_hosts if ["probe"] in steps else plan.fleet.hosts
+    # Status 1 means that a running job has appended to its log.
     scripts = {
-        host: f"tar -czC {plan.fleet.get_directory(host)}/results ." for host in plan.fleet.hosts
+        host: f"tar -czC {plan.fleet.get_directory(host)}/results . || [ $? = 1 ]" for host in hosts
     }
     for host, content in run_scripts(options.remote_command, scripts).items():
         directory = options.results / host.name
@@ -92,7 +97,8 @@ def run_plan(plan: Plan) -> None:
             for member in archive:
                 if member.isfile() and (file := archive.extractfile(member)):
                     (directory / Path(member.name).name).write_bytes(file.read())
-    print_report(plan)
+    if ["finish"] in steps:
+        print_report(plan)
 
 
 def parse_options() -> argparse.Namespace:
@@ -100,7 +106,7 @@ def parse_options() -> argparse.Namespace:
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
     add = parser.add_argument
-    add("action", choices=("credentials", "plan", "run", "report"))
+    add("action", choices=("credentials", "plan", "run", "report", "assign"))
     add("hosts", type=Path, help="the hosts file")
     add("--workload", type=shlex.split, default="main", help="a scenario and its table's options")
     add("--synthesize-index", action="store_true", help="compute the base index of ravel")
@@ -134,10 +140,12 @@ def parse_options() -> argparse.Namespace:
     add("--directory", default="lakeseek-benchmark", help="the working directory on the hosts")
     add("--store-port", type=int, default=9_000)
     add("--node-port", type=int, default=7_480)
+    add("--synthesis-port", type=int, default=9_001, help="of the coordinator, on the primary")
+    add("--probe-seconds", type=float, default=5, help="length of the phase probe")
     add("--timeout", type=int, default=1_800, help="seconds that a server may take to start")
     add("--results", type=Path, default="results", help="has a directory of results per host")
     add("--remote-command", default="ssh {host} sh", help="runs its input as a script on {host}")
-    add("--phase", help="for plan: print only this phase")
+    add("--phase", type=lambda text: text.split(","), metavar="NAME,...", help="only these phases")
     add("--host", help="for plan: print only this host's scripts")
     options = parser.parse_args()
     if not options.workload:
@@ -150,4 +158,5 @@ def parse_options() -> argparse.Namespace:
 if __name__ == "__main__":
     arguments = parse_options()
     actions = {"plan": print_plan, "run": run_plan, "report": print_report}
+    actions["assign"] = lambda plan: print_assignment(plan.fleet)
     {"credentials": write_credentials, **actions}[arguments.action](Plan(arguments))

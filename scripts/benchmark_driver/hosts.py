@@ -8,6 +8,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 ROLES = ("primary", "replica", "index", "serve", "load")
+# A spare host only helps with the synthesis, and can take the role of a slower one.
+ALL_ROLES = (*ROLES, "spare")
 STORE_ROLES = ("primary", "replica")
 NODE_ROLES = ("index", "serve")
 # With `--resolver-file`, this name resolves to a node's emulators.
@@ -27,8 +29,8 @@ def read_hosts(path: Path) -> list[Host]:
     for number, line in enumerate(path.read_text().splitlines(), 1):
         if not (fields := line.partition("#")[0].split()):
             continue
-        if len(fields) != 2 or fields[1] not in ROLES:
-            sys.exit(f"{path}:{number}: expected HOST ROLE, with a role among {', '.join(ROLES)}")
+        if len(fields) != 2 or fields[1] not in ALL_ROLES:
+            sys.exit(f"{path}:{number}: expected HOST ROLE, with one of {', '.join(ALL_ROLES)}")
         if any(host.name == fields[0] for host in hosts):
             sys.exit(f"{path}:{number}: host {fields[0]} is listed twice")
         hosts.append(Host(fields[0], fields[1], sum(host.role == fields[1] for host in hosts)))
@@ -51,12 +53,14 @@ class Fleet:
 
     def __init__(self, options: argparse.Namespace) -> None:
         self.options = options
-        self.hosts = read_hosts(options.hosts)
+        self.all_hosts = read_hosts(options.hosts)
+        self.hosts = [host for host in self.all_hosts if host.role in ROLES]
         self.by_role = {role: [host for host in self.hosts if host.role == role] for role in ROLES}
         self.primary = self.by_role["primary"][0]
         self.stores = self.by_role["primary"] + self.by_role["replica"]
         self.scheme = "https" if options.credentials else "http"
         self.is_virtual = options.workload[0] == "ravel"
+        self.bench_command = shlex.join([options.binary, "bench", *options.workload, "--part"])
 
     def get_store_url(self, host: Host) -> str:
         return f"http://{host.name}:{self.options.store_port}"

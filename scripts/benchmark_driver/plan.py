@@ -3,51 +3,27 @@
 import argparse
 import json
 import shlex
+import sys
 from collections.abc import Callable, Sequence
 
 from .faults import FaultSchedule
-from .hosts import NODE_ROLES, ROLES, STORE_NAME, STORE_ROLES, Fleet, Host, format_listen_address
+from .host_speed import build_probe
+from .hosts import ALL_ROLES, NODE_ROLES, ROLES, STORE_NAME, STORE_ROLES, Fleet, Host
+from .node_settings import format_node_settings
 from .shell import SHELL_FUNCTIONS, format_file
+from .startup import Startup
 
-REPLICAS_PER_NODE = 4
-# One replica in this many copies from the primary, and the others from it.
-REPLICAS_PER_SOURCE = 10
+# As many as one DNS answer of S3 has. A node stops using up to half of them if they are slow.
+REPLICAS_PER_NODE = 8
 WARMUP_SECONDS = 10
-SCENARIO_INDEX_SETTINGS = {
-    "one-read": "covering_rows_percent = 2",
-    "unsorted": 'included_columns = ["track_id", "artist_id", "ms_played"]',
-}
 CREDENTIAL_FILES = ("tls.crt", "tls.key", "jwks.json", "token")
-TLS_SETTINGS = """\
-[tls]
-certificate_file = "tls.crt"
-private_key_file = "tls.key"
-[[auth.jwt]]
-issuer = "lakeseek-bench"
-audience = "lakeseek"
-jwks_file = "jwks.json"
-indexes = ["history"]
-all_keys = true
-monitor = true"""
-# The emulator's options for those of the workload that define the virtual table.
-VIRTUAL_TABLE_OPTIONS = {
-    "table-size": "virtual-table",
-    "rows-per-listener": "rows-per-listener",
-    "buckets": "table-buckets",
-    "seed": "seed",
-}
+STARTUP_PHASES = ["configure", "generate", "primary", "replicas", "writer", "synthesize"]
+# These run only if --phase names them.
+OPTIONAL_PHASES = ("probe", "reconfigure")
 # The limits of `ravel`, as in docs/benchmarking.md.
 GETS_PER_SECOND_PER_PREFIX = 5_500
 INDEX_PREFIX_COUNT = 16
 FULL_NODE_COUNT = 240
-
-
-def list_virtual_table_arguments(workload: list[str]) -> list[str]:
-    parser = argparse.ArgumentParser(allow_abbrev=False)
-    for name, emulator_name in VIRTUAL_TABLE_OPTIONS.items():
-        parser.add_argument(f"--{name}", dest=emulator_name, required=name == "table-size")
-    values = vars(parser.parse_known_args(workload)[0])
-    return [f"--{name}={value}" for name, value in values.items() if value]
 
 
 class Plan:
@@ -55,44 +31,59 @@ class Plan:
         self.options = options
         self.fleet = Fleet(options)
         self.faults = FaultSchedule(self.fleet)
-        self.primary_url = self.fleet.get_store_url(self.fleet.primary)
-        self.binary = shlex.quote(options.binary)
-        self.bench = f"{self.binary} bench {shlex.join(options.workload)} --part"
+        startup = Startup(self.fleet)
         self.phases: dict[str, tuple[Sequence[str], Callable[[Host], list[str]]]] = {
+            "probe": (ALL_ROLES, lambda _host: build_probe(options.probe_seconds)),
             "configure": (ROLES, self.build_configuration),
-            "generate": (STORE_ROLES, self.build_generation),
-            "primary": (("primary",), self.build_store_start),
-            "replicas": (("replica",), self.build_store_start),
-            "writer": (("primary",), self.build_writer_start),
-            "synthesize": (ROLES, self.build_synthesis),
-            "index": (NODE_ROLES, self.build_leader_start),
+            "generate": (STORE_ROLES, startup.build_generation),
+            "primary": (("primary",), startup.build_store_start),
+            "replicas": (("replica",), startup.build_store_start),
+            "writer": (("primary",), startup.build_writer_start),
+            "synthesize": (ALL_ROLES, startup.build_synthesis),
+            "reconfigure": (NODE_ROLES, self.build_reconfiguration),
+            "index": (ALL_ROLES, self.build_leader_start),
             "serve": (("serve",), self.build_node_start),
             "measure": (ROLES, self.build_measurement),
             "finish": (ROLES, self.build_finish),
-            "stop": (ROLES, self.build_stop),
+            "stop": (ALL_ROLES, self.build_stop),
         }
 
+    def list_steps(self) -> list[list[str]]:
+        """Return the phases to run. Within a step, no host waits for the others."""
+        names = self.options.phase or [name for name in self.phases if name not in OPTIONAL_PHASES]
+        steps: list[list[str]] = []
+        for name in names:
+            if name not in self.phases:
+                sys.exit(f"--phase {name} is not among {', '.join(self.phases)}")
+            if self.fleet.is_virtual and steps and {name, *steps[-1]} <= {*STARTUP_PHASES}:
+                steps[-1].append(name)
+            else:
+                steps.append([name])
+        return steps
+
     def build_scripts(
-        self, phase: str, start_time: int | None = None, host_name: str | None = None
+        self, step: list[str], start_time: int | None = None, host_name: str | None = None
     ) -> dict[Host, str]:
-        roles, build_lines = self.phases[phase]
         variables = [f"deadline=$(($(date +%s) + {self.options.timeout}))"]
-        if phase == "measure":
+        if "measure" in step:
             variables.append(f"start_time={start_time or '${START_TIME:?}'}")
         scripts = {}
-        for host in self.fleet.hosts:
-            if (
-                host.role in roles
-                and host_name in (None, host.name)
-                and (lines := build_lines(host))
-            ):
+        for host in self.fleet.all_hosts:
+            if host_name not in (None, host.name):
+                continue
+            builders = [
+                build for roles, build in map(self.phases.__getitem__, step) if host.role in roles
+            ]
+            if lines := [line for build_lines in builders for line in build_lines(host)]:
                 directory = self.fleet.get_directory(host)
-                prologue = ["set -eu", f"mkdir -p {directory}/results", f"cd {directory}"]
-                scripts[host] = "\n".join([*prologue, *variables, *lines, ""])
+                prologue = ["set -u", f"mkdir -p {directory}/results", f"cd {directory}"]
+                scripts[host] = "\n".join(
+                    ["set -e", "(", *prologue, *variables, *lines, ") </dev/null", ""]
+                )
         return scripts
 
     def build_configuration(self, host: Host) -> list[str]:
-        lines = ["rm -rf node results/* token start-changes"]
+        lines = ["rm -rf node token start-changes", "find results -type f ! -name speed -delete"]
         if directory := self.options.credentials:
             for name in CREDENTIAL_FILES:
                 lines += format_file(name, (directory / name).read_text())
@@ -111,107 +102,34 @@ class Plan:
                 for name in names
             ]
         endpoint = f"{self.fleet.scheme}://{store_name}:{self.options.store_port}"
-        return lines + format_file("lakeseek.toml", self.format_node_settings(host, endpoint))
+        primary_url = self.fleet.get_store_url(self.fleet.primary)
+        settings = format_node_settings(self.options, host, endpoint, primary_url)
+        return lines + format_file("lakeseek.toml", settings)
 
-    def format_node_settings(self, host: Host, endpoint: str) -> str:
-        scenario = self.options.workload[0]
-        key_column = "track_id" if scenario == "second-key" else "listener_id"
-        config = [
-            'index_store = "s3://ravel-index/prod"',
-            f'cache_size = "{self.options.cache_size}"',
-            *self.options.setting,
-            f'[storage]\nendpoint = "{endpoint}"\nregion = "us-east-1"',
-            f'access_key_id = "{host.name}"\nsecret_access_key = "placeholder"',
-            f'[catalogs.lake]\ntype = "rest"\nuri = "{self.primary_url}/_catalog"',
-            '[[indexes]]\nname = "history"\ncatalog = "lake"\ntable = "ravel.history"',
-            f'key_column = "{key_column}"\norder_column = "played_at"',
-            *(self.options.index_setting or [SCENARIO_INDEX_SETTINGS.get(scenario, "")]),
-            TLS_SETTINGS if self.options.credentials else "",
+    def build_reconfiguration(self, host: Host) -> list[str]:
+        """Keeps the node's disk. The phases `index` and `serve` then start it again."""
+        return [
+            "stop_job node",
+            "[ ! -f results/node.log ] || mv results/node.log results/previous-node.log",
+            *self.build_node_configuration(host),
         ]
-        return "\n".join(config)
 
     def build_resolver_cleanup(self) -> list[str]:
         # The file is overwritten in place, because a container's cannot be replaced.
         path = shlex.quote(self.options.resolver_file)
         return [f"sed '/ {STORE_NAME}$/d' {path} >resolver", f"cat resolver >{path}"]
 
-    def build_generation(self, _host: Host) -> list[str]:
-        return ["rm -rf data/store", f"time_phase generate {self.bench} generate --data-dir data"]
-
-    def list_store_arguments(self, host: Host) -> list[str]:
-        """A virtual table needs no copies, so its emulators partition the index store instead."""
-        fleet = self.fleet
-        if fleet.is_virtual:
-            arguments = list_virtual_table_arguments(self.options.workload)
-            arguments += ["--bucket", "ravel-lake", "--partition", "ravel-index/"]
-            arguments += ["--peers", ",".join(map(fleet.get_store_url, fleet.stores))]
-            return [*arguments, "--peer-index", str(fleet.stores.index(host))]
-        if host.role == "primary":
-            return ["--replicate", "ravel-lake/history/data/"]
-        source = fleet.by_role["replica"][host.index // REPLICAS_PER_SOURCE * REPLICAS_PER_SOURCE]
-        copy_arguments = ["--copy-from", fleet.get_store_url(source)] if source != host else []
-        return ["--primary", self.primary_url, *copy_arguments]
-
-    def build_store_start(self, host: Host) -> list[str]:
-        arguments = [*self.list_store_arguments(host), "--profile", self.options.profile]
-        arguments += ["--listen", format_listen_address(host, self.options.store_port)]
-        if self.options.credentials:
-            arguments += ["--tls-certificate", "tls.crt", "--tls-key", "tls.key"]
-        url = f"{self.fleet.get_store_url(host)}/_control/replication"
-        return [
-            f"start_job store {self.binary} emulator --data-dir data/store {shlex.join(arguments)}",
-            f"time_phase store_ready wait_for_text store {url} true",
-        ]
-
-    def build_writer_start(self, _host: Host) -> list[str]:
-        url = self.primary_url
-        table_url = f"{url}/_catalog/v1/namespaces/ravel/tables/history"
-        return [
-            f"start_job writer {self.bench} write --endpoint {url} --catalog-uri {url}/_catalog"
-            " --duration 24h --output results/commits.json"
-            + " --start-file start-changes"
-            * self.options.synthesize_index,
-            # The writer of a table without live changes exits after its first commit.
-            f"time_phase table_created wait_for_text store {table_url} manifest-list",
-        ]
-
-    def build_synthesis(self, host: Host) -> list[str]:
-        """The primary coordinates. The index fills the replicas' disks, so they compute no part."""
-        fleet = self.fleet
-        if not self.options.synthesize_index or host.role == "replica":
-            return []
-        hosts = [fleet.primary, *(other for other in fleet.hosts if other not in fleet.stores)]
-        part_index = hosts.index(host)
-        peers = ",".join(map(fleet.get_store_url, fleet.stores))
-        lines = [
-            *format_file("synthesis.toml", self.format_node_settings(host, self.primary_url)),
-            f"start_job synthesis {self.bench} synthesize --config synthesis.toml --peers {peers}"
-            f" --nodes {len(fleet.by_role['serve'])} --startup-timeout {self.options.timeout}s"
-            f" --part-index {part_index} --part-count {len(hosts)} --output results/synthesis.json",
-            "time_phase synthesize wait_for_job synthesis",
-            "grep -q 'Stored .* of segments' results/synthesis.log || fail_job synthesis",
-        ]
-        if host != fleet.primary:
-            return lines
-        # The coordinator reads every manifest, a few at a time, while all other hosts wait.
-        profile = f"fetch_url {self.primary_url}/_control/profile"
-        return [
-            f"{profile} >profile.json",
-            f"{profile} -X PUT -d none",
-            *lines,
-            "[ -f results/synthesis.json ] || fail_job synthesis",
-            f"{profile} -X PUT -d @profile.json",
-        ]
-
     def build_leader_start(self, host: Host) -> list[str]:
         """Without index hosts, the first serve host starts early, so that it leads."""
         url = self.fleet.get_node_url(host)
+        # A slow worker may not have noticed the end.
+        lines = ["stop_job synthesis"] if self.options.synthesize_index else []
         if host.role == "index":
-            return [self.fleet.format_node_start(host), f"wait_for_text node {url}/health ''"]
-        if not self.is_first_leader(host):
-            return []
-        wait = f"wait_for_text node {url}/metrics '^lakeseek_cluster_is_leader 1'"
-        return [self.fleet.format_node_start(host), wait]
+            lines += [self.fleet.format_node_start(host), f"wait_for_text node {url}/health ''"]
+        elif host.role == "serve" and self.is_first_leader(host):
+            wait = f"wait_for_text node {url}/metrics '^lakeseek_cluster_is_leader 1'"
+            lines += [self.fleet.format_node_start(host), wait]
+        return lines
 
     def is_first_leader(self, host: Host) -> bool:
         return host.index == 0 and not self.fleet.by_role["index"]
@@ -245,7 +163,7 @@ class Plan:
             sample_arguments = "load"
             urls = ",".join(map(fleet.get_node_url, fleet.by_role["serve"]))
             lines += [
-                f"start_job load {self.bench} load --url {urls} --output results/load.json"
+                f"start_job load {fleet.bench_command} load --url {urls} --output results/load.json"
                 f" --rate {options.rate / len(fleet.by_role['load'])} --zones {options.zones}"
                 f" --warmup {WARMUP_SECONDS}s --duration {options.seconds}s"
                 f" --digested-percent {options.digested_percent}"
@@ -257,8 +175,9 @@ class Plan:
             fetch = f"fetch_url {fleet.get_store_url(host)}/_control"
             if fleet.is_virtual:
                 lines += [f"{fetch}/limits -X PUT -d '{self.format_rate_limits()}'"]
-            commands += [(0, f"{fetch}/counters >results/counters-start.json")]
-            commands += [(options.seconds, f"{fetch}/counters >results/counters-end.json")]
+            for name in ("counters", "delays"):
+                commands += [(0, f"{fetch}/{name} >results/{name}-start.json")]
+                commands += [(options.seconds, f"{fetch}/{name} >results/{name}-end.json")]
         else:
             sample_arguments = f"node {fleet.get_node_url(host)}/metrics"
         offsets = [*range(0, options.seconds, options.sample_seconds), options.seconds]
@@ -285,11 +204,6 @@ class Plan:
     def build_stop(self, host: Host) -> list[str]:
         uses_resolver = self.options.resolver_file and host.role in NODE_ROLES
         return [
-            "for file in *.pid; do",
-            '  [ -f "$file" ] || continue',
-            # The id of a job that has ended may belong to another process by now.
-            '  [ ! "/proc/$(cat "$file")/cwd" -ef . ] || kill -KILL "$(cat "$file")" || true',
-            '  rm "$file"',
-            "done",
+            'for file in *.pid; do stop_job "${file%.pid}"; done',
             *(self.build_resolver_cleanup() if uses_resolver else []),
         ]

@@ -69,6 +69,6 @@ def print_report(plan: Plan) -> None:
     report["throttled_gets"] = totals["throttled"]
     if plan.faults.steps:
         report["fault_steps"] = summarize_fault_steps(plan, report["seconds"])
-    report["time_breakdown"] = build_time_breakdown(plan)
+    report["time_breakdown"] = build_time_breakdown(plan, report.pop("by_generator"))
     print(json.dumps(report))
     sys.exit(merge.returncode)

@@ -1,14 +1,21 @@
 """The functions that every script can call."""
 
 SHELL_FUNCTIONS = """\
+# A job has its own session, so that a signal to the script's process group does not end it.
 start_job() {
   name=$1; shift
-  nohup "$@" >>"results/$name.log" 2>&1 </dev/null &
+  setsid "$@" >>"results/$name.log" 2>&1 </dev/null &
   echo $! >"$name.pid"
 }
 # A process keeps its port until its last thread has ended, which need not be the main thread.
-is_running() { grep -qs '^State:.[^Z]' "/proc/$(cat "$1.pid")"/task/*/status; }
+is_running() { [ -f "$1.pid" ] && grep -qs '^State:.[^Z]' "/proc/$(cat "$1.pid")"/task/*/status; }
+# The id of a job that has ended may belong to another process by now.
+has_job() { [ -f "$1.pid" ] && [ "/proc/$(cat "$1.pid")/cwd" -ef . ]; }
 wait_for_job() { while is_running "$1"; do sleep 0.1; done; }
+stop_job() {
+  if has_job "$1" && kill -KILL "$(cat "$1.pid")"; then wait_for_job "$1"; fi
+  rm -f "$1.pid"
+}
 fail_job() { echo "job $1 failed" >&2; tail -n 15 "results/$1.log" >&2; exit 1; }
 fetch_url() {
   if [ -f token ]; then set -- --cacert tls.crt --oauth2-bearer "$(cat token)" "$@"; fi

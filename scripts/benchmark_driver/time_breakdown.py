@@ -3,41 +3,21 @@
 Machines and lookups are measured until the first fault, because a restart resets a node's counters.
 """
 
-import gzip
+import json
 import math
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
 
 from .hosts import ROLES
 from .plan import Plan
+from .samples import CPU_STATES, Sample, parse_samples
 
-# The columns of the first line of /proc/stat, in hundredths of a second.
-CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 TICKS_PER_SECOND = 100
 PAGE_BYTES = 4_096
 LISTED_NODE_COUNT = 5
-Sample = defaultdict[str, float]
-
-
-def parse_samples(path: Path) -> list[Sample]:
-    samples: list[Sample] = []
-    for line in gzip.decompress(path.read_bytes()).decode().splitlines():
-        name, *fields = line.split()
-        if name == "time":
-            samples.append(defaultdict(float, time=float(fields[0])))
-        elif name == "cpu":
-            samples[-1].update(dict(zip(CPU_STATES, map(int, fields), strict=False)))
-        elif name == "network":
-            samples[-1][f"received:{fields[0]}"] = int(fields[1])
-            samples[-1][f"sent:{fields[0]}"] = int(fields[9])
-        elif name == "process":
-            samples[-1].update(process=int(fields[0]), resident_pages=int(fields[1]))
-        else:
-            samples[-1][name] = float(fields[-1])
-    return samples
 
 
 def summarize_values(values: Iterable[float]) -> dict[str, float]:
@@ -50,7 +30,9 @@ def summarize_phases(results: Path) -> dict[str, dict[str, float]]:
     """Return the seconds after which half, 90% and all of the hosts had finished each phase."""
     durations = defaultdict(list)
     for path in results.glob("*/phases"):
-        for name, start, end in map(str.split, path.read_text().splitlines()):
+        # Only the last run of a repeated phase counts.
+        lines = {line.split()[0]: line.split() for line in path.read_text().splitlines()}
+        for name, start, end in lines.values():
             durations[name].append(float(end) - float(start))
     return {name: summarize_values(values) for name, values in durations.items()}
 
@@ -70,11 +52,35 @@ def describe_machine(change: Sample) -> dict[str, float]:
     }
     ticks["outside_process_percent"] = total_ticks - sum(ticks.values())
     description = {name: 100 * count / total_ticks for name, count in ticks.items()}
+    # A tunnel's traffic is counted on several interfaces, so only the busiest one is reported.
+    names = [name.partition(":")[2] for name in change if name.startswith("packets:")]
+    interface = max(names, key=lambda it: (it != "lo", change[f"packets:{it}"]))
     for direction in ("received", "sent"):
-        # A tunnel's bytes are counted on two interfaces, so the busiest one stands for the machine.
-        byte_count = max(count for name, count in change.items() if name.startswith(direction))
+        byte_count = change[f"{direction}:{interface}"]
         description[f"{direction}_megabytes_per_second"] = byte_count / 1e6 / change["time"]
-    return description
+    return description | {"packets_per_second": change[f"packets:{interface}"] / change["time"]}
+
+
+def describe_reply_delays(directory: Path, bucket: str) -> dict[str, float]:
+    """Return an emulator's own delay of the reads of `bucket`, in the whole measured period."""
+    start, end = (
+        Counter(json.loads((directory / f"delays-{name}.json").read_text()).get(bucket))
+        for name in ("start", "end")
+    )
+    change = end - start
+    reply_count = max(1, change["replies"])
+    return {
+        "mean_delay_ms": change["total_us"] / 1e3 / reply_count,
+        "over_5_ms_percent": 100 * change["over_5_ms"] / reply_count,
+        "over_20_ms_percent": 100 * change["over_20_ms"] / reply_count,
+    }
+
+
+def describe_emulator(directory: Path) -> dict[str, float]:
+    """The delay of an index store read includes that of the object's owner."""
+    index_delays = describe_reply_delays(directory, "ravel-index")
+    index_columns = {f"index_store_{name}": value for name, value in index_delays.items()}
+    return describe_reply_delays(directory, "ravel-lake") | index_columns
 
 
 def describe_node(change: Sample) -> dict[str, float]:
@@ -92,7 +98,8 @@ def summarize_columns(rows: list[dict[str, float]]) -> dict[str, dict[str, float
     return {name: summarize_values(row[name] for row in rows) for name in rows[0]}
 
 
-def build_time_breakdown(plan: Plan) -> dict[str, Any]:
+def build_time_breakdown(plan: Plan, generators: list[dict[str, float]]) -> dict[str, Any]:
+    """`generators` has the merged report's row of each load host."""
     options, fleet = plan.options, plan.fleet
     # A sample at the time of the first fault could already be affected by it.
     has_fault = plan.faults.first_fault_time < options.seconds
@@ -112,11 +119,20 @@ def build_time_breakdown(plan: Plan) -> dict[str, Any]:
         changes[host] = defaultdict(
             float, {name: value - host_samples[0][name] for name, value in last_sample.items()}
         )
+    rows = {
+        host: (describe_node if host.role == "serve" else describe_machine)(change)
+        for host, change in changes.items()
+    }
+    for host in fleet.stores:
+        rows[host] = describe_emulator(options.results / host.name) | rows[host]
+    for host, generator in zip(fleet.by_role["load"], generators, strict=True):
+        rows[host] = generator | rows[host]
     for role in ROLES:
-        describe_host = describe_node if role == "serve" else describe_machine
-        if rows := [describe_host(changes[host]) for host in fleet.by_role[role]]:
-            breakdown[role] = summarize_columns(rows)
-    nodes = {host.name: describe_node(changes[host]) for host in fleet.by_role["serve"]}
+        if fleet.by_role[role]:
+            breakdown[role] = summarize_columns([rows[host] for host in fleet.by_role[role]])
+    breakdown["emulators"] = {host.name: rows[host] for host in fleet.stores}
+    breakdown["generators"] = {host.name: rows[host] for host in fleet.by_role["load"]}
+    nodes = {host.name: rows[host] for host in fleet.by_role["serve"]}
     latest_names = sorted(nodes, key=lambda name: -nodes[name]["late_percent"])
     breakdown["latest_nodes"] = {name: nodes[name] for name in latest_names[:LISTED_NODE_COUNT]}
     totals: Sample = defaultdict(float)

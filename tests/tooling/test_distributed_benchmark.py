@@ -225,20 +225,51 @@ def test_driver_runs_ravel_over_tls_through_a_zone_outage(tmp_path: Path) -> Non
 
 
 @pytest.mark.skipif(sys.platform != "linux", reason="the hosts run Linux")
-def test_driver_serves_and_changes_a_synthesized_index(tmp_path: Path) -> None:
+def test_driver_serves_a_synthesized_index_before_and_after_a_restart(tmp_path: Path) -> None:
     workload = "ravel --table-size 400MB --rows-per-listener 8000 --buckets 6 --compared-percent 50"
     options = ["--workload", workload, "--synthesize-index", "--remote-command", "sh"]
-    options += ["--rate", 200, "--seconds", 8, "--settle-seconds", 1]
+    options += ["--rate", 200, "--seconds", 4, "--settle-seconds", 1]
     options += ["--setting", "row_groups_per_range = 2"]
-    with reserve_port() as store_port, reserve_port() as node_port:
+
+    def run_phases(results: str, phases: str, *more_options: str) -> str:
+        arguments = [*options, "--results", results, "--phase", phases, *more_options]
+        result = run_driver(tmp_path, "run", *arguments, index_host_count=0)
+        assert result.returncode == 0, result.stderr
+        return result.stdout
+
+    with reserve_port() as store_port, reserve_port() as node_port, reserve_port() as other_port:
         options += ["--store-port", store_port, "--node-port", node_port]
-        result = run_driver(tmp_path, "run", *options, index_host_count=0)
-    assert result.returncode == 0, result.stderr
-    report = json.loads(result.stdout)
+        options += ["--synthesis-port", other_port]
+        try:
+            run_phases("first", "configure,generate,primary,replicas,writer,synthesize,index,serve")
+            segment_paths = list(tmp_path.glob("lakeseek-benchmark/*/node/segments/**/*.seg"))
+            inodes = [path.stat().st_ino for path in segment_paths]
+            run_phases("second", "reconfigure,index,serve", "--cache-size", "2MiB")
+            assert inodes and inodes == [path.stat().st_ino for path in segment_paths]
+            report = json.loads(run_phases("third", "measure,finish"))
+        finally:
+            run_phases("last", "stop")
+    assert "2MiB" in (tmp_path / "lakeseek-benchmark/127.0.0.4/lakeseek.toml").read_text()
     assert report["wrong_answers"] == 0 < report["digested_answers"] < report["checked_answers"]
     assert 0 < report["scanned_table_bytes"] < report["synthesized_table_bytes"]
-    logs = "".join(path.read_text() for path in tmp_path.glob("results/*/node.log"))
-    assert "building the index" not in logs
+    breakdown = report["time_breakdown"]
+    assert breakdown["emulators"]["127.0.0.2"]["mean_delay_ms"] > 0
+    assert breakdown["generators"]["127.0.0.8"]["send_delay_p99_ms"] > 0
+    logs = "".join(path.read_text() for path in tmp_path.glob("third/*/*node.log"))
+    assert logs and "building the index" not in logs
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="the hosts run Linux")
+def test_driver_gives_the_fastest_hosts_to_the_emulators_and_generators(tmp_path: Path) -> None:
+    options = ["--phase", "probe", "--probe-seconds", 0.05, "--remote-command", "sh"]
+    assert run_driver(tmp_path, "run", *options, index_host_count=0).returncode == 0
+    for number in range(1, 9):
+        path = tmp_path / f"results/127.0.0.{number}/speed"
+        _, start, _, end = path.read_text().splitlines()
+        path.write_text("\n".join(["8" if number == 1 else "2", start, str(100 * number), end]))
+    lines = run_driver(tmp_path, "assign", index_host_count=0).stdout.splitlines()
+    expected = ["primary", *["serve"] * 3, *["load"] * 2, *["replica"] * 2]
+    assert [line.split()[1] for line in lines] == expected
 
 
 def test_driver_plan_runs_nothing_and_its_scripts_run_alone(tmp_path: Path) -> None:
