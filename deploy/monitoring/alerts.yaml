@@ -133,6 +133,13 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of the reads from object storage fail."
           runbook: docs/operations.md#lakeseekstoragefailing
+      - alert: LakeseekJoinUnavailable
+        expr: lakeseek_resident_lagging == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot load the joined index {{ $labels.index }}."
+          runbook: docs/operations.md#lakeseekjoinunavailable
       - alert: LakeseekReloadFailing
         expr: lakeseek_reload_failing == 1
         for: 10m

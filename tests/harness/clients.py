@@ -32,6 +32,7 @@ class Answer:
     next_cursor: str | None
     plays: list[tuple[int, int]]
     schema_id: int | None
+    joined_snapshot_ids: dict[str, int]
 
 
 def list_plays(rows):
@@ -67,6 +68,7 @@ class PythonDriver:
                     cursor,
                     list_plays(result.to_dicts()),
                     snapshot.schema_id,
+                    {name: joined.snapshot_id for name, joined in snapshot.joined.items()},
                 )
             case lakeseek.Summary():
                 return result.row_count, result.min, result.max, result.sums
@@ -121,7 +123,12 @@ class RustDriver(ProcessDriver):
                 return [self.convert_result(element) for element in result]
             case {"rows": rows, "node_url": url, "next_cursor": cursor}:
                 return Answer(
-                    int(result["snapshot_id"]), url, cursor, list_plays(rows), result["schema_id"]
+                    int(result["snapshot_id"]),
+                    url,
+                    cursor,
+                    list_plays(rows),
+                    result["schema_id"],
+                    {it["name"]: int(it["snapshot_id"]) for it in result["joined_snapshots"]},
                 )
             case {"row_count": row_count}:
                 return row_count, result["min"], result["max"], result["sums"]
@@ -166,6 +173,10 @@ class TypeScriptDriver(ProcessDriver):
                     result["nextCursor"],
                     list_plays(rows),
                     result["snapshot"]["schemaId"],
+                    {
+                        name: int(it["snapshotId"])
+                        for name, it in result["snapshot"].get("joined", {}).items()
+                    },
                 )
             case {"rowCount": row_count}:
                 return row_count, result["min"], result["max"], result["sums"]

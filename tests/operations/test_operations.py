@@ -36,7 +36,8 @@ def test_every_metric_in_rules_dashboard_and_runbook_exists(start_cluster, emula
     authority.issue_cert("127.0.0.1").private_key_and_cert_chain_pem.write_to_path(pem_path)
     with CatalogGateway(emulator) as gateway:
         gateway.vending_field = "config"
-        config = lake.build_config() | {
+        join = {"name": "own", "column": "listener_id", "index": "history"}
+        config = lake.build_config(joins=[join]) | {
             "catalogs": {"lake": gateway.build_config(vended_credentials=True)},
             "tls": {"certificate_file": pem_path, "private_key_file": pem_path},
         }

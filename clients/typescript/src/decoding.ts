@@ -4,7 +4,7 @@ import { RecordBatchReader, Table, tableFromIPC } from "apache-arrow";
 
 import { InvalidResponseError } from "./errors.js";
 import { ARROW_CONTENT_TYPE, JSON_CONTENT_TYPE, parseJson, type Response } from "./transport.js";
-import type { Answer, ArrowRows, JsonRows, Page, Summary } from "./types.js";
+import type { Answer, ArrowRows, JsonRows, Page, Snapshot, Summary } from "./types.js";
 
 /** An endpoint together with one encoding of its answer. */
 export interface Operation<Result> {
@@ -88,7 +88,7 @@ function parsePage(response: Response, rowCount: number): Page {
 function parseAnswer(response: Response): Answer {
   const timestampMs = getHeader(response, "snapshot-timestamp-ms");
   const schemaId = getHeader(response, "schema-id");
-  const snapshot = {
+  const snapshot: Snapshot = {
     snapshotId: getHeader(response, "snapshot-id"),
     timestamp: timestampMs === null ? null : new Date(Number(timestampMs)),
     schemaId: schemaId === null ? null : Number(schemaId),
@@ -97,7 +97,35 @@ function parseAnswer(response: Response): Answer {
     staleReason: getHeader(response, "stale-reason"),
     lagMs: Number(requireHeader(response, "lag-ms")),
   };
+  const joined = getHeader(response, "joined-snapshots");
+  if (joined !== null) {
+    snapshot.joined = Object.fromEntries((JSON.parse(joined) as JoinedSnapshot[]).map(parseJoined));
+  }
   return { snapshot, nodeUrl: response.nodeUrl };
+}
+
+interface JoinedSnapshot {
+  name: string;
+  snapshot_id: string | null;
+  snapshot_timestamp: string | null;
+  schema_id: number;
+  version: number;
+  stale: boolean;
+  stale_reason: string | null;
+  lag_ms: number;
+}
+
+function parseJoined(joined: JoinedSnapshot): [string, Snapshot] {
+  const snapshot = {
+    snapshotId: joined.snapshot_id,
+    timestamp: joined.snapshot_timestamp === null ? null : new Date(joined.snapshot_timestamp),
+    schemaId: joined.schema_id,
+    version: joined.version,
+    stale: joined.stale,
+    staleReason: joined.stale_reason,
+    lagMs: joined.lag_ms,
+  };
+  return [joined.name, snapshot];
 }
 
 function getHeader(response: Response, suffix: string): string | null {

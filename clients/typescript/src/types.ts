@@ -84,6 +84,8 @@ export interface Snapshot {
   stale: boolean;
   staleReason: string | null;
   lagMs: number;
+  /** By the name of each join that the lookup has used, if any. `stale` and `lagMs` cover these too. */
+  joined?: Record<string, Snapshot>;
 }
 
 export interface Answer {
@@ -121,6 +123,23 @@ export interface Summary extends Answer {
   sums: Record<string, string | number | null>;
 }
 
+export interface ColumnInfo {
+  id: number;
+  name: string;
+  type: string;
+  required: boolean;
+}
+
+export interface JoinStatus {
+  name: string;
+  column: string;
+  index: string;
+  schema: ColumnInfo[];
+  row_count: number;
+  resident_bytes: number;
+  error: string | null;
+}
+
 /** The snapshot's members are absent while `ready` is false. */
 export interface IndexStatus {
   name: string;
@@ -133,7 +152,8 @@ export interface IndexStatus {
   lag_ms?: number;
   key_column: string;
   order_column: string | null;
-  schema: { id: number; name: string; type: string; required: boolean }[];
+  schema: ColumnInfo[];
+  joins?: JoinStatus[];
   file_count: number;
   table_bytes: number;
   unclustered_file_count: number;

@@ -56,7 +56,7 @@ fn describe_rows(
             .map(|(key, duration)| json!({"listener_id": key, "ms_played": duration}))
     });
     let rows = Vec::from_iter(rows);
-    json!({"snapshot_id": snapshot.snapshot_id, "schema_id": snapshot.schema_id, "node_url": node_url, "next_cursor": cursor, "rows": rows})
+    json!({"snapshot_id": snapshot.snapshot_id, "schema_id": snapshot.schema_id, "joined_snapshots": snapshot.joined_snapshots, "node_url": node_url, "next_cursor": cursor, "rows": rows})
 }
 
 async fn run_call(

@@ -53,6 +53,8 @@ impl RawResponse {
             stale: require_header(&map, headers::STALE)?,
             stale_reason: parse_header(&map, headers::STALE_REASON)?,
             lag_ms: require_header(&map, headers::LAG_MS)?,
+            joined_snapshots: (map.get(headers::JOINED_SNAPSHOTS))
+                .map_or(Ok(Vec::new()), |value| decode_json(value.as_bytes()))?,
         };
         Ok(Self {
             snapshot,

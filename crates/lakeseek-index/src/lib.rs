@@ -29,6 +29,7 @@ mod position;
 mod probe;
 mod probe_meter;
 mod purge;
+pub mod resident;
 mod run;
 mod run_copy;
 mod run_formation;

@@ -7,6 +7,7 @@ use bytesize::ByteSize;
 pub use lakeseek_metadata::MAX_SHARD_COUNT;
 use lakeseek_storage::join_url;
 use lakeseek_types::KeyNames;
+use lakeseek_types::wire::JoinConfig;
 use serde::{Deserialize, Serialize};
 
 /// One index over one table.
@@ -56,6 +57,12 @@ pub struct IndexConfig {
     /// `journal/design/partial-backfill.md`.
     #[serde(default)]
     pub serve_partial_backfill: bool,
+    /// Joins to other indexes, whose columns a lookup of this one can use.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub joins: Vec<JoinConfig>,
+    /// The most memory that this index's rows may take on each node, if it is joined.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_resident_size: Option<ByteSize>,
     /// A lower bound on the shard count, which otherwise follows index size and node count.
     pub min_shard_count: Option<u32>,
     /// How often the leader asks the catalog for a new snapshot.

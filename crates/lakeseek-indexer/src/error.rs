@@ -6,6 +6,7 @@ use lakeseek_metadata::{SourceError, VersionError};
 use lakeseek_parquet::ScanError;
 use lakeseek_source::{LoadFailure, TableError};
 use lakeseek_storage::StorageError;
+pub use lakeseek_types::wire::ROLLBACK;
 use lakeseek_types::wire::{BlockedStatus, READ_RESTRICTED};
 use serde::{Deserialize, Serialize};
 
@@ -13,8 +14,6 @@ pub(crate) const ACCESS_DENIED: &str = "access_denied";
 pub(crate) const CATALOG_UNAVAILABLE: &str = "catalog_unavailable";
 pub(crate) const CONFIGURATION_MISMATCH: &str = "configuration_mismatch";
 pub(crate) const INDEXING_FAILED: &str = "indexing_failed";
-/// The reason of a blocked index whose ledger holds.
-pub const ROLLBACK: &str = "rollback";
 
 pub(crate) type Result<T, E = IndexingError> = std::result::Result<T, E>;
 

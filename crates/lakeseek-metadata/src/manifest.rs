@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use lakeseek_index::SegmentRef;
-use lakeseek_source::{BucketView, Snapshot, SnapshotPosition, TableSchema};
+use lakeseek_source::{BucketView, Field, Snapshot, SnapshotPosition, TableSchema};
+use lakeseek_types::wire::ColumnInfo;
 use lakeseek_types::{BodyError, KeyCodec, Version, decode_named_fields};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -145,6 +146,15 @@ pub(crate) fn find_segment_violation(segments: &[SegmentRef]) -> Option<&'static
 }
 
 impl VersionManifest {
+    pub fn describe_column(&self, field: &Field) -> ColumnInfo {
+        ColumnInfo {
+            id: field.id,
+            name: field.name.clone(),
+            type_name: field.field_type.to_string(),
+            required: field.is_required,
+        }
+    }
+
     /// Returns whether `version` is this one, or one of [`Self::iter_ancestors`].
     pub fn is_or_names_ancestor(&self, version: Version) -> bool {
         self.version == version || self.iter_ancestors().any(|ancestor| ancestor == version)

@@ -11,7 +11,7 @@ const FORMAT_VERSION: u8 = 2;
 pub(crate) struct Cursor {
     /// Of the key, the range, the order, the filter and the time zone.
     pub query_hash: u64,
-    /// Of the table's schema, which determines the shape and the values of those rows. It is
+    /// Of the table's schema and the joined tables, which determine the values of those rows. It is
     /// inverted if `history_hash` digests row positions, which makes release 0.1.0 ask for a restart.
     pub schema_hash: u64,
     /// Of the key's entries in the whole range, which identify its rows there.
@@ -51,7 +51,7 @@ impl Cursor {
         }
         if self.schema_hash != schema_hash {
             return Err(build_restart_error(
-                "the order column or the table's schema changed since the cursor was issued",
+                "a joined table, the order column or the table's schema changed since the cursor was issued",
             ));
         }
         Ok(())

@@ -38,6 +38,8 @@ pub enum ErrorCode {
     RateLimited,
     SumOverflow,
     TooManyGroups,
+    AmbiguousJoin,
+    JoinTooLarge,
     UnsupportedColumn,
     UnreadableFile,
     NotReady,

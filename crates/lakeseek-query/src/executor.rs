@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use arc_swap::ArcSwap;
 use lakeseek_cluster::{BootTime, ClusterError, HeadWatcher};
 use lakeseek_metadata::{VersionLog, VersionState, find_read_usage};
 use lakeseek_replica::Prober;
@@ -22,7 +23,7 @@ use crate::result::{FindCached, Outcome};
 use crate::rows::execute_rows;
 use crate::stage::Stage;
 use crate::summary::execute_summary;
-use crate::{IndexBinding, Operation, Query, QueryEngine};
+use crate::{IndexBinding, Join, Operation, Query, QueryEngine};
 
 /// The generation, the schema fingerprint, the columns, [`AttemptOptions::bypasses_values`], and the
 /// index's fingerprint salt.
@@ -35,6 +36,7 @@ pub struct IndexService {
     pub versions: Arc<VersionLog>,
     pub prober: Arc<Prober>,
     pub layout: LayoutMonitor,
+    pub joins: ArcSwap<Vec<Join>>,
     pub(crate) binding: IndexBinding,
     /// Separates this index's fingerprints from those of other indexes.
     fingerprint_salt: u128,
@@ -64,6 +66,7 @@ impl IndexService {
             binding,
             fingerprint_salt: lakeseek_runtime::random(),
             layout: LayoutMonitor::default(),
+            joins: ArcSwap::default(),
             usage: OnceLock::new(),
             missing_files: MissingFiles::default(),
         }

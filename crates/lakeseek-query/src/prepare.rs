@@ -27,6 +27,8 @@ pub(crate) struct PreparedLookup {
     pub refinement: Option<Arc<Refinement>>,
     /// Of the request's `filter`.
     pub filter_hash: u64,
+    /// Of the table's schema and of the joined rows.
+    pub schema_hash: u64,
     pub page: PageRequest,
     /// In the order of the request's keys.
     pub histories: Vec<KeyHistory>,
@@ -47,17 +49,17 @@ impl KeyHistory {
     }
 
     /// As [`Cursor::schema_hash`].
-    fn hash_schema(&self, plan: &ColumnPlan) -> u64 {
+    fn hash_schema(&self, schema_hash: u64) -> u64 {
         match self.is_positional() {
-            true => !plan.schema_hash,
-            false => plan.schema_hash,
+            true => !schema_hash,
+            false => schema_hash,
         }
     }
 
     pub fn build_cursor(&self, lookup: &PreparedLookup, last_value: i64, page_sum: u64) -> String {
         Cursor {
             query_hash: self.hash_query(&lookup.page, lookup.filter_hash),
-            schema_hash: self.hash_schema(&lookup.plan),
+            schema_hash: self.hash_schema(lookup.schema_hash),
             history_hash: self.digest.get().map_or(self.hash, |digest| {
                 digest.build_history_hash(lookup.page.to_rank(last_value), page_sum)
             }),
@@ -143,9 +145,11 @@ impl PreparedLookup {
             .map(|text| plan.key_codec.parse_key(&text.0))
             .collect::<Result<_, _>>()
             .map_err(|error| ErrorCode::BadRequest.with_message(error))?;
+        let join_digest = refinement.as_ref().map_or(0, |it| it.join_digest);
+        let schema_hash = plan.schema_hash ^ join_digest as u64;
         let cursor_state = cursor.map(|cursor| CursorState {
             history_hash: cursor.history_hash,
-            is_positional: cursor.schema_hash == !plan.schema_hash,
+            is_positional: cursor.schema_hash == !schema_hash,
         });
         if let Some(cause) = state.explain_distrust() {
             return Err(ErrorCode::IndexUnavailable.with_message(cause));
@@ -165,13 +169,13 @@ impl PreparedLookup {
         if let Some(cursor) = cursor {
             cursor.check_lookup(
                 histories[0].hash_query(&page, filter_hash),
-                histories[0].hash_schema(&plan),
+                histories[0].hash_schema(schema_hash),
             )?;
         }
 
         let mut hasher = Xxh3Default::new();
         (
-            state.schema_fingerprint,
+            (state.schema_fingerprint, join_digest),
             state.lineage.id,
             query.operation,
             (&request.columns, &request.filter, &request.time_zone),
@@ -202,6 +206,7 @@ impl PreparedLookup {
             plan,
             refinement,
             filter_hash,
+            schema_hash,
             page,
             cursor: cursor_state,
             histories,

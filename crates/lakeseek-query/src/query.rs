@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use crate::admission::Permit;
 use crate::error::{ErrorCode, LookupError, Result};
 use crate::expression::{Condition, TimeZone, parse_filter};
+use crate::join::QueryJoins;
 use crate::key_permission::KeyPermission;
 use crate::large_lookups::Slot;
 use crate::memory::{LookupMemory, TransientMemory};
@@ -72,6 +73,8 @@ pub struct Query {
     pub(crate) condition: Option<Condition>,
     /// The parsed `time_zone`.
     pub(crate) time_zone: TimeZone,
+    /// Set if the request may use a join.
+    pub(crate) joins: OnceLock<Box<QueryJoins>>,
     pub arrival: Instant,
     pub client_round_trip: Duration,
     pub(crate) arrival_boot_time: BootTime,
@@ -132,6 +135,7 @@ impl Query {
             caller_hash: 0,
             condition,
             time_zone: TimeZone::from_name(request.time_zone.as_deref())?,
+            joins: OnceLock::new(),
             arrival,
             client_round_trip: Duration::ZERO,
             arrival_boot_time: BootTime::now(),

@@ -13,6 +13,7 @@ use tokio::time::timeout_at;
 
 use crate::error::{ErrorCode, LookupError, Result};
 use crate::explain::build_explain;
+use crate::join::{QueryJoins, execute_with_joins};
 use crate::result::{Answer, AnswerKeys, Content, FindCached, LookupResult, Outcome};
 use crate::stage::Stage;
 use crate::version_choice::{confirm_version, execute_at_active_version};
@@ -60,9 +61,15 @@ impl IndexService {
             }
             choice => choice,
         };
-        let (state, execution) = execute_at_active_version(self, query, choice, find_cached)
-            .await
-            .map_err(|error| admission.attribute_error(query.deadline, error))?;
+        let execute = || execute_at_active_version(self, query, choice, find_cached);
+        let joins = QueryJoins::new(&self.joins.load(), query, &engine.settings.limits);
+        let joins = joins.map(|joins| query.joins.get_or_init(|| joins));
+        let result = match joins {
+            None => execute().await,
+            Some(joins) => Box::pin(execute_with_joins(query, joins, execute)).await,
+        };
+        let (state, execution) =
+            result.map_err(|error| admission.attribute_error(query.deadline, error))?;
         query.timeline.end_stage(Stage::Confirm);
         let lookup = &execution.lookup;
         let read_end = match &execution.outcome {
@@ -72,7 +79,10 @@ impl IndexService {
                 lookup.probe_end
             }
         };
-        let snapshot = self.describe_snapshot(&state);
+        let mut snapshot = self.describe_snapshot(&state);
+        if let Some(joins) = joins {
+            snapshot.add_joined_snapshots(joins.describe_snapshots()?);
+        }
         check_freshness(query, &snapshot)?;
         let is_confirmed = !matches!(choice, VersionChoice::Leased(_));
         let explain = query
@@ -125,6 +135,13 @@ impl IndexService {
         self.binding.check_settings(&manifest).await.err()
     }
 
+    /// Returns whether `query` may use a join whose active version this node lacks.
+    pub fn lacks_joined_version(&self, query: &Query) -> bool {
+        let joins = self.joins.load();
+        (joins.iter())
+            .any(|join| join.is_named_in(&query.request) && join.resident.is_unavailable())
+    }
+
     /// Returns this node's settings.
     pub fn get_configured_definition(&self) -> &ConfiguredDefinition {
         &self.binding.configured
@@ -149,6 +166,7 @@ impl IndexService {
             stale: stale_reason.is_some(),
             stale_reason,
             lag_ms: freshness.lag_ms,
+            joined_snapshots: Vec::new(),
         }
     }
 
@@ -193,7 +211,7 @@ impl IndexService {
     }
 }
 
-fn check_freshness(query: &Query, snapshot: &SnapshotInfo) -> Result<()> {
+pub(crate) fn check_access(snapshot: &SnapshotInfo) -> Result<()> {
     if snapshot.stale_reason.as_deref() == Some(READ_RESTRICTED) {
         return Err(ErrorCode::Forbidden.with_message(
             "the catalog restricts reads of this table, and lakeseek cannot enforce the restriction",
@@ -204,6 +222,11 @@ fn check_freshness(query: &Query, snapshot: &SnapshotInfo) -> Result<()> {
             "the catalog has denied lakeseek access to this table for over an hour",
         ));
     }
+    Ok(())
+}
+
+fn check_freshness(query: &Query, snapshot: &SnapshotInfo) -> Result<()> {
+    check_access(snapshot)?;
     if Some(snapshot.version) < query.request.min_version {
         return Err(ErrorCode::VersionUnavailable.with_message(format_args!(
             "the active version, {}, is below min_version",

@@ -85,6 +85,11 @@ impl RemoteSegment {
             - info.metadata_offset
     }
 
+    /// Returns whether the bytes from `offset` on are in memory.
+    pub fn has_offset(&self, offset: u64) -> bool {
+        self.suffix_offset <= offset
+    }
+
     /// Returns a view of the segment, with a source of its own to add more ranges to.
     pub fn create_view(&self) -> (Segment, Arc<PartialSource>) {
         let source = Arc::new(PartialSource::default());

@@ -39,6 +39,7 @@ mod publication_wait;
 mod remote;
 mod remote_cache;
 mod repair;
+mod resident;
 mod service;
 mod silent_replicas;
 mod store_probe;

@@ -57,6 +57,8 @@ pub(crate) struct PreloadChannel {
     pub request: watch::Sender<Option<PreloadTarget>>,
     /// The requested version whose shards the supervisor has started.
     pub started_version: watch::Sender<Option<Version>>,
+    /// The newest version that the node holds in memory, if the index is resident and advancing.
+    pub resident_version: watch::Sender<Option<Version>>,
     /// Lets one report at a time read a manifest.
     request_lock: Arc<Mutex<()>>,
 }
@@ -302,6 +304,9 @@ async fn wait_until_loaded(prober: &Prober, version: Version) -> anyhow::Result<
     for local in shards.concat() {
         local.wait_for_version(version).await;
     }
+    let mut resident = prober.preload.resident_version.subscribe();
+    let is_loaded = |loaded: &Option<Version>| loaded.is_none_or(|loaded| loaded >= version);
+    resident.wait_for(is_loaded).await?;
     Ok(state)
 }
 
@@ -349,6 +354,11 @@ fn build_report(prober: &Prober, version: Version) -> LoadReport {
                 .loading_shards
                 .extend((!parent.is_stuck()).then_some(parent.shard));
         }
+    }
+    // A node that lacks the rows of a resident index would refuse its joins.
+    if (prober.preload.resident_version.borrow()).is_some_and(|loaded| loaded < version) {
+        (report.is_complete, report.loaded_shards) = (false, Vec::new());
+        report.loading_shards.push(Shard::from_hash(0, 0));
     }
     report.loaded_shards.sort_unstable();
     report.loaded_shards.dedup();

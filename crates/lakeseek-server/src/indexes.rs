@@ -16,6 +16,8 @@ use tokio_util::sync::DropGuard;
 use crate::Config;
 use crate::config::MemoryPlan;
 use crate::context::NodeContext;
+use crate::http::Api;
+use crate::joins::ResidentSet;
 use crate::vending::{VendedAccess, start_vending};
 
 /// An index as request handlers see it.
@@ -50,6 +52,7 @@ pub struct IndexSet {
     /// By index, what stops the tasks that depend on its settings.
     task_guards: BTreeMap<String, DropGuard>,
     vended_accesses: BTreeMap<String, Arc<VendedAccess>>,
+    residents: ResidentSet,
 }
 
 impl IndexSet {
@@ -65,6 +68,7 @@ impl IndexSet {
             open_indexes: BTreeMap::new(),
             task_guards: BTreeMap::new(),
             vended_accesses: BTreeMap::new(),
+            residents: ResidentSet::default(),
         }
     }
 
@@ -150,6 +154,11 @@ impl IndexSet {
             source,
             has_credentials,
         }
+    }
+
+    /// Connects the joins of `api`, whose indexes have all been started.
+    pub fn start_joins(&mut self, api: &Api) {
+        (self.residents).apply_config(&self.context, &api.config, &api.memory_plan, &api.indexes);
     }
 
     pub async fn stop_index(&mut self, name: &str) {

@@ -12,6 +12,7 @@ mod context;
 mod encode;
 mod http;
 mod indexes;
+mod joins;
 mod known_nodes;
 mod node;
 mod node_options;

@@ -327,6 +327,7 @@ async fn start_services(
         has_been_ready: Default::default(),
         draining: CancellationToken::new(),
     };
+    index_set.start_joins(&api);
     Ok((api, index_set))
 }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use lakeseek_cluster::rpc::methods::{COUNT_COLUMN_COPIES_METHOD, COUNT_COPIES_METHOD};
 use lakeseek_index::included::{ColumnSearch, KeyCounts};
 use lakeseek_metadata::{CountRequest, NodeCopies, NodeRecord, forget_node};
+use lakeseek_query::ResidentIndex;
 use lakeseek_runtime::{RetryPolicy, exit_on_panic};
 use lakeseek_types::NodeId;
 use tokio::time::{sleep, timeout};
@@ -72,17 +73,29 @@ async fn maintain_record(context: Arc<NodeContext>, replaced_node_ids: Vec<NodeI
     }
 }
 
-/// The cached rows of an index by another key of the same table can hold any key of `index_name`.
+/// The cached rows of an index by another key of the same table, or of one that joins `index_name`,
+/// can hold any key of that.
 fn remove_unsearchable_results(api: &Api, index_name: &str) {
     let own = api.indexes[index_name].service.versions.get_last_active();
     for (name, index) in api.indexes.iter() {
         let other = index.service.versions.get_last_active();
-        if own.as_ref().zip(other).is_none_or(|(own, other)| {
-            own.table_uuid == other.table_uuid && own.definition.key != other.definition.key
-        }) {
+        let joins = index.service.joins.load();
+        if joins.iter().any(|join| join.config.index == index_name)
+            || own.as_ref().zip(other).is_none_or(|(own, other)| {
+                own.table_uuid == other.table_uuid && own.definition.key != other.definition.key
+            })
+        {
             api.results.remove_results(name);
         }
     }
+}
+
+fn find_resident(api: &Api, index_name: &str) -> Option<Arc<ResidentIndex>> {
+    api.indexes.values().find_map(|index| {
+        let joins = index.service.joins.load();
+        let join = joins.iter().find(|join| join.config.index == index_name)?;
+        Some(join.resident.clone())
+    })
 }
 
 fn may_hold_copies<Target>(api: &Api, request: &CountRequest<Target>) -> Result<bool, String> {
@@ -127,7 +140,8 @@ async fn count_with_retries(
                     .service
                     .prober
                     .count_local_copies(key)?,
-                cached_result_count: shared_api.results.count_results(name, key),
+                cached_result_count: shared_api.results.count_results(name, key)
+                    + find_resident(&shared_api, name).map_or(0, |it| it.count_key_rows(key)),
             })
         });
         task.await?

@@ -97,15 +97,19 @@ impl Reconfiguration {
             .settings
             .limits
             .set_request_limits(config.limits.get_request_limits());
-        self.api.store(Arc::new(Api {
+        let api = Api {
             host_filter: build_host_filter(&config, &self.options),
             config: Arc::new(config),
             memory_plan,
             indexes,
             authenticator: Arc::new(authenticator),
             ..Api::clone(&previous)
-        }));
-        for name in removed_indexes.keys() {
+        };
+        self.indexes.start_joins(&api);
+        self.api.store(Arc::new(api));
+        for (name, index) in &removed_indexes {
+            // An index that joins itself would never be freed.
+            index.service.joins.store(Arc::default());
             self.indexes.stop_index(name).await;
             previous.results.clear();
         }

@@ -18,6 +18,10 @@ pub const ARROW_CONTENT_TYPE: &str = "application/vnd.apache.arrow.stream";
 pub const KEY_ENCODING_HEADER: &str = "lakeseek-key-encoding";
 /// A `stale_reason`: the next version is published once replicas have loaded it.
 pub const REPLICAS_LOADING: &str = "replicas_loading";
+/// A `stale_reason`: the table has a commit that could bring removed rows back.
+pub const ROLLBACK: &str = "rollback";
+/// A `stale_reason`: only a joined snapshot is stale.
+pub const JOINED_INDEX: &str = "joined_index";
 /// A `stale_reason` that refuses lookups: the catalog restricts reads of the table.
 pub const READ_RESTRICTED: &str = "read_restricted";
 /// A `stale_reason` that refuses lookups: the catalog has denied access for an hour.
@@ -33,6 +37,8 @@ pub mod headers {
     pub const STALE: &str = "lakeseek-stale";
     pub const STALE_REASON: &str = "lakeseek-stale-reason";
     pub const LAG_MS: &str = "lakeseek-lag-ms";
+    /// The `joined_snapshots` of a JSON answer, as JSON.
+    pub const JOINED_SNAPSHOTS: &str = "lakeseek-joined-snapshots";
     pub const ROW_COUNT: &str = "lakeseek-row-count";
     /// `hit` if the rows came from the result cache, else `miss`.
     pub const CACHE: &str = "lakeseek-cache";
@@ -208,6 +214,81 @@ pub struct SnapshotInfo {
     /// A snake_case code.
     pub stale_reason: Option<String>,
     pub lag_ms: u64,
+    /// One for each join that the lookup has used. `stale` and `lag_ms` cover these too.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub joined_snapshots: Vec<JoinedSnapshot>,
+}
+
+impl SnapshotInfo {
+    pub fn add_joined_snapshots(&mut self, snapshots: Vec<JoinedSnapshot>) {
+        for joined in &snapshots {
+            self.lag_ms = self.lag_ms.max(joined.lag_ms);
+            if joined.stale && !self.stale {
+                (self.stale, self.stale_reason) = (true, Some(JOINED_INDEX.into()));
+            }
+        }
+        self.joined_snapshots = snapshots;
+    }
+}
+
+/// The snapshot of a joined index that an answer is exact for, and its freshness.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct JoinedSnapshot {
+    /// Of the join.
+    pub name: String,
+    pub index: String,
+    pub snapshot_id: Option<String>,
+    pub snapshot_timestamp: Option<DateTime<Utc>>,
+    pub schema_id: i32,
+    #[schema(value_type = u64)]
+    pub version: Version,
+    pub stale: bool,
+    pub stale_reason: Option<String>,
+    pub lag_ms: u64,
+}
+
+impl JoinedSnapshot {
+    pub fn new(name: &str, index: &str, snapshot: &SnapshotInfo) -> Self {
+        Self {
+            name: name.into(),
+            index: index.into(),
+            snapshot_id: snapshot.snapshot_id.clone(),
+            snapshot_timestamp: snapshot.snapshot_timestamp,
+            schema_id: snapshot.schema_id,
+            version: snapshot.version,
+            stale: snapshot.stale,
+            stale_reason: snapshot.stale_reason.clone(),
+            lag_ms: snapshot.lag_ms,
+        }
+    }
+}
+
+/// An `[[indexes.joins]]` section: a many-to-one left join.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct JoinConfig {
+    /// The prefix of the joined columns in a request.
+    pub name: String,
+    /// The column or struct member whose values are keys of `index`.
+    pub column: String,
+    pub index: String,
+    /// The top-level columns of `index` that lookups may use. The default is all.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub columns: Option<Vec<String>>,
+}
+
+/// A join of an index, on the answering node.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct JoinStatus {
+    pub name: String,
+    pub column: String,
+    pub index: String,
+    /// The columns that a lookup can name as `NAME.COLUMN`. Empty until they are loaded.
+    pub schema: Vec<ColumnInfo>,
+    pub row_count: u64,
+    pub resident_bytes: u64,
+    /// Why the node refuses or forwards the lookups that use this join.
+    pub error: Option<String>,
 }
 
 pub type JsonRow = serde_json::Map<String, Value>;
@@ -449,6 +530,8 @@ pub struct IndexStatus {
     pub key_columns: Vec<String>,
     pub order_column: Option<String>,
     pub schema: Vec<ColumnInfo>,
+    #[serde(default)]
+    pub joins: Vec<JoinStatus>,
     pub file_count: u64,
     pub table_bytes: u64,
     /// The files that are not sorted by the key or have large row groups, which slows lookups.

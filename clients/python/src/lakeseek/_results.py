@@ -26,6 +26,8 @@ class Snapshot:
     lag_ms: int
     # The schema in which the snapshot was read. None from a node that does not report it.
     schema_id: int | None = None
+    # By the name of each join that the lookup has used. `stale` and `lag_ms` cover these too.
+    joined: Mapping[str, "Snapshot"] = field(default_factory=dict, hash=False)
 
 
 @dataclass(frozen=True, slots=True)
@@ -65,6 +67,16 @@ class ColumnInfo(TypedDict):
     required: bool
 
 
+class JoinStatus(TypedDict):
+    name: str
+    column: str
+    index: str
+    schema: list[ColumnInfo]
+    row_count: int
+    resident_bytes: int
+    error: str | None
+
+
 class IndexStatus(TypedDict):
     name: str
     ready: bool
@@ -78,6 +90,7 @@ class IndexStatus(TypedDict):
     key_column: str
     order_column: str | None
     schema: list[ColumnInfo]
+    joins: NotRequired[list[JoinStatus]]
     file_count: int
     table_bytes: int
     unclustered_file_count: int
@@ -170,6 +183,7 @@ def _parse_snapshot(headers: Mapping[str, str]) -> Snapshot:
     snapshot_id = headers.get("lakeseek-snapshot-id")
     timestamp_ms = headers.get("lakeseek-snapshot-timestamp-ms")
     schema_id = headers.get("lakeseek-schema-id")
+    joined_snapshots = json.loads(headers.get("lakeseek-joined-snapshots", "[]"))
     return Snapshot(
         snapshot_id=int(snapshot_id) if snapshot_id else None,
         timestamp=datetime.fromtimestamp(int(timestamp_ms) / 1000, UTC) if timestamp_ms else None,
@@ -178,4 +192,18 @@ def _parse_snapshot(headers: Mapping[str, str]) -> Snapshot:
         stale_reason=headers.get("lakeseek-stale-reason"),
         lag_ms=int(headers["lakeseek-lag-ms"]),
         schema_id=int(schema_id) if schema_id else None,
+        joined={joined["name"]: _parse_joined_snapshot(joined) for joined in joined_snapshots},
+    )
+
+
+def _parse_joined_snapshot(joined: Mapping[str, Any]) -> Snapshot:
+    snapshot_id, timestamp = joined["snapshot_id"], joined["snapshot_timestamp"]
+    return Snapshot(
+        snapshot_id=int(snapshot_id) if snapshot_id else None,
+        timestamp=datetime.fromisoformat(timestamp) if timestamp else None,
+        version=joined["version"],
+        stale=joined["stale"],
+        stale_reason=joined["stale_reason"],
+        lag_ms=joined["lag_ms"],
+        schema_id=joined["schema_id"],
     )

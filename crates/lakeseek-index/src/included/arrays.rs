@@ -170,16 +170,11 @@ impl RowBuffer {
 
 /// Returns `row_count` copies of `key`.
 pub fn build_key_array(key: &Key, row_count: usize, data_type: &DataType) -> Result<ArrayRef> {
-    let value = match (data_type, key.as_bytes().try_into()) {
-        (DataType::Int32 | DataType::Int64 | DataType::Date32, Ok(bytes)) => {
-            Value::Integer(i64::from_le_bytes(bytes))
-        }
-        _ => Value::Bytes(key.as_bytes()),
-    };
+    let value = Value::from_key(key.as_bytes(), data_type);
     build_array(&vec![value; row_count], data_type)
 }
 
-pub(super) fn build_array(values: &[Value], data_type: &DataType) -> Result<ArrayRef> {
+pub(crate) fn build_array(values: &[Value], data_type: &DataType) -> Result<ArrayRef> {
     let holds_integers = data_type.is_primitive() && !matches!(data_type, DataType::Decimal128(..))
         || *data_type == DataType::Boolean;
     let (mut integer_count, mut null_count) = (0, 0);

@@ -20,6 +20,7 @@ mod rows;
 
 pub(crate) use address::{BlockAddress, read_addresses, write_addresses};
 pub use address::{Level, ValueBlock, ValueObject, get_segment_name};
+pub(crate) use arrays::build_array;
 pub use arrays::{EncodedRows, build_key_array};
 pub use block::contains_block;
 pub use block_only::FoundRow;
@@ -28,4 +29,5 @@ pub(crate) use covering::clear_covering_columns;
 pub use covering::{CoveringDecoder, CoveringEncoder, CoveringHeader};
 pub use objects::FinishedObject;
 pub use rewrite::{KeyBatch, LostBlocks, RewriteOptions, ValueRead, ValueRewriter};
+pub(crate) use rows::Value;
 pub use rows::{InlineRows, RowBuffer, hash_row};

@@ -10,6 +10,7 @@
 
 use std::ops::Range;
 
+use arrow::datatypes::DataType;
 use bytes::Bytes;
 use lakeseek_types::{Entry, FileId, Location, RowSet, iter_included_rows};
 use serde::{Deserialize, Serialize};
@@ -24,13 +25,23 @@ const INTEGER_TAG: u64 = 1;
 const FIRST_LENGTH_TAG: u64 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Value<'a> {
+pub(crate) enum Value<'a> {
     Null,
     Integer(i64),
     Bytes(&'a [u8]),
 }
 
 impl<'a> Value<'a> {
+    /// `key` is the canonical form of a value of `data_type`.
+    pub fn from_key(key: &'a [u8], data_type: &DataType) -> Self {
+        match (data_type, key.try_into()) {
+            (DataType::Int32 | DataType::Int64 | DataType::Date32, Ok(bytes)) => {
+                Self::Integer(i64::from_le_bytes(bytes))
+            }
+            _ => Self::Bytes(key),
+        }
+    }
+
     #[inline]
     pub fn write(self, output: &mut Vec<u8>) {
         match self {

@@ -1,4 +1,4 @@
-//! A column, or a member of a struct column.
+//! A column, or a member of a struct column. A join is a struct of the joined columns.
 
 use std::sync::Arc;
 
@@ -9,27 +9,41 @@ use arrow::row::{RowConverter, SortField};
 use lakeseek_source::{Field, FieldIds, FieldType, TableSchema};
 
 use crate::error::{ErrorCode, Result};
+use crate::join::BoundJoin;
 
 #[derive(Clone)]
 pub(crate) struct ColumnPath {
     /// Named with dots.
     pub field: ArrowField,
+    /// The column that must be decoded.
     pub root_field_id: i32,
     root_name: String,
     member_indexes: Vec<usize>,
+    join: Option<Arc<BoundJoin>>,
+}
+
+/// A column whose own name has dots takes precedence over a member.
+pub(super) fn split_name<'a>(schema: &TableSchema, name: &'a str) -> Vec<&'a str> {
+    match schema.find_by_name(name) {
+        Some(_) => vec![name],
+        None => name.split('.').collect(),
+    }
 }
 
 impl ColumnPath {
-    /// A column whose own name has dots takes precedence over a member.
     pub fn from_name(schema: &TableSchema, name: &str) -> Result<Self> {
-        match schema.find_by_name(name) {
-            Some(_) => Self::from_parts(schema, &[name]),
-            None => Self::from_parts(schema, &name.split('.').collect::<Vec<_>>()),
-        }
+        Self::from_parts(&schema.fields, &split_name(schema, name))
+    }
+
+    /// `parts` start with the name of `join`.
+    pub fn from_join(join: Arc<BoundJoin>, parts: &[impl AsRef<str>]) -> Result<Self> {
+        let mut path = Self::from_parts(std::slice::from_ref(&join.field), parts)?;
+        path.join = Some(join);
+        Ok(path)
     }
 
     /// `parts` is not empty.
-    pub fn from_parts(schema: &TableSchema, parts: &[impl AsRef<str>]) -> Result<Self> {
+    pub fn from_parts(columns: &[Field], parts: &[impl AsRef<str>]) -> Result<Self> {
         let parts: Vec<_> = parts.iter().map(AsRef::as_ref).collect();
         let name = parts.join(".");
         let find_index = |fields: &[Field], depth: usize| {
@@ -50,7 +64,7 @@ impl ColumnPath {
                 ))
             })
         };
-        let root = &schema.fields[find_index(&schema.fields, 0)?];
+        let root = &columns[find_index(columns, 0)?];
         let (mut field, mut member_indexes) = (root, Vec::new());
         for depth in 1..parts.len() {
             let members = match &field.field_type {
@@ -66,15 +80,28 @@ impl ColumnPath {
             root_field_id: root.id,
             root_name: root.name.clone(),
             member_indexes,
+            join: None,
         })
+    }
+
+    /// Returns whether the values are those of the table's column `field_id`.
+    pub fn is_column(&self, field_id: i32) -> bool {
+        self.root_field_id == field_id && self.join.is_none()
+    }
+
+    /// The path is not of a join.
+    pub fn get_root<'a>(&self, batch: &'a RecordBatch) -> Result<&'a ArrayRef> {
+        Ok(batch.column(batch.schema_ref().index_of(&self.root_name)?))
     }
 
     /// A member of a null struct is null.
     pub fn read_values(&self, batch: &RecordBatch) -> Result<ArrayRef> {
-        let mut values = batch
-            .column(batch.schema_ref().index_of(&self.root_name)?)
-            .clone();
-        for &index in &self.member_indexes {
+        let mut member_indexes = self.member_indexes.iter().copied();
+        let mut values = match &self.join {
+            Some(join) => join.read_values(batch, member_indexes.next())?,
+            None => self.get_root(batch)?.clone(),
+        };
+        for index in member_indexes {
             let member = values.as_struct().column(index).clone();
             values = if values.null_count() == 0 || member.data_type().is_null() {
                 member

@@ -78,7 +78,7 @@ impl Filter {
                 combined.unwrap_or_default()
             }
             Self::Not(operand) => operand.bound_order_column(field_id, !is_negated),
-            Self::Test((operand, test)) if operand.column.root_field_id == field_id => test
+            Self::Test((operand, test)) if operand.column.is_column(field_id) => test
                 .to_range(is_negated)
                 .map_or((OrderRange::ALL, false), |range| {
                     operand.bound_column(range)

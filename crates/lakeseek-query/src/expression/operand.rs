@@ -14,16 +14,36 @@ use lakeseek_types::{OrderRange, OrderType, read_order_values};
 use super::calendar::{
     NANOSECONDS_PER_SECOND, Period, SECONDS_PER_DAY, TimeField, find_year_start,
 };
-use super::column_path::{ColumnPath, normalize_floats};
+use super::column_path::{ColumnPath, normalize_floats, split_name};
 use super::syntax::{OperandSyntax, TimeFunction, parse_operand};
 use super::time_zone::TimeZone;
 use crate::error::{ErrorCode, Result};
+use crate::join::JoinBinder;
 
 /// What the names and constants of a request are resolved against.
 #[derive(Clone, Copy)]
 pub(super) struct Scope<'a> {
     pub schema: &'a TableSchema,
     pub time_zone: &'a TimeZone,
+    pub joins: &'a JoinBinder<'a>,
+}
+
+impl Scope<'_> {
+    /// As [`ColumnPath::from_name`], with the joined columns.
+    pub fn resolve_name(self, name: &str) -> Result<ColumnPath> {
+        self.resolve_parts(&split_name(self.schema, name))
+    }
+
+    /// A column takes precedence over a join.
+    fn resolve_parts(self, parts: &[impl AsRef<str>]) -> Result<ColumnPath> {
+        let root_name = parts[0].as_ref();
+        if self.schema.find_by_name(root_name).is_none()
+            && let Some(join) = self.joins.bind_join(root_name, self.schema)?
+        {
+            return ColumnPath::from_join(join, parts);
+        }
+        ColumnPath::from_parts(&self.schema.fields, parts)
+    }
 }
 
 pub(crate) struct Operand {
@@ -43,7 +63,7 @@ struct TimeCall {
 impl Operand {
     /// `text` is a term of the request's `parameter`. A column's own name takes precedence over SQL.
     pub(super) fn from_text(text: &str, parameter: &str, scope: Scope<'_>) -> Result<Self> {
-        match ColumnPath::from_name(scope.schema, text) {
+        match scope.resolve_name(text) {
             Ok(column) => Ok(Self::from_column(column)),
             Err(error) if !text.contains(['(', '"']) => Err(error),
             Err(_) => Self::bind(&parse_operand(text, parameter)?, scope),
@@ -59,7 +79,7 @@ impl Operand {
     }
 
     pub(super) fn bind(syntax: &OperandSyntax, scope: Scope<'_>) -> Result<Self> {
-        let column = ColumnPath::from_parts(scope.schema, &syntax.column_parts)?;
+        let column = scope.resolve_parts(&syntax.column_parts)?;
         let Some(function) = syntax.function else {
             return Ok(Self::from_column(column));
         };

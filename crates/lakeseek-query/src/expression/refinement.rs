@@ -15,6 +15,7 @@ use super::filter::Filter;
 use super::operand::Scope;
 use crate::binding::OrderSetting;
 use crate::error::{ErrorCode, Result};
+use crate::join::JoinBinder;
 use crate::{Operation, Query};
 
 pub(crate) struct Refinement {
@@ -27,6 +28,8 @@ pub(crate) struct Refinement {
     output_columns: Vec<ColumnPath>,
     pub aggregation: Option<Arc<Aggregation>>,
     pub output_schema: SchemaRef,
+    /// Equal on all nodes for equal joins to equal rows. Zero without a join.
+    pub join_digest: u128,
 }
 
 impl Refinement {
@@ -42,13 +45,16 @@ impl Refinement {
             Columns::CommaSeparated(text) => text.contains('.'),
             Columns::List(names) => names.iter().any(|name| name.contains('.')),
         };
-        if condition.is_none() && !is_aggregate && !request.columns.as_ref().is_some_and(has_dot) {
+        let has_members =
+            query.joins.get().is_some() || request.columns.as_ref().is_some_and(has_dot);
+        if condition.is_none() && !is_aggregate && !has_members {
             return Ok(None);
         }
         let schema = &manifest.schema;
         let scope = Scope {
             schema,
             time_zone: &query.time_zone,
+            joins: &JoinBinder::new(query),
         };
         let filter = condition
             .map(|condition| Filter::bind(condition, scope))
@@ -78,7 +84,7 @@ impl Refinement {
                 .iter()
                 .all(|column| column.field.name() != name)
             {
-                output_columns.push(ColumnPath::from_name(schema, name)?);
+                output_columns.push(scope.resolve_name(name)?);
             }
         }
         let output_schema = match &aggregation {
@@ -107,6 +113,7 @@ impl Refinement {
             output_columns,
             aggregation: aggregation.map(Arc::new),
             output_schema,
+            join_digest: scope.joins.compute_digest(),
         }))
     }
 

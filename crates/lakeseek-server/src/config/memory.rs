@@ -4,7 +4,7 @@ use std::num::NonZero;
 
 use anyhow::ensure;
 use bytesize::{ByteSize, GIB, KIB, MIB};
-use lakeseek_indexer::SLOT_MEMORY_BYTES;
+use lakeseek_indexer::{IndexConfig, SLOT_MEMORY_BYTES};
 use lakeseek_runtime::MemoryShares;
 use sysinfo::{Process, ProcessesToUpdate, System};
 
@@ -22,6 +22,11 @@ const BYTES_PER_SHARD: u64 = 32 * KIB;
 pub(super) const MIN_MEMORY_BYTES: u64 = 256 * MIB;
 /// The part of the limit that allows one connection. An idle one takes about a tenth of this.
 const BYTES_PER_CONNECTION: u64 = 192 * KIB;
+/// A resident index takes this many quarters of its `max_resident_size`: two versions that share no
+/// row, and the rows that wait for their insertion.
+const RESIDENT_QUARTER_COUNT: u64 = 9;
+/// By default, the joined indexes together may have this fraction of the memory for reservations.
+const DEFAULT_RESIDENT_DIVISOR: u64 = 5;
 
 #[derive(Clone, Copy, Debug)]
 pub struct MemoryPlan {
@@ -33,6 +38,14 @@ pub struct MemoryPlan {
     pub segment_cache_bytes: u64,
     pub max_connection_count: u64,
     pub shares: MemoryShares,
+    default_resident_bytes: u64,
+}
+
+impl MemoryPlan {
+    /// Returns the `max_resident_size` of a joined index, or its default.
+    pub fn get_max_resident_bytes(&self, index: &IndexConfig) -> u64 {
+        (index.max_resident_size).map_or(self.default_resident_bytes, |size| size.as_u64())
+    }
 }
 
 impl Config {
@@ -72,7 +85,22 @@ impl Config {
             ByteSize(max_shard_bytes),
             ByteSize(shard_bytes)
         );
-        let total_bytes = free_bytes - index_bytes - shard_bytes;
+        let unassigned_bytes = free_bytes - index_bytes - shard_bytes;
+        let joined_count = self.iter_joined_indexes().count().max(1) as u64;
+        let default_resident_bytes = unassigned_bytes / DEFAULT_RESIDENT_DIVISOR / joined_count;
+        let resident_bytes = self
+            .iter_joined_indexes()
+            .map(|it| (it.max_resident_size).map_or(default_resident_bytes, |size| size.as_u64()))
+            .fold(0, u64::saturating_add);
+        ensure!(
+            resident_bytes <= unassigned_bytes / 3,
+            "limits.max_memory ({}) allows {} for joined indexes, and their max_resident_size totals \
+             {}; raise max_memory, or lower max_resident_size",
+            ByteSize(limit_bytes),
+            ByteSize(unassigned_bytes / 3),
+            ByteSize(resident_bytes)
+        );
+        let total_bytes = unassigned_bytes - resident_bytes * RESIDENT_QUARTER_COUNT / 4;
         let min_indexing_bytes = MemoryShares::add_headroom(SLOT_MEMORY_BYTES).min(total_bytes / 2);
         let indexing_cap = limits
             .max_indexing_memory
@@ -83,6 +111,7 @@ impl Config {
             file_cache_bytes: (limit_bytes / 20).min(GIB),
             segment_cache_bytes: (limit_bytes / 20).min(GIB),
             max_connection_count: limit_bytes / BYTES_PER_CONNECTION,
+            default_resident_bytes,
             shares: MemoryShares {
                 limit_bytes,
                 total_bytes,

@@ -4,6 +4,7 @@ mod auth;
 mod catalog;
 mod changes;
 mod index;
+mod joins;
 mod limits;
 mod location;
 mod memory;
@@ -286,6 +287,7 @@ impl Config {
                 index.name
             );
             self.validate_index(index)
+                .and_then(|()| self.validate_joins(index))
                 .with_context(|| format!("index {:?}", index.name))?;
         }
         self.auth.validate(&self.indexes)

@@ -17,7 +17,7 @@ use lakeseek_cluster::rpc::methods::FORWARD_LOOKUP_METHOD;
 use lakeseek_metadata::ConfiguredDefinition;
 use lakeseek_query::{ErrorCode, KeyPermission, LookupError, Operation, Query};
 use lakeseek_types::PerKeyPart;
-use lakeseek_types::wire::{Explain, LookupRequest, SnapshotInfo};
+use lakeseek_types::wire::{Explain, JoinConfig, LookupRequest, SnapshotInfo};
 use parking_lot::Mutex;
 use prometheus::{IntCounterVec, register_int_counter_vec};
 use serde::{Deserialize, Serialize};
@@ -44,7 +44,7 @@ const BUDGET_PER_SECOND: f64 = 20.0;
 static FORWARDED_LOOKUPS: LazyLock<IntCounterVec> = LazyLock::new(|| {
     register_int_counter_vec!(
         "lakeseek_forwarded_lookups_total",
-        "Lookups that were sent to a peer, by cause (starting, ejected, failed) and whether it answered",
+        "Lookups that were sent to a peer, by cause (starting, ejected, join, failed) and whether it answered",
         &["cause", "answered"]
     )
     .expect("the metric name is unique")
@@ -55,6 +55,8 @@ static FORWARDED_LOOKUPS: LazyLock<IntCounterVec> = LazyLock::new(|| {
 pub(super) enum ForwardingCause {
     Starting,
     Ejected,
+    /// The node lacks the active version of a joined index.
+    Join,
     Failed,
 }
 
@@ -90,6 +92,7 @@ struct ForwardedLookup {
     index_name: String,
     /// A peer with other settings declines.
     definition: ConfiguredDefinition,
+    joins: Vec<JoinConfig>,
     operation: Operation,
     format: Format,
     request: LookupRequest,
@@ -118,6 +121,8 @@ impl Lookup<'_> {
             ForwardingCause::Ejected
         } else if self.is_index_starting() {
             ForwardingCause::Starting
+        } else if self.index.service.lacks_joined_version(self.query) {
+            ForwardingCause::Join
         } else {
             return None;
         };
@@ -168,10 +173,13 @@ impl Lookup<'_> {
     async fn answer_locally(&self) -> Result<EncodedAnswer, LookupError> {
         let Self { api, query, .. } = *self;
         let mut measurement = api.health.start_measurement(query.arrival);
-        if query.operation == Operation::Batch || query.request.min_version.is_some() {
+        let service = &self.index.service;
+        if query.operation == Operation::Batch
+            || query.request.min_version.is_some()
+            || service.lacks_joined_version(query)
+        {
             measurement.exclude_lookup();
         }
-        let service = &self.index.service;
         let mut answer = pin!(answer_and_encode(
             api,
             self.index_name,
@@ -266,6 +274,7 @@ impl Lookup<'_> {
         let lookup = ForwardedLookup {
             index_name: self.index_name.into(),
             definition: self.index.service.get_configured_definition().clone(),
+            joins: list_joins(self.index),
             operation: query.operation,
             format: self.format,
             request,
@@ -305,6 +314,11 @@ impl Lookup<'_> {
     }
 }
 
+fn list_joins(index: &ServedIndex) -> Vec<JoinConfig> {
+    let joins = index.service.joins.load();
+    joins.iter().map(|join| join.config.clone()).collect()
+}
+
 /// Throttling and lag affect all nodes alike.
 fn is_node_failure(error: &LookupError) -> bool {
     match error.code {
@@ -331,6 +345,7 @@ impl ForwardedLookup {
         let index_name = &self.index_name;
         let index = (api.indexes.get(index_name))
             .filter(|index| *index.service.get_configured_definition() == self.definition)
+            .filter(|index| list_joins(index) == self.joins)
             .ok_or_else(|| format!("this node has other settings for index {index_name}"))?;
         check_format(api, index_name).map_err(|error| error.message)?;
         let mut query = Query::new(self.operation, self.request, &api.engine.settings)
@@ -345,6 +360,9 @@ impl ForwardedLookup {
         };
         if lookup.is_index_starting() && !api.health.is_ejected() {
             return Err(format!("index {index_name} is starting on this node"));
+        }
+        if index.service.lacks_joined_version(&query) {
+            return Err(format!("this node lacks a joined index of {index_name}"));
         }
         Ok(lookup.answer_locally().await)
     }

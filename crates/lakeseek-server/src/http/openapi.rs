@@ -80,6 +80,7 @@ const ANSWER_HEADERS: &[(&str, &str, bool)] = &[
     (headers::STALE, "boolean", true),
     (headers::STALE_REASON, "string", false),
     (headers::LAG_MS, "integer", true),
+    (headers::JOINED_SNAPSHOTS, "string", false),
     (headers::ROW_COUNT, "integer", true),
     (headers::NEXT_CURSOR, "string", false),
     (headers::CACHE, "string", true),

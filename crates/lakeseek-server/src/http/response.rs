@@ -20,7 +20,7 @@ use crate::encode::{Format, Output};
 const JSON_CONTENT_TYPE: &str = "application/json";
 
 /// In the order of the values in `build_answer`. A name is validated at compile time.
-static ANSWER_HEADER_NAMES: [HeaderName; 10] = [
+static ANSWER_HEADER_NAMES: [HeaderName; 11] = [
     HeaderName::from_static(headers::SNAPSHOT_ID),
     HeaderName::from_static(headers::SNAPSHOT_TIMESTAMP_MS),
     HeaderName::from_static(headers::SCHEMA_ID),
@@ -28,6 +28,7 @@ static ANSWER_HEADER_NAMES: [HeaderName; 10] = [
     HeaderName::from_static(headers::STALE),
     HeaderName::from_static(headers::STALE_REASON),
     HeaderName::from_static(headers::LAG_MS),
+    HeaderName::from_static(headers::JOINED_SNAPSHOTS),
     HeaderName::from_static(headers::ROW_COUNT),
     HeaderName::from_static(headers::NEXT_CURSOR),
     HeaderName::from_static(headers::CACHE),
@@ -171,6 +172,9 @@ pub(super) fn build_answer(answer: EncodedAnswer, format: Format) -> HttpRespons
         choose_text(snapshot.stale, ["false", "true"]),
         from_text(snapshot.stale_reason),
         Some(snapshot.lag_ms.into()),
+        Some(&snapshot.joined_snapshots)
+            .filter(|snapshots| !snapshots.is_empty())
+            .and_then(|snapshots| HeaderValue::try_from(serialize_json(snapshots)).ok()),
         Some(output.row_count.into()),
         from_text(output.next_cursor),
         choose_text(is_cached, ["miss", "hit"]),
@@ -202,6 +206,8 @@ pub(super) fn get_status(code: ErrorCode) -> StatusCode {
         | ErrorCode::ResponseTooLarge
         | ErrorCode::SumOverflow
         | ErrorCode::TooManyGroups
+        | ErrorCode::AmbiguousJoin
+        | ErrorCode::JoinTooLarge
         | ErrorCode::UnreadableFile
         | ErrorCode::UnsupportedColumn => StatusCode::UNPROCESSABLE_ENTITY,
         ErrorCode::NotReady

@@ -15,7 +15,7 @@ use lakeseek_metadata::{VersionManifest, VersionState};
 use lakeseek_query::{ErrorCode, IndexService, LookupError};
 use lakeseek_types::redaction::redact_urls;
 use lakeseek_types::wire::{
-    BlockedStatus, ClusterStatus, ColumnInfo, IndexRouting, IndexStatus, LayoutStatus, LostNode,
+    BlockedStatus, ClusterStatus, IndexRouting, IndexStatus, JoinStatus, LayoutStatus, LostNode,
     Topology, UnreadableFileStatus,
 };
 
@@ -196,6 +196,10 @@ fn check_prerequisites(api: &Api, name: &str, index: &ServedIndex) -> Result<(),
     } else if index.service.prober.is_loading() && !api.has_been_ready.load(Ordering::Relaxed) {
         // Later, all nodes load a new index at the same time, and answer from the store meanwhile.
         "loading its shards"
+    } else if (index.service.joins.load().iter()).any(|join| join.resident.is_starting())
+        && !api.has_been_ready.load(Ordering::Relaxed)
+    {
+        "loading the indexes that it joins"
     } else {
         return Ok(());
     };
@@ -258,6 +262,12 @@ pub(super) async fn describe_index(
         key_columns: status.key_columns,
         order_column: status.order_column,
         schema: status.schema,
+        joins: Vec::from_iter(status.joins.into_iter().map(|join| JoinStatus {
+            name: join.name,
+            column: join.column,
+            schema: join.schema,
+            ..JoinStatus::default()
+        })),
         ..IndexStatus::default()
     }
 }
@@ -344,12 +354,8 @@ pub(super) async fn build_index_status(
     } = &*state.manifest;
     let find_name = |field_id| schema.find_by_id(field_id).map(|field| field.name.clone());
     let key_names = schema.find_key_names(definition.key).unwrap_or_default();
-    let columns = schema.fields.iter().map(|field| ColumnInfo {
-        id: field.id,
-        name: field.name.clone(),
-        type_name: field.field_type.to_string(),
-        required: field.is_required,
-    });
+    let columns = (schema.fields.iter()).map(|field| state.manifest.describe_column(field));
+    let joins = service.joins.load();
     let unreadable_files: BTreeMap<_, _> = state
         .manifest
         .unreadable_files
@@ -381,6 +387,7 @@ pub(super) async fn build_index_status(
         key_columns: key_names.to_vec(),
         order_column,
         schema: columns.collect(),
+        joins: joins.iter().map(|it| it.describe_join(schema)).collect(),
         file_count: totals.file_count,
         table_bytes: totals.table_bytes,
         unclustered_file_count: unclustered_files.count_files(),

@@ -29,7 +29,7 @@ pub struct Arguments {
     /// Exclusive upper bound on the order column.
     #[arg(long, allow_negative_numbers = true)]
     to: Option<String>,
-    /// Comma-separated column names [default: all].
+    /// Comma-separated column names, with JOIN.COLUMN for joined ones [default: all of the table].
     #[arg(long)]
     columns: Option<String>,
     /// A SQL predicate that rows must satisfy, such as "ms_played > 30000 AND NOT skipped".
@@ -195,6 +195,10 @@ fn write_footer(output: &mut impl Write, response: &RowsResponse) -> io::Result<
         snapshot.snapshot_id.as_deref().unwrap_or("none"),
         snapshot.lag_ms as f64 / 1000.0
     )?;
+    for joined in &snapshot.joined_snapshots {
+        let snapshot_id = joined.snapshot_id.as_deref().unwrap_or("none");
+        writeln!(output, "join {}: snapshot {snapshot_id}", joined.name)?;
+    }
     if let Some(reason) = &snapshot.stale_reason {
         writeln!(output, "warning: this snapshot is stale ({reason})")?;
     }

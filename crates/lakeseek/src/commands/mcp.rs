@@ -7,7 +7,7 @@ use std::num::NonZeroU64;
 
 use anyhow::{Context, bail, ensure};
 use futures::future::try_join_all;
-use lakeseek_client::wire::{IndexStatus, RowsResponse};
+use lakeseek_client::wire::{ColumnInfo, IndexStatus, RowsResponse};
 use lakeseek_client::{Client, Columns, Format, KeyParts, KeyText, LookupRequest, Order};
 use rmcp::handler::server::wrapper::Parameters;
 use rmcp::model::{CallToolResult, ContentBlock};
@@ -75,7 +75,8 @@ struct RowsParameters {
     /// AND, OR and NOT. A column may be inside date_trunc('day', x) or extract(hour FROM x).
     /// Example: device = 'phone' AND extract(isodow FROM played_at) = 7
     filter: Option<String>,
-    /// The columns to return, with dots for members of structs. The default is all.
+    /// The columns to return, with dots for members of structs. The default is all, apart from
+    /// joined_columns.
     columns: Option<Names>,
     /// Whether to return the highest order values (the newest rows) first.
     #[serde(default)]
@@ -151,6 +152,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 impl LookupTools {
     /// List the indexes, each with its key column, order column and columns. A call that
     /// uses only the key column, the order column and included_columns is much faster.
+    /// joined_columns, such as names, work like the others in columns, filter, group_by and
+    /// aggregates, and need no further call.
     #[tool(annotations(read_only_hint = true, open_world_hint = false))]
     async fn list_indexes(&self) -> CallToolResult {
         build_tool_result(self.fetch_indexes().await.map(|statuses| {
@@ -311,6 +314,14 @@ impl LookupTools {
 }
 
 fn describe_index(status: &IndexStatus) -> Value {
+    let joined_columns = status.joins.iter().flat_map(|join| {
+        join.schema.iter().map(|column| ColumnInfo {
+            name: format!("{}.{}", join.name, column.name),
+            // A row without a match has null.
+            required: false,
+            ..column.clone()
+        })
+    });
     json!({
         "name": status.name,
         "ready": status.ready,
@@ -318,6 +329,7 @@ fn describe_index(status: &IndexStatus) -> Value {
         "key_columns": status.key_columns,
         "order_column": status.order_column,
         "columns": status.schema,
+        "joined_columns": Vec::from_iter(joined_columns),
         "included_columns": status.included_columns,
     })
 }

@@ -138,6 +138,14 @@ fn write_notices(output: &mut impl Write, index: &IndexStatus) -> io::Result<()>
             index.name, refusals.count, refusals.code, refusals.message
         )?;
     }
+    for join in &index.joins {
+        let state = join.error.clone().unwrap_or_else(|| {
+            let size = ByteSize(join.resident_bytes);
+            format!("{} rows take {size} on this node", join.row_count)
+        });
+        let (name, joined) = (&index.name, &join.index);
+        writeln!(output, "\n{name}: join {} to {joined}: {state}", join.name)?;
+    }
     if let Some(file) = index.unreadable_files.first() {
         writeln!(
             output,

@@ -62,6 +62,9 @@ function* createIndexNotes(index) {
   if (blocked) {
     yield createElement("p", { className: "error" }, `${name}: ${blocked.reason}: ${blocked.message}`);
   }
+  for (const join of index.joins.filter((join) => join.error)) {
+    yield createElement("p", { className: "error" }, `${name}: join ${join.name}: ${join.error}`);
+  }
   for (const { message } of unreadableFiles.slice(0, 3)) {
     yield createElement("p", { className: "error" }, `${name}: ${message}`);
   }
