@@ -233,6 +233,23 @@ def test_vended_keys_go_to_the_endpoint_of_the_catalog_configuration(
     wait_for_key_use(cluster.nodes, vending.store, "TEMPORARY0")
 
 
+def test_cross_region_access_signs_for_the_region_of_the_bucket(
+    start_cluster, rest_lake, gateway, vending
+):
+    def redirect_other_regions(request):
+        signature = request.headers.get("Authorization", "")
+        if request.path.startswith("/lake") and "/eu-north-1/" not in signature:
+            return 301, b"", {"x-amz-bucket-region": "eu-north-1"}
+        return vending.store.authorize_request(request)
+
+    table, gateway.vended_endpoint = rest_lake.create_table(), None
+    setting = {"s3.cross-region-access-enabled": "true"}
+    add_reply_members(vending.proxy, "overrides", {"overrides": setting})
+    with MockServer(redirect_other_regions) as store:
+        cluster = start_cluster(vending.config | {"storage": {"endpoint": store.url}})
+        assert_commit_is_served(cluster, table, seed=1)
+
+
 def test_vended_entry_without_s3_keys_hides_no_other(start_cluster, rest_lake, gateway, vending):
     def add_hadoop_entry(reply):
         entry = {"prefix": table.location(), "config": {"fs.s3a.access.key": "other"}}

@@ -8,6 +8,7 @@
 
 #![forbid(unsafe_code)]
 
+mod aws_partitions;
 mod bare_keys;
 mod bulk_hedging;
 mod clients;
@@ -34,6 +35,7 @@ mod throttling;
 mod transfer;
 mod usage;
 
+pub use aws_partitions::{get_aws_domain, is_aws_endpoint};
 pub use config::{AzureConfig, GcsConfig, PathMapping, Secret, StorageConfig};
 pub use credentials::delegated::DelegatedCredential;
 pub use error::{RejectionKind, Result, StorageError};

@@ -43,11 +43,12 @@ pub(crate) struct RemoteObject {
 }
 
 /// A table's metadata chooses the host of its URLs, so credentials go to no other domain.
-pub(crate) const AZURE_DOMAINS: [&str; 4] = [
+pub(crate) const AZURE_DOMAINS: [&str; 5] = [
     "core.windows.net",
     "core.chinacloudapi.cn",
     "core.usgovcloudapi.net",
     "fabric.microsoft.com",
+    "storage.azure.net",
 ];
 
 impl ObjectUrl {
@@ -112,8 +113,8 @@ fn is_bucket_name(name: &str) -> bool {
 
 /// Returns the Blob host of the Azure account that has the Blob or Data Lake host `host`.
 fn find_blob_host(host: &str) -> Option<String> {
-    let (account, rest) = host.split_once('.')?;
-    let domain = rest.strip_prefix("dfs.").or(rest.strip_prefix("blob."))?;
+    // The account's name can be followed by a DNS zone, as in `account.z18`.
+    let (account, domain) = host.split_once(".dfs.").or(host.split_once(".blob."))?;
     (is_bucket_name(account) && AZURE_DOMAINS.contains(&domain))
         .then(|| format!("{account}.blob.{domain}"))
 }
@@ -130,6 +131,17 @@ pub fn join_url(base_url: &str, relative_path: &str) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_azure_host_may_have_a_dns_zone_but_no_other_domain() {
+        let host = find_blob_host("lake.z18.dfs.storage.azure.net");
+        assert_eq!(host.as_deref(), Some("lake.z18.blob.storage.azure.net"));
+        assert_eq!(
+            find_blob_host("lake.z18.dfs.storage.azure.net.invalid"),
+            None
+        );
+        assert_eq!(find_blob_host("store.invalid#.dfs.storage.azure.net"), None);
+    }
 
     #[test]
     fn parses_every_spelling_of_a_local_path() {

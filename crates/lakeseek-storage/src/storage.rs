@@ -330,6 +330,17 @@ impl Storage {
         clients.read_retention(url, &object).await
     }
 
+    /// Returns the region that S3 reports for the bucket of `url`, if it reports one.
+    pub async fn read_bucket_region(&self, url: &str) -> Result<Option<String>> {
+        match (self.resolve_url(url)?, self.get_routes()) {
+            (ObjectUrl::Remote(object), Some(routes)) if object.service == Service::S3 => {
+                let clients = routes.find_clients(&object);
+                clients.read_bucket_region(url, &object.bucket).await
+            }
+            _ => Ok(None),
+        }
+    }
+
     /// Returns the reads per second of the object `url` that leave the store room for its writes.
     pub fn get_max_read_rate(&self, url: &str) -> Option<u32> {
         match self.resolve_url(url) {
@@ -418,7 +429,7 @@ impl Storage {
         .map(drop)
     }
 
-    /// Writes the object if `condition` holds. Repeats only a request that the store refused.
+    /// Writes the object if `condition` holds. Repeats only a request that the store refused or throttled.
     ///
     /// After an error the outcome is unknown: the write may have happened, or may still happen.
     pub async fn put_if(

@@ -183,16 +183,28 @@ impl HttpService for Adapter {
             }
             return Ok(response);
         }
-        // The store did not execute a refused request, so even a conditional write is repeated.
+        // `object_store` repeats no conditional write. The store did not execute a refused one, but
+        // may have executed one that it answered with status 503.
+        let mut uncertain_error = None;
         for delay in REFUSAL_DELAYS {
-            if !error
-                .as_ref()
-                .is_some_and(ErrorResponse::is_temporary_refusal)
-            {
-                break;
+            match &error {
+                Some(error) if error.is_temporary_refusal() => {}
+                // After a `Retry-After`, the caller's condition would be outdated.
+                Some(error)
+                    if error.is_throttled()
+                        && error.retry_after.is_none()
+                        && is_conditional_write(&request) =>
+                {
+                    uncertain_error = Some(error.clone());
+                }
+                _ => break,
             }
             tokio::time::sleep(delay).await;
             (response, error) = self.send_request(request.clone(), true).await?;
+        }
+        // The repetition may conflict with the first write, so only its success proves an outcome.
+        if let Some(error) = uncertain_error.filter(|_| error.is_some()) {
+            return Err(HttpError::new(HttpErrorKind::Interrupted, error));
         }
         let is_write_conflict =
             !request.method().is_safe() && matches!(response.status().as_u16(), 409 | 412);
@@ -213,6 +225,14 @@ impl HttpService for Adapter {
             .map_err(|error| convert_error(HttpErrorKind::Interrupted, error))?;
         Ok(HttpResponse::from_parts(head, page.into()))
     }
+}
+
+fn is_conditional_write(request: &HttpRequest) -> bool {
+    let names = ["if-match", "if-none-match", "x-goog-if-generation-match"];
+    request.method() == Method::PUT
+        && names
+            .iter()
+            .any(|name| request.headers().contains_key(*name))
 }
 
 fn has_parameter(request: &HttpRequest, prefixes: &[&str]) -> bool {

@@ -1,15 +1,16 @@
 //! Requests for which `object_store` has no operation.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use lakeseek_runtime::RetryPolicy;
 use object_store::ClientOptions;
-use object_store::client::{HttpClient, HttpConnector, HttpRequest};
+use object_store::client::{HttpClient, HttpConnector, HttpRequest, HttpRequestBody};
 use parking_lot::Mutex;
 use tokio::runtime;
 
-use super::AdapterConnector;
+use super::{AdapterConnector, ErrorObserver};
 use crate::error_response::{ErrorHeaders, ErrorResponse};
 use crate::stall::retry_if_stalled;
 use crate::{Result, StorageError};
@@ -53,6 +54,22 @@ impl DirectClient {
         };
         let is_retryable = |error: &_| matches!(error, StorageError::Unavailable { .. });
         RetryPolicy::TRANSIENT.run(send_once, is_retryable).await
+    }
+
+    /// Returns the headers of the reply to an unsigned HEAD of `request_url`. Errors name `url`.
+    pub async fn read_headers(&self, url: &str, request_url: &str) -> Result<http::HeaderMap> {
+        let observer = ErrorObserver(Arc::default());
+        let request = http::Request::head(request_url).extension(observer);
+        let request = request.body(HttpRequestBody::empty());
+        let request = request.map_err(|error| StorageError::invalid_url(url, error))?;
+        let response = self.get_client()?.execute(request).await;
+        let response = response.map_err(|error| StorageError::unavailable(url, error))?;
+        match response.status() {
+            status if status.is_server_error() => {
+                Err(StorageError::unavailable(url, format!("status {status}")))
+            }
+            _ => Ok(response.into_parts().0.headers),
+        }
     }
 
     fn get_client(&self) -> Result<HttpClient> {

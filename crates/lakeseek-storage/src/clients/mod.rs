@@ -149,6 +149,21 @@ impl StoreClients {
             .map(drop)
     }
 
+    /// S3 names the region in its reply to `HeadBucket`, even if it redirects or denies the request.
+    pub async fn read_bucket_region(&self, url: &str, bucket: &str) -> Result<Option<String>> {
+        let bucket_url = self.s3.format_bucket_url(bucket);
+        let headers = self.direct_client.read_headers(url, &bucket_url).await?;
+        let region = headers
+            .get("x-amz-bucket-region")
+            .and_then(|it| it.to_str().ok());
+        // The region becomes part of a host name.
+        let is_name = |it: &&str| {
+            it.bytes()
+                .all(|byte| byte.is_ascii_alphanumeric() || byte == b'-')
+        };
+        Ok(region.filter(is_name).map(String::from))
+    }
+
     /// Returns the setting by which the bucket keeps deleted objects. Azure's versioning shows only
     /// in the headers of an object.
     pub async fn read_retention(&self, url: &str, object: &RemoteObject) -> Result<Option<String>> {

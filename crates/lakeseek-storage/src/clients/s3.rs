@@ -14,10 +14,11 @@ use super::signature::SigningScope;
 use super::{
     AdapterConnector, BoxedError, REQUEST_TIMEOUT, is_plain_http, parse_optional_endpoint,
 };
+use crate::aws_partitions::format_s3_endpoint;
 use crate::credentials::{
     create_session_provider, is_option_set, is_variable_true, select_credentials,
 };
-use crate::{Result, StorageConfig, StorageError, join_url};
+use crate::{Result, StorageConfig, StorageError, get_aws_domain, is_aws_endpoint, join_url};
 
 pub(crate) struct S3Clients {
     builder: AmazonS3Builder,
@@ -46,8 +47,8 @@ impl S3Clients {
             .or_else(|| builder.get_config_value(&AmazonS3ConfigKey::S3Endpoint))
             .or_else(|| builder.get_config_value(&AmazonS3ConfigKey::Endpoint));
         let uses_fips = endpoint.is_none() && is_variable_true("AWS_USE_FIPS_ENDPOINT");
-        let fips_endpoint = uses_fips.then(|| format!("https://s3-fips.{region}.amazonaws.com"));
-        let endpoint = parse_optional_endpoint(endpoint.or(fips_endpoint))?;
+        let endpoint = endpoint.or_else(|| format_s3_endpoint(&region, uses_fips));
+        let endpoint = parse_optional_endpoint(endpoint)?;
         let timeout_key = AmazonS3ConfigKey::Client(ClientConfigKey::Timeout);
         builder = builder
             .with_region(&region)
@@ -74,7 +75,7 @@ impl S3Clients {
     /// Returns whether `bucket` is a directory bucket of S3 Express One Zone.
     pub fn is_express(&self, bucket: &str) -> bool {
         (bucket.ends_with("--x-s3") || bucket.ends_with("--xa-s3"))
-            && (self.endpoint.is_none()
+            && (is_aws_endpoint(self.endpoint.as_ref())
                 || is_option_set(&self.builder, &AmazonS3ConfigKey::S3Express))
     }
 
@@ -102,13 +103,17 @@ impl S3Clients {
         })
     }
 
-    /// Returns a `GetBucketVersioning` request.
-    pub(super) async fn build_settings_request(&self, bucket: &str) -> Result<HttpRequest> {
-        let url = match self.format_endpoint(bucket) {
+    pub(super) fn format_bucket_url(&self, bucket: &str) -> String {
+        match self.format_endpoint(bucket) {
             Some(url) if self.uses_virtual_hosts => url + "/",
             Some(url) => join_url(&url, bucket),
             None => format!("https://s3.{}.amazonaws.com/{bucket}", self.region),
-        };
+        }
+    }
+
+    /// Returns a `GetBucketVersioning` request.
+    pub(super) async fn build_settings_request(&self, bucket: &str) -> Result<HttpRequest> {
+        let url = self.format_bucket_url(bucket);
         let mut request = http::Request::get(format!("{url}?versioning"))
             .body(HttpRequestBody::empty())
             .map_err(|error| StorageError::invalid_url(&url, error))?;
@@ -122,7 +127,16 @@ impl S3Clients {
         Ok(request)
     }
 
+    /// The regional endpoints of AWS serve no directory bucket.
     fn format_zonal_endpoint(&self, bucket: &str) -> Result<String> {
+        let host = self
+            .endpoint
+            .as_ref()
+            .and_then(Url::host_str)
+            .unwrap_or_default();
+        if host.starts_with("s3express-") {
+            return Ok(format!("https://{bucket}.{host}"));
+        }
         let zone = bucket
             .rsplit("--")
             .nth(1)
@@ -132,9 +146,14 @@ impl S3Clients {
         })?;
         let is_dual_stack = is_option_set(&self.builder, &AmazonS3ConfigKey::UseDualstackEndpoint);
         let stack = if is_dual_stack { ".dualstack" } else { "" };
+        let fips = if host.starts_with("s3-fips.") {
+            "-fips"
+        } else {
+            ""
+        };
+        let (region, domain) = (&self.region, get_aws_domain(&self.region));
         Ok(format!(
-            "https://{bucket}.s3express-{zone}{stack}.{}.amazonaws.com",
-            self.region
+            "https://{bucket}.s3express{fips}-{zone}{stack}.{region}.{domain}"
         ))
     }
 
@@ -163,7 +182,8 @@ impl S3Clients {
             SigningScope::new("s3", &self.region),
         );
         if self.is_express(bucket) {
-            let bucket_url = match endpoint {
+            let is_aws = is_aws_endpoint(self.endpoint.as_ref());
+            let bucket_url = match endpoint.filter(|_| !is_aws) {
                 Some(url) if uses_virtual_hosts => url,
                 Some(url) => join_url(&url, bucket),
                 None => self.format_zonal_endpoint(bucket)?,
@@ -237,5 +257,21 @@ mod tests {
             "https://index--use1-az4--x-s3.s3express-use1-az4.us-east-1.amazonaws.com"
         );
         assert!(clients.format_zonal_endpoint("index--x-s3").is_err());
+        for (host, zonal_name) in [
+            ("s3", "s3express-use1-az4"),
+            ("s3-fips", "s3express-fips-use1-az4"),
+            (
+                "s3express-use1-az4.dualstack",
+                "s3express-use1-az4.dualstack",
+            ),
+        ] {
+            clients.endpoint = format!("https://{host}.us-east-1.amazonaws.com")
+                .parse()
+                .ok();
+            let bucket = "index--use1-az4--x-s3";
+            assert!(clients.is_express(bucket));
+            let expected = format!("https://{bucket}.{zonal_name}.us-east-1.amazonaws.com");
+            assert_eq!(clients.format_zonal_endpoint(bucket).unwrap(), expected);
+        }
     }
 }

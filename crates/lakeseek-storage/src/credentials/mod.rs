@@ -22,10 +22,9 @@ use tokio::time::Instant;
 pub(crate) use self::google::load_federated_credentials;
 pub(crate) use self::refresh::refresh_in_background;
 use self::temporary::KeySource;
-use crate::clients::{is_cloud_endpoint, parse_endpoint};
-use crate::{Result, StorageConfig, StorageError};
+use crate::clients::parse_endpoint;
+use crate::{Result, StorageConfig, StorageError, get_aws_domain, is_aws_endpoint};
 
-const AWS_DOMAINS: [&str; 2] = ["amazonaws.com", "amazonaws.com.cn"];
 const PROFILE_RELOAD_INTERVAL: Duration = Duration::from_secs(30);
 
 /// Returns `None` for unsigned requests. Sends no request.
@@ -50,7 +49,7 @@ pub(crate) fn select_credentials(
     let sts_endpoint = config.sts_endpoint.clone();
     let sts_endpoint = sts_endpoint.or(builder.get_config_value(&AmazonS3ConfigKey::StsEndpoint));
     // Stores outside AWS, such as MinIO and Ceph, serve STS at their S3 endpoint.
-    let default_endpoint = match endpoint.filter(|_| !is_cloud_endpoint(endpoint, &AWS_DOMAINS)) {
+    let default_endpoint = match endpoint.filter(|_| !is_aws_endpoint(endpoint)) {
         Some(endpoint) => endpoint.to_string(),
         None => format_sts_endpoint(region, is_variable_true("AWS_USE_FIPS_ENDPOINT")),
     };
@@ -66,13 +65,9 @@ pub(crate) fn select_credentials(
 
 fn format_sts_endpoint(region: &str, uses_fips: bool) -> String {
     // GovCloud's ordinary endpoints are its FIPS endpoints.
-    match region {
-        _ if region.starts_with("cn-") => format!("https://sts.{region}.amazonaws.com.cn"),
-        _ if uses_fips && !region.starts_with("us-gov-") => {
-            format!("https://sts-fips.{region}.amazonaws.com")
-        }
-        _ => format!("https://sts.{region}.amazonaws.com"),
-    }
+    let has_suffix = uses_fips && !region.starts_with("us-gov-") && !region.starts_with("cn-");
+    let suffix = if has_suffix { "-fips" } else { "" };
+    format!("https://sts{suffix}.{region}.{}", get_aws_domain(region))
 }
 
 /// Returns the keys of sessions of the S3 Express bucket at `bucket_url`.
@@ -120,9 +115,7 @@ fn select_base_credentials(
         if let Some(provider) = ProfileProvider::from_environment()? {
             return Ok(Some(Arc::new(provider)));
         }
-        if is_variable_true("AWS_EC2_METADATA_DISABLED")
-            || !is_cloud_endpoint(endpoint, &AWS_DOMAINS)
-        {
+        if is_variable_true("AWS_EC2_METADATA_DISABLED") || !is_aws_endpoint(endpoint) {
             return Ok(None);
         }
     }
@@ -260,6 +253,7 @@ mod tests {
             ("us-east-2", false, "sts.us-east-2.amazonaws.com"),
             ("us-east-2", true, "sts-fips.us-east-2.amazonaws.com"),
             ("us-gov-west-1", true, "sts.us-gov-west-1.amazonaws.com"),
+            ("eusc-de-east-1", false, "sts.eusc-de-east-1.amazonaws.eu"),
             ("cn-north-1", false, "sts.cn-north-1.amazonaws.com.cn"),
         ] {
             let endpoint = format_sts_endpoint(region, uses_fips);

@@ -140,6 +140,50 @@ async fn refused_conditional_write_is_repeated() {
 }
 
 #[tokio::test]
+async fn throttled_conditional_write_is_repeated_but_its_conflict_proves_nothing() {
+    let throttled = build_error(503, "SlowDown", "");
+    let conflict = build_error(412, "PreconditionFailed", "");
+    for (replies, is_written) in [
+        (vec![throttled.clone()], true),
+        (vec![throttled, conflict], false),
+    ] {
+        let store = ScriptedStore::start(replies).await;
+        let storage = Storage::new(store.config).unwrap();
+        match storage
+            .put_if(URLS[0], "1".into(), PutCondition::Absent)
+            .await
+        {
+            Ok(outcome) => assert!(is_written && matches!(outcome, PutOutcome::Written(_))),
+            Err(error) => assert!(!is_written && error.is_throttled(), "{error}"),
+        }
+        assert_eq!(store.requests.lock().len(), 2);
+    }
+}
+
+#[tokio::test]
+async fn bucket_region_is_read_from_a_redirect_or_a_denial() {
+    for (status, header, expected) in [
+        (
+            301,
+            "x-amz-bucket-region: eu-north-1\r\n",
+            Some("eu-north-1"),
+        ),
+        (
+            403,
+            "x-amz-bucket-region: eu-north-1\r\n",
+            Some("eu-north-1"),
+        ),
+        (301, "x-amz-bucket-region: store.invalid/\r\n", None),
+        (200, "", None),
+    ] {
+        let store = ScriptedStore::start(vec![Some((status, header, String::new()))]).await;
+        let storage = Storage::new(store.config).unwrap();
+        let region = storage.read_bucket_region(URLS[0]).await.unwrap();
+        assert_eq!(region.as_deref(), expected);
+    }
+}
+
+#[tokio::test]
 async fn no_request_is_sent_before_retry_after() {
     let cases = URLS.into_iter().flat_map(|url| [(url, true), (url, false)]);
     futures::future::join_all(cases.map(async |(url, is_lookup)| {

@@ -37,17 +37,13 @@ impl GlueCatalog {
         storage: Storage,
     ) -> Result<Self, CatalogError> {
         let signer = ServiceSigner::new(&storage, "glue", config.region.as_deref())?;
-        let suffix = if signer.region.starts_with("cn-") {
-            ".cn"
-        } else {
-            ""
-        };
+        let domain = lakeseek_storage::get_aws_domain(&signer.region);
         let endpoint = config
             .endpoint
             .clone()
             .or_else(|| std::env::var("AWS_ENDPOINT_URL_GLUE").ok())
             .or_else(|| std::env::var("AWS_ENDPOINT_URL").ok())
-            .unwrap_or_else(|| format!("https://glue.{}.amazonaws.com{suffix}", signer.region));
+            .unwrap_or_else(|| format!("https://glue.{}.{domain}", signer.region));
         Ok(Self {
             name: name.to_owned(),
             catalog_id: config.catalog_id.clone(),

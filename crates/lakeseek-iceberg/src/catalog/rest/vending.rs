@@ -234,6 +234,7 @@ impl RestCatalog {
             result => result,
         }?;
         response.catalog_properties = server.catalog_properties.clone();
+        response.read_bucket_regions(&self.storage).await?;
         Ok(response)
     }
 }

@@ -12,12 +12,14 @@ use serde_json::Value;
 use crate::catalog::CatalogError;
 
 const PATH_STYLE_PROPERTY: &str = "s3.path-style-access";
+const CROSS_REGION_PROPERTY: &str = "s3.cross-region-access-enabled";
 /// The properties that say where requests go. None of them is a secret.
-const DESTINATION_PROPERTIES: [&str; 5] = [
+const DESTINATION_PROPERTIES: [&str; 6] = [
     "s3.endpoint",
     "client.region",
     "s3.region",
     PATH_STYLE_PROPERTY,
+    CROSS_REGION_PROPERTY,
     "gcs.service.host",
 ];
 const LOCATION_PROPERTIES: [&str; 4] = [
@@ -40,6 +42,9 @@ pub(super) struct VendingResponse {
     storage_credentials: Option<Vec<PrefixCredential>>,
     #[serde(skip)]
     pub catalog_properties: CatalogProperties,
+    /// By directory.
+    #[serde(skip)]
+    bucket_regions: HashMap<String, String>,
 }
 
 /// The destination properties in the reply of the catalog's configuration endpoint.
@@ -132,6 +137,33 @@ impl VendingResponse {
         Ok((credential?, Duration::from_millis(lifetime_ms)))
     }
 
+    /// Asks S3 for the region of each directory for which the catalog enables cross-region access.
+    pub async fn read_bucket_regions(&mut self, storage: &Storage) -> Result<(), CatalogError> {
+        for (directory, (service, access)) in self.list_destinations(storage) {
+            let CatalogProperties {
+                overrides,
+                defaults,
+            } = &self.catalog_properties;
+            let mut properties = self.list_properties(&directory, service);
+            properties.extend([overrides, defaults]);
+            let setting = properties
+                .iter()
+                .find_map(|it| get_text(it, CROSS_REGION_PROPERTY));
+            // An endpoint of the catalog already decides where requests go.
+            if setting.is_some_and(|value| value.eq_ignore_ascii_case("true"))
+                && access
+                    .overrides
+                    .endpoint
+                    .or(access.defaults.endpoint)
+                    .is_none()
+                && let Some(region) = storage.read_bucket_region(&directory).await?
+            {
+                self.bucket_regions.insert(directory, region);
+            }
+        }
+        Ok(())
+    }
+
     pub fn list_destinations(&self, storage: &Storage) -> Destinations {
         let location = format_directory(&self.metadata.location);
         // A prefix above the table, such as its bucket, may also hold other tables or the index store.
@@ -145,10 +177,13 @@ impl VendingResponse {
             let service = storage.find_delegable_service(&directory)?;
             let mut properties = self.list_properties(&directory, service);
             properties.push(&self.catalog_properties.overrides);
-            let access = DelegatedAccess {
+            let mut access = DelegatedAccess {
                 overrides: parse_settings(&properties, service),
                 defaults: parse_settings(&[&self.catalog_properties.defaults], service),
             };
+            if let Some(region) = self.bucket_regions.get(&directory) {
+                access.overrides.region = Some(region.clone());
+            }
             Some((directory, (service, access)))
         };
         let directories = self.metadata.list_directories().chain(prefixes);
@@ -229,10 +264,7 @@ fn parse_settings(properties: &[&Properties], service: Service) -> DelegatedSett
 /// An IP address has no subdomains, and AWS also takes the paths that the faster client sends.
 fn needs_virtual_hosts(endpoint: Option<String>) -> bool {
     let url = endpoint.and_then(|endpoint| reqwest::Url::parse(&endpoint).ok());
-    url.is_some_and(|url| {
-        url.domain()
-            .is_some_and(|domain| !domain.contains(".amazonaws.com"))
-    })
+    url.is_some_and(|url| url.domain().is_some() && !lakeseek_storage::is_aws_endpoint(Some(&url)))
 }
 
 fn get_text(properties: &Properties, name: &str) -> Option<String> {
