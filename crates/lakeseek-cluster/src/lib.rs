@@ -37,3 +37,6 @@ pub use membership::{FormatLevel, LostMember, find_running_nodes};
 pub use node_id::load_node_id;
 pub use runtime::Runtime;
 pub use store::Store;
+
+/// Heartbeats carry this key to the leader while a node is ejected.
+pub const EJECTED_STATUS_KEY: &str = "ejected";

@@ -8,7 +8,7 @@ use lakeseek_cluster::Cluster;
 use lakeseek_index::RunOptions;
 use lakeseek_parquet::{ExcessPolicy, PageBudget};
 use lakeseek_replica::IndexingPriority;
-use lakeseek_runtime::MemoryBudget;
+use lakeseek_runtime::{MemoryBudget, exit_on_panic};
 use lakeseek_source::TableReader;
 use lakeseek_storage::Storage;
 use tokio::runtime::Handle;
@@ -41,6 +41,13 @@ pub struct IndexerContext {
 }
 
 impl IndexerContext {
+    /// Runs `task` on the background runtime until shutdown.
+    pub(crate) fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.background.spawn(exit_on_panic(
+            self.shutdown.clone().run_until_cancelled_owned(task),
+        ));
+    }
+
     /// Returns the directory for the checkpoints of `index_name` that are too large for memory.
     pub(crate) fn build_checkpoint_directory(&self, index_name: &str) -> PathBuf {
         self.data_directory.join("checkpoints").join(index_name)

@@ -135,11 +135,3 @@ impl Indexing {
         self.context.cluster.remove_status(&build_status_key(name));
     }
 }
-
-impl IndexerContext {
-    fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
-        self.background.spawn(exit_on_panic(
-            self.shutdown.clone().run_until_cancelled_owned(task),
-        ));
-    }
-}

@@ -1,7 +1,7 @@
-//! Downloads whole segments, in large parts and at a rate that leaves lookups on time.
+//! Downloads whole segments, in large parts unless its storage is paced.
 //!
 //! A peer's copy would cost traffic between zones, and that peer's CPU just when it has most lookups.
-//! The store's request limit is no reason for it: `PART_BYTES` makes 128 requests of a GiB.
+//! The store's request limit is no reason for it: a paced download makes 80 requests a second.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -16,7 +16,6 @@ use tokio::task::spawn_blocking;
 
 use crate::error::{ReplicaError, Result};
 use crate::fetcher::read_segment_range;
-use crate::pressure::Pressure;
 
 const PART_BYTES: u64 = 8 << 20;
 /// For all segments together. With `PART_BYTES`, it bounds their memory.
@@ -26,15 +25,13 @@ const MAX_CONCURRENT_PARTS_PER_SEGMENT: usize = 4;
 /// It has requests of its own, so that the deltas of a new version never wait for a large part.
 pub(crate) struct Downloader {
     storage: Storage,
-    pressure: Pressure,
     pub part_permits: Semaphore,
 }
 
 impl Downloader {
-    pub fn new(storage: Storage, pressure: Pressure) -> Self {
+    pub fn new(storage: Storage) -> Self {
         Self {
             storage,
-            pressure,
             part_permits: Semaphore::new(MAX_CONCURRENT_PARTS),
         }
     }
@@ -50,7 +47,6 @@ impl Downloader {
         let copy_part = |offset: u64| async move {
             let range = offset..info.size_bytes.min(offset + PART_BYTES);
             let _permit = self.part_permits.acquire().await;
-            self.pressure.pace_download(range.end - range.start).await;
             let bytes = read_segment_range(&self.storage, url, info, range).await?;
             let file = file.clone();
             let result = spawn_blocking(move || file.write_all_at(&bytes, offset)).await?;

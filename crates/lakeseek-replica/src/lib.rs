@@ -60,6 +60,7 @@ pub use fetcher::SegmentFetcher;
 pub use file_records::visit_file_records;
 pub use indexing_priority::IndexingPriority;
 pub use manifest::read_gaps;
+pub use metrics::count_local_probes;
 pub use own_files::remove_temporary_files;
 pub use preload::preload_version;
 pub use probe_memory::{MAX_INLINE_PROBE_BYTES, ProbeMemory};

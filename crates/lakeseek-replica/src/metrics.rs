@@ -129,3 +129,8 @@ impl Metrics {
         }
     }
 }
+
+/// Returns how many probes this process has answered from its own segments.
+pub fn count_local_probes() -> u64 {
+    METRICS.local_probes.get()
+}

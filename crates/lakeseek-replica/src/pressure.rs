@@ -11,7 +11,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use lakeseek_index::evict_pages;
-use parking_lot::Mutex;
+use lakeseek_storage::TransferFlow;
+use lakeseek_types::wire::SegmentStatus;
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
@@ -28,10 +29,8 @@ const MAX_CACHED_OUTPUT_BYTES: u64 = 16 << 20;
 const WINDOW_BYTES: u64 = 1 << 20;
 /// Limits a merge to 16 MiB/s, which rewrites 170 GiB in half of the default purge interval.
 const MAX_WINDOW_PAUSE: Duration = Duration::from_millis(64);
-/// While a node answers probes. Two cores then load 15 GB in 4 minutes.
-const DOWNLOAD_BYTES_PER_CORE_SECOND: u64 = 32 << 20;
-/// Downloads can run this far ahead of their rate.
-const DOWNLOAD_BURST: Duration = Duration::from_millis(250);
+/// The minimum rate of merges and downloads beside lookups. Two cores then load 15 GB in 8 minutes.
+const MIN_TRANSFER_BYTES_PER_CORE_SECOND: u64 = 16 << 20;
 const TRANSFER_EVICTION_INTERVAL: Duration = Duration::from_millis(50);
 
 /// The node's load, as of the last sample.
@@ -42,10 +41,6 @@ pub(crate) struct Pressure {
     pub is_for_parts: bool,
     is_serving_busy: Arc<AtomicBool>,
     window_pause_us: Arc<AtomicU64>,
-    /// 0 is no limit.
-    download_bytes_per_second: Arc<AtomicU64>,
-    /// The time up to which downloads have used their rate.
-    downloads_paced_until: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Pressure {
@@ -54,12 +49,14 @@ impl Pressure {
     }
 
     /// Samples the probes and the `serving` runtime until it is dropped. The pauses of merging all
-    /// of the node's segments add up to at most half of `purge_interval`.
+    /// of the node's segments add up to at most half of `purge_interval`, and so
+    /// does their transfer at the minimum rate of each of `flows`.
     pub async fn sample_load(
         self,
         serving: Handle,
         purge_interval: Duration,
-        sum_segment_bytes: impl Fn() -> u64,
+        flows: &[Arc<TransferFlow>],
+        list_statuses: impl Fn() -> Vec<SegmentStatus>,
     ) {
         let read_counters = || {
             let metrics = serving.metrics();
@@ -73,26 +70,28 @@ impl Pressure {
             )
         };
         loop {
+            let (mut segment_bytes, mut value_bytes) = (0, 0);
+            for status in list_statuses() {
+                segment_bytes += status.segment_bytes;
+                value_bytes += status.value_bytes;
+            }
+            // A purge can make a replica read and write all of its segments and values again.
+            let purge_bytes = 2 * (segment_bytes + value_bytes);
+            let purge_rate = 2.0 * purge_bytes as f64 / purge_interval.as_secs_f64();
+            let core_count = serving.metrics().num_workers() as u64;
+            let min_rate = (core_count * MIN_TRANSFER_BYTES_PER_CORE_SECOND).max(purge_rate as u64);
+            flows.iter().for_each(|flow| flow.set_min_rate(min_rate));
             let (started_at, start) = (Instant::now(), read_counters());
             sleep(SAMPLE_INTERVAL).await;
             let end = read_counters();
             let (probe_count, miss_count) = (end.0 - start.0, end.1 - start.1);
             let is_scarce = miss_count >= MIN_MISS_COUNT.max(probe_count * MIN_MISS_PERCENT / 100);
             if is_scarce {
-                let window_count = sum_segment_bytes().div_ceil(WINDOW_BYTES).max(1);
+                let window_count = segment_bytes.div_ceil(WINDOW_BYTES).max(1);
                 let pause = MAX_WINDOW_PAUSE.min(purge_interval.div_f64(2.0 * window_count as f64));
                 self.window_pause_us
                     .store(pause.as_micros() as u64, Ordering::Relaxed);
             }
-            // A purge can make a replica download all of its segments again.
-            let purge_rate = 2.0 * sum_segment_bytes() as f64 / purge_interval.as_secs_f64();
-            let core_count = serving.metrics().num_workers() as u64;
-            let download_rate =
-                (core_count * DOWNLOAD_BYTES_PER_CORE_SECOND).max(purge_rate as u64);
-            self.download_bytes_per_second.store(
-                download_rate * u64::from(probe_count > 0),
-                Ordering::Relaxed,
-            );
             self.is_cache_scarce.store(is_scarce, Ordering::Relaxed);
             let busy_fraction = end
                 .2
@@ -107,26 +106,6 @@ impl Pressure {
 
     fn get_max_cached_bytes(&self) -> u64 {
         MAX_CACHED_OUTPUT_BYTES * u64::from(!self.is_for_parts)
-    }
-
-    /// Waits until a download of `size_bytes` may start.
-    pub async fn pace_download(&self, size_bytes: u64) {
-        let (rate, now) = (
-            self.download_bytes_per_second.load(Ordering::Relaxed),
-            Instant::now(),
-        );
-        if rate == 0 {
-            return;
-        }
-        let backlog = {
-            let mut paced_until = self.downloads_paced_until.lock();
-            let start = paced_until.map_or(now, |time| time.max(now));
-            *paced_until = Some(start + Duration::from_secs_f64(size_bytes as f64 / rate as f64));
-            start - now
-        };
-        if backlog > DOWNLOAD_BURST {
-            sleep(backlog - DOWNLOAD_BURST).await;
-        }
     }
 
     /// Runs `transfer`, an upload or download of `file`, which no probe reads yet.
@@ -197,20 +176,6 @@ mod tests {
     use lakeseek_index::{ProbedFile, SegmentSource};
 
     use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn downloads_keep_their_rate_after_a_burst() {
-        let (pressure, started_at) = (Pressure::default(), Instant::now());
-        pressure.pace_download(1 << 40).await;
-        pressure
-            .download_bytes_per_second
-            .store(1000, Ordering::Relaxed);
-        futures::future::join_all((0..11).map(|_| pressure.pace_download(500))).await;
-        assert_eq!(
-            started_at.elapsed(),
-            Duration::from_secs(5) - DOWNLOAD_BURST
-        );
-    }
 
     #[test]
     fn bytes_survive_the_eviction_of_written_and_scanned_pages() {

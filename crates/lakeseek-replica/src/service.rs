@@ -15,7 +15,7 @@ use lakeseek_cluster::rpc::methods::{
 };
 use lakeseek_metadata::VersionLog;
 use lakeseek_runtime::exit_on_panic;
-use lakeseek_storage::Storage;
+use lakeseek_storage::{Storage, TransferFlow};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -65,6 +65,8 @@ pub(crate) struct NodeResources {
     pub delta_read_count: Arc<AtomicU64>,
     pub store_prober: StoreProber,
     pub pressure: Pressure,
+    /// Of `storage`, `background_fetcher` and `downloader`, so that none waits for another.
+    transfer_flows: [Arc<TransferFlow>; 3],
     pub placement_exchange: PlacementExchange,
     pub slice_permits: Semaphore,
     pub first_load_permits: Semaphore,
@@ -85,14 +87,15 @@ impl ReplicaService {
     /// Registers the RPC handlers. Call it on the serving runtime. All work stops when `context.shutdown` is cancelled.
     pub fn start(context: Arc<ReplicaContext>) -> Arc<Self> {
         LazyLock::force(&METRICS);
-        let storage = context.storage.with_read_limit(MAX_CONCURRENT_READS);
+        let transfer_flows = std::array::from_fn(|_| context.storage.get_pacer().create_flow());
+        let [storage, delta_storage, download_storage] =
+            (transfer_flows.clone()).map(|flow| context.storage.with_pacing(flow));
+        let storage = storage.with_read_limit(MAX_CONCURRENT_READS);
         let delta_read_count = Arc::<AtomicU64>::default();
         // A new version must not wait behind the manifest reads of thousands of shards.
-        let delta_storage = context
-            .storage
+        let delta_storage = delta_storage
             .with_read_limit(MAX_CONCURRENT_READS)
             .with_range_read_counter(delta_read_count.clone());
-        let pressure = Pressure::default();
         let resources = Arc::new(NodeResources {
             timings: Timings::new(context.purge_deadline),
             cache_directory: context.data_directory.join("segments"),
@@ -101,8 +104,9 @@ impl ReplicaService {
             delta_read_count,
             storage,
             store_prober: StoreProber::new(context.storage.clone(), context.cache_bytes / 3 * 2),
-            downloader: Downloader::new(context.storage.clone(), pressure.clone()),
-            pressure,
+            downloader: Downloader::new(download_storage),
+            pressure: Pressure::default(),
+            transfer_flows,
             placement_exchange: PlacementExchange::default(),
             slice_permits: Semaphore::new(MAX_CONCURRENT_SLICE_BATCHES),
             first_load_permits: Semaphore::new(MAX_CONCURRENT_FIRST_LOADS),
@@ -228,16 +232,14 @@ impl ReplicaService {
     }
 
     async fn sample_load(self: Arc<Self>, serving: Handle) {
-        let sum_segment_bytes = || {
+        let list_statuses = || {
             let probers = self.probers.load();
-            probers
-                .values()
-                .map(|prober| prober.get_segment_status().segment_bytes)
-                .sum()
+            Vec::from_iter(probers.values().map(|prober| prober.get_segment_status()))
         };
+        let flows = &self.resources.transfer_flows;
         let (pressure, timings) = (self.resources.pressure.clone(), self.resources.timings);
         pressure
-            .sample_load(serving, timings.purge_interval, sum_segment_bytes)
+            .sample_load(serving, timings.purge_interval, flows, list_statuses)
             .await;
     }
 

@@ -20,6 +20,7 @@ mod node_registration;
 mod reconfiguration;
 mod reload;
 mod runtimes;
+mod transfer_pacing;
 mod vending;
 
 pub use config::Config;

@@ -42,6 +42,7 @@ use crate::indexes::{IndexSet, prepare_index};
 use crate::node_registration::register_node;
 use crate::reconfiguration::Reconfiguration;
 use crate::runtimes::{build_background_runtime, build_serving_runtime, choose_worker_count};
+use crate::transfer_pacing::sample_serving_load;
 use crate::{Config, NodeOptions};
 
 const LISTEN_BACKLOG: u32 = 8_192;
@@ -295,6 +296,10 @@ async fn start_services(
         context.storage.clone(),
         context.background.clone(),
     );
+    if config.pace_background_transfers {
+        let pacer = context.storage.get_pacer().clone();
+        tokio::spawn(exit_on_panic(sample_serving_load(pacer)));
+    }
     let results = Arc::new(ResultCache::new(memory_plan.cache_bytes));
     tokio::spawn(exit_on_panic(
         results.clone().run_purges(config.purge_deadline),

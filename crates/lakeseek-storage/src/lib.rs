@@ -23,6 +23,7 @@ mod http;
 mod local;
 mod location;
 mod object_url;
+mod pacing;
 mod reader;
 mod routes;
 mod service_signer;
@@ -44,6 +45,7 @@ pub use hedging::{LatencyPrediction, LookupClass, LookupShape, predict_latency};
 pub use http::{NetworkProbe, build_crypto_provider};
 pub use location::{Location, format_absolute_path, strip_file_scheme};
 pub use object_url::{Service, join_url};
+pub use pacing::{ServingLoad, TransferFlow, TransferPacer};
 pub use reader::{
     AttemptOutcome, AttemptTrace, PendingReads, RangeReader, ReadOptions, ReadPlan, ReadRequest,
     ReadTrace, ReaderConfig, list_merged_lengths,

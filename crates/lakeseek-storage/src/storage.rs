@@ -24,6 +24,7 @@ use crate::clients::{ErrorObserver, Retries, decode_listed_key, escape_key};
 use crate::error_response::Failure;
 use crate::http::HttpObject;
 use crate::object_url::{ObjectUrl, RemoteObject, Service};
+use crate::pacing::{TransferFlow, TransferPacer};
 use crate::routes::Routes;
 use crate::stall::{receive_body, retry_if_stalled};
 use crate::{ReadUsage, RejectionKind, Result, StorageConfig, StorageError, local};
@@ -72,6 +73,8 @@ pub struct Storage {
     hedger: Option<Arc<BulkHedger>>,
     usage: Option<ReadUsage>,
     range_read_count: Option<Arc<AtomicU64>>,
+    pacer: Arc<TransferPacer>,
+    pub(crate) flow: Option<Arc<TransferFlow>>,
 }
 
 #[derive(Clone)]
@@ -102,6 +105,8 @@ impl Storage {
             hedger: None,
             usage: None,
             range_read_count: None,
+            pacer: Arc::default(),
+            flow: None,
         })
     }
 
@@ -116,6 +121,8 @@ impl Storage {
             hedger: None,
             usage: None,
             range_read_count: None,
+            pacer: Arc::default(),
+            flow: None,
         }
     }
 
@@ -165,10 +172,23 @@ impl Storage {
         }
     }
 
-    /// Returns a handle that increments `count` after each successful `get_range`.
+    /// Returns a handle that increments `count` after each successful request of `get_range`.
     pub fn with_range_read_counter(&self, count: Arc<AtomicU64>) -> Self {
         Self {
             range_read_count: Some(count),
+            ..self.clone()
+        }
+    }
+
+    /// Returns the pacer that this handle shares with all of its clones.
+    pub fn get_pacer(&self) -> &Arc<TransferPacer> {
+        &self.pacer
+    }
+
+    /// Returns a handle whose `get_range` and uploads of files keep to the rate of `flow`.
+    pub fn with_pacing(&self, flow: Arc<TransferFlow>) -> Self {
+        Self {
+            flow: Some(flow),
             ..self.clone()
         }
     }
@@ -191,6 +211,9 @@ impl Storage {
 
     /// Returns exactly the bytes of `range`. A range past the end of the object is an error.
     pub async fn get_range(&self, url: &str, range: Range<u64>) -> Result<Bytes> {
+        if let Some(flow) = &self.flow {
+            return self.get_paced_range(flow, url, range).await;
+        }
         let read = self.compare_reads(url, || self.get_range_once(url, range.clone()));
         let bytes = read.await?;
         if let Some(count) = &self.range_read_count {

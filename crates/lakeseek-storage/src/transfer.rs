@@ -4,12 +4,14 @@ use std::path::Path;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::buffered::BufWriter;
-use tokio::io::{AsyncWriteExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
 use crate::clients::{Retries, Upload};
 use crate::{Result, Storage, StorageError};
 
 const TRANSFER_PART_BYTES: usize = 16 << 20;
+/// S3's minimum. A part is sent at full speed, so a paced upload has the smallest ones.
+const PACED_PART_BYTES: usize = 5 << 20;
 /// S3's limit for one multipart upload.
 const MAX_PART_COUNT: u64 = 10_000;
 const TRANSFER_CONCURRENCY: usize = 4;
@@ -33,10 +35,23 @@ impl Storage {
         let mut reader = BufReader::with_capacity(1 << 20, file);
         let mut extensions = http::Extensions::new();
         extensions.insert(Upload);
-        let mut writer = BufWriter::with_capacity(store, path, choose_part_bytes(metadata.len()))
+        let is_paced = self.flow.iter().any(|flow| flow.compute_rate().is_some());
+        let part_bytes = choose_part_bytes(metadata.len(), is_paced);
+        let mut writer = BufWriter::with_capacity(store, path, part_bytes)
             .with_extensions(extensions)
             .with_max_concurrency(TRANSFER_CONCURRENCY);
-        if let Err(error) = tokio::io::copy_buf(&mut reader, &mut writer).await {
+        let copy = async {
+            while let chunk @ [_, ..] = reader.fill_buf().await? {
+                let length = chunk.len();
+                if let Some(flow) = &self.flow {
+                    flow.wait_for_turn(length as u64).await;
+                }
+                writer.write_all(chunk).await?;
+                reader.consume(length);
+            }
+            std::io::Result::Ok(())
+        };
+        if let Err(error) = copy.await {
             // The copy error is the one to report; a failed abort only leaves unused parts.
             let _ = writer.abort().await;
             return Err(StorageError::unavailable(url, error));
@@ -68,8 +83,12 @@ impl Storage {
     }
 }
 
-fn choose_part_bytes(file_bytes: u64) -> usize {
-    TRANSFER_PART_BYTES.max(file_bytes.div_ceil(MAX_PART_COUNT) as usize)
+fn choose_part_bytes(file_bytes: u64, is_paced: bool) -> usize {
+    let min_bytes = match is_paced {
+        true => PACED_PART_BYTES,
+        false => TRANSFER_PART_BYTES,
+    };
+    min_bytes.max(file_bytes.div_ceil(MAX_PART_COUNT) as usize)
 }
 
 #[cfg(test)]
@@ -77,7 +96,7 @@ mod tests {
     #[test]
     fn uploads_stay_within_the_part_limits_of_s3() {
         for file_bytes in [0, (16 << 20) * 10_000 + 1, 5 << 40] {
-            let part_bytes = super::choose_part_bytes(file_bytes) as u64;
+            let part_bytes = super::choose_part_bytes(file_bytes, true) as u64;
             assert!((5 << 20..=5 << 30).contains(&part_bytes));
             assert!(file_bytes.div_ceil(part_bytes) <= 10_000);
         }

@@ -34,6 +34,7 @@ use crate::step::{StepCounters, StepOutput, StepPlan, has_all_deltas, run_step};
 use crate::tasks::batch::{
     BuildBase, DeleteBase, TaskContext, estimate_cost_bytes, split_into_batches, sum_added_bytes,
 };
+use crate::tasks::schedule::Urgency;
 
 const MAX_OUTDATED_STEP_FAILURES: u32 = 16;
 /// How often the leader polls the table and reports progress during a long step.
@@ -187,6 +188,12 @@ impl Build {
                 writer.storage.clone(),
                 counters.clone(),
                 writer.context.thresholds,
+                match self.state.parent.is_none() || self.state.bucket_view.is_some() {
+                    true => Urgency::Backfill {
+                        max_request_duration: writer.context.purge_deadline / 16,
+                    },
+                    false => Urgency::Commit,
+                },
             );
             let copies = writer.position_copies.clone();
             let (reader, tracker) = (writer.table_reader.clone(), self.tracker.clone());

@@ -42,14 +42,17 @@ use crate::error::{Result, TaskError};
 use crate::leader::reindexing::ReindexingProgress;
 use crate::step::delta_copy::DeltaCopy;
 use crate::step::failures::TaskFailure;
-use crate::step::partitioning::{MergeGroup, MergeRequest, plan_merge_round};
+use crate::step::partitioning::{
+    MergeGroup, MergeRequest, estimate_merge_workload, plan_merge_round,
+};
 use crate::step::purging::PurgePlan;
 use crate::step::withholding::WithholdingPlan;
 use crate::tasks::batch::{
     BatchOutput, BatchRequest, BuildBase, DeleteBase, FileHistory, Fingerprints, IncludedOutput,
-    TaskContext, sum_added_bytes,
+    TaskContext, estimate_transfer_bytes, sum_added_bytes,
 };
 use crate::tasks::dispatch::Dispatcher;
+use crate::tasks::schedule::{Schedule, Urgency};
 use crate::worker::store_delta;
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
@@ -170,6 +173,7 @@ struct StepRun {
     dispatcher: Arc<Dispatcher>,
     storage: Storage,
     counters: Arc<StepCounters>,
+    urgency: Urgency,
     /// Lacks the records in `inline_segments` until the next save.
     output: StepOutput,
     inline_segments: Vec<Bytes>,
@@ -185,6 +189,7 @@ pub(crate) async fn run_step(
     storage: Storage,
     counters: Arc<StepCounters>,
     thresholds: Thresholds,
+    urgency: Urgency,
 ) -> Result<StepOutput> {
     let mut output = StepOutput {
         plan_nonce: plan.nonce,
@@ -202,6 +207,7 @@ pub(crate) async fn run_step(
         dispatcher,
         storage,
         counters,
+        urgency,
         output,
         inline_segments: Vec::new(),
         has_large_key: false,
@@ -243,6 +249,7 @@ async fn merge_group(
     dispatcher: &Dispatcher,
     context: &TaskContext,
     slots: &Semaphore,
+    schedule: &Schedule,
     group: MergeGroup,
 ) -> Result<(HashSet<SegmentRef>, Vec<SegmentRef>), TaskError> {
     let outputs = try_join_all(group.shards.iter().map(|shard| async {
@@ -254,7 +261,7 @@ async fn merge_group(
             shard: *shard,
             writes_values: group.writes_values,
         };
-        dispatcher.run_request(&request).await
+        dispatcher.run_request(&request, schedule).await
     }))
     .await?;
     Ok((
@@ -329,14 +336,19 @@ impl StepRun {
                 Ordering::Relaxed,
             );
         }
+        let batches = remaining.iter().map(|index| self.plan.get_batch(*index));
+        let workload = batches.map(estimate_transfer_bytes).collect();
+        let schedule = Arc::new(self.dispatcher.plan_schedule(workload, self.urgency));
         let mut remaining = remaining.into_iter();
         let mut running = JoinSet::new();
         loop {
             let free_slot_count = self.dispatcher.count_slots().saturating_sub(running.len());
             for batch_index in remaining.by_ref().take(free_slot_count) {
-                let dispatcher = self.dispatcher.clone();
+                let (dispatcher, schedule) = (self.dispatcher.clone(), schedule.clone());
                 let request = self.plan.build_request(batch_index);
-                running.spawn(async move { (batch_index, dispatcher.run_batch(&request).await) });
+                running.spawn(async move {
+                    (batch_index, dispatcher.run_batch(&request, &schedule).await)
+                });
             }
             // The timeout puts nodes that have joined to work before a batch completes.
             match tokio::time::timeout(Duration::from_secs(1), running.join_next()).await {
@@ -365,9 +377,12 @@ impl StepRun {
     async fn run_purge(&mut self, purge: &PurgePlan) -> Result<()> {
         let (plan, dispatcher) = (self.plan.clone(), self.dispatcher.clone());
         let (context, dispatcher) = (&plan.context, &dispatcher);
+        let workload = estimate_merge_workload(purge.inputs.iter());
+        // A purge must end within `purge_deadline`, whatever its size.
+        let schedule = &dispatcher.plan_schedule(workload, Urgency::Commit);
         let merge_shard = |(number, shard)| async move {
             let request = purge.build_request(context, shard);
-            Ok::<_, TaskError>((number, dispatcher.run_request(&request).await?))
+            Ok::<_, TaskError>((number, dispatcher.run_request(&request, schedule).await?))
         };
         let mut results = stream::iter(purge.list_shards(&self.output.completed_batches))
             .map(merge_shard)
@@ -432,8 +447,10 @@ impl StepRun {
                 return Ok(());
             }
             let slots = Semaphore::new(slot_count);
+            let workload = estimate_merge_workload(groups.iter().flat_map(|group| &group.inputs));
+            let schedule = dispatcher.plan_schedule(workload, self.urgency);
             let mut results = stream::iter(groups)
-                .map(|group| merge_group(&dispatcher, &plan.context, &slots, group))
+                .map(|group| merge_group(&dispatcher, &plan.context, &slots, &schedule, group))
                 .buffer_unordered(slot_count);
             while let Some((inputs, outputs)) = results.try_next().await? {
                 self.output.deltas.retain(|delta| !inputs.contains(delta));

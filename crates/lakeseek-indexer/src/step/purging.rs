@@ -63,12 +63,16 @@ impl WorkerRequest for PurgeRequest {
     fn estimate_cost_bytes(&self) -> u64 {
         self.merge.estimate_cost_bytes()
     }
+
+    fn estimate_transfer_bytes(&self) -> u64 {
+        self.merge.estimate_transfer_bytes()
+    }
 }
 
 /// Replaces `inputs` by one delta for each shard with `shard_bits`.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PurgePlan {
-    inputs: Vec<SegmentRef>,
+    pub inputs: Vec<SegmentRef>,
     shard_bits: u8,
     floor: PurgeFloor,
 }

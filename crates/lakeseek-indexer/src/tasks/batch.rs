@@ -10,20 +10,13 @@ use lakeseek_index::SegmentRef;
 use lakeseek_metadata::{CoveredFiles, FileIdSet, GenerationPaths, IndexDefinition};
 use lakeseek_source::{FileFingerprint, FileScan, FileTask, TableSchema, ValueRange};
 use lakeseek_types::{FileId, Shard, Version};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
 use crate::step::covering::CoveringPlan;
 use crate::step::failures::TaskFailure;
 use crate::step::withholding::WithheldKeys;
 use crate::tasks::context_encoding::WorkerContext;
-use crate::tasks::dispatch::WorkerRequest;
-
-/// The key of the node status that holds how many batches a worker runs at once, and its
-/// `WORKER_REVISION`, as one byte each.
-pub(crate) const SLOT_COUNT_STATUS: &str = "indexing/slots";
-/// A leader uses no worker with a lower revision. Release 0.3.2 announces 2, and lets row group
-/// statistics skip deletes.
-pub(crate) const WORKER_REVISION: u8 = 3;
+use crate::tasks::dispatch::{WorkerRequest, deserialize_later_field};
 
 /// The fixed cost of a task, in bytes of Parquet that take as long to index.
 pub(crate) const TASK_OVERHEAD_BYTES: u64 = 256 << 10;
@@ -75,7 +68,7 @@ pub(crate) struct FileHistory {
     pub previous_ids: HashMap<FileId, FileId>,
     pub delete_base: Option<DeleteBase>,
     /// Replaces `delete_base` if earlier steps of the build have added files.
-    #[serde(deserialize_with = "deserialize_build_base")]
+    #[serde(deserialize_with = "deserialize_later_field")]
     pub build_base: Option<BuildBase>,
 }
 
@@ -97,19 +90,16 @@ pub(crate) struct BuildBase {
     pub file_ids: FileIdSet,
 }
 
-/// The request of a leader of release 0.3.2 ends before this field.
-fn deserialize_build_base<'de, D: Deserializer<'de>>(
-    input: D,
-) -> Result<Option<BuildBase>, D::Error> {
-    Ok(Option::deserialize(input).unwrap_or_default())
-}
-
 impl WorkerRequest for BatchRequest {
     const METHOD: u8 = RUN_BATCH_METHOD;
     type Output = BatchOutput;
 
     fn estimate_cost_bytes(&self) -> u64 {
         estimate_cost_bytes(&self.tasks)
+    }
+
+    fn estimate_transfer_bytes(&self) -> u64 {
+        estimate_transfer_bytes(&self.tasks)
     }
 }
 
@@ -163,6 +153,19 @@ pub(crate) fn estimate_scan_cost_bytes(size_bytes: u64, row_count: u64) -> u64 {
     row_count
         .saturating_mul(ROW_COST_BYTES)
         .saturating_add(size_bytes)
+}
+
+/// Estimates how much of the table `tasks` read.
+pub(crate) fn estimate_transfer_bytes(tasks: &[FileTask]) -> u64 {
+    let estimate_task = |task: &FileTask| match task {
+        FileTask::IndexFile {
+            scan: FileScan { file, .. },
+            ..
+        }
+        | FileTask::ScanRemovedFile { file, .. } => file.size_bytes,
+        _ => estimate_cost_bytes(std::slice::from_ref(task)),
+    };
+    tasks.iter().map(estimate_task).fold(0, u64::saturating_add)
 }
 
 /// Estimates the work of `tasks`, in bytes of Parquet.

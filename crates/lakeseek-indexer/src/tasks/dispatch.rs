@@ -3,32 +3,33 @@
 //! Attempts write objects under names of their own, so a batch can run on several nodes at once.
 //! The first result counts, and the objects of the others are garbage.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use lakeseek_cluster::Cluster;
+use lakeseek_cluster::{Cluster, EJECTED_STATUS_KEY};
 use lakeseek_runtime::RetryPolicy;
 use lakeseek_types::{NodeId, NodeInfo};
-use parking_lot::Mutex;
-use serde::Serialize;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::TaskError;
-use crate::tasks::batch::{BatchOutput, BatchRequest, SLOT_COUNT_STATUS, WORKER_REVISION};
+use crate::tasks::batch::{BatchOutput, BatchRequest};
+use crate::tasks::schedule::{Schedule, Urgency, Workload};
+use crate::tasks::workers::{WORKER_STATUS_KEY, WorkerInfo, WorkerStatus, WorkerTable};
 
 const MAX_FAILED_ATTEMPTS: u32 = 4;
-/// A batch is also sent to a second node after this time plus its cost at `STALLED_BYTES_PER_SECOND`.
+/// A batch is also sent to a second node if it is a straggler, and in any case after this time plus its
+/// scheduled duration and its cost at `STALLED_BYTES_PER_SECOND`.
 const BASE_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const STALLED_BYTES_PER_SECOND: f64 = 10e6;
 /// An attempt is abandoned after this many stall timeouts.
 const ATTEMPT_TIMEOUT_FACTOR: u32 = 100;
 const MIN_CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a node that failed or stalled is chosen last.
-const SUSPICION_PERIOD: Duration = Duration::from_secs(20);
-const DEFAULT_SLOT_COUNT: usize = 2;
+const STRAGGLER_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 const MEMBER_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Work that occupies one slot of any worker.
@@ -40,39 +41,45 @@ pub(crate) trait WorkerRequest:
 
     /// Estimates the work, in bytes of Parquet that take as long to index.
     fn estimate_cost_bytes(&self) -> u64;
+
+    /// Estimates the bytes that the worker downloads and uploads.
+    fn estimate_transfer_bytes(&self) -> u64;
 }
 
-struct WorkerState {
-    node: NodeInfo,
-    slot_count: usize,
-    running_count: usize,
-    suspected_at: Option<Instant>,
-    last_assigned_at: Option<Instant>,
+/// The message for a [`WorkerRequest`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TimedRequest<R> {
+    pub request: R,
+    /// The time over which a worker that serves lookups spreads its transfers.
+    #[serde(deserialize_with = "deserialize_later_field")]
+    pub duration: Option<Duration>,
 }
 
-#[derive(Default)]
-struct WorkerTable {
-    workers: HashMap<NodeId, WorkerState>,
-    refreshed_at: Option<Instant>,
+/// The request of a leader of release 0.3.2 ends before such a field.
+pub(crate) fn deserialize_later_field<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
+    input: D,
+) -> Result<Option<T>, D::Error> {
+    Ok(Option::deserialize(input).unwrap_or_default())
 }
 
 /// Tracks the load of every worker, across all indexes.
 pub(crate) struct Dispatcher {
     cluster: Cluster,
-    table: Mutex<WorkerTable>,
+    /// With the time of its last refresh.
+    table: Mutex<(WorkerTable, Option<Instant>)>,
 }
 
 /// Counts one running attempt until it is dropped.
 struct Assignment<'a> {
     dispatcher: &'a Dispatcher,
     node: NodeInfo,
+    cost_bytes: u64,
 }
 
 impl Drop for Assignment<'_> {
     fn drop(&mut self) {
-        self.dispatcher.update_worker(self.node.id, |worker| {
-            worker.running_count = worker.running_count.saturating_sub(1)
-        });
+        let (table, _) = &mut *self.dispatcher.table.lock();
+        table.release_request(self.node.id, self.cost_bytes);
     }
 }
 
@@ -86,48 +93,52 @@ impl Dispatcher {
 
     /// Returns how many batches the cluster runs at once.
     pub fn count_slots(&self) -> usize {
-        self.lock_refreshed_table()
-            .workers
-            .values()
-            .map(|worker| worker.slot_count)
-            .sum::<usize>()
-            .max(1)
+        self.lock_table().compute_capacity().slot_count
+    }
+
+    pub fn plan_schedule(&self, workload: Workload, urgency: Urgency) -> Schedule {
+        Schedule::new(workload, self.lock_table().compute_capacity(), urgency)
     }
 
     /// Runs `request`, on another node after each failure or stall.
-    pub async fn run_request<R: WorkerRequest>(&self, request: &R) -> Result<R::Output, TaskError> {
-        Ok(self.run_on_any_worker(request).await?.1)
+    pub async fn run_request<R: WorkerRequest>(
+        &self,
+        request: &R,
+        schedule: &Schedule,
+    ) -> Result<R::Output, TaskError> {
+        Ok(self.run_on_any_worker(request, schedule).await?.1)
     }
 
     /// Like [`Self::run_request`]. If tasks fail, the cause may be the worker's credentials or
     /// network, so a second node repeats the batch, and the result with fewer failures counts. It
     /// repeats all tasks, because a failed one may have written some of its records.
-    pub async fn run_batch(&self, request: &BatchRequest) -> Result<BatchOutput, TaskError> {
+    pub async fn run_batch(
+        &self,
+        request: &BatchRequest,
+        schedule: &Schedule,
+    ) -> Result<BatchOutput, TaskError> {
         let started_at = Instant::now();
-        let (first_id, first_output) = self.run_on_any_worker(request).await?;
+        let (first_id, first_output) = self.run_on_any_worker(request, schedule).await?;
         if first_output.failures.is_empty() {
             return Ok(first_output);
         }
-        self.suspect_worker(first_id);
+        self.lock_table().suspect_worker(first_id);
         // The leader has read the table's manifests, so it is one of the two.
         let (leader_id, mut excluded) = (self.cluster.node().id, vec![first_id]);
         if first_id != leader_id {
-            excluded.extend(
-                self.table
-                    .lock()
-                    .workers
-                    .keys()
-                    .filter(|id| **id != leader_id),
-            );
+            excluded = self.lock_table().list_ids();
+            excluded.retain(|id| *id != leader_id);
         }
-        let Some(assignment) = self.assign_worker(&[], &excluded) else {
+        let Some(assignment) = self.assign_worker(request.estimate_cost_bytes(), &[], &excluded)
+        else {
             return Ok(first_output);
         };
         let timeout = MIN_CONFIRMATION_TIMEOUT + 4 * started_at.elapsed();
-        match self.run_attempt(assignment, request, timeout).await {
+        let duration = started_at.elapsed() / 2;
+        match (self.run_attempt(assignment, request, duration, timeout)).await {
             (_, Ok(output)) if output.failures.len() < first_output.failures.len() => Ok(output),
             (second_id, _) => {
-                self.suspect_worker(second_id);
+                self.lock_table().suspect_worker(second_id);
                 Ok(first_output)
             }
         }
@@ -136,27 +147,44 @@ impl Dispatcher {
     async fn run_on_any_worker<R: WorkerRequest>(
         &self,
         request: &R,
+        schedule: &Schedule,
     ) -> Result<(NodeId, R::Output), TaskError> {
-        let cost_seconds = request.estimate_cost_bytes() as f64 / STALLED_BYTES_PER_SECOND;
-        let stall_timeout = BASE_STALL_TIMEOUT + Duration::from_secs_f64(cost_seconds.min(3600.0));
+        let (started_at, cost_bytes) = (Instant::now(), request.estimate_cost_bytes());
+        let full_duration = schedule.compute_duration(request.estimate_transfer_bytes());
+        let stall_seconds =
+            cost_bytes as f64 / STALLED_BYTES_PER_SECOND + full_duration.as_secs_f64();
+        let stall_timeout = BASE_STALL_TIMEOUT + Duration::from_secs_f64(stall_seconds.min(3600.0));
         let mut attempts = FuturesUnordered::new();
         let (mut tried_nodes, mut running_nodes) = (Vec::new(), Vec::new());
         let mut failure_count = 0;
+        schedule.record_start(cost_bytes);
         loop {
-            if let Some(assignment) = self.assign_worker(&tried_nodes, &running_nodes) {
+            // The step waits for a repetition, so it gets only the remaining time, or else half.
+            let duration = full_duration.saturating_sub(started_at.elapsed());
+            let duration = duration.max(full_duration / 2);
+            if let Some(assignment) = self.assign_worker(cost_bytes, &tried_nodes, &running_nodes) {
                 tried_nodes.push(assignment.node.id);
                 running_nodes.push(assignment.node.id);
-                attempts.push(self.run_attempt(
-                    assignment,
-                    request,
-                    stall_timeout * ATTEMPT_TIMEOUT_FACTOR,
-                ));
+                let attempt_timeout = stall_timeout * ATTEMPT_TIMEOUT_FACTOR;
+                attempts.push(self.run_attempt(assignment, request, duration, attempt_timeout));
             }
             // The timeout grows fast, so that a batch that is slow everywhere occupies few nodes.
             let wait = stall_timeout * 4_u32.pow(running_nodes.len().clamp(1, 5) as u32 - 1);
-            match timeout(wait, attempts.next()).await {
-                Ok(Some((node_id, Ok(output)))) => return Ok((node_id, output)),
-                Ok(Some((node_id, Err(error)))) => {
+            let straggling =
+                self.wait_for_straggler(&running_nodes, cost_bytes, duration, schedule);
+            let outcome = tokio::select! {
+                biased;
+                outcome = attempts.next() => Some(outcome),
+                _ = timeout(wait, straggling) => None,
+            };
+            match outcome {
+                Some(Some((node_id, Ok(output)))) => {
+                    // A repeated request says nothing about the usual duration.
+                    let duration = started_at.elapsed() * u32::from(tried_nodes.len() == 1);
+                    schedule.record_completion(cost_bytes, duration);
+                    return Ok((node_id, output));
+                }
+                Some(Some((node_id, Err(error)))) => {
                     failure_count += 1;
                     if failure_count == MAX_FAILED_ATTEMPTS {
                         return Err(error);
@@ -165,9 +193,32 @@ impl Dispatcher {
                     running_nodes.retain(|id| *id != node_id);
                     sleep(RetryPolicy::URGENT.get_delay(failure_count)).await;
                 }
-                Ok(None) => return Err(TaskError::transient("no node has the index role")),
-                Err(_) => running_nodes.iter().for_each(|id| self.suspect_worker(*id)),
+                Some(None) => return Err(TaskError::transient("no node has the index role")),
+                None => {
+                    let mut table = self.lock_table();
+                    (running_nodes.iter()).for_each(|id| table.suspect_worker(*id));
+                }
             }
+        }
+    }
+
+    /// Completes once the only attempt, which starts now, is a straggler that a spare worker can repeat.
+    async fn wait_for_straggler(
+        &self,
+        running_nodes: &[NodeId],
+        cost_bytes: u64,
+        duration: Duration,
+        schedule: &Schedule,
+    ) {
+        let [node_id] = running_nodes else {
+            return std::future::pending().await;
+        };
+        let started_at = Instant::now();
+        let min_duration = duration * u32::from(self.lock_table().is_paced(*node_id));
+        while !schedule.is_straggler(cost_bytes, min_duration, started_at.elapsed())
+            || !self.lock_table().has_spare_worker(running_nodes)
+        {
+            sleep(STRAGGLER_CHECK_INTERVAL).await;
         }
     }
 
@@ -175,104 +226,66 @@ impl Dispatcher {
         &self,
         assignment: Assignment<'_>,
         request: &R,
+        duration: Duration,
         timeout: Duration,
     ) -> (NodeId, Result<R::Output, TaskError>) {
-        let node = &assignment.node;
-        let call = self
-            .cluster
-            .rpc()
-            .call_typed::<_, Result<R::Output, TaskError>>(
-                &node.rpc_address,
-                R::METHOD,
-                request,
-                timeout,
-            );
+        let (node, duration) = (&assignment.node, Some(duration));
+        let message = TimedRequest { request, duration };
+        let call = (self.cluster.rpc()).call_typed(&node.rpc_address, R::METHOD, &message, timeout);
         let mut members = self.cluster.subscribe_members();
-        let response = tokio::select! {
+        let response: Result<R::Output, TaskError> = tokio::select! {
             response = call => response.unwrap_or_else(|error| Err(TaskError::transient(error))),
             _ = members.wait_for(|members| !members.contains(node)) => {
                 Err(TaskError::transient(format!("node {} left the cluster", node.id)))
             }
         };
         if response.is_err() {
-            self.suspect_worker(node.id);
+            self.lock_table().suspect_worker(node.id);
         }
         (node.id, response)
     }
 
-    /// Chooses the least loaded worker outside `excluded`, preferring those outside `tried`.
-    fn assign_worker(&self, tried: &[NodeId], excluded: &[NodeId]) -> Option<Assignment<'_>> {
-        let now = Instant::now();
-        let mut table = self.lock_refreshed_table();
-        let candidates = table
-            .workers
-            .values_mut()
-            .filter(|worker| !excluded.contains(&worker.node.id));
-        let worker = candidates.min_by_key(|worker| {
-            let is_full = worker.running_count >= worker.slot_count;
-            let is_suspected = worker
-                .suspected_at
-                .is_some_and(|time| now - time < SUSPICION_PERIOD);
-            let load_percent = 100 * worker.running_count / worker.slot_count;
-            (
-                tried.contains(&worker.node.id),
-                is_full,
-                is_suspected,
-                load_percent,
-                worker.node.roles.serve,
-                worker.last_assigned_at,
-            )
-        })?;
-        worker.running_count += 1;
-        worker.last_assigned_at = Some(now);
+    fn assign_worker(
+        &self,
+        cost_bytes: u64,
+        tried: &[NodeId],
+        excluded: &[NodeId],
+    ) -> Option<Assignment<'_>> {
+        let node = (self.lock_table()).assign_request(cost_bytes, tried, excluded)?;
         Some(Assignment {
             dispatcher: self,
-            node: worker.node.clone(),
+            node,
+            cost_bytes,
         })
     }
 
-    fn suspect_worker(&self, node_id: NodeId) {
-        self.update_worker(node_id, |worker| worker.suspected_at = Some(Instant::now()));
-    }
-
-    fn update_worker(&self, node_id: NodeId, update: impl FnOnce(&mut WorkerState)) {
-        if let Some(worker) = self.table.lock().workers.get_mut(&node_id) {
-            update(worker);
-        }
-    }
-
-    fn lock_refreshed_table(&self) -> parking_lot::MutexGuard<'_, WorkerTable> {
-        let mut table = self.table.lock();
-        if table
-            .refreshed_at
-            .is_some_and(|time| time.elapsed() < MEMBER_REFRESH_INTERVAL)
-        {
-            return table;
-        }
-        let statuses: HashMap<_, _> = self
-            .cluster
-            .get_statuses(SLOT_COUNT_STATUS)
-            .into_iter()
-            .collect();
-        let members = self.cluster.subscribe_members().borrow().clone();
-        let mut previous = std::mem::take(&mut table.workers);
-        for node in members.iter().filter(|node| node.roles.index) {
-            let status = statuses.get(&node.id).map_or(&[][..], |status| status);
-            if status.get(1) < Some(&WORKER_REVISION) && node.id != self.cluster.node().id {
-                continue;
+    /// Refreshes the table first, if that is due.
+    fn lock_table(&self) -> MappedMutexGuard<'_, WorkerTable> {
+        MutexGuard::map(self.table.lock(), |(table, refreshed_at)| {
+            if refreshed_at.is_none_or(|time| time.elapsed() >= MEMBER_REFRESH_INTERVAL) {
+                table.set_workers(list_workers(&self.cluster).into_iter());
+                *refreshed_at = Some(Instant::now());
             }
-            let reported = status.first();
-            let known = previous.remove(&node.id);
-            let worker = WorkerState {
-                node: node.clone(),
-                slot_count: reported.map_or(DEFAULT_SLOT_COUNT, |count| usize::from(*count).max(1)),
-                running_count: known.as_ref().map_or(0, |worker| worker.running_count),
-                suspected_at: known.as_ref().and_then(|worker| worker.suspected_at),
-                last_assigned_at: known.and_then(|worker| worker.last_assigned_at),
-            };
-            table.workers.insert(node.id, worker);
-        }
-        table.refreshed_at = Some(Instant::now());
-        table
+            table
+        })
     }
+}
+
+fn list_workers(cluster: &Cluster) -> Vec<WorkerInfo> {
+    let statuses = HashMap::<_, _>::from_iter(cluster.get_statuses(WORKER_STATUS_KEY));
+    let ejections = cluster.get_statuses(EJECTED_STATUS_KEY).into_iter();
+    let ejected_ids = HashSet::<_>::from_iter(ejections.map(|(id, _)| id));
+    let describe_worker = |node: &NodeInfo| {
+        let status = (statuses.get(&node.id)).and_then(|bytes| WorkerStatus::decode(bytes));
+        let is_leader = node.id == cluster.node().id;
+        Some(WorkerInfo {
+            status: status.or(is_leader.then_some(WorkerStatus::DEFAULT))?,
+            node: node.clone(),
+            is_leader,
+            is_ejected: ejected_ids.contains(&node.id),
+        })
+    };
+    let members = cluster.subscribe_members().borrow().clone();
+    let indexers = members.iter().filter(|node| node.roles.index);
+    indexers.filter_map(describe_worker).collect()
 }

@@ -3,4 +3,6 @@
 pub(crate) mod batch;
 mod context_encoding;
 pub(crate) mod dispatch;
+pub(crate) mod schedule;
 pub(crate) mod task_encoding;
+pub(crate) mod workers;

@@ -23,7 +23,6 @@ use std::collections::HashMap;
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock, OnceLock};
 
-use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use lakeseek_cluster::Cluster;
 use lakeseek_index::{RunOptions, SegmentRef};
@@ -34,7 +33,7 @@ use lakeseek_runtime::{MemoryBudget, Reservation};
 use lakeseek_source::{
     FileFingerprint, FileScan, FileTask, NewDeletes, TableReader, estimate_delete_memory,
 };
-use lakeseek_storage::{ReadPurpose, Storage};
+use lakeseek_storage::{ReadPurpose, Storage, TransferFlow};
 use lakeseek_types::{FileId, RowDelete};
 use parking_lot::Mutex;
 use prometheus::{IntCounter, register_int_counter};
@@ -58,11 +57,9 @@ use crate::step::failures::TaskFailure;
 use crate::step::partitioning::MergeRequest;
 use crate::step::position_copies::PositionCopies;
 use crate::step::purging::{PurgeFloor, PurgeRequest};
-use crate::tasks::batch::{
-    BatchOutput, BatchRequest, Fingerprints, SLOT_COUNT_STATUS, WORKER_REVISION,
-    estimate_cost_bytes,
-};
-use crate::tasks::dispatch::WorkerRequest;
+use crate::tasks::batch::{BatchOutput, BatchRequest, Fingerprints, estimate_cost_bytes};
+use crate::tasks::dispatch::{TimedRequest, WorkerRequest};
+use crate::tasks::workers::{WORKER_STATUS_KEY, WorkerStatus};
 use crate::{IndexerContext, SLOT_MEMORY_BYTES, Thresholds};
 
 /// The memory of a batch of the smallest files.
@@ -114,6 +111,8 @@ pub(crate) struct Worker {
 
 /// What the tasks of one batch share beside their sink.
 struct BatchState<'a> {
+    /// Shares the batch's rate of transfers.
+    table_reader: TableReader,
     delete_failures: DeleteFailures,
     delete_filter: DeleteFilter<'a>,
     fingerprints: &'a Fingerprints,
@@ -159,10 +158,13 @@ impl Worker {
             priority: context.indexing_priority.clone(),
         });
         worker.update_slots();
+        context.spawn_task(worker.clone().announce_load());
         worker.register_handler(context, Self::run_batch);
-        worker.register_handler(context, |worker, request| worker.run_merge(request, None));
-        worker.register_handler(context, |worker, PurgeRequest { merge, floor }| {
-            worker.run_merge(merge, Some(floor))
+        worker.register_handler(context, |worker, request, flow| {
+            worker.run_merge(request, None, flow)
+        });
+        worker.register_handler(context, |worker, PurgeRequest { merge, floor }, flow| {
+            worker.run_merge(merge, Some(floor), flow)
         });
         worker
     }
@@ -176,31 +178,50 @@ impl Worker {
         let mut slots = self.slots.lock();
         if slots.count != count {
             *slots = Slots::new(count);
-            self.cluster
-                .set_status(SLOT_COUNT_STATUS, Bytes::from(vec![count, WORKER_REVISION]));
+        }
+        let status = WorkerStatus {
+            slot_count: count,
+            base_load_percent: *self
+                .storage
+                .get_pacer()
+                .subscribe_base_load_percent()
+                .borrow(),
+        };
+        self.cluster.set_status(WORKER_STATUS_KEY, status.encode());
+    }
+
+    async fn announce_load(self: Arc<Self>) {
+        let mut load = self.storage.get_pacer().subscribe_base_load_percent();
+        loop {
+            self.update_slots();
+            // `self.storage` keeps the sender.
+            let _ = load.changed().await;
         }
     }
 
     fn register_handler<R, F>(
         self: &Arc<Self>,
         context: &IndexerContext,
-        handler: fn(Arc<Self>, R) -> F,
+        handler: fn(Arc<Self>, R, Arc<TransferFlow>) -> F,
     ) where
         R: WorkerRequest,
         F: Future<Output = Result<R::Output, TaskError>> + Send + 'static,
     {
         let (worker, background) = (self.clone(), context.background.clone());
-        context
-            .cluster
-            .rpc()
-            .register_typed(R::METHOD, move |request: R| {
+        context.cluster.rpc().register_typed(
+            R::METHOD,
+            move |TimedRequest::<R> { request, duration }| {
                 let (worker, permits) = (worker.clone(), worker.slots.lock().permits.clone());
                 let task = AbortOnDropHandle::new(background.spawn(async move {
                     let _slot = permits.acquire().await;
-                    handler(worker, request).await
+                    let byte_count = request.estimate_transfer_bytes();
+                    let pacer = worker.storage.get_pacer();
+                    let flow = pacer.start_timed_flow(byte_count, duration.unwrap_or_default());
+                    handler(worker, request, flow).await
                 }));
                 async move { task.await.map_err(|error| error.to_string()) }
-            });
+            },
+        );
     }
 
     async fn reserve_memory(&self, byte_count: u64) -> Reservation {
@@ -212,10 +233,11 @@ impl Worker {
         self: Arc<Self>,
         request: MergeRequest,
         purge: Option<PurgeFloor>,
+        flow: Arc<TransferFlow>,
     ) -> Result<Option<SegmentRef>, TaskError> {
         let memory = self.reserve_memory(SLOT_MEMORY_BYTES).await;
         merge::merge_deltas(
-            &self.index_storage,
+            &self.index_storage.with_pacing(flow),
             &self.temporary_directory,
             request,
             purge,
@@ -228,7 +250,11 @@ impl Worker {
         })
     }
 
-    async fn run_batch(self: Arc<Self>, request: BatchRequest) -> Result<BatchOutput, TaskError> {
+    async fn run_batch(
+        self: Arc<Self>,
+        request: BatchRequest,
+        flow: Arc<TransferFlow>,
+    ) -> Result<BatchOutput, TaskError> {
         let cost_bytes = estimate_cost_bytes(&request.tasks).min(SLOT_MEMORY_BYTES);
         let delete_bytes: u64 = request.tasks.iter().map(estimate_task_delete_memory).sum();
         let _memory = self
@@ -243,11 +269,14 @@ impl Worker {
             .clamp(MAX_TASK_MIB, MAX_CONCURRENT_MIB.into());
         let budget = Semaphore::new(concurrent_mib as usize);
         let usage = find_read_usage(request.context.paths.url(), ReadPurpose::Indexing);
-        let file_storage = &self.storage.with_usage(usage);
+        let mut table_reader = self.table_reader.clone();
+        table_reader.storage = table_reader.storage.with_pacing(flow.clone());
+        let file_storage = &self.storage.with_usage(usage).with_pacing(flow);
         let slot_count = usize::from(self.slots.lock().count);
         let large_file_storage =
             &file_storage.with_read_limit(MAX_LARGE_READS_PER_CORE * self.core_count / slot_count);
         let batch = &BatchState {
+            table_reader,
             delete_failures: DeleteFailures::default(),
             delete_filter: DeleteFilter::new(
                 &self.indexes,
@@ -338,8 +367,7 @@ impl Worker {
                         }
                         None => check_file(file_id, file).await?,
                     }
-                    self.resolve_deletes(*file_id, deletes, sink, &batch.delete_filter)
-                        .await
+                    resolve_deletes(*file_id, deletes, sink, batch).await
                 };
                 batch
                     .delete_failures
@@ -363,7 +391,7 @@ impl Worker {
                 file_id_limit,
             } => {
                 let context = sink.context;
-                let mut batches = self
+                let mut batches = batch
                     .table_reader
                     .load_key_deletes(&context.schema, context.definition.key, file)
                     .await?;
@@ -454,7 +482,7 @@ impl Worker {
             read_etag_checksum(storage, &scan.file),
             FileScanner::open(source, Some(scan.file.size_bytes)),
             batch.delete_failures.load_readable_deletes(
-                &self.table_reader,
+                &batch.table_reader,
                 sink.context,
                 file_id,
                 &mut readable_scan
@@ -500,7 +528,7 @@ impl Worker {
         }
         if let Some(extents) = sink.withheld_keys.get(&file_id) {
             deleted |= Box::pin(find_withheld_rows(
-                &self.table_reader,
+                &batch.table_reader,
                 sink.context,
                 &scan.file,
                 extents,
@@ -518,36 +546,37 @@ impl Worker {
         INDEXED_BYTES.inc_by(scanner.size_bytes());
         Ok(failure)
     }
+}
 
-    async fn resolve_deletes(
-        &self,
-        file_id: FileId,
-        deletes: &NewDeletes,
-        sink: &RecordSink<'_>,
-        filter: &DeleteFilter<'_>,
-    ) -> Result<(), TaskError> {
-        let context = sink.context;
-        let mut batches = self
-            .table_reader
-            .resolve_row_deletes(&context.schema, context.definition.key, deletes)
-            .await?;
-        while let Some(rows_by_key) = batches.try_next().await? {
-            let selection = filter.select_deletes(Some(file_id), Vec::from_iter(rows_by_key));
-            sink.write_deletes(selection.await, |builder, (key, rows)| {
-                let version = context.version;
-                builder.add_row_delete(
-                    &key,
-                    RowDelete {
-                        version,
-                        file_id,
-                        rows,
-                    },
-                )
-            })
-            .await?;
-        }
-        Ok(())
+async fn resolve_deletes(
+    file_id: FileId,
+    deletes: &NewDeletes,
+    sink: &RecordSink<'_>,
+    batch: &BatchState<'_>,
+) -> Result<(), TaskError> {
+    let context = sink.context;
+    let mut batches = batch
+        .table_reader
+        .resolve_row_deletes(&context.schema, context.definition.key, deletes)
+        .await?;
+    while let Some(rows_by_key) = batches.try_next().await? {
+        let selection = batch
+            .delete_filter
+            .select_deletes(Some(file_id), Vec::from_iter(rows_by_key));
+        sink.write_deletes(selection.await, |builder, (key, rows)| {
+            let version = context.version;
+            builder.add_row_delete(
+                &key,
+                RowDelete {
+                    version,
+                    file_id,
+                    rows,
+                },
+            )
+        })
+        .await?;
     }
+    Ok(())
 }
 
 fn estimate_task_delete_memory(task: &FileTask) -> u64 {

@@ -80,6 +80,9 @@ pub struct Config {
     /// Raise it if the nodes' disks cannot hold the index; see `journal/design/run-encoding.md`.
     #[serde(default = "default_row_groups_per_range")]
     pub row_groups_per_range: u8,
+    /// Whether a node that serves lookups spreads its scans, merges and downloads over time.
+    #[serde(default = "default_pace_background_transfers")]
+    pub pace_background_transfers: bool,
     /// How long a node keeps accepting requests after SIGTERM, while clients move away.
     #[serde(default = "default_drain_delay", with = "humantime_serde")]
     pub drain_delay: Duration,
@@ -122,6 +125,10 @@ fn default_stale_after() -> Duration {
 
 fn default_purge_deadline() -> Duration {
     Duration::from_hours(24)
+}
+
+fn default_pace_background_transfers() -> bool {
+    true
 }
 
 fn default_replica_count() -> usize {

@@ -30,8 +30,6 @@ pub use self::monitor::start_health_monitor;
 const MAX_PEER_COUNT: usize = 8;
 /// The copies of lookups that one report can have.
 const MAX_SAMPLE_COUNT: usize = 6;
-/// Heartbeats carry this key to the leader while the node is ejected.
-const EJECTED_STATUS_KEY: &str = "ejected";
 const LIST_EJECTED_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Why a peer should get no forwarded lookups.

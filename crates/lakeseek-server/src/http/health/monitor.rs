@@ -7,6 +7,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use lakeseek_cluster::EJECTED_STATUS_KEY;
 use lakeseek_cluster::rpc::methods::{LIST_EJECTED_METHOD, REPORT_HEALTH_METHOD};
 use lakeseek_cluster::{Cluster, FormatLevel};
 use lakeseek_runtime::exit_on_panic;
@@ -18,7 +19,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, timeout_at};
 
 use super::ejection::{Ejection, PeerSummary};
-use super::{EJECTED_STATUS_KEY, HealthReport, NodeHealth, PeerFault, Samples, select_peers};
+use super::{HealthReport, NodeHealth, PeerFault, Samples, select_peers};
 use crate::http::SharedApi;
 use crate::http::forwarding::run_sample_lookup;
 
