@@ -10,7 +10,6 @@ import fastavro
 import pyarrow as pa
 import pytest
 from harness.cluster import ARROW_CONTENT_TYPE, Cluster, StartCluster
-from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import Lake
 from harness.processes import run_command
 from harness.table_files import (
@@ -222,18 +221,17 @@ def test_wide_avro_deletes_apply(local_lake, serve_table):
 
 
 @pytest.mark.skipif(not Path("/proc/self/status").exists(), reason="needs /proc")
-@mark_known_issue("an Avro delete file is read whole, and its batches are not counted")
 def test_large_avro_deletes_stay_within_max_memory(local_lake, start_cluster):
     rows = pa.table({"listener_id": [1], "played_at": [1], "text": ["a"]})
     table = local_lake.create_table(schema=rows.schema)
     table.append(rows)
     fields = [{"name": "text", "type": "string", "field-id": 3}]
     kind = {"content": DataFileContent.EQUALITY_DELETES, "equality_ids": [3]}
-    records = 2_500 * [{"text": "x" * 100_000}]
+    records = 2_500 * [{"text": "x" * 100_000}] + [{"text": "a"}]
     commit_files(table, [write_avro_deletes(table, fields, records, **kind)])
     [node] = start_cluster(local_lake.build_config() | {"limits": {"max_memory": "256MiB"}}).nodes
-    with expect_known_issue():
-        assert node.read_peak_memory_mib() < 256
+    assert node.get_rows(1)["rows"] == []
+    assert node.read_peak_memory_mib() < 256
 
 
 def test_a_delete_applies_after_the_last_schema_with_its_column_is_removed(local_lake, serve_table):

@@ -6,6 +6,7 @@
 use std::borrow::Cow;
 use std::collections::HashMap;
 use std::io::{self, Read};
+use std::ops::Range;
 
 use lakeseek_types::varint::{decode_zigzag, encode_zigzag, read_varint, write_varint};
 
@@ -14,7 +15,7 @@ use crate::{Scalar, TableError};
 
 const MAGIC: &[u8] = b"Obj\x01";
 const SYNC_MARKER_BYTES: usize = 16;
-const MAX_BLOCK_BYTES: usize = 256 << 20;
+pub(crate) const MAX_BLOCK_BYTES: usize = 256 << 20;
 
 #[derive(Debug)]
 pub enum DecodeError {
@@ -75,6 +76,20 @@ impl<'a> AvroFile<'a> {
             sync_marker: decoder.take_bytes(SYNC_MARKER_BYTES)?,
             blocks: decoder.0,
         })
+    }
+
+    /// Returns the range of the complete blocks in `prefix`, or `None` without a complete header.
+    pub(crate) fn find_whole_blocks(prefix: &'a [u8]) -> Option<Range<usize>> {
+        let mut decoder = Decoder(Self::parse(prefix).ok()?.blocks);
+        let start = prefix.len() - decoder.0.len();
+        let mut end = start;
+        while decoder.take_long().is_ok()
+            && decoder.take_sized().is_ok()
+            && decoder.take_bytes(SYNC_MARKER_BYTES).is_ok()
+        {
+            end = prefix.len() - decoder.0.len();
+        }
+        Some(start..end)
     }
 
     pub fn get_header(&self, key: &str) -> Option<&'a str> {

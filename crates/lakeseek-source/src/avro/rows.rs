@@ -9,6 +9,7 @@ use crate::schema::{convert_scalars, get_leaf, is_same_name};
 use crate::{DeleteFile, Field, FieldIds, Scalar, TableError};
 
 const BATCH_ROW_COUNT: usize = 32 << 10;
+const BATCH_VALUE_BYTES: usize = 4 << 20;
 
 /// Passes batches of the primitive fields at the ends of `paths` to `visit_batch`.
 pub(crate) fn read_avro_columns(
@@ -27,7 +28,7 @@ pub(crate) fn read_avro_columns(
         });
         visit_batch(&arrays.collect::<Result<Vec<_>, _>>()?)
     };
-    let (mut row_count, mut targets) = (0, None);
+    let (mut value_bytes, mut targets) = (0, None);
     let read_row = |decoder: &mut Decoder, record_type: &AvroType| {
         let targets = match &mut targets {
             Some(targets) => targets,
@@ -37,8 +38,13 @@ pub(crate) fn read_avro_columns(
             .iter_mut()
             .for_each(|values| values.push(Scalar::Null));
         read_leaves(decoder, record_type, &mut Vec::new(), targets, &mut columns)?;
-        row_count += 1;
-        if columns[0].len() == BATCH_ROW_COUNT {
+        for values in &columns {
+            if let Some(Scalar::Bytes(value)) = values.last() {
+                value_bytes += value.len();
+            }
+        }
+        if columns[0].len() == BATCH_ROW_COUNT || value_bytes >= BATCH_VALUE_BYTES {
+            value_bytes = 0;
             flush_batch(&mut columns)?;
         }
         Ok(())
@@ -46,14 +52,6 @@ pub(crate) fn read_avro_columns(
     AvroFile::parse(bytes)
         .and_then(|avro| avro.read_records(read_row))
         .map_err(|error| error.with_path(&file.path))?;
-    // An Avro file that is truncated between two blocks is still well-formed.
-    if row_count < file.record_count {
-        let reason = format!(
-            "it has {row_count} rows, but its manifest entry records {}",
-            file.record_count
-        );
-        return Err(TableError::corrupt(&file.path, reason));
-    }
     flush_batch(&mut columns)
 }
 

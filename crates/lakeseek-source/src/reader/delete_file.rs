@@ -2,15 +2,12 @@
 
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::error::ArrowError;
-use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
 use lakeseek_parquet::{DecodeError, ExcessPolicy, OtherFormat, ScanError};
-use tokio::sync::mpsc;
-use tokio::task::spawn_blocking;
 
 use super::TableReader;
+use super::avro_file::stream_avro_columns;
 use super::parquet_file::ParquetFile;
-use crate::avro::read_avro_columns;
 use crate::schema::extract_leaf;
 use crate::{DeleteFile, Field, FieldIds, FieldType, TableError, TableSchema};
 
@@ -31,11 +28,7 @@ impl TableReader {
             Err(TableError::Parquet(ScanError::Decode {
                 cause: DecodeError::NotParquet(OtherFormat::Avro),
                 ..
-            })) => {
-                let bytes = self.storage.get(&file.path).await;
-                let bytes = bytes.map_err(|error| TableError::storage(&file.path, error))?;
-                return Ok(stream_avro_columns(bytes, file.clone(), paths.to_vec()));
-            }
+            })) => return stream_avro_columns(&self.storage, file, paths).await,
             result => result?,
         };
         let mut paths = paths.to_vec();
@@ -53,29 +46,6 @@ impl TableReader {
         });
         Ok(stream.boxed())
     }
-}
-
-fn stream_avro_columns(bytes: Bytes, file: DeleteFile, paths: Vec<Field>) -> LeafBatches {
-    let (sender, receiver) = mpsc::channel(1);
-    let path = file.path.clone();
-    let decoder = spawn_blocking(move || {
-        read_avro_columns(&bytes, &file, &paths, |leaves| {
-            let result = sender.blocking_send(leaves.to_vec());
-            result.map_err(|_| TableError::corrupt(&file.path, "reading was cancelled"))
-        })
-    });
-    let state = (receiver, decoder, path);
-    let stream = stream::try_unfold(state, |(mut receiver, decoder, path)| async move {
-        match receiver.recv().await {
-            Some(leaves) => Ok(Some((leaves, (receiver, decoder, path)))),
-            // Only the decoder's result tells the end of the file from a failure.
-            None => match decoder.await {
-                Ok(result) => result.map(|()| None),
-                Err(error) => Err(TableError::corrupt(&path, error.to_string())),
-            },
-        }
-    });
-    stream.boxed()
 }
 
 fn require_path(path: &mut Field) {

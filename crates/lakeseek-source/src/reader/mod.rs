@@ -1,5 +1,6 @@
 //! Reads data files and applies delete files: the worker's side of `FileTask`, and exact scans.
 
+mod avro_file;
 mod cache;
 mod delete_file;
 mod deletion_vector;
