@@ -23,6 +23,8 @@ OPTIONAL_PHASES = ("probe", "reconfigure")
 # The limits of `ravel`, as in docs/benchmarking.md.
 GETS_PER_SECOND_PER_PREFIX = 5_500
 INDEX_PREFIX_COUNT = 16
+# Those of the prefixes that have the primary's objects.
+POOLED_PREFIX_COUNT = 4
 FULL_NODE_COUNT = 240
 
 
@@ -140,18 +142,24 @@ class Plan:
         return [*start, f"time_phase node_ready wait_for_text node {url} ''"]
 
     def format_rate_limits(self) -> str:
-        """Each emulator limits only its own clients. All use the index store alike, so they divide
-        its limit. A hot key's reads come from few nodes, so each gets the table's whole limit."""
+        """The primary limits the reads of the head and its other objects. Otherwise each emulator
+        limits only its own clients. All use the index store alike, so they divide its limit. A hot
+        key's reads come from few nodes, so each gets the table's whole limit."""
         fleet = self.fleet
-        share = min(1, len(fleet.by_role["serve"]) / FULL_NODE_COUNT)
-        share /= len(fleet.by_role["replica"] or fleet.stores)
-        index_limit = {
+        rate = GETS_PER_SECOND_PER_PREFIX * min(1, len(fleet.by_role["serve"]) / FULL_NODE_COUNT)
+        pooled_limit = {
             "prefix": "ravel-index/",
-            "gets_per_second": max(1, round(GETS_PER_SECOND_PER_PREFIX * share)),
-            "partition_count": INDEX_PREFIX_COUNT,
+            "gets_per_second": round(rate),
+            "partition_count": POOLED_PREFIX_COUNT,
+            "is_pooled": True,
+        }
+        divided_limit = {
+            "prefix": "ravel-index/",
+            "gets_per_second": max(1, round(rate / len(fleet.by_role["replica"] or fleet.stores))),
+            "partition_count": INDEX_PREFIX_COUNT - POOLED_PREFIX_COUNT,
         }
         table_limit = {"prefix": "ravel-lake/", "gets_per_second": GETS_PER_SECOND_PER_PREFIX}
-        return json.dumps([table_limit, index_limit])
+        return json.dumps([table_limit, pooled_limit, divided_limit])
 
     def build_measurement(self, host: Host) -> list[str]:
         options, fleet = self.options, self.fleet

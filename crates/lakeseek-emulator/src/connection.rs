@@ -144,8 +144,10 @@ impl Connection {
         let is_throttled = rule.is_none()
             && is_s3
             && s3::is_object_read(&request)
+            && !has_pooled_limit(state, &request)
             && !state.throttle.admit_request(
                 &request.path,
+                false,
                 profile.max_gets_per_second_per_prefix,
                 uptime,
             );
@@ -165,8 +167,9 @@ impl Connection {
             let response_bytes = response
                 .as_ref()
                 .map_or(0, |response| delivery.count_body_bytes(response));
+            let is_refused = response.as_ref().is_some_and(|it| it.status == 503);
             let counts = RequestCounts {
-                throttled: is_throttled.into(),
+                throttled: (is_refused && rule.is_none()).into(),
                 faults: rule.is_some().into(),
                 ..RequestCounts::from_request(&request, response_bytes)
             };
@@ -274,6 +277,12 @@ async fn execute_request(state: &Arc<State>, request: &Arc<Request>) -> io::Resu
     {
         return Ok(response);
     }
+    if is_object_read
+        && has_pooled_limit(state, request)
+        && !(state.throttle).admit_request(&request.path, true, None, state.start_time.elapsed())
+    {
+        return Ok(build_injected_error(request, 503));
+    }
     let virtual_objects = state.store.virtual_objects.as_ref();
     if is_object_read
         && virtual_objects.is_none_or(|objects| !objects.source.needs_preparation(&request.path))
@@ -288,6 +297,13 @@ async fn execute_request(state: &Arc<State>, request: &Arc<Request>) -> io::Resu
         }
     });
     Ok(task.await?)
+}
+
+fn has_pooled_limit(state: &State, request: &Request) -> bool {
+    let path = &request.path;
+    state.throttle.has_pooled_limit(path)
+        && (state.peers.as_ref()).is_some_and(|it| it.partitioning.find_owner(path) == 0)
+        && !state.store.is_virtual(path)
 }
 
 fn is_catalog_request(request: &Request) -> bool {

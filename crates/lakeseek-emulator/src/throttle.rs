@@ -20,29 +20,42 @@ pub struct RateLimit {
     pub gets_per_second: NonZeroU32,
     /// Hashes the directories to this many partitions, whose directories share one limit.
     pub partition_count: Option<NonZeroU32>,
+    /// Applies only to the stored objects of a partitioned store's first peer, which enforces it
+    /// on the clients of all peers together. Each peer needs the same rule.
+    #[serde(default)]
+    pub is_pooled: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Throttle {
     /// The first limit whose prefix matches applies.
     pub limits: RwLock<Vec<RateLimit>>,
-    /// By prefix hash, the uptime up to which admitted requests have used the rate.
-    reserved_until: Mutex<HashMap<u64, Duration>>,
+    /// By prefix hash and `is_pooled`, the uptime up to which admitted requests have used the rate.
+    reserved_until: Mutex<HashMap<(u64, bool), Duration>>,
 }
 
 impl Throttle {
-    /// `default_rate` applies to each directory that none of `limits` matches.
+    pub fn has_pooled_limit(&self, path: &str) -> bool {
+        let limits = self.limits.read();
+        (limits.iter()).any(|limit| limit.is_pooled && path.starts_with(&limit.prefix))
+    }
+
+    /// Applies the limits with `is_pooled`, or the others. `default_rate` applies to each directory
+    /// that none of them matches.
     pub fn admit_request(
         &self,
         path: &str,
+        is_pooled: bool,
         default_rate: Option<NonZeroU32>,
         uptime: Duration,
     ) -> bool {
-        let Some((partition, requests_per_second)) = self.find_partition(path, default_rate) else {
+        let Some((partition, requests_per_second)) =
+            self.find_partition(path, is_pooled, default_rate)
+        else {
             return true;
         };
         let mut prefixes = self.reserved_until.lock();
-        let reserved_until = prefixes.entry(partition).or_default();
+        let reserved_until = prefixes.entry((partition, is_pooled)).or_default();
         let reservation =
             uptime.max(*reserved_until) + Duration::from_secs(1) / requests_per_second.get();
         let is_admitted = reservation <= uptime + BURST_DURATION;
@@ -56,11 +69,15 @@ impl Throttle {
     fn find_partition(
         &self,
         path: &str,
+        is_pooled: bool,
         default_rate: Option<NonZeroU32>,
     ) -> Option<(u64, NonZeroU32)> {
         let hash_directory = || xxh3_64(path.rsplit_once('/').unwrap_or_default().0.as_bytes());
         let limits = self.limits.read();
-        let Some(limit) = limits.iter().find(|limit| path.starts_with(&limit.prefix)) else {
+        let Some(limit) = limits
+            .iter()
+            .find(|limit| limit.is_pooled == is_pooled && path.starts_with(&limit.prefix))
+        else {
             return default_rate.map(|rate| (hash_directory(), rate));
         };
         let partition = match limit.partition_count {
@@ -84,7 +101,9 @@ mod tests {
         let rate = NonZeroU32::new(100);
         let count_admitted = |path, uptime_ms| {
             (0..1000)
-                .filter(|_| throttle.admit_request(path, rate, Duration::from_millis(uptime_ms)))
+                .filter(|_| {
+                    throttle.admit_request(path, false, rate, Duration::from_millis(uptime_ms))
+                })
                 .count()
         };
         assert_eq!(count_admitted("lake/a/1", 0), 100);
@@ -99,11 +118,12 @@ mod tests {
             prefix: "index/".into(),
             gets_per_second: NonZeroU32::new(10).unwrap(),
             partition_count: NonZeroU32::new(4),
+            is_pooled: false,
         });
         let count_admitted = |bucket: &str| {
             let paths = (0..1000).map(|number| format!("{bucket}/{number}/object"));
             paths
-                .filter(|path| throttle.admit_request(path, None, Duration::ZERO))
+                .filter(|path| throttle.admit_request(path, false, None, Duration::ZERO))
                 .count()
         };
         assert_eq!(count_admitted("index"), 40);

@@ -3,7 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Instant, SystemTime};
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -305,6 +305,38 @@ async fn a_large_read_is_redirected_to_the_owner_and_counted_once() {
     peers.emulators[0].add_fault(FaultRule::new("lake/", Fault::FlipBit));
     let bytes = first_store.get_range(&path, 0..1 << 20).await.unwrap();
     assert_eq!(bytes.iter().filter(|byte| **byte != 7).count(), 1);
+}
+
+#[tokio::test]
+async fn the_clients_of_all_peers_share_a_pooled_limit() {
+    let peers = start_peers_with(Partitioning {
+        depth: Some(2),
+        ..Partitioning::default()
+    });
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let limits = r#"[{"prefix": "lake/index/", "gets_per_second": 1, "is_pooled": true},
+        {"prefix": "lake/index/", "gets_per_second": 1000000}]"#;
+    for emulator in &peers.emulators {
+        let url = format!("{}/_control/limits", emulator.endpoint());
+        client.put(url).body(limits).send().await.unwrap();
+    }
+    let count_refusals = async |name| {
+        let reads = peers.emulators.iter().cycle().take(30).map(|emulator| {
+            client
+                .get(format!("{}/lake/index/{name}", emulator.endpoint()))
+                .send()
+        });
+        let responses = join_all(reads).await.into_iter();
+        responses
+            .filter(|it| it.as_ref().unwrap().status() == 503)
+            .count() as u64
+    };
+    let start = Instant::now();
+    let refusal_count = count_refusals("head").await;
+    assert!(30 - refusal_count <= 1 + start.elapsed().as_secs());
+    assert_eq!(count_refusals("shards/0/manifest").await, 0);
+    let totals = peers.emulators.iter().map(|it| it.get_counters().total);
+    assert_eq!(totals.map(|it| it.throttled).sum::<u64>(), refusal_count);
 }
 
 #[tokio::test]

@@ -123,6 +123,7 @@ impl Driver<'_> {
             prefix: format!("{bucket}/"),
             gets_per_second: NonZeroU32::new(rate).unwrap_or(NonZeroU32::MIN),
             partition_count,
+            is_pooled: false,
         }))
     }
 

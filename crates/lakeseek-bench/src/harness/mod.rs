@@ -32,6 +32,7 @@ use driver::Driver;
 use fault_plans::FaultPlan;
 use gates::GateReport;
 pub use options::BenchOptions;
+use parts::Part;
 pub use report::Report;
 use report::{ClusterReport, divide_counts};
 pub use synthesis::{IndexSynthesizer, SynthesisReport, SynthesisSpec};
@@ -45,6 +46,9 @@ const DEFAULT_CACHE_BYTES: u64 = 256 << 20;
 const DEFAULT_MEMORY_BYTES_PER_CORE: u64 = 3 << 30;
 /// 6 GiB on a node of 1 GiB, less 5%.
 const MIN_COLD_INDEX_RATIO: f64 = 5.7;
+/// This rate keeps a generator's thread about half busy. More threads would wake each other, which
+/// costs a fifth of the CPU time.
+const LOOKUPS_PER_THREAD: f64 = 2_500.0;
 const IDLE_PERIOD: Duration = Duration::from_secs(5);
 const HOLD_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const DOLLARS_PER_STORED_GB_MONTH: f64 = 0.023;
@@ -91,10 +95,10 @@ pub fn run_benchmark(
         }
     }
     let cpu_plan = CpuPlan::new(cpus, node_count, options.cluster.cores_per_node);
-    let worker_count = if options.parts.part.is_some() {
-        cpus.len()
-    } else {
-        cpu_plan.load.len()
+    let worker_count = match options.parts.part.zip(options.rate) {
+        Some((Part::Load, rate)) => cpus.len().min((rate / LOOKUPS_PER_THREAD).ceil() as usize),
+        _ if options.parts.part.is_some() => cpus.len(),
+        _ => cpu_plan.load.len(),
     };
     let parent_directory = options
         .data_directory

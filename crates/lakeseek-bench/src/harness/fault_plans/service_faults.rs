@@ -37,6 +37,7 @@ impl PlanRun<'_> {
             prefix: format!("{TABLE_DIRECTORY}/data/"),
             gets_per_second: admitted_rate.unwrap_or(NonZeroU32::MIN),
             partition_count: Some(NonZeroU32::MIN),
+            is_pooled: false,
         };
         let fault = async {
             let usual_limits = self.driver.list_rate_limits();
