@@ -21,6 +21,7 @@ use crate::budget::AttemptKind;
 use crate::dispatch::Dispatcher;
 use crate::ejection::record_outcome;
 use crate::node::{Node, ResponseCounts};
+use crate::random::draw_index;
 use crate::response::{parse_refusal, parse_retry_after};
 use crate::routing::NodeList;
 use crate::transport::ApiRequest;
@@ -275,7 +276,7 @@ impl<'a> AttemptGroup<'a> {
                 .iter()
                 .any(is_node);
         let backoff_ms = match self.tried_nodes.len().checked_sub(IMMEDIATE_ATTEMPT_COUNT) {
-            Some(exponent) => rand::random_range(25..50) << exponent.min(5),
+            Some(exponent) => (25 + draw_index(25) as u64) << exponent.min(5),
             None => 0,
         };
         let backoff_end = now + Duration::from_millis(backoff_ms);

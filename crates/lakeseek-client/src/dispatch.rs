@@ -11,11 +11,11 @@ use http::StatusCode;
 use http::header::ETAG;
 use lakeseek_types::outliers::OutcomeCounts;
 use parking_lot::Mutex;
-use rand::seq::SliceRandom;
 use tokio::time::Instant;
 
 use crate::attempts::{AttemptGroup, NodeResponse};
 use crate::budget::RetryBudget;
+use crate::random::draw_index;
 use crate::response::decode_json;
 use crate::routing::{KeyFrequencies, RoutingTable};
 use crate::transport::{ApiRequest, Transport};
@@ -43,8 +43,13 @@ pub(crate) struct Dispatcher {
 
 impl Dispatcher {
     pub fn new(config: ClientConfig) -> Result<Self> {
-        let transport = Arc::new(Transport::new(&config)?);
-        Ok(Self {
+        let transport = Transport::new(&config)?;
+        Ok(Self::with_transport(config, transport))
+    }
+
+    pub fn with_transport(config: ClientConfig, transport: Transport) -> Self {
+        let transport = Arc::new(transport);
+        Self {
             routing_table: ArcSwap::from_pointee(RoutingTable::new(&config.urls, &transport)),
             transport,
             frequencies: KeyFrequencies::new(),
@@ -55,7 +60,7 @@ impl Dispatcher {
             budget: RetryBudget::new(),
             outcome_counts: Mutex::default(),
             config,
-        })
+        }
     }
 
     /// Returns the first successful response from any node.
@@ -105,7 +110,8 @@ impl Dispatcher {
         };
         // The configured URLs define the cluster.
         let mut seed_nodes = self.routing_table.load().seed_nodes.clone();
-        seed_nodes.shuffle(&mut rand::rng());
+        let offset = draw_index(seed_nodes.len());
+        seed_nodes.rotate_left(offset);
         let response = AttemptGroup::run_attempts(self, &request, &seed_nodes).await?;
         let mut table = self.routing_table.load_full();
         if response.response.status() != StatusCode::NOT_MODIFIED {

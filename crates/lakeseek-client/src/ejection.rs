@@ -22,6 +22,7 @@ use tokio::time::Instant;
 use crate::Result;
 use crate::dispatch::Dispatcher;
 use crate::node::Node;
+use crate::random::draw_fraction;
 use crate::transport::progress::MIN_TRACKED_BODY_BYTES;
 
 /// A lookup is late after this multiple of `min_hedge_delay`: 60 ms by default. The hedge delay itself
@@ -64,7 +65,7 @@ impl EjectionState {
     }
 
     pub fn should_sample_peer(&self) -> bool {
-        self.needs_peer_lookups.load(Relaxed) && rand::random_bool(PEER_SAMPLE_SHARE)
+        self.needs_peer_lookups.load(Relaxed) && draw_fraction() < PEER_SAMPLE_SHARE
     }
 
     fn is_ejected(&self) -> bool {

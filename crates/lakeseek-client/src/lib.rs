@@ -30,8 +30,11 @@ mod dispatch;
 mod ejection;
 mod error;
 mod node;
+mod random;
 mod response;
 mod routing;
+#[cfg(test)]
+mod simulation;
 mod transport;
 mod window;
 mod zone;

@@ -16,6 +16,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, timeout};
 
 use crate::ejection::EjectionState;
+use crate::random::draw_fraction;
 use crate::response::parse_header;
 use crate::transport::progress::BodyProgress;
 use crate::transport::{ApiRequest, Endpoint, HEALTH_PATH, Transport};
@@ -181,7 +182,7 @@ impl Node {
             false => SLOW_START_DURATION,
         };
         let is_starting = self.slow_start_time.lock().is_some_and(|time| {
-            rand::random::<f64>() >= time.elapsed().div_duration_f64(duration).powi(3)
+            draw_fraction() >= time.elapsed().div_duration_f64(duration).powi(3)
         });
         is_starting || self.is_window_full() || self.ejection.should_sample_peer()
     }

@@ -21,6 +21,7 @@ use lakeseek_types::wire::{IndexRouting, Topology};
 use smallvec::SmallVec;
 
 use crate::node::Node;
+use crate::random::{draw_fraction, draw_index};
 use crate::transport::Transport;
 use crate::zone::{Zones, build_zones};
 
@@ -237,7 +238,7 @@ impl RoutingTable {
         let spread = ((route.node_share * node_count as f64).ceil() as usize).max(1);
         let own_nodes: SmallVec<[_; 16]> =
             sequence.by_ref().take(spread.max(replicas.len())).collect();
-        let mut nodes: NodeList = rotate_slice(&own_nodes, rand::random_range(0..spread))
+        let mut nodes: NodeList = rotate_slice(&own_nodes, draw_index(spread))
             .take(route.replicas.len())
             .filter(|node| node.check_availability())
             .map(|node| Arc::clone(node))
@@ -267,7 +268,7 @@ impl RoutingTable {
         let discovered_count = candidates.len();
         candidates.extend(rotate_slice(
             &self.seed_nodes,
-            rand::random::<u32>() as usize,
+            draw_index(self.seed_nodes.len()),
         ));
         if tried.len() >= 2 {
             candidates.extend(
@@ -302,7 +303,7 @@ fn get_utilization(node: &Node) -> f64 {
 /// Is true for a share of the calls, which grows with the utilization above `limit_percent`.
 fn should_divert(node: &Node, limit_percent: f64) -> bool {
     let share = (get_utilization(node) - limit_percent) * DIVERTED_SHARE_PER_POINT;
-    rand::random::<f64>() < share.min(MAX_DIVERTED_SHARE)
+    draw_fraction() < share.min(MAX_DIVERTED_SHARE)
 }
 
 /// Moves a share of the first node's lookups to the least busy node.
@@ -330,7 +331,7 @@ fn divert_from_backlog(nodes: &mut [Arc<Node>]) {
 }
 
 fn sample_nodes(nodes: &[Arc<Node>]) -> impl Iterator<Item = &Arc<Node>> {
-    rotate_slice(nodes, rand::random::<u32>() as usize).take(SAMPLE_SIZE)
+    rotate_slice(nodes, draw_index(nodes.len())).take(SAMPLE_SIZE)
 }
 
 fn rotate_slice<T>(elements: &[T], offset: usize) -> impl Iterator<Item = &T> {

@@ -66,7 +66,14 @@ pub(crate) struct Transport {
     connector: HttpsConnector<HttpConnector>,
     authorization: Option<HeaderValue>,
     max_connections_per_node: usize,
+    #[cfg(test)]
+    pub simulated_network: Option<SimulatedNetwork>,
 }
+
+/// Answers a request to a URL in place of the connections.
+#[cfg(test)]
+pub(crate) type SimulatedNetwork =
+    Box<dyn Fn(&str, &ApiRequest) -> BoxFuture<'static, Response<Bytes>> + Send + Sync>;
 
 impl Transport {
     pub fn new(config: &ClientConfig) -> Result<Self> {
@@ -86,6 +93,8 @@ impl Transport {
             connector: HttpsConnector::from((connector, build_tls_config(config)?)),
             authorization,
             max_connections_per_node: config.max_connections_per_node.min(Semaphore::MAX_PERMITS),
+            #[cfg(test)]
+            simulated_network: None,
         })
     }
 
@@ -198,6 +207,12 @@ impl Endpoint {
         progress: &BodyProgress,
         permit: Option<OwnedSemaphorePermit>,
     ) -> Result<Response<Bytes>> {
+        #[cfg(test)]
+        if let Some(send_request) = &self.transport.simulated_network {
+            return Ok(tokio::spawn(send_request(&self.url, request))
+                .await
+                .unwrap());
+        }
         self.exchange_messages(request, progress, permit)
             .await
             .map_err(|error| {

@@ -12,6 +12,7 @@ mod key;
 mod key_spec;
 mod key_text;
 mod location;
+pub mod node_ejection;
 mod order;
 pub mod outliers;
 mod placement;

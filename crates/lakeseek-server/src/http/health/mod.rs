@@ -4,7 +4,6 @@
 //! ejected node fails `/ready`, and forwards its lookups. Its peers then give it copies of lookups
 //! that they answered in time, which it runs and discards, so it returns only once it has recovered.
 
-mod ejection;
 mod meter;
 mod monitor;
 

@@ -11,6 +11,7 @@ use lakeseek_cluster::EJECTED_STATUS_KEY;
 use lakeseek_cluster::rpc::methods::{LIST_EJECTED_METHOD, REPORT_HEALTH_METHOD};
 use lakeseek_cluster::{Cluster, FormatLevel};
 use lakeseek_runtime::exit_on_panic;
+use lakeseek_types::node_ejection::{NodeEjection, PeerSummary};
 use lakeseek_types::outliers::{INTERVAL, OutcomeCounts};
 use lakeseek_types::{NodeId, NodeInfo};
 use prometheus::{Gauge, IntGauge, register_gauge, register_int_gauge};
@@ -18,7 +19,6 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, timeout_at};
 
-use super::ejection::{Ejection, PeerSummary};
 use super::{HealthReport, NodeHealth, PeerFault, Samples, select_peers};
 use crate::http::SharedApi;
 use crate::http::forwarding::run_sample_lookup;
@@ -58,7 +58,7 @@ struct HealthMonitor {
     api: SharedApi,
     health: Arc<NodeHealth>,
     cluster: Cluster,
-    ejection: Ejection,
+    ejection: NodeEjection,
     members: watch::Receiver<Arc<Vec<NodeInfo>>>,
     member_change_time: Instant,
     calls: JoinSet<(NodeId, Option<HealthReport>)>,
@@ -85,7 +85,7 @@ pub fn start_health_monitor(api: &SharedApi) {
         api: api.clone(),
         health,
         cluster: context.cluster.clone(),
-        ejection: Ejection::new(Instant::now()),
+        ejection: NodeEjection::default(),
         members: context.cluster.subscribe_members(),
         member_change_time: Instant::now(),
         calls: JoinSet::new(),
@@ -100,6 +100,7 @@ pub fn start_health_monitor(api: &SharedApi) {
 
 impl HealthMonitor {
     async fn run_intervals(mut self) {
+        let start = Instant::now();
         let mut ticks = tokio::time::interval(INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -118,7 +119,8 @@ impl HealthMonitor {
                 (self.calls, self.pending_ids, self.peer_faults) = Default::default();
                 PeerSummary::default()
             };
-            self.ejection.record_interval(counts, peers, Instant::now());
+            self.ejection
+                .record_interval(counts, peers, start.elapsed());
             self.publish_state(counts, peers.counts);
             self.drop_old_samples();
         }

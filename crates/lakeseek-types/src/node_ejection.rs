@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use lakeseek_types::outliers::{
+use crate::outliers::{
     OutcomeCounts, OutlierDetector, compute_ejection_duration, compute_max_ejected_count,
 };
-use tokio::time::Instant;
 
 /// A score is forgotten after this long without lookups to compare, as in an idle cluster.
 const EVIDENCE_LIFETIME: Duration = Duration::from_secs(5);
@@ -16,7 +15,7 @@ const OVERLOAD_MISS_SHARE: f64 = 0.1;
 
 /// What the compared peers have reported.
 #[derive(Clone, Copy, Default)]
-pub(super) struct PeerSummary {
+pub struct PeerSummary {
     /// Of those that are not ejected.
     pub counts: OutcomeCounts,
     /// Includes those that have not replied.
@@ -30,30 +29,29 @@ pub(super) struct PeerSummary {
 
 #[derive(Clone, Copy)]
 enum Phase {
-    Serving { probation_end: Option<Instant> },
-    Ejected { earliest_end: Instant },
+    Serving { probation_end: Option<Duration> },
+    Ejected { earliest_end: Duration },
 }
 
-pub(super) struct Ejection {
+/// Times are since the start of the node.
+#[derive(Default)]
+pub struct NodeEjection {
     phase: Phase,
     detector: OutlierDetector,
     /// The ejections that have followed each other.
     ejection_count: u32,
-    last_evidence_time: Instant,
+    last_evidence_time: Duration,
 }
 
-impl Ejection {
-    pub fn new(now: Instant) -> Self {
-        Self {
-            phase: Phase::Serving {
-                probation_end: None,
-            },
-            detector: OutlierDetector::default(),
-            ejection_count: 0,
-            last_evidence_time: now,
+impl Default for Phase {
+    fn default() -> Self {
+        Self::Serving {
+            probation_end: None,
         }
     }
+}
 
+impl NodeEjection {
     pub fn is_ejected(&self) -> bool {
         matches!(self.phase, Phase::Ejected { .. })
     }
@@ -68,7 +66,12 @@ impl Ejection {
         own_counts.has_many_misses() || self.get_score() > 0.0 || self.is_ejected()
     }
 
-    pub fn record_interval(&mut self, own_counts: OutcomeCounts, peers: PeerSummary, now: Instant) {
+    pub fn record_interval(
+        &mut self,
+        own_counts: OutcomeCounts,
+        peers: PeerSummary,
+        now: Duration,
+    ) {
         let has_evidence = own_counts.lookup_count > 0 && peers.counts.lookup_count > 0;
         if has_evidence || now > self.last_evidence_time + EVIDENCE_LIFETIME {
             self.last_evidence_time = now;
@@ -113,23 +116,23 @@ impl Ejection {
 
 #[cfg(test)]
 mod tests {
-    use lakeseek_types::outliers::INTERVAL;
+    use crate::outliers::INTERVAL;
 
     use super::*;
 
     /// Nodes that each compare themselves with all others, by the reports of the previous interval.
     struct Simulation {
-        nodes: Vec<Ejection>,
+        nodes: Vec<NodeEjection>,
         counts: Vec<OutcomeCounts>,
-        now: Instant,
+        now: Duration,
         has_membership_changed: bool,
     }
 
     impl Simulation {
         fn new(node_count: usize) -> Self {
-            let now = Instant::now();
+            let now = Duration::ZERO;
             Self {
-                nodes: Vec::from_iter((0..node_count).map(|_| Ejection::new(now))),
+                nodes: Vec::from_iter((0..node_count).map(|_| NodeEjection::default())),
                 counts: vec![OutcomeCounts::default(); node_count],
                 now,
                 has_membership_changed: false,
