@@ -8,10 +8,11 @@ import time
 import pytest
 from harness.clients import NO_HEDGING, TypeScriptDriver
 from harness.processes import REPOSITORY, wait_until
-from harness.scripted_cluster import ScriptedCluster, build_empty_answer, build_refusal
-from lakeseek import _outliers
+from harness.scripted_cluster import ScriptedCluster, build_refusal
+from lakeseek import _balancing, _outliers
 
 VECTORS = json.loads((REPOSITORY / "clients/outlier-vectors.json").read_text())
+VECTORS |= json.loads((REPOSITORY / "clients/balancing-vectors.json").read_text())
 # Node N is in zone N % 3, and each of the 8 shards has its own three nodes.
 NODE_COUNT = 24
 ZONES = [f"zone-{node_index % 3}" for node_index in range(NODE_COUNT)]
@@ -26,9 +27,9 @@ def cluster():
         yield cluster
 
 
-def send_lookups(cluster, client, lookup_count=60):
-    """Look up cold keys in turn. Return the node of each one's first attempt."""
-    keys = list(itertools.islice(COLD_KEYS, lookup_count))
+def send_lookups(cluster, client, keys=None):
+    """Look up `keys`, or cold ones, in turn. Return the node of each one's first attempt."""
+    keys = keys or list(itertools.islice(COLD_KEYS, 60))
     cluster.lookups.clear()
     for key in keys:
         client.call_method("get_rows", "history", key)
@@ -46,11 +47,6 @@ def connect_client(cluster, create_client, **options):
     client = create_client(cluster.urls[0], zone="zone-1", **options)
     wait_for_nodes(cluster, client, LOCAL_NODES)
     return client
-
-
-def answer_with_headers(headers_by_node):
-    status, body, headers = build_empty_answer()
-    return lambda lookup: (status, body, headers | headers_by_node.get(lookup.node_index, {}))
 
 
 def apply_python_rule(cases, node_counts, earlier_counts):
@@ -85,9 +81,28 @@ def test_the_outlier_rule_matches_the_shared_vectors(apply_rule):
             assert (score, is_outlier) == (pytest.approx(expected), expected == 4), case["name"]
 
 
-def test_lookups_leave_the_zone_only_for_a_failed_or_busy_node(cluster, create_client):
+@pytest.mark.parametrize(
+    ("function", "typescript_name", "cases"),
+    [
+        (
+            _balancing.compute_diverted_share,
+            "computeDivertedShare",
+            VECTORS["diverted_shares"],
+        ),
+        (_outliers.is_busier_than_peers, "isBusierThanPeers", VECTORS["is_busier_than_peers"]),
+        (_outliers.has_room_for_ejection, "hasRoomForEjection", VECTORS["has_room_for_ejection"]),
+    ],
+)
+def test_the_load_rules_match_the_shared_vectors(function, typescript_name, cases):
+    with contextlib.closing(TypeScriptDriver("http://127.0.0.1:1")) as driver:
+        for *arguments, expected in cases:
+            results = [function(*arguments), driver.send_call([typescript_name, *arguments])]
+            assert results == pytest.approx([expected] * 2, abs=1e-3), arguments
+
+
+def test_lookups_leave_the_zone_only_after_a_failure_or_if_the_zone_is_busy(cluster, create_client):
     client = connect_client(cluster, create_client, **NO_HEDGING)
-    cluster.answer_lookup = answer_with_headers({4: {"lakeseek-utilization": "60"}})
+    cluster.nodes[4].headers = {"lakeseek-utilization": "95"}
     assert set(send_lookups(cluster, client)) <= LOCAL_NODES
     for _ in range(150):
         client.call_method("get_rows", "history", -1)
@@ -101,8 +116,9 @@ def test_lookups_leave_the_zone_only_for_a_failed_or_busy_node(cluster, create_c
     client.call_method("get_rows", "history", -1)
     assert cluster.lookups[1].node_index not in LOCAL_NODES
 
-    cluster.answer_lookup = answer_with_headers({4: {"lakeseek-utilization": "95"}})
-    wait_for_nodes(cluster, client, LOCAL_NODES | {3, 5})
+    for node_index in LOCAL_NODES:
+        cluster.nodes[node_index].headers = {"lakeseek-utilization": "95"}
+    wait_until(lambda: {3, 5} <= set(send_lookups(cluster, client)), "lookups in the other zones")
 
 
 def test_one_late_lookup_moves_all_others_out_of_a_frozen_zone(cluster, create_client):
@@ -114,14 +130,17 @@ def test_one_late_lookup_moves_all_others_out_of_a_frozen_zone(cluster, create_c
     # A frozen node does not keep the rest of its zone out of use.
     for node_index in LOCAL_NODES - {4}:
         cluster.nodes[node_index].is_running.set()
-    wait_for_nodes(cluster, client, LOCAL_NODES - {4} | {3, 5})
+    wait_for_nodes(cluster, client, LOCAL_NODES - {4})
 
 
 def test_a_node_that_reports_its_ejection_is_avoided_until_it_stops(cluster, create_client):
     client = connect_client(cluster, create_client, **NO_HEDGING)
-    cluster.answer_lookup = answer_with_headers({4: {"lakeseek-node-state": "ejected"}})
-    wait_for_nodes(cluster, client, LOCAL_NODES - {4} | {3, 5})
-    cluster.answer_lookup = lambda _: None
+    first_nodes = send_lookups(cluster, client, range(400))
+    own_keys = [key for key, node_index in enumerate(first_nodes) if node_index == 4]
+    cluster.nodes[4].headers = {"lakeseek-node-state": "ejected"}
+    # The first answer has the state. The other keys then go to all other nodes of the zone.
+    assert set(send_lookups(cluster, client, own_keys)[1:]) == LOCAL_NODES - {4}
+    cluster.nodes[4].headers = {}
     wait_until(lambda: 4 in send_lookups(cluster, client), "a lookup for the recovered node")
 
 

@@ -315,7 +315,7 @@ def test_a_replica_that_joins_or_returns_gets_lookups_gradually(cluster, create_
             answer_count += client.call_method("get_rows", "history", key).node_url == returning.url
             # The slow start began after the last of `start_times`, so this holds at any speed.
             if len(start_times) > is_joining:
-                max_expected_count += min((time.monotonic() - start_times[-1]) / 6, 1) ** 3
+                max_expected_count += min((time.monotonic() - start_times[-1]) / 2, 1)
             assert answer_count <= max_expected_count + 8
             assert key < 100_000
 

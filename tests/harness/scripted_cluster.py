@@ -49,6 +49,8 @@ class ScriptedNode(MockServer):
         self.health_check_count = 0
         # Another id than `node_index` simulates another cluster's node at this address.
         self.node_id = node_index
+        # Added to every response.
+        self.headers = {}
         super().__init__(self.answer_request)
 
     def handle_error(self, request, client_address):
@@ -60,7 +62,7 @@ class ScriptedNode(MockServer):
         status, body, headers = self.build_response(request)
         if self.cluster.names_nodes or request.path == "/health":
             headers = headers | {"lakeseek-node-id": str(self.node_id)}
-        return status, body, headers
+        return status, body, headers | self.headers
 
     def build_response(self, request):
         if request.client_address[1] in self.cluster.dropped_ports:

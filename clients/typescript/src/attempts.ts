@@ -130,7 +130,9 @@ export class AttemptGroup {
       const elapsedMs = performance.now() - this.#scheduleStartMs;
       const isUsual = elapsedMs < OUTLIER_LATENCY_RATIO * this.dispatcher.meanLatencyMs;
       const isOptional = (stage === BUDGETED_HEDGE_STAGE || isUsual) && node?.isAvailable === true;
-      this.#startAttempt(this.#selectNode(), isOptional ? "optional" : "failover");
+      const hedgeNode = this.#selectNode();
+      if (!isOptional) this.#startAttempt(hedgeNode, "failover");
+      else if (hedgeNode.hasRoom()) this.#startAttempt(hedgeNode, "optional");
       return;
     }
     if (stage === HEALTH_CHECK_STAGE) {
@@ -140,7 +142,7 @@ export class AttemptGroup {
       node.detectSilence(this.#responseCounts);
     }
     const otherNode = node.isAvailable ? undefined : this.#selectNode();
-    if (otherNode?.isAvailable) this.#failOver(otherNode, "optional");
+    if (otherNode?.isAvailable && otherNode.hasRoom()) this.#failOver(otherNode, "optional");
   }
 
   /** Starts another attempt if the limits allow one. Throws `error` if it is permanent. */

@@ -5,7 +5,14 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { AttemptGroup } from "./attempts.js";
 import { RetryBudget } from "./budget.js";
 import type { Node } from "./node.js";
-import { addCounts, computeMaxEjectedCount, LATE_DELAY_RATIO, ZERO_COUNTS } from "./outliers.js";
+import {
+  addCounts,
+  computeMaxEjectedCount,
+  hasRoomForEjection,
+  isBusierThanPeers,
+  LATE_DELAY_RATIO,
+  ZERO_COUNTS,
+} from "./outliers.js";
 import { MIN_TRACKED_BODY_BYTES } from "./progress.js";
 import { Router, type Topology } from "./routing.js";
 import type { Settings } from "./settings.js";
@@ -76,9 +83,7 @@ export class Dispatcher {
     const outcome = [1, Number(isMiss)] as const;
     this.#outcomeCounts = addCounts(this.#outcomeCounts, outcome);
     if (!node.ejection.addOutcome(outcome, this.#outcomeCounts)) return;
-    const nodes = this.router.servingNodes;
-    const ejectedCount = nodes.filter((other) => other.ejection.isEjected()).length;
-    if (ejectedCount < computeMaxEjectedCount(nodes.length)) {
+    if (wouldEjectionHelp(node, this.router.servingNodes)) {
       node.beginSlowStart(node.ejection.beginEjection());
     }
   }
@@ -114,6 +119,19 @@ export class Dispatcher {
       // The previous topology stays in use.
     }
   }
+}
+
+/** Misses that come from load would only move with the lookups. */
+function wouldEjectionHelp(node: Node, nodes: Node[]): boolean {
+  const usedNodes = nodes.filter((other) => !other.ejection.isEjected() && !other.isWithdrawn);
+  const peers = usedNodes.filter((other) => other.isLocal === node.isLocal && other !== node);
+  const peerPercent =
+    peers.reduce((sum, peer) => sum + peer.utilizationPercent, 0) / Math.max(peers.length, 1);
+  return (
+    nodes.length - usedNodes.length < computeMaxEjectedCount(nodes.length) &&
+    !isBusierThanPeers(node.utilizationPercent, peerPercent) &&
+    hasRoomForEjection(peerPercent, usedNodes.length)
+  );
 }
 
 /** A cached or large answer, or the caller's error, says little about the node. */

@@ -9,9 +9,11 @@ import type { Zone } from "./zone.js";
 /** The timeout of a health check, and the least interval after one that failed. */
 const HEALTH_CHECK_MS = 1_000;
 /** A node that joins or returns has to load the versions that it missed, and to open connections. */
-const SLOW_START_MS = 6_000;
-/** Replaces it for a key that has one other node at most, as in a rolling restart. */
-const URGENT_START_MS = 1_000;
+const SLOW_START_MS = 2_000;
+/** The least interval between the health checks that wait for the end of a `lakeseek-node-state`. */
+const STATE_CHECK_MS = 250;
+/** Above this utilization, the duplicate of a slow lookup would make others slow. */
+const MAX_HEDGE_UTILIZATION = 75;
 /** After this long without a response, another process may have a discovered node's address. */
 const IDENTITY_LIFETIME_MS = 5_000;
 const HEALTH_REQUEST = { path: HEALTH_PATH, timeoutMs: HEALTH_CHECK_MS };
@@ -23,6 +25,8 @@ export class Node {
   /** Undefined unless the serving nodes are in several zones. */
   zone?: Zone;
   readonly ejection = new EjectionState();
+  /** Whether the last response had `lakeseek-node-state`. */
+  isWithdrawn = false;
   inFlightCount = 0;
   utilizationPercent = 0;
   #isResponsive: boolean;
@@ -64,7 +68,8 @@ export class Node {
         this.zone.responseCount += 1;
         this.zone.isSilent = false;
       }
-      if (response.headers["lakeseek-node-state"]) this.beginSlowStart();
+      if (this.isWithdrawn) this.beginSlowStart();
+      this.isWithdrawn = response.headers["lakeseek-node-state"] !== undefined;
       const nodeId = String(response.headers["lakeseek-node-id"]);
       if (response.status === 200) {
         this.#isResponsive = true;
@@ -73,7 +78,7 @@ export class Node {
         this.#window.recordRefusal(nodeId, this.inFlightCount);
       }
       const utilizationPercent = Number(response.headers["lakeseek-utilization"]);
-      if (utilizationPercent >= 0) this.utilizationPercent = utilizationPercent;
+      if (utilizationPercent >= 0) this.utilizationPercent = Math.min(utilizationPercent, 100);
       return response;
     } catch (error) {
       if (error instanceof UnavailableError && !signal.aborted) this.#isResponsive = false;
@@ -111,16 +116,20 @@ export class Node {
 
   /**
    * Returns whether a lookup should go elsewhere. In a slow start, the share of lookups
-   * for which it is false grows with the cube of the time.
+   * for which it is false grows with the time.
    */
-  shouldBeAvoided(isNeeded = false): boolean {
-    const durationMs = isNeeded ? URGENT_START_MS : SLOW_START_MS;
-    const share = ((performance.now() - this.#slowStartTimeMs) / durationMs) ** 3;
+  shouldBeAvoided(): boolean {
+    if (this.isWithdrawn) {
+      void this.checkHealth();
+      return true;
+    }
+    const share = (performance.now() - this.#slowStartTimeMs) / SLOW_START_MS;
     return Math.random() > share || this.isWindowFull() || this.ejection.shouldSamplePeer();
   }
 
-  isInSlowStart(): boolean {
-    return performance.now() - this.#slowStartTimeMs < SLOW_START_MS;
+  /** Returns whether a duplicate of a slow lookup would find spare capacity. */
+  hasRoom(): boolean {
+    return this.utilizationPercent <= MAX_HEDGE_UTILIZATION;
   }
 
   /** Whether the node is in the client's zone. */
@@ -128,8 +137,12 @@ export class Node {
     return this.zone?.isLocal === true;
   }
 
+  get isZoneResponsive(): boolean {
+    return !this.zone?.isSilent;
+  }
+
   get isAvailable(): boolean {
-    return this.#isResponsive && !this.zone?.isSilent;
+    return this.#isResponsive && this.isZoneResponsive;
   }
 
   countResponses(): ResponseCounts {
@@ -159,7 +172,7 @@ export class Node {
     const isOnlySlow = signal.aborted && this.#responseCount !== responseCount;
     this.#isResponsive = response ? response.status < 500 : isOnlySlow;
     if (this.#isResponsive) {
-      this.#nextCheckTimeMs = 0;
+      this.#nextCheckTimeMs = this.isWithdrawn ? performance.now() + STATE_CHECK_MS : 0;
     } else {
       this.beginSlowStart();
     }

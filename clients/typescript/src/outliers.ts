@@ -8,6 +8,9 @@ const TOLERATED_PEER_MULTIPLE = 3;
 const MIN_PEER_LOOKUP_COUNT = 10;
 const FIRST_EJECTION_MS = 4_000;
 const MAX_DOUBLING_COUNT = 3;
+const BUSY_UTILIZATION = 65;
+const BUSY_UTILIZATION_GAP = 5;
+const MAX_PEER_UTILIZATION = 80;
 // crates/lakeseek-client/src/ejection.rs explains these.
 export const LATE_DELAY_RATIO = 1.2;
 const PEER_SAMPLE_SHARE = 0.25;
@@ -57,6 +60,14 @@ export class OutlierDetector {
   needsPeerLookups(): boolean {
     return this.#ownCounts[1] > 1;
   }
+}
+
+export function isBusierThanPeers(ownPercent: number, peerPercent: number): boolean {
+  return ownPercent > Math.max(BUSY_UTILIZATION, peerPercent + BUSY_UTILIZATION_GAP);
+}
+
+export function hasRoomForEjection(peerPercent: number, nodeCount: number): boolean {
+  return peerPercent * nodeCount <= MAX_PEER_UTILIZATION * (nodeCount - 1);
 }
 
 export function computeMaxEjectedCount(nodeCount: number): number {

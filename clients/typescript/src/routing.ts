@@ -7,10 +7,21 @@
  *
  * A client that knows its zone applies this to the nodes of that zone, and separately to the others,
  * which get a lookup only if its node in the zone is unavailable, avoided or busy.
+ *
+ * Each key also has a substitute: a replica of another range, which probes remotely.
  */
 
 import { randomInt } from "node:crypto";
 
+import {
+  type Candidate,
+  CROSS_ZONE_WEIGHT,
+  IDLE_UTILIZATION,
+  REPLICA_WEIGHT,
+  selectCandidate,
+  shouldSkipNode,
+  SUBSTITUTE_WEIGHT,
+} from "./balancing.js";
 import { hashKey, type KeyType } from "./keys.js";
 import { Node } from "./node.js";
 import type { Settings } from "./settings.js";
@@ -23,11 +34,8 @@ const KEY_COUNTER_COUNT = 8192;
 const FREQUENCY_WINDOW = 2 * KEY_COUNTER_COUNT;
 const MIN_HOT_COUNT = 16;
 const SPREAD_FACTOR = 2;
-const TOLERATED_UTILIZATION_GAP = 2;
-const MAX_LOCAL_UTILIZATION = 65;
-const TOLERATED_CROSS_ZONE_GAP = 15;
-const DIVERTED_SHARE_PER_POINT = 0.08;
-const MAX_DIVERTED_SHARE = 0.8;
+const MIN_SUBSTITUTION_NODE_COUNT = 5;
+const SUBSTITUTE_STEP = 40_503;
 const SAMPLE_SIZE = 8;
 
 export interface Topology {
@@ -107,31 +115,54 @@ export class Router {
       nodeShare: this.#recordLookup(keyHash),
     };
     const [[localNode, ...otherLocalNodes], localFallback] = this.#listCandidates(route, true);
-    const [nodes, fallback = localFallback] = this.#listCandidates(route, false);
-    if (localNode) {
-      const limitPercent = (nodes[0]?.utilizationPercent ?? Infinity) + TOLERATED_CROSS_ZONE_GAP;
-      const isDiverted = shouldDivert(localNode, Math.max(limitPercent, MAX_LOCAL_UTILIZATION));
-      // The second attempt leaves the zone, which may have failed as a whole.
-      nodes.splice(Number(isDiverted), 0, localNode);
-      nodes.push(...otherLocalNodes);
-    }
-    const establishedCount = nodes.filter((node) => !node.isInSlowStart()).length;
-    const isNeeded = establishedCount < 2 && this.servingNodes.length > 2;
-    const avoidedNodes = new Set(nodes.filter((node) => node.shouldBeAvoided(isNeeded)));
-    nodes.sort((left, right) => Number(avoidedNodes.has(left)) - Number(avoidedNodes.has(right)));
+    const [otherNodes, fallback = localFallback] = this.#listCandidates(route, false);
+    // The second attempt leaves the zone, which may have failed as a whole.
+    const ownNodes = localNode ? [localNode, ...otherNodes, ...otherLocalNodes] : otherNodes;
+    const firstNode = selectCandidate(this.#listFirstCandidates(routing.replicas, route, ownNodes));
+    const nodes = firstNode ? [...new Set([firstNode, ...ownNodes])] : ownNodes;
     // A shard has one fallback node, so that no other loads it from the index store.
     return fallback ? [...nodes, fallback] : nodes;
   }
 
+  /** Returns those of `ownNodes` that are not avoided, and the key's substitute. */
+  #listFirstCandidates(ranges: number[][], route: KeyRoute, ownNodes: Node[]): Candidate[] {
+    const isLocal = route.positions.some((it) => this.#getNodes(it, true)[0]?.isZoneResponsive);
+    const candidates = ownNodes
+      .filter((node) => !node.shouldBeAvoided())
+      .map((node): Candidate => [
+        node,
+        node.isLocal === isLocal ? REPLICA_WEIGHT : CROSS_ZONE_WEIGHT,
+      ]);
+    const firstNode = candidates[0]?.[0];
+    const hasReplica = firstNode?.isLocal === isLocal;
+    if (ownNodes.length === 0 || (hasReplica && firstNode.utilizationPercent <= IDLE_UTILIZATION)) {
+      return candidates;
+    }
+    const isZoneLarge = isLocal && this.#localNodes.length >= MIN_SUBSTITUTION_NODE_COUNT;
+    for (let step = 0; step < SAMPLE_SIZE; step++) {
+      const positions = ranges[(route.rotation + step * SUBSTITUTE_STEP) % ranges.length] ?? [];
+      const [node] = rotateArray(positions, route.rotation + step).flatMap((position) =>
+        this.#getNodes(position, isLocal),
+      );
+      if (node?.isAvailable && !ownNodes.includes(node) && !node.shouldBeAvoided()) {
+        const index = isZoneLarge && !hasReplica ? 0 : candidates.length;
+        return candidates.toSpliced(index, 0, [node, SUBSTITUTE_WEIGHT]);
+      }
+    }
+    return candidates;
+  }
+
+  #getNodes(position: number, isLocal: boolean): Node[] {
+    const node = this.#topologyNodes[position];
+    return node?.isLocal === isLocal ? [node] : [];
+  }
+
   /**
-   * Returns the key's available nodes inside or outside the client's zone, least busy first, and the
-   * node that follows them in the key's sequence.
+   * Returns the key's available nodes inside or outside the client's zone, and the node
+   * that follows them in the key's sequence.
    */
   #listCandidates({ positions, rotation, nodeShare }: KeyRoute, isLocal: boolean): [Node[], Node?] {
-    const getNodes = (position: number) => {
-      const node = this.#topologyNodes[position];
-      return node?.isLocal === isLocal ? [node] : [];
-    };
+    const getNodes = (position: number) => this.#getNodes(position, isLocal);
     const sequence = rotateArray(positions.flatMap(getNodes), rotation);
     if (positions[0] === undefined || sequence.length === 0) return [[]];
     const localCount = this.#localNodes.length;
@@ -145,7 +176,7 @@ export class Router {
     const nodes = rotateArray(sequence.slice(0, width), randomInt(spread))
       .slice(0, positions.length)
       .filter((node) => node.checkAvailability());
-    return [divertFromBacklog(divertFromBusyNode(nodes)), sequence[width]];
+    return [divertFromBacklog(nodes), sequence[width]];
   }
 
   /** Selects the usable node with the fewest attempts. A configured URL is always usable. */
@@ -153,8 +184,7 @@ export class Router {
     const preferred = preferredNodes.find((n) => !triedNodes.includes(n) && n.checkAvailability());
     if (preferred) return preferred;
     const localNode = sampleNodes(triedNodes.length === 0 ? this.#localNodes : []).find(
-      (n) =>
-        n.checkAvailability() && !n.shouldBeAvoided() && !shouldDivert(n, MAX_LOCAL_UTILIZATION),
+      (n) => n.checkAvailability() && !n.shouldBeAvoided() && !shouldSkipNode(n),
     );
     if (localNode) return localNode;
     const [others, seeds] = [this.#sampleAvailableNodes(), this.listSeedNodes()];
@@ -189,22 +219,6 @@ export class Router {
     if (keyCount <= MIN_HOT_COUNT) return 0;
     return Math.min((SPREAD_FACTOR * keyCount) / this.#lookupCount, 1);
   }
-}
-
-/** Is true for a share of the calls, which grows with the utilization above `limitPercent`. */
-function shouldDivert(node: Node, limitPercent: number): boolean {
-  const share = (node.utilizationPercent - limitPercent) * DIVERTED_SHARE_PER_POINT;
-  return Math.random() < Math.min(share, MAX_DIVERTED_SHARE);
-}
-
-/** Moves a share of the first node's lookups to the least busy node. */
-function divertFromBusyNode(nodes: Node[]): Node[] {
-  const percents = nodes.map((node) => node.utilizationPercent);
-  const index = percents.indexOf(Math.min(...percents));
-  const [first, leastBusy] = [nodes[0], nodes[index]];
-  if (!first || !leastBusy) return nodes;
-  const isDiverted = shouldDivert(first, leastBusy.utilizationPercent + TOLERATED_UTILIZATION_GAP);
-  return isDiverted ? nodes.with(0, leastBusy).with(index, first) : nodes;
 }
 
 /** Leaves the first node while it has over a quarter more requests in flight than another. */

@@ -5,10 +5,18 @@ import { createInterface } from "node:readline";
 
 import { Table } from "apache-arrow";
 
+import { computeDivertedShare } from "../dist/balancing.js";
 import { Client } from "../dist/index.js";
 import { hashKey } from "../dist/keys.js";
-import { computeEjectionMs, computeMaxEjectedCount, OutlierDetector } from "../dist/outliers.js";
+import {
+  computeEjectionMs,
+  computeMaxEjectedCount,
+  hasRoomForEjection,
+  isBusierThanPeers,
+  OutlierDetector,
+} from "../dist/outliers.js";
 
+const RULES = { computeDivertedShare, hasRoomForEjection, hashKey, isBusierThanPeers };
 const client = new Client(...JSON.parse(process.argv[2]));
 
 function reviveValue(name, value) {
@@ -46,7 +54,7 @@ function applyOutlierRule({ cases, nodeCounts, earlierCounts }) {
 
 async function runCall([method, ...parameters]) {
   try {
-    if (method === "hashKey") return { result: hashKey(...parameters) ?? null };
+    if (method in RULES) return { result: RULES[method](...parameters) ?? null };
     if (method === "applyOutlierRule") return { result: applyOutlierRule(...parameters) };
     if (method === "getRowsConcurrently") {
       const [index, keys, options] = parameters;

@@ -4,7 +4,8 @@
 //! answers neither a health check nor anything else. A slow request on a responsive node is hedged
 //! on [`TIMER_SCHEDULE`]. No URL gets the request again before its `Retry-After`.
 //!
-//! Further attempts draw on a budget. Those that load can cause never go to a shedding node.
+//! Further attempts draw on a budget. Those that load can cause never go to a shedding node, and
+//! hedges not to a busy one.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -186,7 +187,10 @@ impl<'a> AttemptGroup<'a> {
                 true => AttemptKind::Optional,
                 false => AttemptKind::Failover,
             };
-            self.start_attempt(self.select_node(), kind);
+            let other_node = self.select_node();
+            if kind == AttemptKind::Failover || other_node.has_room() {
+                self.start_attempt(other_node, kind);
+            }
             return;
         }
         if stage == HEALTH_CHECK_STAGE {
@@ -197,7 +201,7 @@ impl<'a> AttemptGroup<'a> {
         }
         if !node.is_available() {
             let other_node = self.select_node();
-            if other_node.is_available() {
+            if other_node.is_available() && other_node.has_room() {
                 self.fail_over(other_node, AttemptKind::Optional);
             }
         }

@@ -6,6 +6,7 @@
 //! An ejected node gets no lookups for a while, and then a slow start. It keeps its score, so that
 //! its first miss ejects it again, for longer.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use bytes::Bytes;
 use http::Response;
 use lakeseek_types::outliers::{
     INTERVAL, OutcomeCounts, OutlierDetector, compute_ejection_duration, compute_max_ejected_count,
+    has_room_for_ejection, is_busier_than_peers,
 };
 use lakeseek_types::wire::headers;
 use parking_lot::Mutex;
@@ -167,10 +169,23 @@ impl Drop for OutcomeRecorder<'_> {
         if !node.ejection.add_outcome(is_miss, &mut totals) {
             return;
         }
-        let nodes = &dispatcher.routing_table.load().serving_nodes;
-        let ejected_nodes = nodes.iter().filter(|node| node.ejection.is_ejected());
-        if ejected_nodes.count() < compute_max_ejected_count(nodes.len()) {
+        if would_ejection_help(node, &dispatcher.routing_table.load().serving_nodes) {
             node.begin_slow_start(node.ejection.begin_ejection());
         }
     }
+}
+
+/// Misses that come from load would only move with the lookups.
+fn would_ejection_help(node: &Node, nodes: &[Arc<Node>]) -> bool {
+    let is_in_use = |other: &&Arc<Node>| !other.ejection.is_ejected() && !other.is_withdrawn();
+    let used_count = nodes.iter().filter(is_in_use).count();
+    let peers = (nodes.iter().filter(is_in_use))
+        .filter(|other| other.is_local() == node.is_local() && other.url != node.url);
+    let (sum, peer_count) = peers.fold((0.0, 0), |(sum, count), peer| {
+        (sum + peer.get_utilization(), count + 1)
+    });
+    let peer_percent = sum / f64::from(peer_count.max(1));
+    nodes.len() - used_count < compute_max_ejected_count(nodes.len())
+        && !is_busier_than_peers(node.get_utilization(), peer_percent)
+        && has_room_for_ejection(peer_percent, used_count)
 }

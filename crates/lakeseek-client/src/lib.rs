@@ -23,6 +23,7 @@
 #![forbid(unsafe_code)]
 
 mod attempts;
+mod balancing;
 mod budget;
 mod client;
 mod config;

@@ -26,11 +26,12 @@ use crate::{ClientError, Result};
 
 /// The timeout of a health check, and the least interval after one that failed.
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The least interval between the health checks that wait for the end of a `lakeseek-node-state`.
+const STATE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A node that joins or returns has to load the versions that it missed, and to open its connections.
-const SLOW_START_DURATION: Duration = Duration::from_secs(6);
-/// Replaces it for a key that has one other node at most. In a rolling restart, the slow starts would
-/// otherwise overlap, and leave all lookups to one node.
-const URGENT_START_DURATION: Duration = Duration::from_secs(1);
+const SLOW_START_DURATION: Duration = Duration::from_secs(2);
+/// Above this utilization, the duplicate of a slow lookup would make others slow.
+const MAX_HEDGE_UTILIZATION: f64 = 75.0;
 /// After this long without a response, another process may have a discovered node's address.
 const IDENTITY_LIFETIME: Duration = Duration::from_secs(5);
 
@@ -44,9 +45,11 @@ pub(crate) struct Node {
     pub zone: ArcSwapOption<Zone>,
     pub ejection: EjectionState,
     is_responsive: AtomicBool,
+    /// Whether the last response had `lakeseek-node-state`.
+    is_withdrawn: AtomicBool,
     pub in_flight_count: AtomicU64,
     response_count: AtomicU64,
-    pub utilization_percent: AtomicU8,
+    utilization_percent: AtomicU8,
     next_check_time: Mutex<Instant>,
     last_response_time: Mutex<Instant>,
     slow_start_time: Mutex<Option<Instant>>,
@@ -81,6 +84,7 @@ impl Node {
             zone: ArcSwapOption::empty(),
             ejection: EjectionState::new(),
             is_responsive: expected_id.is_none().into(),
+            is_withdrawn: false.into(),
             in_flight_count: 0.into(),
             response_count: 0.into(),
             utilization_percent: 0.into(),
@@ -112,7 +116,8 @@ impl Node {
         if let Some(zone) = &*self.zone.load() {
             zone.record_response();
         }
-        if response.headers().contains_key(headers::NODE_STATE) {
+        let has_state = response.headers().contains_key(headers::NODE_STATE);
+        if self.is_withdrawn.swap(has_state, Relaxed) {
             self.begin_slow_start(Duration::ZERO);
         }
         if response.status().is_success() {
@@ -126,7 +131,8 @@ impl Node {
                 .record_refusal(node_id, self.in_flight_count.load(Relaxed));
         }
         if let Ok(Some(percent)) = parse_header(response.headers(), headers::UTILIZATION) {
-            self.utilization_percent.store(percent, Relaxed);
+            self.utilization_percent
+                .store(u8::min(percent, 100), Relaxed);
         }
         Ok(response)
     }
@@ -175,21 +181,29 @@ impl Node {
     }
 
     /// Returns whether a lookup should go elsewhere. In a slow start, the share of lookups for which
-    /// it is false grows with the cube of the time.
-    pub fn should_be_avoided(&self, is_needed: bool) -> bool {
-        let duration = match is_needed {
-            true => URGENT_START_DURATION,
-            false => SLOW_START_DURATION,
-        };
+    /// it is false grows with the time.
+    pub fn should_be_avoided(self: &Arc<Self>) -> bool {
+        if self.is_withdrawn() {
+            self.start_health_check();
+            return true;
+        }
         let is_starting = self.slow_start_time.lock().is_some_and(|time| {
-            draw_fraction() >= time.elapsed().div_duration_f64(duration).powi(3)
+            draw_fraction() >= time.elapsed().div_duration_f64(SLOW_START_DURATION)
         });
         is_starting || self.is_window_full() || self.ejection.should_sample_peer()
     }
 
-    pub fn is_in_slow_start(&self) -> bool {
-        let start_time = self.slow_start_time.lock();
-        start_time.is_some_and(|time| time.elapsed() < SLOW_START_DURATION)
+    pub fn is_withdrawn(&self) -> bool {
+        self.is_withdrawn.load(Relaxed)
+    }
+
+    pub fn get_utilization(&self) -> f64 {
+        self.utilization_percent.load(Relaxed).into()
+    }
+
+    /// Returns whether a duplicate of a slow lookup would find spare capacity.
+    pub fn has_room(&self) -> bool {
+        self.get_utilization() <= MAX_HEDGE_UTILIZATION
     }
 
     /// Returns whether the node is in the client's zone.
@@ -197,9 +211,16 @@ impl Node {
         self.zone.load().as_ref().is_some_and(|zone| zone.is_local)
     }
 
+    pub fn is_zone_responsive(&self) -> bool {
+        !self
+            .zone
+            .load()
+            .as_ref()
+            .is_some_and(|zone| zone.is_silent())
+    }
+
     pub fn is_available(&self) -> bool {
-        let zone = self.zone.load();
-        self.is_responsive.load(Relaxed) && !zone.as_ref().is_some_and(|zone| zone.is_silent())
+        self.is_responsive.load(Relaxed) && self.is_zone_responsive()
     }
 
     /// Returns `is_available`, and starts a health check if that is false.
@@ -254,7 +275,8 @@ impl Node {
             };
         if is_healthy {
             self.is_responsive.store(true, Relaxed);
-            *self.next_check_time.lock() = Instant::now();
+            let delay = STATE_CHECK_INTERVAL * u32::from(self.is_withdrawn());
+            *self.next_check_time.lock() = Instant::now() + delay;
             return;
         }
         self.is_responsive.store(false, Relaxed);

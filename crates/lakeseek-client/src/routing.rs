@@ -7,6 +7,10 @@
 //! A client that knows its zone applies this to the nodes of that zone, and separately to the others,
 //! which get a lookup only if its node in the zone is unavailable, avoided or busy.
 //!
+//! Ranges are contiguous, so a node shares all its keys with a few replicas. Each key therefore also has
+//! a *substitute*: a replica of another range, which probes remotely. The substitutes of one node's keys
+//! are all the other nodes of its zone.
+//!
 //! The Python and TypeScript clients have the same policy. `clients/routing-vectors.json` holds
 //! the cases that all three must pass.
 
@@ -20,8 +24,12 @@ use http::HeaderValue;
 use lakeseek_types::wire::{IndexRouting, Topology};
 use smallvec::SmallVec;
 
+use crate::balancing::{
+    CROSS_ZONE_WEIGHT, Candidate, IDLE_UTILIZATION, REPLICA_WEIGHT, SUBSTITUTE_WEIGHT,
+    select_candidate, should_skip_node,
+};
 use crate::node::Node;
-use crate::random::{draw_fraction, draw_index};
+use crate::random::draw_index;
 use crate::transport::Transport;
 use crate::zone::{Zones, build_zones};
 
@@ -32,14 +40,10 @@ const FREQUENCY_WINDOW: usize = 2 * KEY_COUNTER_COUNT;
 const MIN_HOT_COUNT: usize = 16;
 /// A hot key adds at most the reciprocal of this of the mean load to each of its nodes.
 const SPREAD_FACTOR: usize = 2;
-/// A node keeps all its keys up to this many points of utilization above another replica's.
-const TOLERATED_UTILIZATION_GAP: f64 = 2.0;
-/// Lookups leave the client's zone only above this utilization, and this gap.
-const MAX_LOCAL_UTILIZATION: f64 = 65.0;
-const TOLERATED_CROSS_ZONE_GAP: f64 = 15.0;
-const DIVERTED_SHARE_PER_POINT: f64 = 0.08;
-/// The remaining lookups keep the node's reported utilization current.
-const MAX_DIVERTED_SHARE: f64 = 0.8;
+/// In a smaller zone, the lookups of a missing node would overload its substitutes.
+const MIN_SUBSTITUTION_NODE_COUNT: usize = 5;
+/// Odd and large, so that a key's possible substitutes have ranges far from each other.
+const SUBSTITUTE_STEP: usize = 40_503;
 /// The nodes, besides a key's own, that one selection considers.
 const SAMPLE_SIZE: usize = 8;
 
@@ -189,35 +193,80 @@ impl RoutingTable {
         };
         let (mut local_nodes, local_fallback) = self.list_candidates(&route, true);
         let (mut nodes, fallback) = self.list_candidates(&route, false);
-        if let Some(local_node) = local_nodes.first() {
-            let is_diverted = nodes.first().is_some_and(|other_node| {
-                let limit = get_utilization(other_node) + TOLERATED_CROSS_ZONE_GAP;
-                should_divert(local_node, limit.max(MAX_LOCAL_UTILIZATION))
-            });
+        if !local_nodes.is_empty() {
             // The second attempt leaves the zone, which may have failed as a whole.
-            nodes.insert(is_diverted.into(), local_nodes.remove(0));
+            nodes.insert(0, local_nodes.remove(0));
             nodes.extend(local_nodes);
         }
-        let established_count = nodes.iter().filter(|node| !node.is_in_slow_start()).count();
-        let is_needed = established_count < 2 && self.serving_nodes.len() > 2;
-        if let Some(index) = nodes
-            .iter()
-            .position(|node| !node.should_be_avoided(is_needed))
-        {
-            nodes.swap(0, index);
+        if let Some(node) = self.select_first_node(routing, &route, &nodes) {
+            nodes.retain(|other| !Arc::ptr_eq(other, &node));
+            nodes.insert(0, node);
         }
         // A shard has one fallback node, so that no other loads it from the index store.
         nodes.extend(fallback.or(local_fallback).cloned());
         Some(nodes)
     }
 
-    /// Returns the key's available nodes inside or outside the client's zone, least busy first, and
+    /// Selects among `own_nodes`, which are the key's available ones, and its substitute. Returns `None`
+    /// if all are avoided.
+    fn select_first_node(
+        &self,
+        routing: &IndexRouting,
+        route: &KeyRoute,
+        own_nodes: &[Arc<Node>],
+    ) -> Option<Arc<Node>> {
+        let mut local_replicas = (route.replicas.iter()).filter_map(|it| self.get_node(*it, true));
+        let is_local = local_replicas.any(|node| node.is_zone_responsive());
+        let get_weight = |node: &Node| match node.is_local() == is_local {
+            true => REPLICA_WEIGHT,
+            false => CROSS_ZONE_WEIGHT,
+        };
+        let usable_nodes = own_nodes.iter().filter(|node| !node.should_be_avoided());
+        let mut candidates: SmallVec<[Candidate; 6]> =
+            usable_nodes.map(|node| (node, get_weight(node))).collect();
+        let first_replica = (candidates.first()).filter(|(node, _)| node.is_local() == is_local);
+        let is_replaced = first_replica.is_none()
+            && is_local
+            && self.local_nodes.len() >= MIN_SUBSTITUTION_NODE_COUNT;
+        if !own_nodes.is_empty()
+            && first_replica.is_none_or(|(node, _)| node.get_utilization() > IDLE_UTILIZATION)
+            && let Some(node) = self.find_substitute(routing, route, own_nodes, is_local)
+        {
+            let index = if is_replaced { 0 } else { candidates.len() };
+            candidates.insert(index, (node, SUBSTITUTE_WEIGHT));
+        }
+        select_candidate(&candidates).cloned()
+    }
+
+    /// Returns a usable replica of another range, inside or outside the client's zone.
+    fn find_substitute(
+        &self,
+        routing: &IndexRouting,
+        route: &KeyRoute,
+        own_nodes: &[Arc<Node>],
+        is_local: bool,
+    ) -> Option<&Arc<Node>> {
+        let find_replica = |step: usize| {
+            let range = (route.rotation + step * SUBSTITUTE_STEP) % routing.replicas.len();
+            rotate_slice(&routing.replicas[range][..], route.rotation + step)
+                .find_map(|position| self.get_node(*position, is_local))
+        };
+        (0..SAMPLE_SIZE).filter_map(find_replica).find(|node| {
+            !own_nodes.iter().any(|other| Arc::ptr_eq(other, node))
+                && node.is_available()
+                && !node.should_be_avoided()
+        })
+    }
+
+    fn get_node(&self, position: usize, is_local: bool) -> Option<&Arc<Node>> {
+        let node = self.topology_nodes.get(position)?.as_ref();
+        node.filter(|node| node.is_local() == is_local)
+    }
+
+    /// Returns the key's available nodes inside or outside the client's zone, and
     /// the node that follows them in the key's sequence.
     fn list_candidates(&self, route: &KeyRoute, is_local: bool) -> (NodeList, Option<&Arc<Node>>) {
-        let get_node = |position: usize| {
-            let node = self.topology_nodes.get(position)?.as_ref();
-            node.filter(|node| node.is_local() == is_local)
-        };
+        let get_node = |position| self.get_node(position, is_local);
         let replicas = route.replicas.iter().copied().filter_map(get_node);
         let replicas: SmallVec<[_; 4]> = replicas.collect();
         let Some(&first_position) = route.replicas.first().filter(|_| !replicas.is_empty()) else {
@@ -243,7 +292,6 @@ impl RoutingTable {
             .filter(|node| node.check_availability())
             .map(|node| Arc::clone(node))
             .collect();
-        divert_from_busy_node(&mut nodes);
         divert_from_backlog(&mut nodes);
         (nodes, sequence.next())
     }
@@ -257,9 +305,7 @@ impl RoutingTable {
         }
         if tried.is_empty()
             && let Some(node) = sample_nodes(&self.local_nodes).find(|node| {
-                node.check_availability()
-                    && !node.should_be_avoided(false)
-                    && !should_divert(node, MAX_LOCAL_UTILIZATION)
+                node.check_availability() && !node.should_be_avoided() && !should_skip_node(node)
             })
         {
             return node.clone();
@@ -293,29 +339,6 @@ impl RoutingTable {
         sample_nodes(&self.serving_nodes)
             .filter(|node| node.check_availability())
             .collect()
-    }
-}
-
-fn get_utilization(node: &Node) -> f64 {
-    node.utilization_percent.load(Relaxed).into()
-}
-
-/// Is true for a share of the calls, which grows with the utilization above `limit_percent`.
-fn should_divert(node: &Node, limit_percent: f64) -> bool {
-    let share = (get_utilization(node) - limit_percent) * DIVERTED_SHARE_PER_POINT;
-    draw_fraction() < share.min(MAX_DIVERTED_SHARE)
-}
-
-/// Moves a share of the first node's lookups to the least busy node.
-fn divert_from_busy_node(nodes: &mut [Arc<Node>]) {
-    let get_percent = |node: &Arc<Node>| node.utilization_percent.load(Relaxed);
-    if let Some((lowest_percent, index)) = nodes.iter().map(get_percent).zip(0..).min()
-        && should_divert(
-            &nodes[0],
-            f64::from(lowest_percent) + TOLERATED_UTILIZATION_GAP,
-        )
-    {
-        nodes.swap(0, index);
     }
 }
 

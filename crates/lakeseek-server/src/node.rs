@@ -326,7 +326,7 @@ async fn start_services(
         refusals: Default::default(),
         authenticator: Arc::new(authenticator),
         host_filter,
-        utilization: UtilizationMeter::start(),
+        utilization: UtilizationMeter::start(config.latency_target),
         health: Arc::new(NodeHealth::new(config.latency_target)),
         forwarding_budget: Default::default(),
         has_been_ready: Default::default(),

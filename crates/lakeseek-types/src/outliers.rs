@@ -20,6 +20,11 @@ const TOLERATED_PEER_MULTIPLE: f64 = 3.0;
 const MIN_PEER_LOOKUP_COUNT: u64 = 10;
 const FIRST_EJECTION_DURATION: Duration = Duration::from_secs(4);
 const MAX_DOUBLING_COUNT: u32 = 3;
+/// Load can explain the misses of a node above this utilization, and this gap to its peers'.
+const BUSY_UTILIZATION: f64 = 65.0;
+const BUSY_UTILIZATION_GAP: f64 = 5.0;
+/// An ejection may raise the peers' utilization to this.
+const MAX_PEER_UTILIZATION: f64 = 80.0;
 
 /// A miss is a lookup that was late or failed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,6 +38,18 @@ impl OutcomeCounts {
         Self {
             lookup_count: 1,
             miss_count: is_miss.into(),
+        }
+    }
+
+    pub fn get_miss_share(self) -> f64 {
+        self.miss_count as f64 / self.lookup_count.max(1) as f64
+    }
+
+    /// Removes a quarter of the counts, for a moving sum.
+    pub fn reduce_weight(self) -> Self {
+        Self {
+            lookup_count: self.lookup_count - self.lookup_count / 4,
+            miss_count: self.miss_count - self.miss_count / 4,
         }
     }
 
@@ -105,6 +122,16 @@ impl OutlierDetector {
     }
 }
 
+/// Returns whether load can explain a node's misses. Clients then move lookups without an ejection.
+pub fn is_busier_than_peers(own_percent: f64, peer_percent: f64) -> bool {
+    own_percent > BUSY_UTILIZATION.max(peer_percent + BUSY_UTILIZATION_GAP)
+}
+
+/// Returns whether the others of `node_count` nodes, at `peer_percent`, can take one node's lookups.
+pub fn has_room_for_ejection(peer_percent: f64, node_count: usize) -> bool {
+    peer_percent * node_count as f64 <= MAX_PEER_UTILIZATION * (node_count as f64 - 1.0)
+}
+
 /// Returns how many of `node_count` nodes may be ejected: a third, so that it covers a zone.
 pub fn compute_max_ejected_count(node_count: usize) -> usize {
     (node_count + 1) / 3
@@ -128,6 +155,8 @@ mod tests {
         cases: Vec<Case>,
         max_ejected_count_by_node_count: BTreeMap<usize, usize>,
         ejection_seconds: Vec<u64>,
+        is_busier_than_peers: Vec<(f64, f64, bool)>,
+        has_room_for_ejection: Vec<(f64, usize, bool)>,
     }
 
     #[derive(Deserialize)]
@@ -161,6 +190,12 @@ mod tests {
         }
         for (node_count, expected_count) in vectors.max_ejected_count_by_node_count {
             assert_eq!(compute_max_ejected_count(node_count), expected_count);
+        }
+        for (own_percent, peer_percent, expected) in vectors.is_busier_than_peers {
+            assert_eq!(is_busier_than_peers(own_percent, peer_percent), expected);
+        }
+        for (peer_percent, node_count, expected) in vectors.has_room_for_ejection {
+            assert_eq!(has_room_for_ejection(peer_percent, node_count), expected);
         }
         for (earlier_count, seconds) in (0..).zip(vectors.ejection_seconds) {
             assert_eq!(compute_ejection_duration(earlier_count).as_secs(), seconds);

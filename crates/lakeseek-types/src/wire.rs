@@ -42,7 +42,7 @@ pub mod headers {
     pub const ROW_COUNT: &str = "lakeseek-row-count";
     /// `hit` if the rows came from the result cache, else `miss`.
     pub const CACHE: &str = "lakeseek-cache";
-    /// The recent busy time of the node's serving threads, in percent.
+    /// On every response: how busy the node's CPUs have recently been, in percent.
     pub const UTILIZATION: &str = "lakeseek-utilization";
     /// On an `overloaded` refusal whose cause is the rate of all lookups, not the size of this one.
     pub const SHEDDING: &str = "lakeseek-shedding";

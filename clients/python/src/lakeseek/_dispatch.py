@@ -4,7 +4,8 @@ A request moves to another node after a connection failure, a 5xx status, or whe
 neither a health check nor anything else. A slow request on a responsive node is hedged on
 `TIMER_SCHEDULE`. No URL gets the request again before its `Retry-After`.
 
-Further attempts draw on a budget. Those that load can cause never go to a shedding node.
+Further attempts draw on a budget. Those that load can cause never go to a shedding node, and hedges
+not to a busy one.
 """
 
 import asyncio
@@ -18,7 +19,13 @@ from ._budget import AttemptKind, RetryBudget
 from ._errors import LakeseekError, RefusedError, UnavailableError
 from ._node import Node
 from ._options import Settings
-from ._outliers import LATE_DELAY_RATIO, OutcomeCounts, compute_max_ejected_count
+from ._outliers import (
+    LATE_DELAY_RATIO,
+    OutcomeCounts,
+    compute_max_ejected_count,
+    has_room_for_ejection,
+    is_busier_than_peers,
+)
 from ._progress import MIN_TRACKED_BODY_BYTES
 from ._results import convert_decoding_errors, decode_json
 from ._routing import Router
@@ -97,11 +104,9 @@ class Dispatcher:
             return
         outcome = OutcomeCounts(1, int(is_miss))
         self._outcome_counts += outcome
-        if node.ejection.add_outcome(outcome, self._outcome_counts):
-            nodes = self.router.serving_nodes
-            ejected_count = sum(other.ejection.is_ejected() for other in nodes)
-            if ejected_count < compute_max_ejected_count(len(nodes)):
-                node.begin_slow_start(node.ejection.begin_ejection())
+        is_outlier = node.ejection.add_outcome(outcome, self._outcome_counts)
+        if is_outlier and _would_ejection_help(node, self.router.serving_nodes):
+            node.begin_slow_start(node.ejection.begin_ejection())
 
     def get_hedge_delay_seconds(self) -> float:
         adaptive_delay_ms = min(1.5 * self.mean_latency_ms, self.settings.timeout_ms / 10)
@@ -126,6 +131,18 @@ class Dispatcher:
                 if len(self.router.serving_nodes) < node_count:
                     self._restart_period_end = time.monotonic() + RESTART_PERIOD_SECONDS
                     self._next_refresh_time = time.monotonic() + RESTART_REFRESH_SECONDS
+
+
+def _would_ejection_help(node: Node, nodes: Sequence[Node]) -> bool:
+    """Misses that come from load would only move with the lookups."""
+    used_nodes = [it for it in nodes if not it.ejection.is_ejected() and not it.is_withdrawn]
+    peers = [it for it in used_nodes if it.is_local == node.is_local and it is not node]
+    peer_percent = sum(peer.utilization_percent for peer in peers) / max(len(peers), 1)
+    return (
+        len(nodes) - len(used_nodes) < compute_max_ejected_count(len(nodes))
+        and not is_busier_than_peers(node.utilization_percent, peer_percent)
+        and has_room_for_ejection(peer_percent, len(used_nodes))
+    )
 
 
 def _is_excluded(response: Response) -> bool:
@@ -218,14 +235,17 @@ class AttemptGroup:
             elapsed_ms = (time.monotonic() - self._schedule_start) * 1000
             is_usual = elapsed_ms < OUTLIER_LATENCY_RATIO * self._dispatcher.mean_latency_ms
             is_optional = (stage == BUDGETED_HEDGE_STAGE or is_usual) and node.is_available
-            self._start_attempt(self._select_node(), "optional" if is_optional else "failover")
+            if (other_node := self._select_node()).has_room() or not is_optional:
+                self._start_attempt(other_node, "optional" if is_optional else "failover")
             return
         if stage == HEALTH_CHECK_STAGE:
             self._response_counts = node.count_responses()
             node.start_health_check()
         elif stage == UNRESPONSIVE_STAGE:
             node.detect_silence(self._response_counts)
-        if not node.is_available and (other_node := self._select_node()).is_available:
+        if node.is_available:
+            return
+        if (other_node := self._select_node()).is_available and other_node.has_room():
             self._fail_over(other_node, "optional")
 
     def _retry_request(self, node: Node, error: RefusedError | UnavailableError) -> None:

@@ -17,9 +17,11 @@ from ._zone import Zone
 # The timeout of a health check, and the least interval after one that failed.
 HEALTH_CHECK_SECONDS = 1.0
 # A node that joins or returns has to load the versions that it missed, and to open its connections.
-SLOW_START_SECONDS = 6.0
-# Replaces it for a key that has one other node at most, as in a rolling restart.
-URGENT_START_SECONDS = 1.0
+SLOW_START_SECONDS = 2.0
+# The least interval between the health checks that wait for the end of a lakeseek-node-state.
+STATE_CHECK_SECONDS = 0.25
+# Above this utilization, the duplicate of a slow lookup would make others slow.
+MAX_HEDGE_UTILIZATION = 75
 # After this long without a response, another process may have a discovered node's address.
 IDENTITY_LIFETIME_SECONDS = 5.0
 
@@ -40,6 +42,8 @@ class Node:
         self.ejection = EjectionState()
         # A discovered address may belong to another cluster.
         self._is_responsive = expected_id is None
+        # Whether the last response had lakeseek-node-state.
+        self.is_withdrawn = False
         self.in_flight_count = 0
         self._response_count = 0
         self.utilization_percent = 0
@@ -65,8 +69,9 @@ class Node:
         if self.zone:
             self.zone.response_count += 1
             self.zone.is_silent = False
-        if "lakeseek-node-state" in response.headers:
+        if self.is_withdrawn:
             self.begin_slow_start()
+        self.is_withdrawn = "lakeseek-node-state" in response.headers
         node_id = response.headers.get("lakeseek-node-id")
         if response.status == 200:
             self._is_responsive = True
@@ -74,7 +79,7 @@ class Node:
         elif response.headers.get("lakeseek-shedding", "store") != "store":
             self._window.record_refusal(node_id, self.in_flight_count)
         with suppress(KeyError, ValueError):
-            self.utilization_percent = int(response.headers["lakeseek-utilization"])
+            self.utilization_percent = min(int(response.headers["lakeseek-utilization"]), 100)
         return response
 
     async def _send_to_expected_node(self, request: Request) -> Response:
@@ -101,16 +106,19 @@ class Node:
         """The node gets no lookups for `delay_seconds`, and then its share gradually."""
         self._slow_start_time = max(self._slow_start_time, time.monotonic() + delay_seconds)
 
-    def is_in_slow_start(self) -> bool:
-        return time.monotonic() - self._slow_start_time < SLOW_START_SECONDS
+    def has_room(self) -> bool:
+        """Return whether a duplicate of a slow lookup would find spare capacity."""
+        return self.utilization_percent <= MAX_HEDGE_UTILIZATION
 
-    def should_be_avoided(self, is_needed: bool = False) -> bool:
+    def should_be_avoided(self) -> bool:
         """Return whether a lookup should go elsewhere.
 
-        In a slow start, the share of lookups for which this is false grows with the time cubed.
+        In a slow start, the share of lookups for which this is false grows with the time.
         """
-        duration_seconds = URGENT_START_SECONDS if is_needed else SLOW_START_SECONDS
-        share = ((time.monotonic() - self._slow_start_time) / duration_seconds) ** 3
+        if self.is_withdrawn:
+            self.start_health_check()
+            return True
+        share = (time.monotonic() - self._slow_start_time) / SLOW_START_SECONDS
         return (
             random.random() > share or self.is_window_full() or self.ejection.should_sample_peer()
         )
@@ -121,8 +129,12 @@ class Node:
         return self.zone is not None and self.zone.is_local
 
     @property
+    def is_zone_responsive(self) -> bool:
+        return not (self.zone and self.zone.is_silent)
+
+    @property
     def is_available(self) -> bool:
-        return self._is_responsive and not (self.zone and self.zone.is_silent)
+        return self._is_responsive and self.is_zone_responsive
 
     def count_responses(self) -> tuple[int, int | None]:
         """Return the responses so far from the node, and from its zone."""
@@ -167,7 +179,8 @@ class Node:
             # A node that has answered others meanwhile is only slow, or this process is.
             is_healthy = self._response_count != response_count
         if is_healthy:
-            self._is_responsive, self._next_check_time = True, 0.0
+            self._is_responsive = True
+            self._next_check_time = time.monotonic() + STATE_CHECK_SECONDS * self.is_withdrawn
             return
         self._is_responsive = False
         self.close_idle_connections()

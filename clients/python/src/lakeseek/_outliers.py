@@ -14,6 +14,9 @@ TOLERATED_PEER_MULTIPLE = 3.0
 MIN_PEER_LOOKUP_COUNT = 10
 FIRST_EJECTION_SECONDS = 4
 MAX_DOUBLING_COUNT = 3
+BUSY_UTILIZATION = 65
+BUSY_UTILIZATION_GAP = 5
+MAX_PEER_UTILIZATION = 80
 # crates/lakeseek-client/src/ejection.rs explains these.
 LATE_DELAY_RATIO = 1.2
 PEER_SAMPLE_SHARE = 0.25
@@ -63,6 +66,14 @@ class OutlierDetector:
     def needs_peer_lookups(self) -> bool:
         """Return whether several misses wait for a comparison with the peers."""
         return self._own_counts.miss_count > 1
+
+
+def is_busier_than_peers(own_percent: float, peer_percent: float) -> bool:
+    return own_percent > max(BUSY_UTILIZATION, peer_percent + BUSY_UTILIZATION_GAP)
+
+
+def has_room_for_ejection(peer_percent: float, node_count: int) -> bool:
+    return peer_percent * node_count <= MAX_PEER_UTILIZATION * (node_count - 1)
 
 
 def compute_max_ejected_count(node_count: int) -> int:

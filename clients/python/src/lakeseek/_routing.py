@@ -6,6 +6,8 @@ goes to a prefix whose length grows with the key's share of the lookups.
 
 A client that knows its zone applies this to the nodes of that zone, and separately to the others,
 which get a lookup only if its node in the zone is unavailable, avoided or busy.
+
+Each key also has a substitute: a replica of another range, which probes remotely.
 """
 
 import math
@@ -14,6 +16,14 @@ from collections.abc import Iterable, Iterator, Sequence
 from itertools import chain, islice
 from typing import TypedDict, TypeVar
 
+from ._balancing import (
+    CROSS_ZONE_WEIGHT,
+    IDLE_UTILIZATION,
+    REPLICA_WEIGHT,
+    SUBSTITUTE_WEIGHT,
+    select_candidate,
+    should_skip_node,
+)
 from ._keys import KeyType, hash_key
 from ._node import Node
 from ._results import NodeInfo
@@ -25,11 +35,8 @@ KEY_COUNTER_COUNT = 8192
 FREQUENCY_WINDOW = 2 * KEY_COUNTER_COUNT
 MIN_HOT_COUNT = 16
 SPREAD_FACTOR = 2
-TOLERATED_UTILIZATION_GAP = 2
-MAX_LOCAL_UTILIZATION = 65
-TOLERATED_CROSS_ZONE_GAP = 15
-DIVERTED_SHARE_PER_POINT = 0.08
-MAX_DIVERTED_SHARE = 0.8
+MIN_SUBSTITUTION_NODE_COUNT = 5
+SUBSTITUTE_STEP = 40_503
 SAMPLE_SIZE = 8
 
 Element = TypeVar("Element")
@@ -104,36 +111,59 @@ class Router:
         local_nodes, local_fallback = self._list_candidates(*route, is_local=True)
         nodes, fallback = self._list_candidates(*route, is_local=False)
         if local_nodes:
-            other_percent = nodes[0].utilization_percent if nodes else math.inf
-            limit_percent = max(other_percent + TOLERATED_CROSS_ZONE_GAP, MAX_LOCAL_UTILIZATION)
             # The second attempt leaves the zone, which may have failed as a whole.
-            nodes.insert(_should_divert(local_nodes[0], limit_percent), local_nodes[0])
-            nodes += local_nodes[1:]
-        established_count = sum(not node.is_in_slow_start() for node in nodes)
-        is_needed = established_count < 2 < len(self.serving_nodes)
-        nodes.sort(key=lambda node: node.should_be_avoided(is_needed))
+            nodes = local_nodes[:1] + nodes + local_nodes[1:]
+        if candidates := self._list_first_candidates(routing["replicas"], shard, offset, nodes):
+            first_node = select_candidate(candidates)
+            nodes = [first_node, *(node for node in nodes if node is not first_node)]
         # A shard has one fallback node, so that no other loads it from the index store.
         return nodes + (fallback or local_fallback)
+
+    def _list_first_candidates(
+        self, ranges: list[list[int]], shard: int, rotation: int, own_nodes: list[Node]
+    ) -> list[tuple[Node, float]]:
+        """Return those of `own_nodes` that are not avoided, and the substitute, with weights."""
+        is_local = any(it.is_zone_responsive for it in self._iterate_nodes(ranges[shard], True))
+        candidates = [
+            (node, REPLICA_WEIGHT if node.is_local == is_local else CROSS_ZONE_WEIGHT)
+            for node in own_nodes
+            if not node.should_be_avoided()
+        ]
+        has_replica = bool(candidates) and candidates[0][0].is_local == is_local
+        if not own_nodes or (
+            has_replica and candidates[0][0].utilization_percent <= IDLE_UTILIZATION
+        ):
+            return candidates
+        is_zone_large = is_local and len(self._local_nodes) >= MIN_SUBSTITUTION_NODE_COUNT
+        for step in range(SAMPLE_SIZE):
+            positions = ranges[(rotation + step * SUBSTITUTE_STEP) % len(ranges)]
+            replicas = self._iterate_nodes(_rotate_list(positions, rotation + step), is_local)
+            if (node := next(replicas, None)) is None or node in own_nodes:
+                continue
+            if node.is_available and not node.should_be_avoided():
+                index = 0 if is_zone_large and not has_replica else len(candidates)
+                candidates.insert(index, (node, SUBSTITUTE_WEIGHT))
+                break
+        return candidates
+
+    def _iterate_nodes(self, positions: Iterable[int], is_local: bool) -> Iterator[Node]:
+        nodes = (self._topology_nodes[position] for position in positions)
+        return (node for node in nodes if node and node.is_local == is_local)
 
     def _list_candidates(
         self, replica_positions: list[int], rotation: int, node_share: float, is_local: bool
     ) -> tuple[list[Node], list[Node]]:
-        """Return a key's available nodes inside or outside the client's zone, least busy first.
+        """Return a key's available nodes inside or outside the client's zone.
 
         The second list has the node that follows them in the key's sequence, if there is one.
         """
-
-        def iterate_nodes(positions: Iterable[int]) -> Iterator[Node]:
-            nodes = (self._topology_nodes[position] for position in positions)
-            return (node for node in nodes if node and node.is_local == is_local)
-
-        if not (replicas := list(iterate_nodes(replica_positions))):
+        if not (replicas := list(self._iterate_nodes(replica_positions, is_local))):
             return [], []
         first_position = replica_positions[0]
         successors = chain(range(first_position, len(self._topology_nodes)), range(first_position))
         sequence = chain(
             _rotate_list(replicas, rotation),
-            iterate_nodes(position for position in successors if position not in replica_positions),
+            self._iterate_nodes((it for it in successors if it not in replica_positions), is_local),
         )
         local_count = len(self._local_nodes)
         node_count = local_count if is_local else len(self.serving_nodes) - local_count
@@ -141,7 +171,6 @@ class Router:
         own_nodes = list(islice(sequence, max(spread, len(replicas))))
         candidates = _rotate_list(own_nodes, random.randrange(spread))[: len(replica_positions)]
         nodes = [node for node in candidates if node.check_availability()]
-        _divert_from_busy_node(nodes)
         _divert_from_backlog(nodes)
         return nodes, list(islice(sequence, 1))
 
@@ -152,7 +181,7 @@ class Router:
                 return node
         for node in () if tried_nodes else _sample_nodes(self._local_nodes):
             is_usable = node.check_availability() and not node.should_be_avoided()
-            if is_usable and not _should_divert(node, MAX_LOCAL_UTILIZATION):
+            if is_usable and not should_skip_node(node):
                 return node
         others = self._sample_available_nodes()
         seeds = self.list_seed_nodes()
@@ -183,20 +212,6 @@ class Router:
         if (key_count := self._key_counts[key_hash % KEY_COUNTER_COUNT]) <= MIN_HOT_COUNT:
             return 0
         return min(SPREAD_FACTOR * key_count / self._lookup_count, 1)
-
-
-def _should_divert(node: Node, limit_percent: float) -> bool:
-    """Is true for a share of the calls, which grows with the utilization above `limit_percent`."""
-    share = (node.utilization_percent - limit_percent) * DIVERTED_SHARE_PER_POINT
-    return random.random() < min(share, MAX_DIVERTED_SHARE)
-
-
-def _divert_from_busy_node(nodes: list[Node]) -> None:
-    """Move a share of the first node's lookups to the least busy node."""
-    if percents := [node.utilization_percent for node in nodes]:
-        index = percents.index(min(percents))
-        if _should_divert(nodes[0], percents[index] + TOLERATED_UTILIZATION_GAP):
-            nodes[0], nodes[index] = nodes[index], nodes[0]
 
 
 def _divert_from_backlog(nodes: list[Node]) -> None:

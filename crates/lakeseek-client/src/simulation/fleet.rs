@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http::{HeaderValue, Response, StatusCode};
-use lakeseek_types::node_ejection::{NodeEjection, PeerSummary};
+use lakeseek_types::node_ejection::{NodeEjection, NodeLoad, PeerSummary};
 use lakeseek_types::outliers::OutcomeCounts;
 use lakeseek_types::wire::{IndexRouting, Topology, headers};
 use lakeseek_types::{KeyType, NodeInfo, Roles};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use super::machine::{CORE_COUNT, Machine, draw_exponential};
+use super::machine::{Machine, draw_exponential};
 use crate::random::{draw_fraction, draw_index};
 
 pub(super) const INDEX_NAME: &str = "history";
@@ -23,11 +23,9 @@ const ONE_WAY_MS: f64 = 1.1;
 const REQUEST_COST_MS: f64 = 0.5;
 const ANSWER_COST_MS: f64 = 1.45;
 /// For each end of a remote probe or a health check.
-const MESSAGE_COST_MS: f64 = 0.15;
+const MESSAGE_COST_MS: f64 = 0.2;
 /// For each end of a forwarded answer.
 const TRANSFER_COST_MS: f64 = 0.3;
-/// The share of a lookup's CPU time that its process sees.
-const PROCESS_SHARE: f64 = 0.6;
 const MAX_QUEUE_DELAY_MS: f64 = 50.0;
 const PEER_COUNT: usize = 8;
 const SAMPLES_PER_INTERVAL: usize = 16;
@@ -37,7 +35,7 @@ pub(super) struct SimulatedNode {
     pub is_frozen: bool,
     pub store_latency_factor: f64,
     ejection: NodeEjection,
-    utilization: f64,
+    load: NodeLoad,
     last_busy_time: f64,
     counts: OutcomeCounts,
     last_counts: OutcomeCounts,
@@ -86,6 +84,7 @@ impl Fleet {
         };
         let routing = IndexRouting {
             key_type: KeyType::Long,
+            key_types: Default::default(),
             shard_bits: range_count.ilog2() as u8,
             replicas: replicas.clone(),
         };
@@ -98,7 +97,7 @@ impl Fleet {
             is_frozen: false,
             store_latency_factor: 1.0,
             ejection: NodeEjection::default(),
-            utilization: 0.0,
+            load: NodeLoad::default(),
             last_busy_time: 0.0,
             counts: OutcomeCounts::default(),
             last_counts: OutcomeCounts::default(),
@@ -158,12 +157,8 @@ impl Fleet {
         }
         let (node, map) = (self.nodes[index].lock(), response.headers_mut());
         map.insert(headers::NODE_ID, index.into());
-        if key_hash.is_some() {
-            map.insert(
-                headers::UTILIZATION,
-                ((100.0 * node.utilization).round() as u16).into(),
-            );
-        }
+        let percent = node.load.compute_reported_percent();
+        map.insert(headers::UTILIZATION, percent.into());
         if node.ejection.is_ejected() {
             map.insert(headers::NODE_STATE, HeaderValue::from_static("ejected"));
         }
@@ -250,10 +245,11 @@ impl Fleet {
         for node in &self.nodes {
             let node = &mut *node.lock();
             let busy_time = node.machine.get_busy_time(time);
-            let sample = PROCESS_SHARE * (busy_time - node.last_busy_time) / 100.0;
-            node.utilization += 0.05 * (sample.min(1.0) - node.utilization);
+            let delay_ms = node.machine.run_work(time, 0.01) - time;
+            let busy_share = (busy_time - node.last_busy_time) / 100.0;
+            node.load
+                .record_sample(busy_share, delay_ms / LATENCY_TARGET_MS);
             node.last_busy_time = busy_time;
-            let _ = CORE_COUNT;
         }
     }
 
@@ -265,6 +261,7 @@ impl Fleet {
         }
         for index in (0..self.nodes.len()).filter(|index| !self.nodes[*index].lock().is_frozen) {
             let mut peers = PeerSummary::default();
+            peers.node_count = self.nodes.len();
             for peer_index in self.list_peers(index) {
                 let peer = self.nodes[peer_index].lock();
                 peers.peer_count += 1;
@@ -272,12 +269,17 @@ impl Fleet {
                     peers.ejected_count += 1;
                     peers.preceding_ejected_count += usize::from(peer_index < index);
                 } else if !peer.is_frozen {
-                    peers.counts = peers.counts + peer.last_counts;
+                    peers.add_report(peer.last_counts, peer.load);
                 }
             }
             let node = &mut *self.nodes[index].lock();
             let was_ejected = node.ejection.is_ejected();
-            (node.ejection).record_interval(node.last_counts, peers, self.start.elapsed());
+            (node.ejection).record_interval(
+                node.last_counts,
+                node.load,
+                &peers,
+                self.start.elapsed(),
+            );
             if node.ejection.is_ejected() {
                 self.counts.lock().ejection_count += u64::from(!was_ejected);
                 tokio::spawn(self.clone().run_sample_lookups(index));

@@ -4,7 +4,7 @@ use crate::random::draw_fraction;
 
 /// The mean time for which the hypervisor does not run a core.
 const STALL_MS: f64 = 12.0;
-pub(super) const CORE_COUNT: usize = 2;
+const CORE_COUNT: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Machine {

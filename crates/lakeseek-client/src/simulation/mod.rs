@@ -138,7 +138,10 @@ async fn send_lookup(
         format: Format::Arrow,
         ..ApiRequest::get("", Duration::from_secs(5))
     };
-    let result = (client.send_lookup(&request, INDEX_NAME, Some(&key_text))).await;
+    let key_parts = [key_text];
+    let result = client
+        .send_lookup(&request, INDEX_NAME, Some(&key_parts))
+        .await;
     let counts = &mut *counts.lock();
     let is_late = start.elapsed().as_secs_f64() * 1e3 > LATENCY_TARGET_MS;
     counts.lookup_count += 1;
@@ -229,8 +232,46 @@ fn run_scenario(scenario: Scenario) -> Outcome {
     runtime.block_on(run_load(scenario))
 }
 
+const SHORT: Scenario = Scenario {
+    warmup_seconds: 3,
+    measured_seconds: 5,
+    ..TENTH
+};
+
 #[test]
-#[ignore = "takes minutes, and asserts nothing"]
+fn a_seed_determines_the_run() {
+    let scenario = Scenario {
+        rate_per_node: 20.0,
+        ..SHORT
+    };
+    assert_eq!(run_scenario(scenario), run_scenario(scenario));
+}
+
+#[test]
+fn slow_machines_start_no_cascade_of_ejections() {
+    let outcome = run_scenario(SHORT);
+    assert!(outcome.late_percent < 3.0, "{outcome:?}");
+    assert!(outcome.forwarded_percent < 1.0, "{outcome:?}");
+    assert!(outcome.cross_zone_percent < 10.0, "{outcome:?}");
+    assert_eq!(outcome.refused_percent, 0.0);
+}
+
+#[test]
+fn the_lookups_of_an_ejected_node_spread_over_its_zone() {
+    let outcome = run_scenario(Scenario {
+        has_slow_machines: false,
+        rate_per_node: 200.0,
+        fault: Fault::SlowStorePath,
+        ..SHORT
+    });
+    assert_eq!(outcome.ejection_count, 1);
+    assert!(outcome.cross_zone_percent < 1.0, "{outcome:?}");
+    assert!(outcome.max_load_ratio < 1.45, "{outcome:?}");
+}
+
+/// `SCENARIOS` selects by prefixes of the names, with `|` between them. `SEED` is 1 by default.
+#[test]
+#[ignore = "takes minutes"]
 fn print_scenarios() {
     let equal = Scenario {
         has_slow_machines: false,
@@ -256,10 +297,13 @@ fn print_scenarios() {
         ("equal, 800/s", with_rate(equal, 800.0)),
         ("equal, frozen zone", with_fault(equal, Fault::FrozenZone)),
         ("equal, slow store", with_fault(equal, Fault::SlowStorePath)),
-        ("unequal", TENTH),
+        ("unequal, 500/s", TENTH),
         ("unequal, 400/s", with_rate(TENTH, 400.0)),
         ("unequal, 650/s", with_rate(TENTH, 650.0)),
-        ("unequal, frozen zone", with_fault(with_rate(TENTH, 400.0), Fault::FrozenZone)),
+        (
+            "unequal, frozen zone",
+            with_fault(with_rate(TENTH, 400.0), Fault::FrozenZone),
+        ),
         ("unequal, 240 clients", with_size(TENTH, 24, 240)),
         (
             "unequal, no zones",
@@ -291,7 +335,11 @@ fn print_scenarios() {
     std::thread::scope(|scope| {
         for (name, scenario) in scenarios.into_iter().filter(|(name, _)| filter(name)) {
             let scenario = Scenario { seed, ..scenario };
-            scope.spawn(move || println!("{name:24} {:.2?}", run_scenario(scenario)));
+            scope.spawn(move || {
+                let outcome = run_scenario(scenario);
+                println!("{name:24} {outcome:.2?}");
+                assert!(outcome.forwarded_percent < 2.0, "{name}");
+            });
         }
     });
 }

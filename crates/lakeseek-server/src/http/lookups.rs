@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use std::time::Duration;
 
 use http::request::Parts;
-use http::{HeaderName, HeaderValue, Method};
+use http::{HeaderValue, Method};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use hyper::body::{Body, Incoming};
 use lakeseek_query::{
@@ -116,10 +116,6 @@ pub(super) async fn handle_lookup(
                 hide_file_paths(&mut answer);
             }
             let mut response = build_answer(answer, format);
-            let name = const { HeaderName::from_static(headers::UTILIZATION) };
-            response
-                .headers_mut()
-                .insert(name, api.utilization.get_percent().into());
             if is_starting {
                 let value = HeaderValue::from_static("starting");
                 response.headers_mut().insert(headers::NODE_STATE, value);

@@ -186,6 +186,10 @@ impl Api {
             const { HeaderName::from_static(headers::NODE_ID) },
             self.context.cluster.node().id.into(),
         );
+        response.headers_mut().insert(
+            const { HeaderName::from_static(headers::UTILIZATION) },
+            self.utilization.get_percent().into(),
+        );
         if let Some(state) = status::find_unready_state(self) {
             let value = HeaderValue::from_static(state.into());
             response.headers_mut().insert(headers::NODE_STATE, value);

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use lakeseek_cluster::Cluster;
 use lakeseek_cluster::rpc::methods::LIST_EJECTED_METHOD;
+use lakeseek_types::node_ejection::NodeLoad;
 use lakeseek_types::outliers::OutcomeCounts;
 use lakeseek_types::{NodeId, NodeInfo};
 use parking_lot::Mutex;
@@ -62,6 +63,7 @@ struct Samples {
 #[derive(Serialize, Deserialize)]
 struct HealthReport {
     counts: OutcomeCounts,
+    load: NodeLoad,
     is_ejected: bool,
     sample_lookups: Vec<Vec<u8>>,
 }
@@ -106,7 +108,7 @@ impl NodeHealth {
         }
     }
 
-    fn build_report(&self, needs_samples: bool) -> HealthReport {
+    fn build_report(&self, needs_samples: bool, load: NodeLoad) -> HealthReport {
         let mut sample_lookups = Vec::new();
         if needs_samples && !self.is_ejected() {
             let mut samples = self.samples.lock();
@@ -116,6 +118,7 @@ impl NodeHealth {
         }
         HealthReport {
             counts: *self.last_counts.lock(),
+            load,
             is_ejected: self.is_ejected(),
             sample_lookups,
         }

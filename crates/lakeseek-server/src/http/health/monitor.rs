@@ -11,7 +11,7 @@ use lakeseek_cluster::EJECTED_STATUS_KEY;
 use lakeseek_cluster::rpc::methods::{LIST_EJECTED_METHOD, REPORT_HEALTH_METHOD};
 use lakeseek_cluster::{Cluster, FormatLevel};
 use lakeseek_runtime::exit_on_panic;
-use lakeseek_types::node_ejection::{NodeEjection, PeerSummary};
+use lakeseek_types::node_ejection::{NodeEjection, NodeLoad, PeerSummary};
 use lakeseek_types::outliers::{INTERVAL, OutcomeCounts};
 use lakeseek_types::{NodeId, NodeInfo};
 use prometheus::{Gauge, IntGauge, register_gauge, register_int_gauge};
@@ -26,8 +26,6 @@ use crate::http::forwarding::run_sample_lookup;
 /// A later report counts for the next interval, as it may on a node that is short of CPU.
 const REPORT_WAIT: Duration = Duration::from_millis(50);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
-/// Covers the clients' slow start of a node that has joined.
-const REBALANCING_PERIOD: Duration = Duration::from_secs(6);
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(1);
 /// Enough to show a share of misses of a few percent, and little load for a slow node.
 const MAX_SAMPLES_PER_INTERVAL: usize = 16;
@@ -60,7 +58,6 @@ struct HealthMonitor {
     cluster: Cluster,
     ejection: NodeEjection,
     members: watch::Receiver<Arc<Vec<NodeInfo>>>,
-    member_change_time: Instant,
     calls: JoinSet<(NodeId, Option<HealthReport>)>,
     /// The peers that `calls` waits for.
     pending_ids: BTreeSet<NodeId>,
@@ -71,9 +68,12 @@ struct HealthMonitor {
 pub fn start_health_monitor(api: &SharedApi) {
     let (context, health) = (api.load().context.clone(), api.load().health.clone());
     let (cluster, reported_health) = (context.cluster.clone(), health.clone());
+    let utilization = api.load().utilization.clone();
     let rpc = context.cluster.rpc();
     rpc.register_typed(REPORT_HEALTH_METHOD, move |needs_samples| {
-        ready(Ok(reported_health.build_report(needs_samples)))
+        ready(Ok(
+            reported_health.build_report(needs_samples, utilization.get_load())
+        ))
     });
     rpc.register_typed(LIST_EJECTED_METHOD, move |()| {
         let statuses = cluster.get_statuses(EJECTED_STATUS_KEY);
@@ -87,7 +87,6 @@ pub fn start_health_monitor(api: &SharedApi) {
         cluster: context.cluster.clone(),
         ejection: NodeEjection::default(),
         members: context.cluster.subscribe_members(),
-        member_change_time: Instant::now(),
         calls: JoinSet::new(),
         pending_ids: BTreeSet::new(),
         peer_faults: BTreeMap::new(),
@@ -107,9 +106,6 @@ impl HealthMonitor {
             ticks.tick().await;
             let counts = self.health.meter.finish_interval().await;
             *self.health.last_counts.lock() = counts;
-            if self.members.borrow_and_update().has_changed() {
-                self.member_change_time = Instant::now();
-            }
             let has_forwarded = self.health.has_forwarded.swap(false, Relaxed);
             let peers = if self.cluster.get_format_level() >= FormatLevel::V0_4
                 && (has_forwarded || self.ejection.needs_peers(counts))
@@ -119,9 +115,10 @@ impl HealthMonitor {
                 (self.calls, self.pending_ids, self.peer_faults) = Default::default();
                 PeerSummary::default()
             };
+            let load = self.api.load().utilization.get_load();
             self.ejection
-                .record_interval(counts, peers, start.elapsed());
-            self.publish_state(counts, peers.counts);
+                .record_interval(counts, load, &peers, start.elapsed());
+            self.publish_state(counts, load, &peers);
             self.drop_old_samples();
         }
     }
@@ -148,7 +145,7 @@ impl HealthMonitor {
                 (id, call.await.ok())
             });
         }
-        let (mut counts, mut sample_lookups) = (OutcomeCounts::default(), Vec::new());
+        let (mut summary, mut sample_lookups) = (PeerSummary::default(), Vec::new());
         let deadline = Instant::now() + REPORT_WAIT;
         while let Ok(Some(Ok((id, report)))) = timeout_at(deadline, self.calls.join_next()).await {
             self.pending_ids.remove(&id);
@@ -158,7 +155,7 @@ impl HealthMonitor {
                     self.peer_faults.insert(id, PeerFault::Ejected)
                 }
                 Some(report) => {
-                    counts = counts + report.counts;
+                    summary.add_report(report.counts, report.load);
                     sample_lookups.extend(report.sample_lookups);
                     self.peer_faults.remove(&id)
                 }
@@ -177,16 +174,14 @@ impl HealthMonitor {
         let faults = self.peer_faults.iter();
         let ejected_ids = faults.filter(|(_, fault)| **fault == PeerFault::Ejected);
         let own_id = self.cluster.node().id;
-        PeerSummary {
-            counts,
-            peer_count: peers.len(),
-            has_membership_changed: self.member_change_time.elapsed() < REBALANCING_PERIOD,
-            ejected_count: ejected_ids.clone().count(),
-            preceding_ejected_count: ejected_ids.filter(|(id, _)| **id < own_id).count(),
-        }
+        summary.node_count = members.iter().filter(|node| node.roles.serve).count();
+        summary.peer_count = peers.len();
+        summary.ejected_count = ejected_ids.clone().count();
+        summary.preceding_ejected_count = ejected_ids.filter(|(id, _)| **id < own_id).count();
+        summary
     }
 
-    fn publish_state(&self, own_counts: OutcomeCounts, peer_counts: OutcomeCounts) {
+    fn publish_state(&self, own_counts: OutcomeCounts, own_load: NodeLoad, peers: &PeerSummary) {
         if *self.health.peer_faults.borrow() != self.peer_faults {
             self.health
                 .peer_faults
@@ -201,10 +196,12 @@ impl HealthMonitor {
         IS_EJECTED.set(is_ejected.into());
         if is_ejected {
             tracing::warn!(
-                ?own_counts,
-                ?peer_counts,
-                "ejected: far more lookups are late or fail here than on the peers; forwarding them"
-            );
+                           ?own_counts,
+                           peer_counts = ?peers.counts,
+            own_percent = own_load.utilization_percent.round(),
+            peer_percent = peers.get_utilization().round(),
+                           "ejected: far more lookups are late or fail here than on the peers; forwarding them"
+                       );
             self.cluster.set_status(EJECTED_STATUS_KEY, Bytes::new());
             self.health.ejection_started.notify_waiters();
         } else {
