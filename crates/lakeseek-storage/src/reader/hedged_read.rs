@@ -255,7 +255,9 @@ impl HedgedRead<'_> {
             progress.next_planned_index = self.plan.delays.len();
         }
         let now = Instant::now();
+        // A throttling store gets no retry beside a pending request.
         if progress.retry_at.is_none()
+            && (!failure.is_throttled || pending_count == 0)
             && progress.failure_count < MAX_FAILURE_COUNT
             && progress.corrupt_count < MAX_CORRUPT_COUNT
             && self

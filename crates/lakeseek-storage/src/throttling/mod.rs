@@ -62,9 +62,7 @@ impl Throttling {
         self.review_controls(now);
         let (read_count, mut strictest) = (urls.len(), (0.0, None));
         for url in urls {
-            let share = self
-                .find_control(url)
-                .map_or(0.0, |it| it.get_refused_share());
+            let share = self.find_control(url).map_or(0.0, |it| it.offer_read(now));
             if share > strictest.0 {
                 strictest = (share, Some(url));
             }

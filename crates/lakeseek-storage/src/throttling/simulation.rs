@@ -10,7 +10,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::Instant;
 
-use super::Throttling;
+use super::{MAX_DIRECTORY_COUNT, Throttling};
 use crate::hedging::{Budget, ExtraRequest};
 
 const READS_PER_LOOKUP: usize = 2;
@@ -29,6 +29,8 @@ enum Fault {
     HotDirectory(f64),
     /// This share of the requests is throttled, whatever their rate.
     Random(f64),
+    /// The same, after a second in which all are.
+    RandomAfterOutage(f64),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -58,7 +60,11 @@ struct Outcome {
     /// With a read that was repeated.
     retried: f64,
     refused_in_other_directories: f64,
+    /// The largest share of any second after the first.
+    refused_in_worst_second: f64,
     hedges_per_read: f64,
+    /// From the start of the fault.
+    last_refusal_seconds: f64,
     /// From the end of the fault to the last refusal or omitted hedge.
     recovery_seconds: f64,
 }
@@ -89,7 +95,10 @@ fn run_scenario(scenario: Scenario) -> Outcome {
             Fault::DirectoryLimit(factor) => (directory, factor * read_rate / urls.len() as f64),
             Fault::HotDirectory(_) if directory > 0 => return false,
             Fault::HotDirectory(factor) => (0, factor * read_rate / 2.0),
-            Fault::Random(share) => return rng.random_bool(share),
+            Fault::RandomAfterOutage(_) if seconds < 1.0 => return true,
+            Fault::Random(share) | Fault::RandomAfterOutage(share) => {
+                return rng.random_bool(share);
+            }
         };
         let reservation = reserved_until[partition].max(seconds) + 1.0 / rate;
         let is_admitted = reservation <= seconds + scenario.burst_seconds;
@@ -102,7 +111,7 @@ fn run_scenario(scenario: Scenario) -> Outcome {
     let weight = 1.0 / lookup_count as f64;
     let (mut outcome, mut events) = (Outcome::default(), BinaryHeap::new());
     let (mut retried, mut failed) = (vec![false; 2 * lookup_count], vec![false; 2 * lookup_count]);
-    let mut now = start;
+    let (mut now, mut refused_by_second) = (start, [0.0; 2 * FAULT_SECONDS as usize]);
     for lookup in 0..lookup_count * 4 / 3 {
         let interval = -rng.random::<f64>().ln() / f64::from(scenario.lookups_per_second);
         now += Duration::from_secs_f64(interval);
@@ -138,12 +147,16 @@ fn run_scenario(scenario: Scenario) -> Outcome {
             .map(|()| rng.random_range(first_directory..urls.len()) * usize::from(!is_hot));
         let node = rng.random_range(0..nodes.len());
         let (throttling, retry_budget) = &mut nodes[node];
+        assert!(throttling.directories.len() <= MAX_DIRECTORY_COUNT);
         let seconds_after_fault = (now - start).as_secs_f64() - f64::from(FAULT_SECONDS);
         let weight = weight * f64::from(lookup < lookup_count);
         let lookup_urls = directories.iter().map(|index| urls[*index].as_str());
         if (throttling.find_refusing_url(now, lookup_urls, || rng.random())).is_some() {
             (0..READS_PER_LOOKUP).for_each(|_| retry_budget.add_read());
             outcome.refused += weight;
+            outcome.last_refusal_seconds = (now - start).as_secs_f64();
+            refused_by_second[(now - start).as_secs() as usize] +=
+                weight * f64::from(FAULT_SECONDS);
             outcome.refused_in_other_directories += weight * f64::from(!is_hot);
             outcome.recovery_seconds = seconds_after_fault.max(0.0);
             continue;
@@ -175,6 +188,7 @@ fn run_scenario(scenario: Scenario) -> Outcome {
     );
     let compute_share = |flags: Vec<bool>| flags.iter().filter(|it| **it).count() as f64 * weight;
     (outcome.retried, outcome.failed) = (compute_share(retried), compute_share(failed));
+    outcome.refused_in_worst_second = refused_by_second[1..].iter().copied().fold(0.0, f64::max);
     println!("{scenario:?}: {outcome:.4?}");
     outcome
 }
@@ -184,11 +198,14 @@ fn run_fault(fault: Fault) -> Outcome {
 }
 
 #[test]
-fn a_shortfall_costs_about_its_share_of_the_lookups_and_most_are_refused_before_any_read() {
+fn a_shortfall_costs_about_its_share_of_the_lookups_and_they_are_refused_before_any_read() {
     for factor in [0.96, 0.8, 0.5, 0.1] {
-        for (node_count, directory_count, burst_seconds) in
-            [(4, 36, 1.0), (4, 768, 0.02), (48, 40_000, 1.0)]
-        {
+        for (node_count, directory_count, burst_seconds) in [
+            (4, 36, 1.0),
+            (4, 768, 1.0),
+            (4, 768, 0.02),
+            (48, 40_000, 1.0),
+        ] {
             let outcome = run_scenario(Scenario {
                 fault: Fault::SharedLimit(factor),
                 node_count,
@@ -197,9 +214,10 @@ fn a_shortfall_costs_about_its_share_of_the_lookups_and_most_are_refused_before_
                 ..CLUSTER
             });
             let shortfall = 1.0 - factor;
-            assert!(outcome.refused + outcome.failed <= 1.03 * shortfall + 0.02);
-            // At a tenth, the lookups that 48 nodes always admit use up the limit.
-            assert!(outcome.failed <= 0.15 * shortfall && outcome.recovery_seconds < 5.0);
+            assert!(outcome.refused + outcome.failed <= shortfall + 0.01);
+            assert!(outcome.failed <= 0.02 * shortfall && outcome.retried <= 0.2);
+            assert!(outcome.refused_in_worst_second <= shortfall + 0.08);
+            assert!(outcome.recovery_seconds < 4.5);
         }
     }
 }
@@ -232,5 +250,9 @@ fn throttling_that_no_refusal_lowers_is_left_to_retries() {
     for (share, max_refused_share) in [(0.02, 0.0), (0.1, 0.0), (0.2, 0.002), (0.5, 0.62)] {
         let outcome = run_fault(Fault::Random(share));
         assert!(outcome.refused + outcome.failed <= max_refused_share + 0.0001);
+    }
+    for share in [0.01, 0.04, 0.06, 0.1, 0.2] {
+        let outcome = run_fault(Fault::RandomAfterOutage(share));
+        assert!(outcome.last_refusal_seconds < 20.0);
     }
 }

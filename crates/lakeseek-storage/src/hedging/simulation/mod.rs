@@ -459,20 +459,15 @@ fn a_saturated_cpu_suspends_only_the_planned_hedges_of_small_lookups() {
 #[test]
 fn sustained_throttling_suspends_the_hedges_of_its_bucket_but_not_retries() {
     let (mut planner, start) = (HedgePlanner::new(&ReaderConfig::default()), Instant::now());
-    let (url, get_time) = ("s3://a/b/c", |time_ms| {
-        start + Duration::from_millis(time_ms)
-    });
+    let (url, end) = ("s3://a/b/c", start + Duration::from_secs(6));
     planner.throttling.record_response(start, url, true);
     assert!(planner.admit_request(url, ExtraRequest::PlannedHedge));
-    for time_ms in 0..200 {
-        let throttling = &mut planner.throttling;
-        throttling.record_response(get_time(time_ms), url, true);
-    }
+    (0..10).for_each(|_| planner.throttling.record_response(start, url, true));
     assert!(!planner.admit_request(url, ExtraRequest::PlannedHedge));
     assert!(!planner.admit_request(url, ExtraRequest::StragglerHedge));
     assert!(planner.admit_request(url, ExtraRequest::Retry));
     assert!(planner.admit_request("s3://other/b/c", ExtraRequest::PlannedHedge));
-    let refusing_url = planner.find_refusing_url(get_time(6_000), [url].into_iter());
+    let refusing_url = planner.find_refusing_url(end, [url].into_iter());
     assert!(refusing_url.is_none() && planner.admit_request(url, ExtraRequest::PlannedHedge));
 }
 
