@@ -25,6 +25,13 @@ const PERIOD: Duration = Duration::from_secs(20);
 /// How far a period's misses may exceed their mean. With little traffic, this is a larger share.
 const MISS_COUNT_MARGIN: f64 = 3.0;
 
+/// A network that takes milliseconds also delays some answers by tens of them: with round trips of 4 ms,
+/// clients counted 1% more late answers than their nodes. Between these round trips, relative to the
+/// target, the part of `late_share` that is left to such delays rises from nothing to the most.
+const NEAR_ROUND_TRIP: f64 = 0.015;
+const DISTANT_ROUND_TRIP: f64 = 0.05;
+const MAX_UNSEEN_PART: f64 = 0.8;
+
 pub(super) struct MissPrice {
     late_share: f64,
     /// The misses beyond the allowed ones; zero at `MIN_PRICE`.
@@ -34,6 +41,8 @@ pub(super) struct MissPrice {
     /// The answers of about the last `PERIOD`.
     answer_count: f64,
     last_answer_at: Option<Instant>,
+    /// The part of `late_share` that is left to delays which the node cannot see.
+    unseen_part: MovingAverage,
     /// The share of lookups that were late and that no hedge could have made timely.
     unavoidable_share: MovingAverage,
 }
@@ -46,6 +55,7 @@ impl MissPrice {
             miss_debt: 0.0,
             answer_count: 0.0,
             last_answer_at: None,
+            unseen_part: MovingAverage::new(0.0, 256.0),
             unavoidable_share: MovingAverage::new(0.0, 1024.0),
         }
     }
@@ -60,6 +70,13 @@ impl MissPrice {
         self.miss_debt = 0.0;
     }
 
+    /// Records a client's round trip, as a share of the latency target.
+    pub fn record_round_trip(&mut self, relative_time: f64) {
+        let part = (relative_time - NEAR_ROUND_TRIP) / (DISTANT_ROUND_TRIP - NEAR_ROUND_TRIP);
+        self.unseen_part
+            .add_sample(MAX_UNSEEN_PART * part.clamp(0.0, 1.0));
+    }
+
     /// `is_avoidable` says whether more hedges could have made a late answer timely.
     pub fn record_answer(&mut self, now: Instant, is_late: bool, is_avoidable: bool) {
         let idle_time = now - self.last_answer_at.replace(now).unwrap_or(now);
@@ -72,7 +89,8 @@ impl MissPrice {
             return;
         }
         let allowed_share = (self.late_share - MISS_COUNT_MARGIN / self.answer_count)
-            .max(MIN_RELATIVE_MISS_SHARE * self.late_share);
+            .max(MIN_RELATIVE_MISS_SHARE * self.late_share)
+            * (1.0 - self.unseen_part.value);
         // Making up for an incident at the highest price would add load when the node can least take it.
         let repayment = (self.miss_debt / self.answer_count).min(allowed_share / 3.0);
         let excess = self.excess_misses + f64::from(is_late) - allowed_share + repayment;

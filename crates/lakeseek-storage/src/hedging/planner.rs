@@ -338,6 +338,11 @@ impl HedgePlanner {
         }
     }
 
+    pub fn record_client_round_trip(&mut self, round_trip: Duration) {
+        self.miss_price
+            .record_round_trip(round_trip.as_secs_f64() / self.target_seconds);
+    }
+
     /// Records a lookup that needed no read. It was on time, which lets more of the others be late.
     pub fn record_lookup_without_reads(&mut self, now: Instant) {
         self.contention.record_answer(false);

@@ -213,6 +213,7 @@ impl RangeReader {
         let now = Instant::now();
         let age = self.compute_age(options, now);
         let mut planner = self.0.planner.lock();
+        planner.record_client_round_trip(options.client_round_trip);
         planner.record_answer(now, age, now - read_end, class);
         METRICS.miss_price.set(planner.get_miss_price());
     }

@@ -235,6 +235,7 @@ impl Simulation {
             }
             Event::Answer(index) => {
                 let (age, round_trip) = (self.compute_age(index), self.sample_round_trip());
+                self.planner.record_client_round_trip(round_trip);
                 let lookup = &self.lookups[index];
                 let finish_time = self.now - lookup.read_end.unwrap();
                 self.planner
@@ -301,13 +302,17 @@ fn compare_policies(machine: Machine) -> (Outcome, f64) {
 }
 
 #[test]
-fn a_machine_with_spare_time_holds_the_target_without_duplicating_every_read() {
-    for round_trip_ms in [0.1, 2.0, 3.0] {
+fn a_machine_with_spare_time_leaves_more_slack_to_more_distant_clients() {
+    for (round_trip_ms, max_late_share, max_hedges_per_read) in
+        [(0.1, 0.005, 0.6), (1.0, 0.004, 0.8), (3.0, 0.002, 1.05)]
+    {
         let (outcome, _) = compare_policies(Machine {
             round_trip_ms,
             ..PLANNED
         });
-        assert!(outcome.late_share <= 0.005 && outcome.hedges_per_read <= 0.9);
+        assert!(
+            outcome.late_share <= max_late_share && outcome.hedges_per_read <= max_hedges_per_read
+        );
     }
 }
 
