@@ -52,6 +52,8 @@ struct State {
     long_costs: FlowCosts,
     /// Of the short lookups that ended since the last sample.
     completed_cost: u64,
+    /// Of the lookups that arrived since then, at `mean_cost`.
+    arrived_cost: u64,
     /// What a lookup is charged until its probe tells its cost.
     mean_cost: f64,
     late_share: f64,
@@ -101,6 +103,7 @@ impl Admission {
                 short_costs: FlowCosts::default(),
                 long_costs: FlowCosts::default(),
                 completed_cost: 0,
+                arrived_cost: 0,
                 mean_cost: BASE_COST.as_micros() as f64,
                 late_share: 0.0,
                 pressure: Pressure::None,
@@ -121,6 +124,7 @@ impl Admission {
     pub async fn admit_lookup(self: &Arc<Self>, flow: Flow, deadline: Instant) -> Result<Permit> {
         let (now, receiver) = {
             let (now, mut state) = (Instant::now(), self.state.lock());
+            state.arrived_cost += state.mean_cost as u64;
             if state.short_costs.get_total() < state.limit {
                 return Ok(self.create_permit(&mut state, flow, now));
             }
@@ -194,6 +198,11 @@ impl Admission {
             state.short_costs.get_total(),
             std::mem::take(&mut state.completed_cost),
         )
+    }
+
+    /// Returns the estimated cost of the lookups that arrived since the last call.
+    pub fn take_arrived_cost(&self) -> u64 {
+        std::mem::take(&mut self.state.lock().arrived_cost)
     }
 
     /// Returns the share of the recent short lookups that missed the latency target once admitted.

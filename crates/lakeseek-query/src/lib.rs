@@ -28,6 +28,7 @@ mod decode_queue;
 mod decode_rate;
 mod decode_schedule;
 mod decode_task;
+mod demand;
 mod engine;
 mod error;
 mod executor;

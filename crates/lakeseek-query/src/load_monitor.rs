@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::admission::{Admission, Pressure};
 use crate::decode_queue::DecodeQueue;
+use crate::demand::Demand;
 use crate::load_controller::{LoadController, LoadSample, MAX_RELATIVE_DELAY};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
@@ -86,6 +87,7 @@ impl LoadMonitor {
 
     async fn run_sampler(&self, mut controller: LoadController, network: &NetworkState) {
         let (mut sampled_at, mut is_idle) = (Instant::now(), true);
+        let mut demand = Demand::default();
         loop {
             let interval = match is_idle {
                 true => IDLE_SAMPLE_INTERVAL,
@@ -96,7 +98,11 @@ impl LoadMonitor {
             let loop_delay = duration.saturating_sub(interval + TIMER_RESOLUTION);
             // A probe also waits for the event loop.
             let network_delay = Duration::from_micros(network.delay_us.load(Relaxed));
-            let delay = (2 * loop_delay).max(NETWORK_DELAY_FACTOR * network_delay)
+            let network_delay = NETWORK_DELAY_FACTOR * network_delay;
+            let has_queue =
+                network_delay > controller.tolerated_delay || self.admission.is_queueing();
+            demand.record_sample(duration, self.admission.take_arrived_cost(), has_queue);
+            let delay = (2 * loop_delay).max(network_delay * u32::from(!demand.is_usual()))
                 + self.decode_queue.take_mean_wait();
             let (cost_in_progress, completed_cost) = self.admission.take_costs();
             controller.record_sample(LoadSample {
