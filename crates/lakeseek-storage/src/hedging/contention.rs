@@ -15,7 +15,10 @@ const HARMLESS_BUSY_RATIO: f64 = 1.5;
 /// The relative growth of the node's own lateness when all reads are duplicated, for each further unit
 /// of that ratio.
 const HARM_PER_BUSY_RATIO: f64 = 0.4;
-const MIN_IDLE_SHARE: f64 = 0.01;
+/// Less idle time may be due to the kernel's work for threads of low priority, which lookups preempt.
+const MIN_IDLE_SHARE: f64 = 0.1;
+/// This much of the node's own lateness may be an error of the store's model, or within the target.
+const IGNORED_LATE_SHARE: f64 = 0.003;
 /// A period counts as no later than this, so that one pause suspends no hedges for the next seconds.
 const MAX_PERIOD_LATE_SHARE: f64 = 0.08;
 /// The numbers of periods in the two averages.
@@ -58,7 +61,7 @@ impl Contention {
         let busy_share = self.busy_share.value;
         let busy_ratio = busy_share / (1.0 - busy_share).max(MIN_IDLE_SHARE);
         let growth = HARM_PER_BUSY_RATIO * (busy_ratio - HARMLESS_BUSY_RATIO).max(0.0);
-        (growth * self.own_late_share.value).clamp(0.0, MAX_HARM)
+        (growth * (self.own_late_share.value - IGNORED_LATE_SHARE)).clamp(0.0, MAX_HARM)
     }
 
     /// Returns the harm, times a factor that varies from call to call. Near the break-even point, a
@@ -71,7 +74,7 @@ impl Contention {
         }
     }
 
-    /// `late_probability` is that of the read's requests all outlasting the latency target.
+    /// `late_probability` is that of the read outlasting the latency target, with no duplicate in time.
     pub fn record_read(&mut self, late_probability: f64) {
         self.period.unexplained_late_count -= late_probability;
     }

@@ -254,9 +254,14 @@ impl HedgePlanner {
             steps.extend([step; LATE_DUPLICATE_COUNT]);
         }
         if let Some(model) = &self.learner.model {
-            let get_lateness = |step: &usize| model.completion[STEP_COUNT.saturating_sub(*step)];
-            let late_probability = steps.iter().chain(&[0]).map(get_lateness).product();
-            self.contention.record_read(late_probability);
+            let deadline_step = match (lookup.goal, problem) {
+                (Goal::Target { .. }, Some((step, _))) => step,
+                _ => 0,
+            };
+            let get_lateness = |step: &usize| model.completion[deadline_step.saturating_sub(*step)];
+            let uncured_share: f64 = steps.iter().map(get_lateness).product();
+            self.contention
+                .record_read(model.completion[STEP_COUNT] * uncured_share);
         }
         let to_delay = |step: usize| {
             let seconds = step as f64 * self.get_step_seconds() - self.timer_lateness_seconds.value;

@@ -457,6 +457,23 @@ fn a_saturated_cpu_suspends_only_the_planned_hedges_of_small_lookups() {
 }
 
 #[test]
+fn a_fully_busy_machine_that_delays_nothing_keeps_its_hedges_also_after_a_pause() {
+    let mut simulation = Simulation::new(Store::Uniform, Policy::Learned);
+    let mut late_share = 0.0;
+    for second in 0..40 {
+        for _ in 0..2000 * u32::from(second == 10) {
+            let (age, class) = (from_ms(150.0), LookupClass::default());
+            let planner = &mut simulation.planner;
+            planner.record_answer(simulation.now, age, Duration::ZERO, class);
+        }
+        late_share += simulation.run_traffic(2, 1000, 1).late_share / 40.0;
+        simulation.planner.record_cpu_load(1.0);
+        assert!(simulation.planner.estimate_harm() < 0.01);
+    }
+    assert!(late_share <= 0.005, "{late_share}");
+}
+
+#[test]
 fn sustained_throttling_suspends_the_hedges_of_its_bucket_but_not_retries() {
     let (mut planner, start) = (HedgePlanner::new(&ReaderConfig::default()), Instant::now());
     let (url, end) = ("s3://a/b/c", start + Duration::from_secs(6));
