@@ -16,12 +16,12 @@ use tokio::sync::watch;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::context::Context;
-use crate::head::HeadRequest;
+use crate::head::{HeadRequest, VoteRequest};
 use crate::membership::{Membership, may_be_copied_store};
 use crate::node_id::read_lock_id;
 use crate::rpc::{
     CHECK_GRANT_METHOD, HEAD_METHOD, Identity, LAST_SEEN_METHOD, LEASE_METHOD,
-    REQUEST_GRANT_METHOD, Router, Rpc, SYNC_AGES_METHOD, TcpTransport, Transport,
+    REQUEST_GRANT_METHOD, Router, Rpc, SYNC_AGES_METHOD, TcpTransport, Transport, VOTE_METHOD,
     accept_connections,
 };
 use crate::runtime::{SystemRuntime, TaskGroup};
@@ -191,6 +191,11 @@ impl Cluster {
         rpc.register_typed(HEAD_METHOD, move |request: HeadRequest| {
             let head = find_head(&request.index);
             async move { head?.answer_peer(request).await }
+        });
+        let find_voting_head = find_checked_head.clone();
+        rpc.register_typed(VOTE_METHOD, move |request: VoteRequest| {
+            let head = find_voting_head(&request.index);
+            async move { head?.answer_vote_request(request).await }
         });
         let context = self.context.clone();
         rpc.register_typed(SYNC_AGES_METHOD, move |index: String| {

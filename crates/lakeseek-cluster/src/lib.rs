@@ -9,8 +9,8 @@
 //! | `cluster/members` | The member list that a starting node begins with | The coordinator |
 //! | `cluster/tls-identity` | Certificate and private key for traffic between nodes | The first node |
 //!
-//! Answers depend only on the head, whose rules are in [`protocol`], [`start_check`] and
-//! [`succession`].
+//! Answers depend only on the head, whose rules are in [`protocol`], [`quorum`], [`start_check`]
+//! and [`succession`].
 
 #![forbid(unsafe_code)]
 
@@ -29,8 +29,8 @@ pub use cluster::{Cluster, Environment};
 pub use context::Leader;
 pub use error::ClusterError;
 pub use head::{
-    Freshness, HeadState, HeadWatcher, IndexProgress, Publisher, UNKNOWN_LAG_MS, VersionChoice,
-    protocol, read_head, start_check, succession,
+    Freshness, HeadRecord, HeadState, HeadWatcher, IndexProgress, Publisher, UNKNOWN_LAG_MS,
+    VersionChoice, protocol, quorum, read_head, start_check, succession,
 };
 pub use lakeseek_runtime::BootTime;
 pub use membership::{FormatLevel, LostMember, find_running_nodes};

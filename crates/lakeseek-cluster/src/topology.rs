@@ -4,12 +4,16 @@
 //! |---|---|---|
 //! | Relay | The first [`FAN_OUT`] | The reads of a head |
 //! | Reader | The first [`count_readers`] relays | The reads that confirm lookups |
+//! | Collector | The first [`count_collectors`], taken from the zones in turn | The calls to the voters of a proposal |
 //! | Forwarder | One in [`FAN_OUT`], from the end | The coordinator's calls, in both directions |
 //!
 //! None keeps state about the members that it serves, and callers bypass one that fails.
 //! `journal/design/shared-mechanisms.md` says why relays do not forward.
 
+use std::collections::BTreeMap;
+
 use lakeseek_types::{NodeId, NodeInfo};
+use xxhash_rust::xxh3::xxh3_64;
 
 pub const FAN_OUT: usize = 32;
 
@@ -47,6 +51,46 @@ pub(crate) fn select_relay(
         .map(get_address)
         .find(|address| !has_failed(address));
     Some(working.unwrap_or(get_address(0)))
+}
+
+/// Returns `members` with one of each zone in turn. Those of one zone keep their order.
+pub(crate) fn interleave_zones<'a>(
+    members: impl Iterator<Item = &'a NodeInfo>,
+) -> Vec<&'a NodeInfo> {
+    let mut counts = BTreeMap::<&str, usize>::new();
+    let mut ranked = Vec::from_iter(members.map(|member| {
+        let count = counts.entry(&member.zone).or_default();
+        *count += 1;
+        (*count, member)
+    }));
+    ranked.sort_by_key(|(rank, _)| *rank);
+    ranked.into_iter().map(|(_, member)| member).collect()
+}
+
+/// Returns how many members call the voters. In a large cluster it divides among 1 to 3 zones.
+pub(crate) fn count_collectors(member_count: usize) -> usize {
+    match member_count {
+        ..=FAN_OUT => member_count,
+        _ => 6 * member_count.div_ceil(80).min(6),
+    }
+}
+
+/// Returns the RPC addresses of three collectors, in different zones if possible, or none if
+/// `node_id` is a collector.
+pub(crate) fn select_collectors(members: &[NodeInfo], node_id: NodeId) -> Vec<String> {
+    let mut collectors = interleave_zones(members.iter());
+    collectors.truncate(count_collectors(members.len()));
+    if collectors.iter().any(|member| member.id == node_id) {
+        return Vec::new();
+    }
+    // Relays have connections already, and a change of the members moves few of the others.
+    let relays = [0, 1].map(|attempt| select_relay(members, FAN_OUT, node_id, attempt, |_| false));
+    collectors.sort_by_key(|member| {
+        let is_relay = relays.contains(&Some(&member.rpc_address));
+        (!is_relay, xxh3_64(&(member.id ^ node_id).to_le_bytes()))
+    });
+    let selected = interleave_zones(collectors.into_iter()).into_iter().take(3);
+    selected.map(|member| member.rpc_address.clone()).collect()
 }
 
 /// Returns the RPC address of the forwarder of `node_id`, or `None` in a small cluster.

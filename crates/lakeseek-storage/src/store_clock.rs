@@ -13,8 +13,8 @@ const RESOLUTION: Duration = Duration::from_secs(1);
 /// How far the clocks of one endpoint's servers may differ.
 pub const MAX_SERVER_SKEW: Duration = Duration::from_millis(200);
 /// A reading is calibrated by the best reply of the window before the previous one, which precedes
-/// the start of any current lease.
-const WINDOW: Duration = Duration::from_secs(2);
+/// the start of any current lease, also of one that votes have extended until an activation.
+const WINDOW: Duration = Duration::from_millis(2500);
 /// The local clock may run faster than the store's by this factor.
 const MAX_RATE: f64 = 1.01;
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
+use lakeseek_cluster::HeadRecord;
 use lakeseek_cluster::protocol::{Head, LEASE_PERIOD};
 use lakeseek_types::{FileId, StoredFormat, Version};
 use tokio::time::Instant;
@@ -13,6 +14,8 @@ pub struct LookupStatistics {
     pub leased_count: u64,
     pub refusal_count: u64,
     pub confirmation_latencies: Vec<Duration>,
+    /// For each lookup that read data, how long its confirmation took after that read.
+    pub added_waits: Vec<Duration>,
 }
 
 impl LookupStatistics {
@@ -48,13 +51,18 @@ pub struct Auditor {
     pub uses_allocation_order: bool,
     allocated_file_ids: BTreeMap<u64, BTreeSet<FileId>>,
     pub publication_count: u64,
+    /// Of the last head that was written, and of the last one with a pending version.
+    pub publisher_id: u64,
+    pub proposer_id: u64,
     pub lookups: LookupStatistics,
+    /// The answers of these nodes are checked, but left out of `lookups`.
+    pub unmeasured_nodes: BTreeSet<usize>,
     pub violations: Vec<String>,
 }
 
 pub fn decode_head(bytes: &[u8]) -> Head {
     let (envelope, _checksum_line) = bytes.split_last_chunk::<10>().unwrap();
-    Head::decode("head", envelope).unwrap()
+    HeadRecord::decode("head", envelope).unwrap().head
 }
 
 impl Auditor {
@@ -73,6 +81,10 @@ impl Auditor {
 
     pub fn record_head_write(&mut self, bytes: &[u8]) {
         let head = decode_head(bytes);
+        self.publisher_id = head.publisher_id;
+        if head.pending.is_some() {
+            self.proposer_id = head.publisher_id;
+        }
         if let Some(pending) = head.get_read_activation_delay().and(head.pending) {
             self.proposals
                 .insert(bytes.to_vec(), (pending.version, Instant::now()));

@@ -41,6 +41,8 @@ pub struct Conditions {
     pub store_fault_rate: f64,
     /// The probability that a message is lost, and that it is delayed by up to 3 s.
     pub network_fault_rate: f64,
+    /// Each message from or to one of these nodes takes up to that much longer.
+    pub max_message_delays_ms: BTreeMap<NodeIndex, u64>,
     pub is_catalog_down: bool,
     /// Whether the conditional writes of the cluster's objects fail.
     pub refuses_writes: bool,
@@ -181,7 +183,9 @@ impl World {
         let limit_ms = if self.sample_bool(fault_rate) {
             3000
         } else {
-            2
+            let delays_ms = &self.conditions.lock().max_message_delays_ms;
+            let delay_ms = delays_ms.get(&sender).max(delays_ms.get(&receiver));
+            2 + delay_ms.unwrap_or(&0)
         };
         sleep(self.sample_duration(1..limit_ms)).await;
         !self.sample_bool(fault_rate)

@@ -13,8 +13,10 @@ use std::time::Duration;
 use lakeseek_storage::{ETag, Storage};
 use lakeseek_types::{BodyError, StoredFormat, decode_named_fields};
 use prometheus::{IntCounterVec, register_int_counter_vec};
+use serde::{Deserialize, Serialize};
 
 use super::protocol::{Activator, Head, LEASE_PERIOD, Observation};
+use super::quorum::{MAX_VOTER_COUNT, Voter};
 use super::start_check::is_regression;
 use super::watcher::{HeadState, HeadTracker};
 use crate::store::{IndexStore, Record, Stored};
@@ -39,33 +41,57 @@ static HEAD_REPLACEMENTS: LazyLock<IntCounterVec> = LazyLock::new(|| {
     .expect("the metric name is unique")
 });
 
-impl StoredFormat for Head {
+/// The stored form of a head. Calls carry no voters, because release 0.3.2 decodes them by position.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HeadRecord {
+    #[serde(flatten)]
+    pub head: Head,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub voters: Vec<Voter>,
+}
+
+impl From<Head> for HeadRecord {
+    fn from(head: Head) -> Self {
+        let voters = Vec::new();
+        Self { head, voters }
+    }
+}
+
+impl StoredFormat for HeadRecord {
     const MAGIC: [u8; 4] = *b"LSHD";
-    const FORMAT_VERSION: u8 = 3;
+    const FORMAT_VERSION: u8 = 4;
 
     fn choose_format_version(&self) -> u8 {
-        2 + u8::from(self.get_read_activation_delay() == Some(Duration::ZERO))
+        match self.head.get_read_activation_delay() {
+            _ if self.head.has_voters() => 4,
+            Some(Duration::ZERO) => 3,
+            _ => 2,
+        }
     }
 
     fn upgrade_body(version: u8, body: &[u8]) -> Option<Result<Self, BodyError>> {
-        (version == 2).then(|| decode_named_fields(body))
+        matches!(version, 2 | 3).then(|| decode_named_fields(body))
     }
 
     fn find_violation(&self) -> Option<&'static str> {
-        let versions = [self.active, self.pending].into_iter().flatten();
+        let head = &self.head;
+        let versions = [head.active, head.pending].into_iter().flatten();
         let versions = versions.map(|publication| publication.version);
-        if self.first_sequence > self.sequence.min(self.last_version) {
+        if head.first_sequence > head.sequence.min(head.last_version) {
             Some("first_sequence exceeds sequence or last_version")
-        } else if !versions.chain([self.last_version]).is_sorted() {
+        } else if !versions.chain([head.last_version]).is_sorted() {
             Some("active, pending and last_version do not ascend")
+        } else if head.has_voters() == self.voters.is_empty() || self.voters.len() > MAX_VOTER_COUNT
+        {
+            Some("the number of voters does not match lease_period_ms")
         } else {
             None
         }
     }
 }
 
-impl Record for Head {
-    type Json = Self;
+impl Record for HeadRecord {
+    type Json = Head;
 }
 
 /// Reads the head of `index` once, without joining the cluster. Returns `None` if it is missing.
@@ -79,9 +105,9 @@ pub async fn read_head(
         root_url: index_store_url.to_owned(),
     };
     let path = build_head_path(index);
-    match store.read_verified_record::<Head>(&path).await? {
+    match store.read_verified_record::<HeadRecord>(&path).await? {
         (None, Some(_)) => Err(ClusterError::from_store(&path, "the object is corrupt")),
-        (head, _) => Ok(head.map(HeadState::from)),
+        (record, _) => Ok(record.map(|record| record.head.into())),
     }
 }
 
@@ -108,8 +134,8 @@ impl HeadTracker {
             self.unanswered_poll_count.store(0, Relaxed);
         }
         let outcome = match result {
-            Ok(Stored::Valid(head, _)) if !is_regression(&head, &known) => {
-                self.record_read(head, started_at);
+            Ok(Stored::Valid(HeadRecord { head, voters }, _)) if !is_regression(&head, &known) => {
+                self.record_read(head, voters, started_at);
                 *self.last_read.lock() = Some((head, started_at));
                 "valid"
             }
@@ -128,7 +154,7 @@ impl HeadTracker {
         outcome == "valid"
     }
 
-    fn record_read(&self, head: Head, started_at: BootTime) {
+    fn record_read(&self, head: Head, voters: Vec<Voter>, started_at: BootTime) {
         let view = self.get_view();
         if view.is_some_and(|view| view.is_activation_lost_in(&head)) {
             return self.reject_head(head);
@@ -139,6 +165,8 @@ impl HeadTracker {
         });
         let observation = activated.unwrap_or_else(|| Observation::from_read(head, started_at));
         self.merge_observation(observation, Some(started_at));
+        self.record_voters(head, voters);
+        self.reads.send_replace(started_at);
     }
 
     pub async fn run_repairs(self: Arc<Self>) {
@@ -161,11 +189,14 @@ impl HeadTracker {
             let first_read = self.context.store.read_record(&self.path).await?;
             let (final_head, recent_head) = (self.get_final_head(), self.get_recent_head());
             let verification = self.context.store.verify_record(&self.path, first_read);
-            let ((stored, etag), is_first_read) = verification.await?;
+            let ((record, etag), is_first_read) = verification.await?;
+            let (stored, voters) = record
+                .map(|HeadRecord { head, voters }| (head, voters))
+                .unzip();
             if let (Some(head), Some(etag)) = (stored, &etag)
                 && !is_regression(&head, &known)
             {
-                self.record_read(head, started_at);
+                self.record_read(head, voters.unwrap_or_default(), started_at);
                 return Ok((head, etag.clone()));
             }
             let runtime = &self.context.tasks.runtime;
@@ -195,7 +226,7 @@ impl HeadTracker {
                     false => head.inherit_objects(lost),
                 };
             }
-            let Some(etag) = self.write_head(head, etag).await? else {
+            let Some(etag) = self.write_head(head.into(), etag).await? else {
                 continue;
             };
             if is_replacement {
@@ -235,17 +266,21 @@ impl HeadTracker {
     /// Returns the new ETag, or `None` on a conflict.
     pub async fn write_head(
         &self,
-        head: Head,
+        record: HeadRecord,
         expected: Option<ETag>,
     ) -> Result<Option<ETag>, ClusterError> {
         let started_at = self.context.now();
         let known = self.get_head();
-        let write = self.context.store.write_record(&self.path, &head, expected);
+        let write = self
+            .context
+            .store
+            .write_record(&self.path, &record, expected);
         let etag = write
             .await
             .inspect_err(|_| *self.unwritable_head.lock() = known)?;
         if etag.is_some() {
-            self.record_observation(Observation::from_write(head, started_at));
+            self.record_observation(Observation::from_write(record.head, started_at));
+            self.record_voters(record.head, record.voters);
         }
         Ok(etag)
     }
@@ -258,7 +293,7 @@ impl HeadTracker {
         activator: Activator,
         extra_delay: Duration,
     ) -> bool {
-        let mut heads = self.stored_head.subscribe();
+        let (mut heads, mut states) = (self.stored_head.subscribe(), self.state.subscribe());
         loop {
             let view = self.get_view().filter(|view| view.observation.head == head);
             let Some(activation_time) = view.and_then(|view| view.activation_time(activator))
@@ -269,7 +304,12 @@ impl HeadTracker {
             if remaining.is_zero() {
                 return true;
             }
-            let _ = tokio::time::timeout(remaining, heads.changed()).await;
+            tokio::select! {
+                biased;
+                _ = heads.changed() => {}
+                _ = states.changed() => {}
+                () = tokio::time::sleep(remaining) => {}
+            }
         }
     }
 }

@@ -3,14 +3,16 @@
 //! A guest that was frozen can have the same memory and clocks as before, so beside a lease, every
 //! request needs a *witness*: the reply to a store request that was sent after it arrived. That is
 //! any range read whose `Date` shows that the lease had not ended, or else a read of the head.
-//! With trusted clocks, the lease suffices.
+//! With trusted clocks, the lease suffices. While a proposal has voters, their votes extend it.
 //!
 //! One task starts a read at most once per batch interval, without waiting for earlier reads. Any
 //! read that started after a request arrived confirms it, so the next batch also hedges the last.
 //! In a cluster, about one node in eight makes these reads, and each other node asks two of those.
 
+use std::future::poll_fn;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
+use std::task::Poll;
 use std::time::Duration;
 
 use lakeseek_storage::StoreActivity;
@@ -20,7 +22,7 @@ use tokio::time::{sleep, timeout};
 
 use super::protocol::{LEASE_PERIOD, Observation};
 use super::relay::{CONFIRMATION_TIMEOUT, Condition};
-use super::start_check::CheckedView;
+use super::start_check::{ClockProof, Confirmation};
 use super::watcher::HeadTracker;
 use crate::topology::count_readers;
 use crate::{BootTime, ClusterError, FormatLevel};
@@ -105,8 +107,9 @@ impl HeadTracker {
             *latest = arrival.max(*latest);
         }
         let find_observation = || {
-            self.get_covering_observation(arrival)
-                .filter(|_| self.has_read_since(arrival))
+            let observation = self.get_view()?.observation;
+            let is_useful = observation.covers(arrival) || observation.awaits_votes();
+            (is_useful && self.has_read_since(arrival)).then_some(())
         };
         self.wait_for_result(arrival, find_observation).await;
     }
@@ -123,11 +126,11 @@ impl HeadTracker {
             // Registered before the check, so that no witness falls between the two.
             let (sender, witness) = oneshot::channel();
             self.witness_waiters.lock().push((arrival, sender));
-            if let Some(result) = find_result() {
-                return result;
-            }
+            // The task is also polled when its own range read, which may be the witness, has ended.
+            let recheck = poll_fn(|_| find_result().map_or(Poll::Pending, Poll::Ready));
             tokio::select! {
                 biased;
+                result = recheck => return result,
                 _ = observations.changed() => {}
                 _ = witness => {}
             }
@@ -147,10 +150,36 @@ impl HeadTracker {
     }
 
     fn get_confirmed_observation(&self, arrival: BootTime) -> Option<Observation> {
-        let (checked, store) = (self.get_checked_view()?, &self.context.store);
-        let has_witness = self.context.trusts_clocks()
-            || checked.has_witness(arrival, store.get_activity().map(|it| it.reading));
-        Some(checked.view.observation).filter(|it| has_witness && it.covers(arrival))
+        let checked = self.get_checked_view()?;
+        let confirmation = checked.decide_confirmation(arrival, self.get_clock_proof());
+        (confirmation == Confirmation::Confirmed).then_some(checked.view.observation)
+    }
+
+    fn get_clock_proof(&self) -> ClockProof {
+        if self.context.trusts_clocks() {
+            return ClockProof::Trusted;
+        }
+        let activity = self.context.store.get_activity();
+        activity.map_or(ClockProof::None, |it| ClockProof::Reading(it.reading))
+    }
+
+    pub fn has_waiting_requests(&self) -> bool {
+        self.observations.receiver_count() > 0
+    }
+
+    /// Returns whether a waiting request depends on a round of calls to the voters.
+    pub fn needs_votes(&self) -> bool {
+        let arrival = *self.latest_arrival.borrow();
+        self.get_checked_view().is_some_and(|checked| {
+            let expects_lease = checked.view.observation.covers(arrival)
+                && self.expects_dates(&[checked.get_lease()]);
+            // Without a recent read, votes confirm neither version.
+            self.has_waiting_requests()
+                && checked.voted_until < arrival
+                && arrival <= checked.read_at + LEASE_PERIOD
+                && !expects_lease
+                && self.get_confirmed_observation(arrival).is_none()
+        })
     }
 
     fn has_read_since(&self, time: BootTime) -> bool {
@@ -164,14 +193,15 @@ impl HeadTracker {
 
     fn has_unconfirmed_requests(&self) -> bool {
         let latest_arrival = *self.latest_arrival.borrow();
-        self.observations.receiver_count() > 0
+        self.has_waiting_requests()
             && (self.has_unread_calls() || self.get_confirmed_observation(latest_arrival).is_none())
     }
 
-    /// Returns the activity of range reads, if one that starts at `now` is expected to be a witness.
+    /// Returns the activity of range reads, if one that starts at `now` is expected to prove that
+    /// none of `periods`, given by start and length, has ended.
     pub fn find_witnessing_activity(
         &self,
-        checked: &CheckedView,
+        periods: &[(BootTime, Duration)],
         now: BootTime,
     ) -> Option<StoreActivity> {
         self.context
@@ -179,20 +209,29 @@ impl HeadTracker {
             .get_activity()
             .filter(|StoreActivity { reading, .. }| {
                 now <= reading.received_at + MAX_READING_AGE
-                    && reading.predicts_proof(
-                        checked.leased_at,
-                        now + PREDICTION_PERIOD,
-                        LEASE_PERIOD,
-                    )
+                    && periods.iter().all(|(start, length)| {
+                        reading.predicts_proof(*start, now + PREDICTION_PERIOD, *length)
+                    })
             })
     }
 
-    /// Returns whether the range reads of other requests make a read of the head needless.
-    fn expects_witness(&self) -> bool {
-        let (checked, now) = (self.get_checked_view(), self.context.now());
-        let activity = checked.and_then(|checked| self.find_witnessing_activity(&checked, now));
+    /// Returns whether the range reads of other requests are expected to prove `periods`.
+    fn expects_dates(&self, periods: &[(BootTime, Duration)]) -> bool {
+        let now = self.context.now();
+        let activity = self.find_witnessing_activity(periods, now);
         activity.is_some_and(|it| now <= it.last_request_at + MAX_REQUEST_INTERVAL)
-            && !self.has_unread_calls()
+    }
+
+    fn needs_read(&self) -> bool {
+        let arrival = *self.latest_arrival.borrow();
+        let is_needless = self.get_checked_view().is_some_and(|checked| {
+            let can_vote =
+                checked.view.observation.awaits_votes() && arrival <= checked.get_voting_limit();
+            checked.decide_confirmation(arrival, self.get_clock_proof()) == Confirmation::NeedsVotes
+                || self.expects_dates(&[checked.get_lease()])
+                || can_vote && self.expects_dates(&checked.list_voting_periods())
+        });
+        !is_needless || self.has_unread_calls()
     }
 
     /// A relay of release 0.3.2 would answer from its lease.
@@ -211,7 +250,7 @@ impl HeadTracker {
             while self.has_unconfirmed_requests() {
                 arrivals.mark_unchanged();
                 self.wake_confirmed_requests();
-                if self.expects_witness() {
+                if !self.needs_read() {
                     sleep(MIN_BATCH_INTERVAL).await;
                     continue;
                 }
@@ -263,14 +302,17 @@ impl HeadTracker {
         let (tracker, sent_at) = (self.clone(), self.context.now());
         self.first_unanswered_call_at.lock().get_or_insert(sent_at);
         self.context.tasks.spawn(async move {
-            let condition = match tracker.context.trusts_clocks() {
-                true => Condition::Confirmed,
-                false => Condition::Read,
-            };
+            let condition =
+                match tracker.context.trusts_clocks() && tracker.get_undecided_head().is_none() {
+                    true => Condition::Confirmed,
+                    false => Condition::Read,
+                };
             let reply = tracker
                 .ask_peer(&relay, condition, CONFIRMATION_TIMEOUT)
                 .await;
-            if reply.is_some_and(|observation| observation.covers(sent_at)) {
+            if reply.is_some_and(|observation| {
+                observation.covers(sent_at) || observation.awaits_votes()
+            }) {
                 *tracker.first_unanswered_call_at.lock() = None;
             }
         });

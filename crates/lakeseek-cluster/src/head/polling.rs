@@ -1,6 +1,7 @@
 //! Background work on every node: renewing the lease, following the leader's changes, and
 //! activating a version whose publisher has failed.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -14,33 +15,59 @@ use crate::{BootTime, ClusterError};
 
 /// Three consecutive polls must fail before a lease lapses.
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// Up to this many nodes read the head four times a second each. More share their reads.
+const MAX_READING_MEMBER_COUNT: usize = 500;
 const CACHED_REPLY_TIMEOUT: Duration = Duration::from_millis(200);
 /// How long before its expiry a node renews the proposer's lease. Relays renew first.
 const RELAY_RENEWAL_LEAD: Duration = Duration::from_millis(600);
 const RENEWAL_LEAD: Duration = Duration::from_millis(100);
 const MAX_RENEWAL_JITTER_MS: u64 = 200;
 /// The protocol lets the publisher activate a version 0.2 s before the others may. They add this for
-/// each member rank. All lookups wait meanwhile, so a step only covers about one request to the store.
+/// each member rank. Without voters, all lookups wait meanwhile, so a
+/// step only covers about one request to the store.
 const ACTIVATION_DELAY_STEP: Duration = Duration::from_millis(30);
 const MAX_ACTIVATION_RANK: usize = 25;
 
 impl HeadTracker {
     pub async fn run_polls(self: Arc<Self>) {
         for poll_count in 0.. {
-            let next_poll = sleep(self.context.now().align_delay(POLL_INTERVAL));
+            let mut next_poll = pin!(sleep(self.context.now().align_delay(POLL_INTERVAL)));
+            let next_read = sleep(POLL_INTERVAL / 2);
             self.count_unleased_time(self.context.now());
+            let has_read = self.read_for_lookups();
             if self.poll_relay(poll_count).await {
                 self.unanswered_poll_count.store(0, Relaxed);
             } else {
                 self.unanswered_poll_count.fetch_add(1, Relaxed);
-                self.start_store_read();
+                if !has_read {
+                    self.start_store_read();
+                }
             }
             if self.is_store_unavailable() {
                 // Refuses the lookups that wait.
                 self.observations.send_replace(());
             }
+            tokio::select! {
+                biased;
+                () = &mut next_poll => continue,
+                () = next_read => self.read_for_lookups(),
+            };
             next_poll.await;
         }
+    }
+
+    /// Starts a read if lookups need one of this node's own, and returns whether it did. A `Date`
+    /// proves only such a lease, for as little as 0.5 s, and votes count only after a recent read.
+    fn read_for_lookups(self: &Arc<Self>) -> bool {
+        let has_dates = !self.context.trusts_clocks()
+            && self.context.store.get_activity().is_some()
+            && self.context.members.borrow().len() <= MAX_READING_MEMBER_COUNT;
+        let is_needed = self.has_lookups.swap(false, Relaxed)
+            && (has_dates || self.get_undecided_head().is_some());
+        if is_needed {
+            self.start_store_read();
+        }
+        is_needed
     }
 
     /// Returns whether a relay's reply makes a store read unnecessary.
@@ -173,7 +200,8 @@ impl HeadTracker {
     pub async fn activate_if_unchanged(&self, expected: Head) -> Result<(), ClusterError> {
         let (head, etag) = self.load_for_write().await?;
         if head == expected {
-            self.write_head(head.activate_pending(), Some(etag)).await?;
+            self.write_head(head.activate_pending().into(), Some(etag))
+                .await?;
         }
         Ok(())
     }

@@ -4,6 +4,9 @@
 //! version above its active one is activated. A request that arrived at or before `valid_until` may
 //! be answered at that version. A lease is an observation whose `valid_until` is in the future.
 //!
+//! A proposal with voters is activated by a majority of them, as [`super::quorum`] describes. The rest
+//! of this page applies to it only if no majority replies, and then [`VOTING_PERIOD`] replaces L.
+//!
 //! A pending version is *due* once all leases on its predecessor have ended. A write then activates
 //! it, and so does a read, which lets lookups continue while the store refuses writes. A frozen guest
 //! can notice only the write, so a read normally waits for [`READ_ACTIVATION_DELAY`] and a failed write.
@@ -33,6 +36,10 @@ const PROPOSER_LEASE_PERIOD: Duration = Duration::from_millis(2200);
 
 /// Marks a proposal that a read may activate as soon as it is due.
 const READ_ACTIVATION_PERIOD_MS: u64 = PROPOSER_LEASE_PERIOD.as_millis() as u64 + 1;
+
+/// The period that a proposal with voters stores. Until a lease of this length has ended, only the
+/// voters can activate it. It covers L, the age of a lease and the resolution of a `Date` header.
+pub const VOTING_PERIOD: Duration = Duration::from_millis(4200);
 
 /// How long after its due time a read activates a proposal without that mark. Until then, a
 /// failed write is repeated.
@@ -244,6 +251,23 @@ impl Head {
         }
     }
 
+    /// Applies to the result of [`Self::propose_version`]. The first version of a replacement has no
+    /// voters, because it must outlast the proposer's lease on the lost head.
+    pub fn delegate_to_voters(self) -> Option<Self> {
+        self.has_own_active_version().then_some(Self {
+            lease_period_ms: VOTING_PERIOD.as_millis() as u64,
+            ..self
+        })
+    }
+
+    pub fn has_voters(&self) -> bool {
+        self.pending.is_some() && self.lease_period_ms == VOTING_PERIOD.as_millis() as u64
+    }
+
+    fn has_own_active_version(&self) -> bool {
+        self.active_version() > Some(self.first_sequence)
+    }
+
     /// Returns how long after its due time a read activates `pending`. No read activates a first
     /// version.
     pub fn get_read_activation_delay(&self) -> Option<Duration> {
@@ -310,12 +334,12 @@ impl Head {
     fn activation_wait(&self, activator: Activator) -> Duration {
         let lease_period = match activator {
             // A first version must outlast the proposer's lease on a lost head.
-            Activator::Proposer if self.active_version() > Some(self.first_sequence) => {
+            Activator::Proposer if self.has_own_active_version() && !self.has_voters() => {
                 LEASE_PERIOD
             }
             _ => Duration::from_millis(self.lease_period_ms),
         };
-        lease_period + lease_period / DRIFT_DIVISOR
+        add_drift_margin(lease_period)
     }
 
     /// Returns whether the protocol can lead from `earlier` to `self` in zero or more writes.
@@ -337,6 +361,10 @@ impl Head {
     }
 }
 
+fn add_drift_margin(period: Duration) -> Duration {
+    period + period / DRIFT_DIVISOR
+}
+
 /// A head that was stored at some time, and a bound on the activation of any later version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Observation {
@@ -344,7 +372,7 @@ pub struct Observation {
     pub valid_until: BootTime,
     /// A time by which `head.pending` is due.
     pub due_at: Option<BootTime>,
-    /// Whether a read has activated `head.pending`.
+    /// Whether a read or a majority of voters has activated `head.pending`.
     pub is_activated: bool,
 }
 
@@ -416,8 +444,8 @@ impl Observation {
     /// Returns the proposer's lease, given its view after the proposal. Every lease in that view is
     /// from a request that started before the proposal took effect.
     pub fn from_proposal(view: &HeadView) -> Option<Self> {
+        let known = Some(view.observation).filter(|it| !it.head.has_voters())?;
         let due_at = view.activation_time(Activator::Proposer)?;
-        let known = view.observation;
         Some(Self {
             valid_until: due_at.min(known.valid_until + (PROPOSER_LEASE_PERIOD - LEASE_PERIOD)),
             due_at: Some(due_at),
@@ -438,7 +466,7 @@ impl Observation {
             valid_until: (sent_at + valid_for).saturating_sub(expired_for.saturating_add(margin)),
             due_at: reply
                 .due_in
-                .map(|due_in| received_at + due_in + due_in / DRIFT_DIVISOR),
+                .map(|due_in| received_at + add_drift_margin(due_in)),
             is_activated: reply.is_activated,
         }
     }
@@ -461,6 +489,11 @@ impl Observation {
             true => self.head.activate_pending(),
             false => self.head,
         }
+    }
+
+    /// Returns whether voters may have activated `head.pending` without this node's knowledge.
+    pub fn awaits_votes(&self) -> bool {
+        self.head.has_voters() && !self.is_activated
     }
 
     pub fn covers(&self, arrival: BootTime) -> bool {
@@ -527,8 +560,17 @@ impl HeadView {
 
     /// Returns the time from which this node may activate the pending version, if there is one.
     pub fn activation_time(&self, activator: Activator) -> Option<BootTime> {
-        let head = &self.observation.head;
+        let mut head = self.observation.head;
+        if head.has_voters() && self.observation.is_activated {
+            // The write only records the activation, and the proposer gets to make it first.
+            head = head.defer_activation_by_read();
+        }
         head.pending
             .map(|_| self.first_seen_at + head.activation_wait(activator))
+    }
+
+    /// Returns a time by which all leases from before this head have ended.
+    pub fn get_acceptance_time(&self) -> BootTime {
+        self.first_seen_at + add_drift_margin(LEASE_PERIOD)
     }
 }

@@ -17,7 +17,9 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
+use super::access::HeadRecord;
 use super::protocol::{Activator, Head, Observation, Publication};
+use super::quorum::Voter;
 use super::succession::TAKEOVER_DELAY;
 use super::watcher::{HeadState, HeadTracker, HeadWatcher};
 use crate::{BootTime, ClusterError};
@@ -48,6 +50,8 @@ pub struct Publisher {
     head: Head,
     /// `None` when the stored head may differ from `head`.
     etag: Option<ETag>,
+    /// Of the next or current proposal.
+    voters: Vec<Voter>,
 }
 
 impl Publisher {
@@ -61,6 +65,7 @@ impl Publisher {
             delay_end: BootTime::default(),
             head,
             etag: Some(etag),
+            voters: Vec::new(),
         };
         // Any of the attempts may be the one that takes effect, so the latest end applies.
         let delay_end = Mutex::new(Some(BootTime::default()));
@@ -171,6 +176,7 @@ impl Publisher {
         let mut publisher = Self {
             tracker: self.tracker.clone(),
             etag: self.etag.take(),
+            voters: Vec::new(),
             ..*self
         };
         let (sender, receiver) = oneshot::channel();
@@ -192,6 +198,8 @@ impl Publisher {
     async fn write_publication(&mut self, publication: Publication) -> Result<(), ClusterError> {
         let pending = Some(publication);
         let tracker = self.tracker.clone();
+        self.voters = tracker.enroll_voters().await;
+        let has_voters = !self.voters.is_empty();
         tracker
             .succession
             .lock()
@@ -199,9 +207,10 @@ impl Publisher {
         let proposal = self.update_own_head(|head| {
             let is_written = head.pending == pending || head.active == pending;
             let proposal = head.propose_version(publication);
-            (!is_written).then(|| match tracker.context.trusts_clocks() {
-                true => proposal,
-                false => proposal.defer_activation_by_read(),
+            (!is_written).then(|| match proposal.delegate_to_voters() {
+                Some(proposal) if has_voters => proposal,
+                _ if tracker.context.trusts_clocks() => proposal,
+                _ => proposal.defer_activation_by_read(),
             })
         });
         read_during_write(&tracker, proposal).await?;
@@ -289,7 +298,12 @@ impl Publisher {
         if let Some(next) = compute_next(self, head)? {
             let unix_time = self.tracker.context.tasks.runtime.get_unix_time();
             let next = next.raise_version_clock_offset(unix_time);
-            let written = self.tracker.write_head(next, Some(etag)).await?;
+            let voters = next.has_voters().then(|| self.voters.clone());
+            let record = HeadRecord {
+                head: next,
+                voters: voters.unwrap_or_default(),
+            };
+            let written = self.tracker.write_head(record, Some(etag)).await?;
             etag = written.ok_or_else(|| {
                 ClusterError::from_store(&self.tracker.path, "the conditional write conflicted")
             })?;

@@ -10,7 +10,8 @@ use std::time::Duration;
 use lakeseek_storage::ClockReading;
 use lakeseek_types::Version;
 
-use super::protocol::{Head, HeadView, LEASE_PERIOD, Observation};
+use super::protocol::{Head, HeadView, LEASE_PERIOD, Observation, VOTING_PERIOD};
+use super::quorum::Verdict;
 use super::succession::MAX_PROVABLE_GAP;
 use crate::BootTime;
 
@@ -43,6 +44,37 @@ pub struct Gap {
     pub publisher_id: u64,
 }
 
+/// What shows that this node's clock has missed no freeze.
+#[derive(Clone, Copy, Debug)]
+pub enum ClockProof {
+    None,
+    /// The `Date` of a range read.
+    Reading(ClockReading),
+    /// The operator has declared that the clock counts pauses.
+    Trusted,
+}
+
+impl ClockProof {
+    /// With a trusted clock, the local times that accompany each use already show it.
+    fn proves(self, start: BootTime, end: BootTime, period: Duration) -> bool {
+        match self {
+            Self::None => false,
+            Self::Reading(reading) => reading.proves_duration(start, end, period),
+            Self::Trusted => true,
+        }
+    }
+}
+
+/// The state of one request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Confirmation {
+    /// No version above the known active one was activated before the request arrived.
+    Confirmed,
+    NeedsVotes,
+    /// A read of the head or a range read. If the head has voters, it may need their votes too.
+    NeedsStoreReply,
+}
+
 /// A node's view of a head, and whether it may answer from it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct CheckedView {
@@ -53,9 +85,11 @@ pub struct CheckedView {
     pub confirmed_at: BootTime,
     /// The start of the latest read of the head, by this node or by a relay on its behalf.
     pub read_at: BootTime,
-    /// The same for a head without a pending version. Unlike a peer's lease, the lease from this time
-    /// depends on no other node's clock.
+    /// The last value of `read_at` while no version was pending. Unlike a peer's lease, the lease from
+    /// this time depends on no other node's clock.
     pub leased_at: BootTime,
+    /// Up to this time, voters have extended the lease.
+    pub voted_until: BootTime,
     /// Set during any hold but the first.
     pub gap: Option<Gap>,
 }
@@ -77,22 +111,22 @@ impl CheckedView {
             Some(_) => observation.valid_until.min(now),
             None => observation.valid_until.saturating_sub(LEASE_PERIOD),
         });
-        let leased_at = read_at.filter(|_| observation.head.pending.is_none());
         let Some(known) = known else {
-            return Some(Self {
+            let first = Self {
                 view,
                 confirmed_at,
                 read_at: read_at.unwrap_or_default(),
-                leased_at: leased_at.unwrap_or_default(),
+                leased_at: BootTime::default(),
+                voted_until: BootTime::default(),
                 held_since: Some(now),
                 gap: None,
-            });
+            };
+            return Some(first.update_lease_start());
         };
         let mut merged = Self {
             view,
             confirmed_at: confirmed_at.max(known.confirmed_at),
             read_at: read_at.unwrap_or_default().max(known.read_at),
-            leased_at: leased_at.unwrap_or_default().max(known.leased_at),
             ..*known
         };
         if confirmed_at > known.confirmed_at && now > known.confirmed_at + LEASE_PERIOD {
@@ -102,7 +136,42 @@ impl CheckedView {
                 publisher_id: known.view.observation.head.publisher_id,
             }));
         }
-        Some(merged)
+        Some(merged.update_lease_start())
+    }
+
+    /// The successor of the newest listed version is proposed after every read so far.
+    fn update_lease_start(mut self) -> Self {
+        if self.view.observation.get_effective_head().pending.is_none() {
+            self.leased_at = self.read_at;
+        }
+        self
+    }
+
+    /// Returns whether this node may ask the voters of `head` to accept it. That takes a read, because
+    /// a node with a lease can replace a lost head without its pending version.
+    pub fn may_accept(&self, head: &Head) -> bool {
+        self.view.observation.head == *head && self.has_read_since(self.view.get_acceptance_time())
+    }
+
+    /// Returns the latest time to which voters can extend the lease. After that, the pending version
+    /// may be activated without them, or a restored or replaced head may activate another one.
+    pub fn get_voting_limit(&self) -> BootTime {
+        let due_at = self.view.observation.valid_until + (VOTING_PERIOD - LEASE_PERIOD);
+        due_at.min(self.read_at + LEASE_PERIOD)
+    }
+
+    /// Returns the view after a `verdict` on `head`, if that still awaits one.
+    pub fn apply_verdict(mut self, head: &Head, verdict: Verdict) -> Option<Self> {
+        let (limit, observation) = (self.get_voting_limit(), &mut self.view.observation);
+        (observation.head == *head && observation.awaits_votes()).then_some(())?;
+        match verdict {
+            Verdict::RetainedAt(time) => self.voted_until = self.voted_until.max(time.min(limit)),
+            Verdict::Accepted => {
+                observation.is_activated = true;
+                observation.valid_until = observation.valid_until.max(self.read_at + LEASE_PERIOD);
+            }
+        }
+        Some(self.update_lease_start())
     }
 
     /// Returns whether no head has been confirmed for [`MAX_UNCONFIRMED_TIME`].
@@ -140,18 +209,46 @@ impl CheckedView {
         arrival <= self.read_at
     }
 
-    /// Returns whether this view has every activation that was written before `arrival`, even if
-    /// clocks have missed a pause: by a later read, or by a store's clock, which shows that the last
-    /// lease had not ended.
-    pub fn has_witness(&self, arrival: BootTime, reading: Option<ClockReading>) -> bool {
-        self.has_read_since(arrival)
-            || reading.is_some_and(|it| it.proves_duration(self.leased_at, arrival, LEASE_PERIOD))
+    /// Returns the start and the length of the lease that a `Date` can prove.
+    pub fn get_lease(&self) -> (BootTime, Duration) {
+        (self.leased_at, LEASE_PERIOD)
+    }
+
+    /// Returns the same for the periods that a `Date` must prove beside votes.
+    pub fn list_voting_periods(&self) -> [(BootTime, Duration); 2] {
+        [
+            (self.read_at, LEASE_PERIOD),
+            (self.leased_at, VOTING_PERIOD),
+        ]
+    }
+
+    /// Returns what a request that arrived at `arrival` needs before it may be answered.
+    pub fn decide_confirmation(&self, arrival: BootTime, clock: ClockProof) -> Confirmation {
+        let observation = &self.view.observation;
+        let has_read = self.has_read_since(arrival);
+        let is_within = |(start, period)| arrival <= start || clock.proves(start, arrival, period);
+        // A read shows no acceptance by the voters.
+        let is_leased = observation.covers(arrival)
+            && (has_read && !observation.awaits_votes() || is_within(self.get_lease()));
+        // Voters that were frozen with this node do not know that the cluster went on without them.
+        let has_store_witness = has_read || self.list_voting_periods().into_iter().all(is_within);
+        if is_leased || has_store_witness && arrival <= self.voted_until {
+            Confirmation::Confirmed
+        } else if has_store_witness
+            && observation.awaits_votes()
+            && arrival <= self.get_voting_limit()
+        {
+            Confirmation::NeedsVotes
+        } else {
+            Confirmation::NeedsStoreReply
+        }
     }
 
     /// Returns the version with which to answer a request that arrived at `arrival`.
     pub fn get_servable_version(&self, arrival: BootTime) -> Option<Version> {
         let observation = &self.view.observation;
-        let is_servable = self.held_since.is_none() && observation.covers(arrival);
+        let is_servable = self.held_since.is_none()
+            && (observation.covers(arrival) || arrival <= self.voted_until);
         observation
             .get_effective_head()
             .active_version()

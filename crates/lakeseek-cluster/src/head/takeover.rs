@@ -166,7 +166,8 @@ impl HeadTracker {
     async fn revoke_grants(&self, publisher_id: u64) -> Result<(), ClusterError> {
         let (head, etag) = self.load_for_write().await?;
         if head.publisher_id == publisher_id && head.pending.is_none() {
-            self.write_head(head.revoke_grants(), Some(etag)).await?;
+            self.write_head(head.revoke_grants().into(), Some(etag))
+                .await?;
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! One node's view of one head, and the questions that lookups ask of it.
 
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -15,8 +15,10 @@ use super::access::build_head_path;
 use super::last_seen::LastSeen;
 use super::progress::{Freshness, IndexProgress, ProgressHistory, UNKNOWN_LAG_MS};
 use super::protocol::{Head, HeadView, Observation};
+use super::quorum::Ballots;
 use super::start_check::{CheckedView, MAX_UNCONFIRMED_TIME, Proof, is_regression};
 use super::succession::Succession;
+use super::voting::Poll;
 use crate::context::Context;
 use crate::{BootTime, ClusterError, FormatLevel};
 
@@ -99,7 +101,7 @@ pub enum VersionChoice {
     /// [`HeadWatcher::confirm_version`] will give this version, unless it is slow or this node was
     /// frozen. Call it after the lookup, whose own reads will usually have been its witness.
     ConfirmAfter(Version),
-    /// The same, but it needs a read of the head, so call it during the lookup.
+    /// The same, but it needs votes or a read of the head, so call it during the lookup.
     ConfirmDuring(Version),
     /// [`HeadWatcher::confirm_version`] may give the active or the pending version.
     Unknown,
@@ -146,6 +148,14 @@ pub(super) struct HeadTracker {
     pub latest_arrival: watch::Sender<BootTime>,
     /// The latest arrival of a peer's call that needs a read.
     pub latest_call_arrival: Mutex<BootTime>,
+    /// The latest arrival of a peer's call that needs votes.
+    pub latest_collection: watch::Sender<BootTime>,
+    pub ballots: Mutex<Ballots>,
+    pub poll: watch::Sender<Option<Poll>>,
+    /// The start of the read of this node that has ended last.
+    pub reads: watch::Sender<BootTime>,
+    /// Whether a lookup has arrived since the last poll.
+    pub has_lookups: AtomicBool,
     /// Of the confirmations that were sent to relays since one last succeeded.
     pub first_unanswered_call_at: Mutex<Option<BootTime>>,
     /// The polls that have started since the index store or a relay last answered one.
@@ -185,6 +195,11 @@ impl HeadWatcher {
             witness_waiters: Mutex::default(),
             latest_arrival: watch::Sender::default(),
             latest_call_arrival: Mutex::default(),
+            latest_collection: watch::Sender::default(),
+            ballots: Mutex::default(),
+            poll: watch::Sender::default(),
+            reads: watch::Sender::default(),
+            has_lookups: AtomicBool::default(),
             first_unanswered_call_at: Mutex::default(),
             unanswered_poll_count: AtomicU32::default(),
             outage_trial: Semaphore::new(1),
@@ -207,15 +222,20 @@ impl HeadWatcher {
         let Some(checked) = self.0.get_checked_view() else {
             return VersionChoice::Unknown;
         };
+        if !self.0.has_lookups.load(Ordering::Relaxed) {
+            self.0.has_lookups.store(true, Ordering::Relaxed);
+        }
         let now = self.0.context.now();
         let choice = if self.0.context.trusts_clocks() {
             checked.get_servable_version(now).map(VersionChoice::Leased)
         } else {
             let version = checked.get_servable_version(now + CONFIRMATION_ALLOWANCE);
-            version.map(match self.0.find_witnessing_activity(&checked, now) {
-                Some(_) => VersionChoice::ConfirmAfter,
-                None => VersionChoice::ConfirmDuring,
-            })
+            version.map(
+                match self.0.find_witnessing_activity(&[checked.get_lease()], now) {
+                    Some(_) => VersionChoice::ConfirmAfter,
+                    None => VersionChoice::ConfirmDuring,
+                },
+            )
         };
         choice.unwrap_or(VersionChoice::Unknown)
     }
@@ -410,7 +430,9 @@ impl HeadTracker {
         let tasks = &self.context.tasks;
         self.spawn_suspendable(Self::run_polls);
         tasks.spawn(self.clone().run_confirmations());
+        tasks.spawn(self.clone().run_rounds());
         tasks.spawn(self.clone().run_repairs());
+        self.spawn_suspendable(Self::run_acceptances);
         self.spawn_suspendable(Self::run_start_checks);
         self.spawn_suspendable(Self::maintain_succession);
         self.spawn_suspendable(Self::run_overdue_activations);

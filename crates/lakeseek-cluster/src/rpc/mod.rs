@@ -47,6 +47,7 @@ pub(crate) const HEAD_METHOD: u8 = 11;
 pub(crate) const REQUEST_GRANT_METHOD: u8 = 12;
 pub(crate) const CHECK_GRANT_METHOD: u8 = 13;
 pub(crate) const CHECK_ADDRESS_METHOD: u8 = 14;
+pub(crate) const VOTE_METHOD: u8 = 15;
 
 const NO_HANDLER: &str = "has no handler";
 

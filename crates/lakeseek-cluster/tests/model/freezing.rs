@@ -11,7 +11,7 @@ use lakeseek_cluster::BootTime;
 use lakeseek_cluster::protocol::{
     Activator, Head, HeadView, LEASE_PERIOD, Observation, Publication,
 };
-use lakeseek_cluster::start_check::CheckedView;
+use lakeseek_cluster::start_check::{CheckedView, ClockProof, Confirmation};
 use lakeseek_storage::{ClockReading, MAX_SERVER_SKEW, StoreClock};
 use lakeseek_types::Version;
 use stateright::{Checker, Model, Property};
@@ -25,7 +25,7 @@ const PEER: usize = 1;
 const TICK: Duration = Duration::from_millis(700);
 const TICK_COUNT: u32 = 4;
 /// The time on all clocks at the start. `READER` has calibrated its store clock before.
-const START: Duration = Duration::from_secs(100);
+pub const START: Duration = Duration::from_secs(100);
 /// The time that one step takes on its node.
 const STEP: Duration = Duration::from_nanos(1);
 
@@ -166,7 +166,7 @@ impl State {
 }
 
 /// Replies arrive just as each second begins, which gives the tightest bounds.
-fn calibrate_store_clock(store_offset: Duration) -> StoreClock {
+pub fn calibrate_store_clock(store_offset: Duration) -> StoreClock {
     let mut clock = StoreClock::default();
     for date in (0..=START.as_secs()).skip(1).map(Duration::from_secs) {
         let now = BootTime::default() + (date - store_offset);
@@ -179,13 +179,17 @@ impl FreezeModel {
     fn answer_lookup(&self, state: &mut State) -> Option<Version> {
         let ((arrival, _), checked) = (state.lookup?, state.views[READER]);
         let version = checked.get_servable_version(arrival)?;
+        let clock = state.reading.map_or(ClockProof::None, ClockProof::Reading);
+        let is_confirmed = |checked: CheckedView| {
+            checked.decide_confirmation(arrival, clock) == Confirmation::Confirmed
+        };
         let has_witness = match self.witness {
             Witness::Nothing => true,
             Witness::PeerLease => {
                 let now = state.read_clock(PEER);
                 state.views[PEER].get_servable_version(now) == Some(version)
             }
-            Witness::StoreReply | Witness::HeadReply => checked.has_witness(arrival, state.reading),
+            Witness::StoreReply | Witness::HeadReply => is_confirmed(checked),
             Witness::UnroundedDate => state.reading.is_some_and(|reading| {
                 reading.proves_duration(
                     checked.leased_at,
@@ -199,11 +203,11 @@ impl FreezeModel {
                     .observation
                     .valid_until
                     .saturating_sub(LEASE_PERIOD);
-                CheckedView {
-                    leased_at,
-                    ..checked
-                }
-                .has_witness(arrival, state.reading)
+                leased_at < arrival
+                    && is_confirmed(CheckedView {
+                        leased_at,
+                        ..checked
+                    })
             }
         };
         has_witness.then_some(version)
@@ -357,7 +361,7 @@ impl Model for FreezeModel {
     }
 }
 
-fn propose_version(head: Head, version: Version) -> Head {
+pub fn propose_version(head: Head, version: Version) -> Head {
     let publication = Publication {
         version,
         synced_at_unix_ms: 0,

@@ -6,6 +6,7 @@ mod merging;
 mod publication;
 mod starting;
 mod succession;
+mod voting;
 
 use std::fmt::Debug;
 use std::hash::Hash;

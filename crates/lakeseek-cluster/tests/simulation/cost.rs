@@ -142,8 +142,12 @@ fn an_outage_refuses_lookups_at_once_and_stops_the_confirmations() {
         let confirm = || head.confirm_version(BootTime::default() + Duration::from_hours(24 * 365));
         let result = timeout(Duration::from_secs(9), confirm()).await.unwrap();
         assert!(matches!(result, Err(ClusterError::StoreUnavailable { .. })));
+        // The workload's lookups compete for the one trial.
         let mut trial = confirm().boxed();
-        let _ = (&mut trial).now_or_never();
+        while (&mut trial).now_or_never().is_some() {
+            sleep(Duration::from_millis(1)).await;
+            trial = confirm().boxed();
+        }
         assert!(head.is_store_silent() && confirm().now_or_never().unwrap().is_err());
         assert!(
             timeout(Duration::from_secs(2), trial)

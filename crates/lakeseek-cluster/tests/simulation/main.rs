@@ -16,5 +16,6 @@ mod random_faults;
 mod reachability;
 mod restores;
 mod scenarios;
+mod voters;
 
 use lakeseek_test_support::{executor, world};

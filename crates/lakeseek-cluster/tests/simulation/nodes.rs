@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use lakeseek_cluster::protocol::Head;
 use lakeseek_cluster::{Cluster, ClusterError, HeadWatcher, IndexProgress, Runtime, VersionChoice};
 use lakeseek_runtime::Source;
 use lakeseek_types::{NodeId, NodeInfo, Roles, Version};
@@ -31,6 +32,8 @@ pub struct Workload {
     /// The share of lookups that read data. The others are cached.
     pub reading_share: f64,
     pub trusts_clocks: bool,
+    /// A node's zone is its index modulo this.
+    pub zone_count: usize,
 }
 
 impl Default for Workload {
@@ -41,6 +44,7 @@ impl Default for Workload {
             lookups_per_batch: 1,
             reading_share: 0.0,
             trusts_clocks: false,
+            zone_count: 1,
         }
     }
 }
@@ -110,7 +114,10 @@ impl Simulation {
 
     pub fn start_node(&mut self, index: NodeIndex, id: NodeId, roles: Roles) {
         let process = Process::new(self.world.clone(), index);
-        let info = process.describe_node(id, roles);
+        let mut info = process.describe_node(id, roles);
+        if self.workload.zone_count > 1 {
+            info.zone = (index % self.workload.zone_count).to_string();
+        }
         let start = process.join_cluster(info.clone());
         let (slot, workload) = (Arc::<OnceLock<Cluster>>::default(), self.workload);
         self.nodes.insert(
@@ -251,6 +258,12 @@ impl Simulation {
         .await
     }
 
+    /// Returns whether the head's publisher has proposed no version yet.
+    fn has_new_publisher(&self) -> bool {
+        let auditor = self.world.auditor.lock();
+        !Head::is_same_publisher(auditor.publisher_id, auditor.proposer_id)
+    }
+
     /// Waits for a working cluster, then resets the statistics.
     pub async fn wait_until_stable(&self) {
         self.wait_until("converged membership", 30, Self::has_converged_membership)
@@ -263,8 +276,15 @@ impl Simulation {
         let version = self.get_active_version();
         for index in self.list_nodes(ProcessState::Running) {
             let head = self.get_cluster(index).open_head(INDEX);
-            self.wait_until("lease", 10, |_| head.get_lease() >= version)
-                .await;
+            // If the publication was a deposed publisher's, a hold ends only with its successor's.
+            let awaits_successor = || head.is_held() && self.has_new_publisher();
+            let is_settled = |_: &Self| head.get_lease() >= version || awaits_successor();
+            self.wait_until("lease", 10, is_settled).await;
+            if awaits_successor() {
+                self.wait_for_publication(15).await;
+                self.wait_until("lease", 10, |_| head.get_lease() >= version)
+                    .await;
+            }
         }
         self.world.auditor.lock().lookups = Default::default();
         *self.world.traffic.lock() = Default::default();
@@ -346,25 +366,34 @@ fn start_lookup(process: &Process, head: &HeadWatcher, reads_data: bool) {
         return auditor.record_answer(active_at_arrival, version);
     }
     let (head, world, reader) = (head.clone(), process.world.clone(), process.clone());
-    let (arrival, started_at) = (process.now(), Instant::now());
+    let (arrival, started_at, node) = (process.now(), Instant::now(), process.node);
     process.spawn(Box::pin(async move {
-        if reads_data {
-            let (sender, reply) = oneshot::channel();
-            reader.clone().spawn(Box::pin(async move {
-                reader.read_data().await;
-                sender.send(()).unwrap_or_default();
-            }));
-            if let VersionChoice::ConfirmAfter(_) = choice {
+        let read = async {
+            if reads_data {
+                let (sender, reply) = oneshot::channel();
+                reader.clone().spawn(Box::pin(async move {
+                    reader.read_data().await;
+                    sender.send(()).unwrap_or_default();
+                }));
                 let _ = timeout(HEDGED_READ_TIME, reply).await;
             }
-        }
-        let result = timeout(LOOKUP_TIMEOUT, head.confirm_version(arrival)).await;
+            started_at.elapsed()
+        };
+        let confirm = async {
+            let result = timeout(LOOKUP_TIMEOUT, head.confirm_version(arrival)).await;
+            (result, started_at.elapsed())
+        };
+        let (read_time, (result, latency)) = match choice {
+            VersionChoice::ConfirmAfter(_) => (read.await, confirm.await),
+            _ => futures::join!(read, confirm),
+        };
         let mut auditor = world.auditor.lock();
         if let Ok(Ok(version)) = result {
-            auditor
-                .lookups
-                .confirmation_latencies
-                .push(started_at.elapsed());
+            if !auditor.unmeasured_nodes.contains(&node) {
+                let added_wait = reads_data.then(|| latency.saturating_sub(read_time));
+                auditor.lookups.confirmation_latencies.push(latency);
+                auditor.lookups.added_waits.extend(added_wait);
+            }
             auditor.record_answer(active_at_arrival, version);
         } else {
             auditor.lookups.refusal_count += 1;
