@@ -19,6 +19,7 @@ mod memory;
 mod prefetch;
 mod retry;
 mod round_trip;
+mod self_wake;
 mod supervision;
 mod time_slice;
 
@@ -38,6 +39,7 @@ pub use memory::{Consumer, MemoryBudget, MemoryShares, Reservation};
 pub use prefetch::{poll_with_prefetch, prefetch_value};
 pub use retry::RetryPolicy;
 pub use round_trip::read_round_trip_time;
+pub use self_wake::absorb_self_wakes;
 pub use supervision::exit_on_panic;
 pub use time_slice::set_time_slice;
 

@@ -29,7 +29,10 @@ pub fn choose_worker_count(limit_bytes: u64) -> io::Result<NonZero<usize>> {
 
 /// Builds the runtime for lookups, probes, leases and heartbeats. Call it on the thread that runs it.
 pub fn build_serving_runtime(worker_count: NonZero<usize>) -> io::Result<Runtime> {
-    let mut builder = match std::thread::available_parallelism().map(NonZero::get)? {
+    let mut builder = match std::thread::available_parallelism()?
+        .min(worker_count)
+        .get()
+    {
         1 => Builder::new_current_thread(),
         _ => Builder::new_multi_thread(),
     };

@@ -11,7 +11,7 @@ use http::{HeaderMap, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
-use lakeseek_runtime::{poll_with_prefetch, read_round_trip_time};
+use lakeseek_runtime::{absorb_self_wakes, poll_with_prefetch, read_round_trip_time};
 use prometheus::{IntCounter, IntGauge, register_int_counter, register_int_gauge};
 use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -104,15 +104,15 @@ async fn accept_connections(
         let tls = tls.clone();
         tokio::spawn(async move {
             CONNECTIONS.inc();
-            let serve = async {
+            let serve = pin!(async {
                 match tls {
                     None => serve_stream(stream, client).await,
                     Some(tls) => Box::pin(serve_tls_stream(stream, tls, client)).await,
                 }
-            };
+            });
             tokio::select! {
                 biased;
-                () = serve => {}
+                () = absorb_self_wakes(serve) => {}
                 () = slot.activity.wait_for_eviction() => {}
             }
             CONNECTIONS.dec();
