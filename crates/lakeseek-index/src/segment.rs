@@ -18,6 +18,12 @@ use crate::position::{Position, PositionRange, compute_position, compute_positio
 use crate::shared_directory::is_directory_key;
 use crate::source::{NonblockingSource, SegmentSource};
 
+/// A disk reads this many bytes in about the time of one block.
+const FILE_TABLE_WINDOW_BYTES: u64 = 64 << 10;
+/// The blocks of a file table that is at most this fraction of its segment are read so much more often
+/// than key blocks that they stay in the page cache.
+const MIN_FILE_TABLE_DIVISOR: u64 = 16;
+
 /// An open segment. Cheap to clone.
 #[derive(Clone)]
 pub struct Segment {
@@ -321,6 +327,19 @@ impl Segment {
             .pop())
     }
 
+    /// Reads ahead around a block that missed the page cache. A probe reads a file record after its key
+    /// block, so each such miss is a second wait for the disk.
+    #[cold]
+    fn prefetch_file_blocks(&self, block_index: usize) {
+        let table = self.info.file_table_offset..self.info.metadata_offset;
+        if (table.end - table.start) * MIN_FILE_TABLE_DIVISOR <= self.info.size_bytes {
+            let block = (self.metadata.file_blocks).get_byte_range(block_index..block_index + 1);
+            let start = block.start - (block.start - table.start) % FILE_TABLE_WINDOW_BYTES;
+            let end = table.end.min(start + FILE_TABLE_WINDOW_BYTES);
+            self.source.prefetch_range(start..end);
+        }
+    }
+
     pub(crate) fn read_file_block(
         &self,
         block_index: usize,
@@ -330,7 +349,8 @@ impl Segment {
         let block = self
             .metadata
             .file_blocks
-            .read_block(&*self.source, block_index)?;
+            .read_block(&*self.source, block_index)
+            .inspect_err(|_| self.prefetch_file_blocks(block_index))?;
         read_items(
             &block,
             &self.metadata.physical_schemas,

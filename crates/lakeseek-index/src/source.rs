@@ -20,6 +20,9 @@ pub trait SegmentSource: Send + Sync {
     fn read_range_nonblocking(&self, range: Range<u64>) -> Result<Bytes> {
         self.read_range(range)
     }
+
+    /// Starts reading `range` into the page cache, if the source has one.
+    fn prefetch_range(&self, _range: Range<u64>) {}
 }
 
 /// Makes every read of a source a non-blocking one.
@@ -28,6 +31,10 @@ pub(crate) struct NonblockingSource(pub Arc<dyn SegmentSource>);
 impl SegmentSource for NonblockingSource {
     fn read_range(&self, range: Range<u64>) -> Result<Bytes> {
         self.0.read_range_nonblocking(range)
+    }
+
+    fn prefetch_range(&self, range: Range<u64>) {
+        self.0.prefetch_range(range);
     }
 }
 
@@ -132,5 +139,10 @@ impl SegmentSource for ProbedFile {
 
     fn read_range_nonblocking(&self, range: Range<u64>) -> Result<Bytes> {
         self.file.read_range_nonblocking(range)
+    }
+
+    #[cfg(target_os = "linux")]
+    fn prefetch_range(&self, range: Range<u64>) {
+        advise_range(&self.file, range, rustix::fs::Advice::WillNeed);
     }
 }

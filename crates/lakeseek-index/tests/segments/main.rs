@@ -3,6 +3,7 @@
 mod corruption;
 mod included;
 mod model;
+mod readahead;
 mod runs;
 mod sizes;
 mod workloads;
