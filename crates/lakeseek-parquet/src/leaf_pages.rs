@@ -57,7 +57,7 @@ impl<'a> LeafPages<'a> {
         let span_offset = (span.range.offset - group.range.offset) as usize;
         for _ in span.leaves.clone() {
             if !has_ranges {
-                parsed.parse_flat_chunk(&mut reader, group)?;
+                parsed.parse_flat_chunk(&mut reader, group.first_row, group.row_count)?;
             } else {
                 let (offset, length) = (ranges.read_count()?, ranges.read_count()?);
                 let chunk = offset
@@ -71,27 +71,29 @@ impl<'a> LeafPages<'a> {
         Ok(parsed)
     }
 
-    /// Returns the length of `group`, which has no chunk ranges and starts `bytes`.
-    pub fn measure_row_group(
-        group: &SmallRowGroup,
+    /// Parses the first `leaf_count` leaves of the row group of `rows`, which has no chunk ranges.
+    pub fn parse_flat(
+        reader: &mut ByteReader<'a>,
+        rows: Range<u64>,
         leaf_count: usize,
-        bytes: &'a [u8],
-    ) -> Result<usize> {
-        let (mut parsed, mut reader) = (Self::with_capacity(leaf_count), ByteReader::new(bytes));
+    ) -> Result<Self> {
+        let mut parsed = Self::with_capacity(leaf_count);
         for _ in 0..leaf_count {
-            parsed.parse_flat_chunk(&mut reader, group)?;
+            parsed.parse_flat_chunk(reader, rows.start, rows.end - rows.start)?;
+            parsed.finish_leaf();
         }
-        Ok(bytes.len() - reader.remaining.len())
+        Ok(parsed)
     }
 
     #[inline]
     fn parse_flat_chunk(
         &mut self,
         reader: &mut ByteReader<'a>,
-        group: &SmallRowGroup,
+        first_row: u64,
+        group_row_count: u64,
     ) -> Result<()> {
-        let (mut first_row, mut row_count) = (Some(group.first_row), 0);
-        while row_count < group.row_count {
+        let (mut first_row, mut row_count) = (Some(first_row), 0);
+        while row_count < group_row_count {
             let page = Page {
                 first_row: first_row.take(),
                 ..Page::parse(reader)?

@@ -18,7 +18,7 @@ mod raw;
 mod scan;
 mod schema;
 
-pub use decode::{DecodedSize, RowDecoder, RowFilter, RowPart};
+pub use decode::{DecodedSize, KeptRows, RowDecoder, RowFilter, RowPart};
 pub use error::{DecodeError, OtherFormat, ScanError, SourceError};
 pub use format::footer::RowGroupInfo;
 pub use growth::{GrowthBudget, decode_with_budget};

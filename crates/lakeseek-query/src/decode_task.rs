@@ -16,20 +16,20 @@ use arrow::array::{
 };
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, SchemaRef};
-use arrow::error::ArrowError;
 use bytes::Bytes;
 use lakeseek_parquet::{
     DecodeError, GrowthBudget, RowDecoder, RowFilter, RowPart, decode_with_budget,
 };
 use lakeseek_source::SchemaError;
 use lakeseek_storage::ReadRequest;
-use lakeseek_types::{ByteRange, Entry, Key, Location, ProbeHit, read_order_values};
+use lakeseek_types::{ByteRange, Entry, Key, Location, ProbeHit};
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 use crate::error::{ErrorCode, LookupError, Result};
 use crate::fetch::HitIndex;
 use crate::memory::{LookupMemory, RoundSize, TransientMemory};
+use crate::page_filter::PageFilter;
 use crate::plan::FilePlan;
 use crate::prepare::PreparedLookup;
 
@@ -278,13 +278,15 @@ impl DecodeTask {
     /// Returns the stored order column, if the decoder can select the page's rows by it.
     fn get_filter_column(&self) -> Option<usize> {
         let column = self.run.file_plan.stored_order_index;
-        column.filter(|_| self.column.is_none() && !self.run.is_within_page())
+        let may_drop_rows = || !self.run.is_within_page() || self.run.exceeds_limit();
+        column.filter(|_| self.column.is_none() && may_drop_rows())
     }
 
     /// Decodes all columns of the run's entries at `indexes`.
     fn decode_entries(&self, indexes: Range<usize>) -> anyhow::Result<RecordBatch> {
         let (run, decoder) = (&*self.run, &self.run.file_plan.decoder);
         let parts: SmallVec<[_; MAX_RUN_LENGTH]> = indexes
+            .clone()
             .map(|index| {
                 let entry = &run.get_hit(index).entry;
                 RowPart {
@@ -295,15 +297,15 @@ impl DecodeTask {
                 }
             })
             .collect();
-        let keep_rows = |array: &ArrayRef| {
-            let values = read_order_values(array)
-                .map_err(|error| ArrowError::ExternalError(error.into()))?;
-            Ok(run.lookup.page.build_mask(&values))
-        };
-        let filter = self.get_filter_column().map(|column| RowFilter {
+        let bounds: SmallVec<[_; MAX_RUN_LENGTH]> = indexes
+            .map(|index| run.get_hit(index).entry.order_bounds)
+            .collect();
+        let filter = self.get_filter_column().map(|column| PageFilter {
+            page: run.lookup.page,
             column,
-            keep_rows: &keep_rows,
+            bounds: &bounds,
         });
+        let filter = filter.as_ref().map(|filter| filter as &dyn RowFilter);
         run.project_with_key(&decoder.decode_parts(&parts, filter)?)
     }
 
@@ -409,6 +411,16 @@ impl EntryRun {
         self.history < self.lookup.joint_history_count
     }
 
+    /// Returns whether one entry has more rows than the page.
+    fn exceeds_limit(&self) -> bool {
+        let limit = self.lookup.page.get_countable_limit();
+        let has_more_rows = |limit| {
+            self.list_hits()
+                .any(|hit| hit.entry.rows.row_count() > limit)
+        };
+        !self.is_joint() && limit.is_some_and(has_more_rows)
+    }
+
     fn is_within_page(&self) -> bool {
         self.is_joint()
             || self
@@ -457,7 +469,7 @@ pub(crate) fn repeat_key(key: &Key, data_type: &DataType, row_count: usize) -> O
 mod tests {
     use arrow::array::Array;
     use arrow::datatypes::TimeUnit;
-    use lakeseek_types::KeyColumns;
+    use lakeseek_types::{KeyColumns, read_order_values};
 
     use super::*;
 

@@ -47,6 +47,7 @@ mod load_controller;
 mod load_monitor;
 mod memory;
 mod missing_files;
+mod page_filter;
 mod paging;
 mod plan;
 mod plan_cache;

@@ -1,5 +1,7 @@
 //! Which entries a page needs, and which of their rows it holds. Null order values sort last.
 
+use std::ops::RangeInclusive;
+
 use arrow::array::{Array, Int64Array, RecordBatch, UInt32Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::take_record_batch;
@@ -112,17 +114,44 @@ impl PageRequest {
         self.range.contains(value) && value.is_none_or(|value| self.follows_previous_page(value))
     }
 
+    /// Returns the order values that match, apart from null.
+    pub fn get_value_limits(&self) -> RangeInclusive<i128> {
+        let min = self.range.from.unwrap_or(i64::MIN).into();
+        let max = self
+            .range
+            .to
+            .map_or(i64::MAX.into(), |to| i128::from(to) - 1);
+        match (self.after.map(i128::from), self.order) {
+            (Some(after), Order::Asc) => (after + 1).max(min)..=max,
+            (Some(after), Order::Desc) => min..=max.min(after - 1),
+            (None, _) => min..=max,
+        }
+    }
+
+    /// Returns a request that omits rows of later pages, if `values` alone fill this page. It keeps
+    /// the first later value, which shows that the page needs a cursor.
+    pub fn narrow_to_limit(self, values: &Int64Array) -> Self {
+        let limit = self.get_countable_limit().unwrap_or(u64::MAX);
+        if values.len() as u64 <= limit || values.null_count() > 0 {
+            return self;
+        }
+        let limits = self.get_value_limits();
+        let matches = (values.values().iter()).filter(|value| limits.contains(&(**value).into()));
+        let mut ranks = Vec::with_capacity(values.len());
+        ranks.extend(matches.map(|value| self.to_rank(*value)));
+        if ranks.len() as u64 <= limit {
+            return self;
+        }
+        let (_, last_rank, later_ranks) = ranks.select_nth_unstable(limit as usize - 1);
+        let next_rank = later_ranks.iter().filter(|rank| **rank > *last_rank).min();
+        // `to_rank` is its own inverse.
+        next_rank.map_or(self, |rank| self.to_page_range(self.to_rank(*rank)))
+    }
+
     /// Returns whether each row matches, given its order value.
     pub fn build_mask(&self, values: &Int64Array) -> BooleanBuffer {
         // A value matches if it is between two bounds, which takes one comparison and no branch.
-        let (mut min, mut max) = (i128::from(i64::MIN), i128::from(i64::MAX));
-        min = self.range.from.map_or(min, i128::from);
-        max = self.range.to.map_or(max, |to| i128::from(to) - 1);
-        match (self.after.map(i128::from), self.order) {
-            (Some(after), Order::Asc) => min = min.max(after + 1),
-            (Some(after), Order::Desc) => max = max.min(after - 1),
-            (None, _) => {}
-        }
+        let (min, max) = self.get_value_limits().into_inner();
         let (numbers, span) = (&values.values()[..], u64::try_from(max - min));
         let mask = match span {
             Ok(span) => BooleanBuffer::collect_bool(numbers.len(), |row| {

@@ -28,7 +28,7 @@ const TASK_BYTES: u64 = 1 << 10;
 
 impl IndexReader<'_> {
     /// Passes the matching rows of `hits`, or of the histories' included values, to `consume` with
-    /// their history's index. With a limit, the values hold the page, and a later row if any exists.
+    /// their history's index. With a limit, only the page and one later row, if any, are certain.
     pub async fn read_rows(
         self,
         lookup: &Arc<PreparedLookup>,

@@ -163,9 +163,12 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for CachingAllocator<A> {
         // SAFETY: the caller guarantees that `block` has `layout` and that the new layout is valid.
         unsafe {
             let new_layout = Layout::from_size_align_unchecked(new_size, layout.align());
-            match [layout, new_layout].map(SizeClass::from_layout) {
-                [None, None] => self.0.realloc(block, layout, new_size),
-                [class, new_class] if class == new_class => block,
+            match (
+                SizeClass::from_layout(layout),
+                SizeClass::from_layout(new_layout),
+            ) {
+                (None, None) => self.0.realloc(block, layout, new_size),
+                (class, new_class) if class == new_class => block,
                 _ => {
                     let new_block = self.alloc(new_layout);
                     if !new_block.is_null() {

@@ -12,6 +12,7 @@ mod shared_range;
 mod size;
 mod sources;
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Arc;
@@ -24,13 +25,14 @@ use smallvec::SmallVec;
 
 use self::assembly::Assembler;
 pub(crate) use self::assembly::catch_library_panic;
-pub use self::filter::RowFilter;
+pub use self::filter::{KeptRows, RowFilter};
 pub(crate) use self::leaf::{LeafData, LeafReader, Selection};
 use self::reads::plan_reads;
 pub use self::size::DecodedSize;
 use self::sources::LeafSource;
 use self::sources::{ConcatenatedLeaves, ResumedLeaves, RowGroupInput};
 use crate::column_span::ColumnSpan;
+use crate::compression::Codec;
 use crate::error::{Result, decode_error};
 use crate::leaf_pages::LeafPages;
 use crate::schema::FileSchema;
@@ -60,7 +62,7 @@ pub struct RowDecoder {
     leaf_mask: Arc<[bool]>,
 }
 
-/// Rows of one row group, with what [`RowDecoder::decode`] needs for them.
+/// Rows of one location, with what [`RowDecoder::decode`] needs for them.
 #[derive(Clone, Copy)]
 pub struct RowPart<'a> {
     /// That of the row group's file.
@@ -68,6 +70,39 @@ pub struct RowPart<'a> {
     pub location: &'a Location,
     pub rows: &'a RowSet,
     pub buffers: &'a [Bytes],
+}
+
+/// The rows of a [`RowPart`] in one row group.
+struct ParsedRowGroup<'a> {
+    codecs: &'a [Codec],
+    pages: LeafPages<'a>,
+    rows: Cow<'a, RowSet>,
+    /// Those of `rows` in the column of a [`RowFilter`].
+    filter_values: Option<ArrayRef>,
+}
+
+impl<'a> ParsedRowGroup<'a> {
+    fn new(
+        part: &RowPart<'a>,
+        first_row: u64,
+        pages: LeafPages<'a>,
+        rows: Cow<'a, RowSet>,
+    ) -> Result<Self> {
+        Ok(Self {
+            codecs: part.decoder.file_schema.get_codecs(first_row)?,
+            pages,
+            rows,
+            filter_values: None,
+        })
+    }
+
+    fn to_input(&self) -> RowGroupInput<'_> {
+        RowGroupInput {
+            codecs: self.codecs,
+            pages: &self.pages,
+            selection: (&*self.rows).into(),
+        }
+    }
 }
 
 impl RowDecoder {
@@ -171,67 +206,59 @@ impl RowDecoder {
     pub fn decode_parts(
         &self,
         parts: &[RowPart],
-        filter: Option<RowFilter>,
+        filter: Option<&dyn RowFilter>,
     ) -> Result<RecordBatch> {
-        if parts.iter().any(RowPart::has_several_row_groups) {
-            return self.decode_shared_ranges(parts, filter);
-        }
-        let parts = parts.iter().filter(|part| !part.rows.is_empty());
-        let mut pages = Vec::with_capacity(parts.size_hint().1.unwrap_or(0));
-        for part in parts.clone() {
-            pages.push(self.parse_buffers(part.location, part.rows, part.buffers)?);
-        }
-        let kept_rows;
-        let mut inputs = SmallVec::<[_; 4]>::new();
-        for (part, pages) in std::iter::zip(parts, &pages) {
-            let selection = validate_rows(part.location, part.rows)?;
-            inputs.push(
-                part.decoder
-                    .build_input(part.location.first_row(), pages, selection)?,
-            );
-        }
-        let mut first_column = None;
-        if let Some(RowFilter { column, keep_rows }) = filter.filter(|_| !inputs.is_empty()) {
-            let array = self.read_inputs(&inputs, |source, row_count| {
-                self.assemble_column(source, column, row_count)
-            })?;
-            let mask = keep_rows(&array)?;
-            kept_rows = filter::list_kept_rows(&inputs, &mask);
-            for (input, rows) in inputs.iter_mut().zip(&kept_rows) {
-                input.selection = rows.into();
+        let mut groups = Vec::with_capacity(2 * parts.len());
+        for (index, part) in parts.iter().enumerate() {
+            if part.rows.is_empty() {
+                continue;
             }
-            inputs.retain(|input| input.selection.row_count > 0);
-            first_column = Some((column, filter::filter_column(&array, mask)?));
+            let first_group = groups.len();
+            self.parse_part(part, &mut groups)?;
+            if let Some(filter) = filter {
+                self.narrow_rows(filter, index, &mut groups[first_group..])?;
+            }
         }
-        if inputs.is_empty() {
+        groups.retain(|group| !group.rows.is_empty());
+        if groups.is_empty() {
             return Ok(RecordBatch::new_empty(self.arrow_schema()));
         }
+        let filter_column = filter.map(RowFilter::get_column);
+        let known_column = filter_column.zip(filter::concatenate_filter_values(&groups)?);
+        let inputs = SmallVec::<[_; 4]>::from_iter(groups.iter().map(ParsedRowGroup::to_input));
         self.read_inputs(&inputs, |source, row_count| {
-            self.assemble_batch(source, row_count, first_column)
+            self.assemble_batch(source, row_count, known_column)
         })
     }
 
-    fn parse_buffers<'a>(
+    /// Appends at least one row group.
+    fn parse_part<'a>(
         &self,
-        location: &Location,
-        rows: &RowSet,
-        buffers: &'a [Bytes],
-    ) -> Result<LeafPages<'a>> {
-        Ok(match (location, buffers) {
+        part: &RowPart<'a>,
+        groups: &mut Vec<ParsedRowGroup<'a>>,
+    ) -> Result<()> {
+        validate_rows(part.location, part.rows)?;
+        let pages = match (part.location, part.buffers) {
             _ if self.columns.is_empty() => LeafPages::with_capacity(0),
             (Location::RowGroup(group), [bytes]) => {
                 load_cache_lines(bytes);
+                if let Some(row_counts) = group.list_row_groups() {
+                    return self.parse_shared_range(part, row_counts, bytes, groups);
+                }
                 LeafPages::parse(group, &self.find_span(group), bytes)?
             }
-            (Location::RowGroup(_), _) => {
+            (Location::RowGroup(_), buffers) => {
                 return Err(decode_error!(
                     InvalidRequest,
                     "expected 1 buffer, got {}",
                     buffers.len()
                 ));
             }
-            (Location::Pages(group), _) => self.parse_page_runs(group, rows, buffers)?,
-        })
+            (Location::Pages(group), buffers) => self.parse_page_runs(group, part.rows, buffers)?,
+        };
+        let (first_row, rows) = (part.location.first_row(), Cow::Borrowed(part.rows));
+        groups.push(ParsedRowGroup::new(part, first_row, pages, rows)?);
+        Ok(())
     }
 
     fn parse_page_runs<'a>(
@@ -389,7 +416,7 @@ fn load_cache_lines(bytes: &[u8]) {
 }
 
 /// Checks that the runs of `rows`, which may have been deserialized, ascend within the row group.
-fn validate_rows<'a>(location: &Location, rows: &'a RowSet) -> Result<Selection<'a>> {
+fn validate_rows(location: &Location, rows: &RowSet) -> Result<()> {
     let group_rows =
         location.first_row()..location.first_row().saturating_add(location.row_count());
     let mut previous_end = group_rows.start;
@@ -402,5 +429,5 @@ fn validate_rows<'a>(location: &Location, rows: &'a RowSet) -> Result<Selection<
         }
         previous_end = run.end;
     }
-    Ok(rows.into())
+    Ok(())
 }

@@ -1,100 +1,53 @@
 //! Divides a range that spans several row groups, by walking their page headers.
 
-use arrow::array::RecordBatch;
-use bytes::Bytes;
-use lakeseek_types::{ByteRange, Location, RowSet, SmallRowGroup};
+use std::borrow::Cow;
 
-use super::{RowDecoder, RowFilter, RowPart};
+use lakeseek_types::RowSet;
+
+use super::{ParsedRowGroup, RowDecoder, RowPart, Selection};
 use crate::error::{Result, ensure_valid};
+use crate::format::reader::ByteReader;
 use crate::leaf_pages::LeafPages;
 
-/// A [`RowPart`] of one row group.
-struct OwnedPart<'a> {
-    decoder: &'a RowDecoder,
-    location: Location,
-    rows: RowSet,
-    buffers: Vec<Bytes>,
-}
-
-impl RowPart<'_> {
-    #[inline]
-    pub(super) fn has_several_row_groups(&self) -> bool {
-        matches!(self.location, Location::RowGroup(group) if group.list_row_groups().is_some())
-    }
-}
-
 impl RowDecoder {
-    /// Like [`Self::decode_parts`], if a part has several row groups.
-    pub(super) fn decode_shared_ranges(
+    /// Appends the row groups of `part`, which have `row_counts` and are stored in `bytes`.
+    pub(super) fn parse_shared_range<'a>(
         &self,
-        parts: &[RowPart],
-        filter: Option<RowFilter>,
-    ) -> Result<RecordBatch> {
-        let mut owned_parts = Vec::with_capacity(2 * parts.len());
-        for part in parts {
-            split_part(part, &mut owned_parts)?;
+        part: &RowPart<'a>,
+        row_counts: impl Iterator<Item = u64>,
+        bytes: &'a [u8],
+        groups: &mut Vec<ParsedRowGroup<'a>>,
+    ) -> Result<()> {
+        let (mut reader, selection) = (ByteReader::new(bytes), Selection::from(part.rows));
+        let (mut first_row, mut found_count) = (part.location.first_row(), 0);
+        for row_count in row_counts {
+            let group_rows = first_row..first_row.saturating_add(row_count);
+            let mut rows = RowSet::default();
+            (selection.intersect(group_rows.clone())).for_each(|run| rows.push_run(run));
+            found_count += rows.row_count() as usize;
+            let is_last = found_count == selection.row_count;
+            // A row group starts after the last leaf of the previous one.
+            let leaf_count = match is_last {
+                true => self.leaf_mask.len(),
+                false => self.file_schema.leaves.len(),
+            };
+            let pages = LeafPages::parse_flat(&mut reader, group_rows.clone(), leaf_count)?;
+            groups.push(ParsedRowGroup::new(
+                part,
+                first_row,
+                pages,
+                Cow::Owned(rows),
+            )?);
+            if is_last {
+                break;
+            }
+            first_row = group_rows.end;
         }
-        let parts = owned_parts.iter().map(|part| RowPart {
-            decoder: part.decoder,
-            location: &part.location,
-            rows: &part.rows,
-            buffers: &part.buffers,
-        });
-        self.decode_parts(&Vec::from_iter(parts), filter)
-    }
-}
-
-fn split_part<'a>(part: &RowPart<'a>, output: &mut Vec<OwnedPart<'a>>) -> Result<()> {
-    let mut add_part = |location, rows, buffers| {
-        output.push(OwnedPart {
-            decoder: part.decoder,
-            location,
-            rows,
-            buffers,
-        });
-    };
-    let (Location::RowGroup(shared), true) = (part.location, part.has_several_row_groups()) else {
-        add_part(
-            part.location.clone(),
-            part.rows.clone(),
-            part.buffers.into(),
+        ensure_valid!(
+            found_count == selection.row_count,
+            "rows {:?} are outside the row groups of their range",
+            part.rows
         );
-        return Ok(());
-    };
-    let (leaf_count, mut buffers) = (part.decoder.file_schema.leaves.len(), part.buffers.to_vec());
-    let (mut first_row, mut offset) = (shared.first_row, shared.range.offset);
-    let mut remaining_rows = part.rows.clone();
-    for row_count in shared.list_row_groups().into_iter().flatten() {
-        let mut group = SmallRowGroup {
-            first_row,
-            row_count,
-            ..SmallRowGroup::default()
-        };
-        first_row = first_row.saturating_add(row_count);
-        let is_last = !part.location.contains_row(first_row);
-        // A decoder without columns has no buffer.
-        let mut group_buffers = Vec::with_capacity(1);
-        for bytes in &mut buffers {
-            let length = match is_last {
-                true => bytes.len(),
-                false => LeafPages::measure_row_group(&group, leaf_count, bytes)?,
-            };
-            // The caller has verified the checksum of the whole range.
-            group.range = ByteRange {
-                offset,
-                length: length as u32,
-                checksum: 0,
-            };
-            offset = group.range.end();
-            group_buffers.push(bytes.split_to(length));
-        }
-        let rows = remaining_rows.difference(&(first_row..u64::MAX).into());
-        remaining_rows = remaining_rows.difference(&rows);
-        add_part(Location::RowGroup(group), rows, group_buffers);
+        Ok(())
     }
-    ensure_valid!(
-        remaining_rows.is_empty(),
-        "rows {remaining_rows:?} are outside the row groups of their range"
-    );
-    Ok(())
 }

@@ -1,14 +1,18 @@
 //! The scanner's requests and errors, and the decoder's checks of its arguments.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
-use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray, UInt64Array};
+use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, StringArray, UInt64Array};
 use arrow::compute::take_record_batch;
+use arrow::datatypes::Int64Type;
+use arrow::error::ArrowError;
 use async_trait::async_trait;
 use bytes::Bytes;
 use lakeseek_parquet::{
-    ByteSource, DecodeError, FileScanner, ScanError, SourceError, StorageSource,
+    ByteSource, DecodeError, FileScanner, KeptRows, RowFilter, RowPart, ScanError, SourceError,
+    StorageSource,
 };
 use lakeseek_storage::Storage;
 use lakeseek_types::{ByteRange, Location, RowSet, SmallRowGroup};
@@ -134,6 +138,33 @@ fn ranges_that_cross_blocks_decode_exactly() {
     }
 }
 
+/// Keeps `window` of the first column, which ascends.
+struct WindowFilter {
+    window: Range<i64>,
+    position: f64,
+    call_count: Cell<usize>,
+}
+
+impl RowFilter for WindowFilter {
+    fn get_column(&self) -> usize {
+        0
+    }
+
+    fn estimate_position(&self, _: usize) -> f64 {
+        self.position
+    }
+
+    fn keep_rows(&self, _: usize, values: &ArrayRef) -> Result<KeptRows, ArrowError> {
+        self.call_count.update(|count| count + 1);
+        let values = values.as_primitive::<Int64Type>().values();
+        Ok(KeptRows {
+            mask: values.iter().map(|it| self.window.contains(it)).collect(),
+            needs_earlier_groups: values[0] > self.window.start,
+            needs_later_groups: values[values.len() - 1] < self.window.end,
+        })
+    }
+}
+
 #[test]
 fn a_range_of_several_row_groups_decodes_exactly() {
     let ((batch, file), random) = (write_numbers(3_500, 1_500), &mut StdRng::seed_from_u64(0));
@@ -160,11 +191,38 @@ fn a_range_of_several_row_groups_decodes_exactly() {
         let expected = take_record_batch(&batch, &indexes).unwrap();
         assert_eq!(actual, expected.project(columns).unwrap());
     }
+    let (decoder, rows) = (&indexed.select_all(), &RowSet::from(0..3_500));
+    let (location, buffers) = (&location, &fetch_buffers(&file, decoder, &location, rows));
+    let parts = [RowPart {
+        decoder,
+        location,
+        rows,
+        buffers,
+    }];
+    for (window, position, expected_group_count) in [
+        (1_600..1_900, 0.5, 1),
+        (1_600..1_900, 1.0, 2),
+        (1_400..1_700, 0.5, 2),
+        (3_100..3_200, f64::NAN, 3),
+        (10..3_400, 0.5, 3),
+    ] {
+        let expected = batch.slice(window.start as usize, window.clone().count());
+        let filter = WindowFilter {
+            window,
+            position,
+            call_count: Cell::new(0),
+        };
+        assert_eq!(
+            decoder.decode_parts(&parts, Some(&filter)).unwrap(),
+            expected
+        );
+        assert_eq!(filter.call_count.get(), expected_group_count);
+    }
     assert!(
         decode_rows(
             &file,
             &indexed.select_all(),
-            &location,
+            location,
             &(3_499..3_501).into()
         )
         .is_err()

@@ -1,11 +1,16 @@
 //! Indexes files in memory and checks lookups against expected rows.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use arrow::array::{RecordBatch, UInt64Array};
+use arrow::buffer::BooleanBuffer;
 use arrow::compute::{concat_batches, take_record_batch};
+use arrow::error::ArrowError;
 use bytes::Bytes;
-use lakeseek_parquet::{DecodeError, FileScanner, FileSchema, RowDecoder, ScanError};
+use lakeseek_parquet::{
+    DecodeError, FileScanner, FileSchema, KeptRows, RowDecoder, RowFilter, ScanError,
+};
 use lakeseek_types::{Location, RowSet};
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
@@ -209,30 +214,55 @@ fn assert_parts_decode_exactly(
         &take_record_batch(expected, &indices).unwrap(),
     );
 
-    let is_kept = |index: usize| index % 7 < 3 && index % 100 < 60;
-    let keep_rows = |array: &arrow::array::ArrayRef| {
-        Ok(arrow::buffer::BooleanBuffer::collect_bool(
-            array.len(),
-            is_kept,
-        ))
-    };
     let filter = expected
         .num_columns()
         .checked_sub(1)
-        .map(|last| lakeseek_parquet::RowFilter {
+        .map(|last| PatternFilter {
             column: indices.len() % (last + 1),
-            keep_rows: &keep_rows,
+            row_count: Cell::new(0),
         });
     let kept_indices = indices
         .values()
         .iter()
         .enumerate()
-        .filter(|(index, _)| filter.is_none() || is_kept(*index));
+        .filter(|(index, _)| filter.is_none() || PatternFilter::is_kept(*index));
     let kept_indices = UInt64Array::from_iter_values(kept_indices.map(|(_, row)| *row));
+    let filter = filter.as_ref().map(|filter| filter as &dyn RowFilter);
     assert_same_rows(
         &decoder.decode_parts(&parts, filter).unwrap(),
         &take_record_batch(expected, &kept_indices).unwrap(),
     );
+}
+
+/// Keeps rows by their index among all that it has seen.
+struct PatternFilter {
+    column: usize,
+    row_count: Cell<usize>,
+}
+
+impl PatternFilter {
+    fn is_kept(index: usize) -> bool {
+        index % 7 < 3 && index % 100 < 60
+    }
+}
+
+impl RowFilter for PatternFilter {
+    fn get_column(&self) -> usize {
+        self.column
+    }
+
+    fn estimate_position(&self, _: usize) -> f64 {
+        0.0
+    }
+
+    fn keep_rows(&self, _: usize, values: &arrow::array::ArrayRef) -> Result<KeptRows, ArrowError> {
+        let start = self.row_count.replace(self.row_count.get() + values.len());
+        Ok(KeptRows {
+            mask: BooleanBuffer::collect_bool(values.len(), |row| Self::is_kept(start + row)),
+            needs_earlier_groups: true,
+            needs_later_groups: true,
+        })
+    }
 }
 
 fn assert_same_rows(actual: &RecordBatch, expected: &RecordBatch) {
