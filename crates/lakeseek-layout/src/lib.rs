@@ -5,6 +5,7 @@
 pub mod advise;
 pub mod append;
 mod clustering;
+mod column_path;
 pub mod commit;
 pub mod configuration;
 mod error;

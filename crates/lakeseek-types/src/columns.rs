@@ -2,12 +2,14 @@
 
 use arrow::array::{
     Array, ArrayRef, AsArray, BinaryArray, Decimal128Array, FixedSizeBinaryArray, Int64Array,
-    StringArray,
+    StringArray, StructArray,
 };
+use arrow::compute::{is_null, nullif};
 use arrow::datatypes::{
     DataType, Date32Type, Int32Type, Int64Type, Time64MicrosecondType, TimeUnit,
     TimestampMicrosecondType, TimestampNanosecondType,
 };
+use arrow::error::ArrowError;
 
 use crate::{Key, PerKeyPart};
 
@@ -154,6 +156,14 @@ impl<'a> KeyColumn<'a> {
                 value.is_some_and(|value| Key::from_decimal(value).as_bytes() == bytes)
             }),
         }
+    }
+}
+
+/// Returns member `index` of the struct array `parent`, null wherever the struct is.
+pub fn select_member(parent: &StructArray, index: usize) -> Result<ArrayRef, ArrowError> {
+    match parent.null_count() {
+        0 => Ok(parent.column(index).clone()),
+        _ => nullif(parent.column(index), &is_null(parent)?),
     }
 }
 

@@ -182,6 +182,12 @@ impl From<&str> for KeyNames {
     }
 }
 
+impl From<&String> for KeyNames {
+    fn from(name: &String) -> Self {
+        name.as_str().into()
+    }
+}
+
 impl Default for KeyNames {
     fn default() -> Self {
         "".into()

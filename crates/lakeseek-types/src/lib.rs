@@ -25,7 +25,7 @@ mod terms;
 pub mod varint;
 pub mod wire;
 
-pub use columns::{KeyColumn, KeyColumns, UnsupportedColumnType, read_order_values};
+pub use columns::{KeyColumn, KeyColumns, UnsupportedColumnType, read_order_values, select_member};
 pub use decimal::{parse_decimal, parse_scaled_number};
 pub use entry::{
     Entry, FileId, FileRecord, KeyDelete, ProbeHit, RowDelete, Version, encode_included_rows,

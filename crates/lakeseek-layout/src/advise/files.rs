@@ -12,11 +12,12 @@ use lakeseek_source::{
     BoundColumns, DataFile, LiveFile, Partition, Scalar, TableReader, TableState, TableTotals,
 };
 use lakeseek_storage::Storage;
-use lakeseek_types::Key;
+use lakeseek_types::{Key, KeySpec};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::lookups::LookupModel;
 use crate::error::Result;
+use crate::optimize::choose_bucket_source;
 
 /// The overlap of keys between files cannot be estimated from fewer.
 const MIN_SCANNED_FILES: usize = 8;
@@ -28,12 +29,14 @@ const MAX_TIMED_FILES: usize = 1_000;
 pub(super) struct KeyFilter {
     /// The bucket count and the chosen buckets; `None` accepts every key.
     buckets: Option<(u32, BTreeSet<u32>)>,
+    /// The index of the part that the buckets are of.
+    pub part_index: usize,
 }
 
 impl KeyFilter {
-    pub fn contains(&self, key: &Key) -> bool {
+    pub fn contains(&self, part: &Key) -> bool {
         let buckets = self.buckets.as_ref();
-        buckets.is_none_or(|(count, chosen)| chosen.contains(&(key.bucket_hash() % count)))
+        buckets.is_none_or(|(count, chosen)| chosen.contains(&(part.bucket_hash() % count)))
     }
 }
 
@@ -86,7 +89,10 @@ pub(super) async fn choose_files(
     sample_bytes: u64,
     min_value: Option<i64>,
 ) -> Result<FileSample> {
-    let (reader, key_field_id) = (TableReader::new(storage.clone()), lookups.key_field_id);
+    let (reader, key_field_id) = (
+        TableReader::new(storage.clone()),
+        choose_bucket_source(table, lookups.key),
+    );
     let visit_files = async |visit: &mut (dyn FnMut(LiveFile) + Send)| {
         let columns = BoundColumns {
             key_field_id: None,
@@ -113,7 +119,7 @@ pub(super) async fn choose_files(
         newest_value = newest_value.max(plausible_values.max());
         let file = file.scan.file;
         record_count += file.record_count;
-        partitions.insert(remove_key_fields(table, &file, key_field_id));
+        partitions.insert(remove_key_fields(table, &file, lookups.key));
         buckets.extend(find_bucket(&file));
         candidates.add_file(file);
     })
@@ -144,6 +150,7 @@ pub(super) async fn choose_files(
         })
         .await?;
         key_filter.buckets = Some((count, chosen));
+        key_filter.part_index = lookups.key.find_part(key_field_id).unwrap_or(0);
     }
     // Exact histories are worth a moderate excess over the budget.
     let generous_bytes = sample_bytes.saturating_add(sample_bytes / 4);
@@ -166,13 +173,12 @@ pub(super) async fn choose_files(
 }
 
 /// Returns the encoded partition of `file`, without the values that follow from the key.
-fn remove_key_fields(table: &TableState, file: &DataFile, key_field_id: i32) -> Option<Bytes> {
+fn remove_key_fields(table: &TableState, file: &DataFile, key: KeySpec) -> Option<Bytes> {
     let mut partition = Partition::decode(&file.partition_values)?;
     let mut fields = table.partition_specs.get(&partition.spec_id)?.iter();
     partition.values.retain(|_| {
-        fields
-            .next()
-            .is_none_or(|field| field.source_id != Some(key_field_id))
+        let source_id = fields.next().and_then(|field| field.source_id);
+        source_id.is_none_or(|id| key.find_part(id).is_none())
     });
     Some(partition.encode())
 }

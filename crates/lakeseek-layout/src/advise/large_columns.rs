@@ -9,6 +9,7 @@ use arrow::array::{ArrayRef, BinaryArray, RecordBatch};
 use arrow::compute::cast;
 use lakeseek_parquet::FileScanner;
 use lakeseek_source::{FieldType, TableSchema};
+use lakeseek_types::KeySpec;
 use rand::prelude::*;
 
 use crate::clustering::{MemoryPool, estimate_read_bytes};
@@ -31,7 +32,7 @@ impl ScanPlan {
     pub fn new(
         scanner: &FileScanner,
         schema: &TableSchema,
-        key_field_id: i32,
+        key: KeySpec,
         memory: &MemoryPool,
     ) -> Result<Self> {
         let (file_schema, leaf_ranges) = (
@@ -66,7 +67,7 @@ impl ScanPlan {
             let page_bytes = stored_bytes.min(stored_bytes / row_count * PAGE_ROW_COUNT);
             let memory_bytes = stored_bytes + PAGE_COPY_COUNT * page_bytes;
             plan.memory_bytes += memory_bytes;
-            if field.id != key_field_id
+            if key.find_part(field.id).is_none()
                 && matches!(field.field_type, FieldType::String | FieldType::Binary)
             {
                 omissible.push((memory_bytes, index, stored_bytes / row_count));

@@ -19,8 +19,9 @@ use super::files::FileSample;
 use super::lookups::LookupModel;
 use super::periods::{DAYS_PER_MONTH, TimeSpans, estimate_merged_count};
 use super::sample::{FileSampler, KeyReads, Sample};
+use crate::column_path::{find_paths, read_columns};
 use crate::configuration::RowGroupShape;
-use crate::error::Result;
+use crate::error::{LayoutError, Result};
 use crate::optimize::TIER_RATIO;
 use crate::writer::{ClusteredWriter, MAX_PAGED_DICTIONARY_BYTES, WriteError, WriterOptions};
 
@@ -474,14 +475,14 @@ fn sort_rows(
 ) -> Result<RecordBatch> {
     let batches = batches.iter().map(|(_, batch)| batch);
     let rows = concat_batches(&schema.build_arrow_schema(&schema.field_ids())?, batches)?;
-    let names = options.list_sort_columns();
-    let sort_columns: Vec<_> = names
-        .filter_map(|name| rows.column_by_name(name))
-        .map(|values| SortColumn {
-            values: values.clone(),
-            options: None,
-        })
-        .collect();
+    let paths = find_paths(rows.schema_ref(), options.list_sort_columns());
+    let columns = read_columns(&paths.map_err(LayoutError::from_missing_column)?, &rows)?;
+    let options = None;
+    let sort_columns = Vec::from_iter(
+        columns
+            .into_iter()
+            .map(|values| SortColumn { values, options }),
+    );
     let rows = take_record_batch(&rows, &lexsort_to_indices(&sort_columns, None)?)?;
     let writer_schema = schema.build_writer_schema()?;
     let columns = std::iter::zip(rows.columns(), writer_schema.fields())

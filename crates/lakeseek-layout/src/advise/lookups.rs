@@ -3,7 +3,7 @@
 use arrow::temporal_conversions::{NANOSECONDS_IN_DAY, SECONDS_IN_DAY};
 use lakeseek_source::TableSchema;
 use lakeseek_storage::{ReaderConfig, list_merged_lengths};
-use lakeseek_types::{ByteRange, OrderType};
+use lakeseek_types::{ByteRange, KeySpec, OrderType};
 
 use crate::error::{LayoutError, Result};
 use crate::optimize::SortColumns;
@@ -11,7 +11,7 @@ use crate::writer::WriterOptions;
 
 #[derive(Clone)]
 pub(super) struct LookupModel {
-    pub key_field_id: i32,
+    pub key: KeySpec,
     pub order_field_id: Option<i32>,
     /// The order column's units in a day, if it has dates or timestamps.
     pub units_per_day: Option<i64>,
@@ -38,7 +38,7 @@ impl LookupModel {
     /// Empty `names` select every column.
     pub fn new(schema: &TableSchema, options: &WriterOptions, names: &[String]) -> Result<Self> {
         let SortColumns {
-            key_field_id,
+            key,
             order_field_id,
         } = SortColumns::find(schema, options)?;
         if let Some(name) = names
@@ -53,7 +53,7 @@ impl LookupModel {
         }
         let fields = schema.fields.iter().filter(|field| {
             let is_requested = names.is_empty() || names.contains(&field.name);
-            field.id != key_field_id && (is_requested || Some(field.id) == order_field_id)
+            key.find_part(field.id).is_none() && (is_requested || Some(field.id) == order_field_id)
         });
         Ok(Self {
             reader: ReaderConfig::default(),
@@ -68,7 +68,7 @@ impl LookupModel {
                 }
             }),
             order_field_id,
-            key_field_id,
+            key,
             value_field_ids: fields.map(|field| field.id).collect(),
         })
     }

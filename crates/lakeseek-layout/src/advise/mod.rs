@@ -36,7 +36,9 @@ use crate::clustering::{SHARED_ROW_GROUP_BYTES, SHARED_ROW_GROUP_PROPERTY};
 use crate::commit::TableWriter;
 use crate::configuration::{RowGroupShape, ShortPartitions, TableConfiguration};
 use crate::error::{LayoutError, Result};
-use crate::optimize::{DEFAULT_TIER_COUNT, MAX_RUN_COUNT, choose_bucket_count, is_key_uuid};
+use crate::optimize::{
+    DEFAULT_TIER_COUNT, MAX_RUN_COUNT, SortColumns, choose_bucket_count, is_key_uuid,
+};
 use crate::writer::WriterOptions;
 use crate::{ClusteringOptions, Layout};
 
@@ -212,7 +214,10 @@ pub async fn advise_table(
             row_count: files.totals.record_count,
             partition_count: files.partition_count,
             short_partitions,
-            is_key_uuid: is_key_uuid(&table.schema, &options.writer.key_column),
+            is_key_uuid: is_key_uuid(
+                table,
+                SortColumns::find(&table.schema, &options.writer)?.key,
+            ),
             sampled_file_count: files.scanned_files.len(),
             sampled_key_count: sample.keys.len(),
             sampled_history_share: files.history_share,

@@ -49,9 +49,12 @@ impl Recipes {
         bucket_count: u32,
     ) -> Self {
         let spark = match (&options.delta_location, find_spark_risk(options, table)) {
-            (Some(location), _) => {
-                SparkAdvice::DeltaLake(DeltaLakeRecipes::new(options, location, configuration))
-            }
+            (Some(location), _) => SparkAdvice::DeltaLake(DeltaLakeRecipes::new(
+                options,
+                table,
+                location,
+                configuration,
+            )),
             (None, Some(spark_omission_reason)) => SparkAdvice::Omitted {
                 spark_omission_reason,
             },
@@ -169,8 +172,12 @@ impl SparkScript {
         changes: &PropertyChanges,
     ) -> String {
         let prefix = format!("ALTER TABLE {}.{}", self.catalog, self.table);
+        let quote_column = |name: &str| match state.schema.find_by_name(name) {
+            Some(_) => quote_identifier(name),
+            None => Vec::from_iter(name.split('.').map(quote_identifier)).join("."),
+        };
         let sort_columns =
-            Vec::from_iter(options.writer.list_sort_columns().map(quote_identifier)).join(", ");
+            Vec::from_iter(options.writer.list_sort_columns().map(quote_column)).join(", ");
         let mut statements = vec![format!("{prefix} WRITE ORDERED BY {sort_columns};")];
         let updates = changes.updates.iter();
         let updates =

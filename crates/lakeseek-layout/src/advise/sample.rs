@@ -13,7 +13,7 @@ use futures::{StreamExt, stream};
 use lakeseek_parquet::{ByteSource, FileScanner, RowDecoder, StorageSource};
 use lakeseek_source::{DataFile, TableSchema};
 use lakeseek_storage::Storage;
-use lakeseek_types::{KeyColumn, Location, RowSet};
+use lakeseek_types::{KeyColumns, Location, RowSet};
 use tokio_util::task::AbortOnDropHandle;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -21,6 +21,7 @@ use super::files::{FileSample, KeyFilter};
 use super::large_columns::ScanPlan;
 use super::lookups::LookupModel;
 use crate::clustering::MemoryPool;
+use crate::column_path::{self, find_paths};
 use crate::error::{LayoutError, Result};
 
 const SAMPLED_KEY_COUNT: usize = 4_096;
@@ -196,20 +197,20 @@ impl FileSampler {
         file: &DataFile,
     ) -> Result<Sample> {
         let scanner = FileScanner::open(source.clone(), Some(file.size_bytes)).await?;
-        let plan = ScanPlan::new(
-            &scanner,
-            &self.schema,
-            self.lookups.key_field_id,
-            &self.memory,
-        )?;
+        let plan = ScanPlan::new(&scanner, &self.schema, self.lookups.key, &self.memory)?;
         let _memory = self.memory.reserve_bytes(plan.memory_bytes).await;
         let projection = self
             .schema
             .plan_projection(&scanner.arrow_schema(), &plan.field_ids)?;
-        let key_index = plan
-            .field_ids
-            .iter()
-            .position(|&id| id == self.lookups.key_field_id);
+        let key_names = self
+            .schema
+            .find_key_names(self.lookups.key)
+            .unwrap_or_default();
+        let key_paths = find_paths(
+            projection.output_schema(),
+            key_names.iter().map(String::as_str),
+        );
+        let key_paths = key_paths.map_err(LayoutError::from_missing_column)?;
         let mut collector = RowCollector::new(self.kept_share, scanner.row_count());
         let mut entries = Entries::new();
         let mut scan = scanner.scan(projection.source_columns())?;
@@ -217,7 +218,7 @@ impl FileSampler {
             let mut first_row = group.location.first_row();
             for batch in group.batches {
                 let batch = projection.apply(&batch?, &file.partition_values)?;
-                let runs = self.list_key_runs(batch.column(key_index.unwrap_or(0)))?;
+                let runs = self.list_key_runs(&column_path::read_columns(&key_paths, &batch)?)?;
                 collector.add_batch(&batch, &runs)?;
                 for run in runs.iter().filter(|run| run.is_accepted) {
                     add_run(&mut entries, run, &group.location, first_row);
@@ -281,17 +282,16 @@ impl FileSampler {
         })
     }
 
-    fn list_key_runs(&self, key_column: &ArrayRef) -> Result<Vec<KeyRun>> {
-        let keys = KeyColumn::new(key_column)
+    fn list_key_runs(&self, key_columns: &[ArrayRef]) -> Result<Vec<KeyRun>> {
+        let keys = KeyColumns::new(key_columns)
             .map_err(|error| LayoutError::InvalidOptions(error.to_string()))?;
-        let runs = partition(std::slice::from_ref(key_column))?
-            .ranges()
-            .into_iter();
+        let runs = partition(key_columns)?.ranges().into_iter();
         let describe_run = |rows: std::ops::Range<usize>| {
             let key = keys.get(rows.start)?;
+            let bucketed_part = keys.parts()[self.key_filter.part_index].get(rows.start)?;
             Some(KeyRun {
                 hash: xxh3_64(key.as_bytes()),
-                is_accepted: self.key_filter.contains(&key),
+                is_accepted: self.key_filter.contains(&bucketed_part),
                 rows,
             })
         };

@@ -76,14 +76,15 @@ pub async fn read_file_schema(storage: &Storage, url: &str) -> Result<SchemaRef>
     Ok(add_int96_zones(&sample, &raw_schema, &local_time_flags, &Schema::empty())?.schema())
 }
 
-/// Defines a bucketed table at `location`.
+/// Defines a table at `location` that is bucketed by the key's last part.
 pub fn define_table(
     schema: SchemaRef,
     location: &str,
     options: &ClusteringOptions,
     bucket_count: u32,
 ) -> Result<TableDefinition> {
-    let sort_indexes = options.find_sort_indexes(&schema)?;
+    options.find_sort_paths(&schema)?;
+    let key_columns = &options.writer.key_columns;
     Ok(TableDefinition {
         // Other engines' compaction selects the files that are much smaller than this. Earlier
         // metadata files are kept, because one of them may be current in a registered copy.
@@ -93,12 +94,13 @@ pub fn define_table(
         )]
         .into(),
         partition_fields: vec![(
-            options.writer.key_column.clone(),
+            key_columns[key_columns.len() - 1].clone(),
             Transform::Bucket(bucket_count),
         )],
-        sort_columns: sort_indexes
-            .into_iter()
-            .map(|index| schema.field(index).name().clone())
+        sort_columns: options
+            .writer
+            .list_sort_columns()
+            .map(String::from)
             .collect(),
         ..TableDefinition::new(location, schema.clone())
     })

@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 
 use arrow::array::{Array, ArrayRef, UInt32Array};
 use lakeseek_source::{Scalar, SchemaError};
-use lakeseek_types::{Key, KeyColumn};
+use lakeseek_types::{Key, KeyColumn, KeyColumns};
 use uuid::{Builder, Uuid, Version};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -19,8 +19,9 @@ pub(crate) const MAX_HASH_POSITION: u128 = u32::MAX as u128;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum KeyOrder {
-    /// A number, or the first 16 bytes.
+    /// A number, or the first 16 bytes, of the leading part.
     Value,
+    /// Of the whole key.
     Hash,
 }
 
@@ -37,21 +38,25 @@ impl KeyDivision {
             .partition_point(|&boundary| boundary <= position)
     }
 
-    /// Returns the range of each of `keys`. Null keys are in the first.
-    pub(super) fn compute_ranges(&self, keys: &ArrayRef) -> Result<UInt32Array> {
-        let column = KeyColumn::new(keys).map_err(SchemaError::from)?;
-        let compute_position = |row: usize, key: Key| match (self.order, &column) {
+    /// Returns the range of each key. `keys` has an array for each part. Null keys are in the first.
+    pub(super) fn compute_ranges(&self, keys: &[ArrayRef]) -> Result<UInt32Array> {
+        let positioned = match self.order {
+            KeyOrder::Value => &keys[..1],
+            KeyOrder::Hash => keys,
+        };
+        let columns = KeyColumns::new(positioned).map_err(SchemaError::from)?;
+        let compute_position = |row: usize, key: Key| match (self.order, &columns.parts()[0]) {
             (KeyOrder::Hash, _) => u128::from(xxh3_64(key.as_bytes()) >> 32),
             (_, KeyColumn::Integer(values)) => convert_number(values.value(row).into()),
             (_, KeyColumn::Decimal(values)) => convert_number(values.value(row)),
             _ => convert_bytes(key.as_bytes()),
         };
         let find_range = |row| {
-            let position = column.get(row).map(|key| compute_position(row, key));
+            let position = columns.get(row).map(|key| compute_position(row, key));
             self.find_range(position.unwrap_or(0)) as u32
         };
         Ok(UInt32Array::from_iter_values(
-            (0..keys.len()).map(find_range),
+            (0..keys[0].len()).map(find_range),
         ))
     }
 

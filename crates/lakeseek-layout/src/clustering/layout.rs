@@ -22,12 +22,13 @@ pub enum Layout {
 }
 
 impl Layout {
-    /// Returns `Serving` if the default partition spec has buckets of `key_column`.
-    pub(crate) fn choose_default(metadata: &TableMetadata, key_column: &str) -> Self {
-        let key_field_id = metadata.current_schema().field_id_by_name(key_column);
+    /// Returns `Serving` if the default partition spec has buckets of one of `key_columns`.
+    pub(crate) fn choose_default(metadata: &TableMetadata, key_columns: &[String]) -> Self {
+        let find_id = |name: &String| find_field_id(metadata, name);
+        let key_ids = Vec::from_iter(key_columns.iter().filter_map(find_id));
         let mut fields = metadata.default_partition_spec().fields().iter();
         let is_bucketed = fields.any(|field| {
-            Some(field.source_id) == key_field_id && matches!(field.transform, Transform::Bucket(_))
+            key_ids.contains(&field.source_id) && matches!(field.transform, Transform::Bucket(_))
         });
         if is_bucketed {
             Self::Serving
@@ -35,6 +36,15 @@ impl Layout {
             Self::Shared
         }
     }
+}
+
+/// A column whose own name has dots takes precedence over a member.
+pub(super) fn find_field_id(metadata: &TableMetadata, name: &str) -> Option<i32> {
+    let schema = metadata.current_schema();
+    let column = schema.as_struct().field_by_name(name);
+    column
+        .map(|field| field.id)
+        .or_else(|| schema.field_id_by_name(name))
 }
 
 impl fmt::Display for Layout {

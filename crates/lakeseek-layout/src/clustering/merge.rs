@@ -111,7 +111,7 @@ impl SortedBlock {
             .iter()
             .map(|column| column.to_data().get_slice_memory_size());
         Ok(Some(Self {
-            keys: encode_sort_keys(&clusterer.select_sort_columns(&rows))?,
+            keys: encode_sort_keys(&clusterer.select_sort_columns(&rows)?)?,
             row_bytes: sizes.sum::<Result<usize, _>>()?.div_ceil(rows.num_rows()),
             rows,
             next_row: 0,

@@ -29,11 +29,11 @@ use futures::stream::BoxStream;
 use lakeseek_source::format_file_name;
 pub(crate) use lakeseek_source::parse_file_name;
 use lakeseek_source::{FieldType, TableSchema};
-use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::column_path::ColumnPath;
 use crate::commit::{FileContent, NewFile};
 use crate::error::Result;
 use crate::job::Job;
@@ -49,6 +49,7 @@ pub(crate) use output::OutputFile;
 pub(crate) use partitioner::Partitioner;
 use partitioner::TargetPartition;
 pub(crate) use settings::{CODEC_PROPERTY, TARGET_FILE_SIZE_PROPERTY};
+pub(crate) use sort::encode_sort_keys;
 use spill::{Segment, SpillFile, SpillSpace};
 
 /// A smaller buffer would spill too many segments to merge.
@@ -71,8 +72,8 @@ pub(crate) struct Clusterer {
     file_schema: SchemaRef,
     /// `file_schema`, followed by the origin column.
     sort_schema: SchemaRef,
-    /// Of the key column and the order column.
-    sort_indexes: Vec<usize>,
+    /// Of the key columns and the order column.
+    sort_paths: Vec<ColumnPath>,
     sorted_field_ids: Vec<i32>,
     partitioner: Partitioner,
     /// A permit is held while rows are in memory.
@@ -91,11 +92,7 @@ impl Clusterer {
         partitioner: Partitioner,
         progress: Arc<Progress>,
     ) -> Result<Arc<Self>> {
-        let sort_indexes = options.find_sort_indexes(&file_schema)?;
-        let get_field_id = |&index: &usize| {
-            let metadata = file_schema.field(index).metadata();
-            metadata.get(PARQUET_FIELD_ID_META_KEY)?.parse().ok()
-        };
+        let sort_paths = options.find_sort_paths(&file_schema)?;
         spill::create_temporary_file(&options.temporary_directory)?;
         let mut fields = file_schema.fields().to_vec();
         fields.push(Arc::new(ArrowField::new(
@@ -104,8 +101,11 @@ impl Clusterer {
             false,
         )));
         Ok(Arc::new(Self {
-            sorted_field_ids: sort_indexes.iter().map_while(get_field_id).collect(),
-            sort_indexes,
+            sorted_field_ids: sort_paths
+                .iter()
+                .map_while(ColumnPath::get_field_id)
+                .collect(),
+            sort_paths,
             sort_schema: Arc::new(Schema::new(fields)),
             file_schema,
             partitioner,

@@ -7,9 +7,10 @@ use std::time::Duration;
 use arrow::array::new_empty_array;
 use arrow::datatypes::SchemaRef;
 use lakeseek_source::SchemaError;
-use lakeseek_types::{KeyColumn, read_order_values};
+use lakeseek_types::{KeyColumn, KeyNames, read_order_values};
 
 use super::Layout;
+use crate::column_path::{ColumnPath, find_paths};
 use crate::error::{LayoutError, Result};
 use crate::writer::{ClusteredWriter, WriterOptions};
 
@@ -41,9 +42,9 @@ pub struct ClusteringOptions {
 }
 
 impl ClusteringOptions {
-    pub fn new(key_column: &str, order_column: Option<&str>) -> Self {
+    pub fn new(key_columns: impl Into<KeyNames>, order_column: Option<&str>) -> Self {
         Self {
-            writer: WriterOptions::new(key_column, order_column),
+            writer: WriterOptions::new(key_columns, order_column),
             layout: None,
             row_group_bytes: None,
             target_file_bytes: None,
@@ -70,21 +71,19 @@ impl ClusteringOptions {
     }
 
     /// Checks that files of `schema` can be written, and finds the key and order columns.
-    pub(crate) fn find_sort_indexes(&self, schema: &SchemaRef) -> Result<Vec<usize>> {
-        let find_column = |name: &str| match schema.column_with_name(name) {
-            Some((index, field)) => Ok((index, new_empty_array(field.data_type()))),
-            None => Err(LayoutError::from_missing_column(name)),
-        };
-        let (key_index, keys) = find_column(&self.writer.key_column)?;
-        KeyColumn::new(&keys).map_err(SchemaError::from)?;
-        let mut indexes = vec![key_index];
-        if let Some(name) = &self.writer.order_column {
-            let (order_index, values) = find_column(name)?;
-            read_order_values(&values).map_err(SchemaError::from)?;
-            indexes.push(order_index);
+    pub(crate) fn find_sort_paths(&self, schema: &SchemaRef) -> Result<Vec<ColumnPath>> {
+        let paths = find_paths(schema, self.writer.list_sort_columns());
+        let paths = paths.map_err(LayoutError::from_missing_column)?;
+        for (index, path) in paths.iter().enumerate() {
+            let values = new_empty_array(path.field.data_type());
+            match index < self.writer.key_columns.len() {
+                true => KeyColumn::new(&values).map(drop),
+                false => read_order_values(&values).map(drop),
+            }
+            .map_err(SchemaError::from)?;
         }
         ClusteredWriter::new(std::io::sink(), schema.clone(), &self.writer)?;
-        Ok(indexes)
+        Ok(paths)
     }
 }
 

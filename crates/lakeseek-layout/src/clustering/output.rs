@@ -127,7 +127,7 @@ impl RunEncoder {
         if file_ratio.max(footer_ratio) < 1.0 {
             return Ok(None);
         }
-        let key_ranges = partition(&self.clusterer.select_sort_columns(batch)[..1])?.ranges();
+        let key_ranges = partition(&self.clusterer.select_key_columns(batch)?)?.ranges();
         let splits_key = file_ratio >= 2.0 || footer_ratio >= 1.5;
         Ok((key_ranges.len() > 1 || splits_key).then(|| key_ranges[0].end))
     }

@@ -12,6 +12,7 @@ use iceberg::spec::{Literal, PartitionField, PrimitiveLiteral, TableMetadata, Tr
 use iceberg::transform::{BoxedTransformFunction, create_transform_function};
 
 use super::settings::TableSettings;
+use crate::column_path::ColumnPath;
 use crate::commit::TableWriter;
 use crate::error::{LayoutError, Result};
 
@@ -36,7 +37,7 @@ pub(crate) struct Partitioner {
 
 struct BoundField {
     field: PartitionField,
-    source_index: usize,
+    source: ColumnPath,
     result_type: Type,
     function: BoxedTransformFunction,
 }
@@ -49,7 +50,7 @@ impl Partitioner {
         file_schema: &Schema,
     ) -> Result<Self> {
         let spec = metadata.default_partition_spec();
-        let columns = metadata.current_schema().as_struct();
+        let schema = metadata.current_schema();
         let mut fields = Vec::new();
         for (field, result) in spec
             .fields()
@@ -62,13 +63,14 @@ impl Partitioner {
                     format!("{feature} of partition field {:?}", field.name),
                 )
             };
-            let source_index = columns
-                .field_by_id(field.source_id)
-                .and_then(|source| file_schema.index_of(&source.name).ok())
-                .ok_or_else(|| build_error("the nested source column"))?;
+            let source = schema
+                .name_by_field_id(field.source_id)
+                .and_then(|name| ColumnPath::find(file_schema, name))
+                .filter(|path| path.get_field_id() == Some(field.source_id))
+                .ok_or_else(|| build_error("the source column"))?;
             fields.push(BoundField {
                 field: field.clone(),
-                source_index,
+                source,
                 result_type: result.field_type.as_ref().clone(),
                 function: create_transform_function(&field.transform)
                     .map_err(|_| build_error("the unknown transform"))?,
@@ -84,7 +86,7 @@ impl Partitioner {
     /// Returns one array of values per partition field.
     pub(super) fn compute_columns(&self, rows: &RecordBatch) -> Result<Vec<ArrayRef>> {
         let compute_column = |field: &BoundField| {
-            let mut source = rows.column(field.source_index).clone();
+            let mut source = field.source.read_values(rows)?;
             if let Some(periods) = compute_periods(&source, &field.field)? {
                 return Ok(periods);
             }

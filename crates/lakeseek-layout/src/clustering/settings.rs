@@ -263,7 +263,7 @@ impl ClusteringOptions {
     /// Returns the layout of the files that these options write to the table of `metadata`.
     pub fn choose_layout(&self, metadata: &TableMetadata) -> Layout {
         self.layout
-            .unwrap_or_else(|| Layout::choose_default(metadata, &self.writer.key_column))
+            .unwrap_or_else(|| Layout::choose_default(metadata, &self.writer.key_columns))
     }
 
     /// Returns these options with the table's settings. Explicit sizes and column overrides win.
@@ -299,8 +299,7 @@ impl ClusteringOptions {
         let mut sentences =
             Vec::from_iter(settings.ignored_properties.iter().map(describe_property));
         let names = Vec::from_iter(self.writer.list_sort_columns());
-        let schema = metadata.current_schema().as_struct();
-        let find_id = |name: &&str| Some(schema.field_by_name(name)?.id);
+        let find_id = |name: &&str| super::layout::find_field_id(metadata, name);
         if !settings.is_sorted_by(&Vec::from_iter(names.iter().map_while(find_id))) {
             sentences.push(format!(
                 "The table's sort order is not applied: new files are sorted by {}.",

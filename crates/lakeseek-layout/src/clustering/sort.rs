@@ -10,6 +10,7 @@ use arrow::row::{RowConverter, Rows, SortField};
 use super::partitioner::TargetPartition;
 use super::spill::{Segment, SpillFile};
 use super::{Clusterer, KeyDivision};
+use crate::column_path::read_columns;
 use crate::error::Result;
 
 /// The decoded size of a spilled batch. A merge holds one per segment.
@@ -24,7 +25,7 @@ pub(super) fn estimate_buffered_bytes(batch: &RecordBatch) -> usize {
 }
 
 /// Encodes rows as bytes that compare as the values do: ascending, with nulls first.
-pub(super) fn encode_sort_keys(columns: &[ArrayRef]) -> Result<Rows> {
+pub(crate) fn encode_sort_keys(columns: &[ArrayRef]) -> Result<Rows> {
     let fields = columns
         .iter()
         .map(|column| SortField::new(column.data_type().clone()));
@@ -32,11 +33,13 @@ pub(super) fn encode_sort_keys(columns: &[ArrayRef]) -> Result<Rows> {
 }
 
 impl Clusterer {
-    pub(super) fn select_sort_columns(&self, rows: &RecordBatch) -> Vec<ArrayRef> {
-        self.sort_indexes
-            .iter()
-            .map(|&index| rows.column(index).clone())
-            .collect()
+    pub(super) fn select_sort_columns(&self, rows: &RecordBatch) -> Result<Vec<ArrayRef>> {
+        Ok(read_columns(&self.sort_paths, rows)?)
+    }
+
+    pub(super) fn select_key_columns(&self, rows: &RecordBatch) -> Result<Vec<ArrayRef>> {
+        let key_paths = &self.sort_paths[..self.options.writer.key_columns.len()];
+        Ok(read_columns(key_paths, rows)?)
     }
 
     /// Returns one sorted segment for each partition and key range that `buffer` has rows of.
@@ -53,11 +56,11 @@ impl Clusterer {
         }
         let mut partition_columns = self.partitioner.compute_columns(&rows)?;
         if let Some(division) = division {
-            let keys = rows.column(self.sort_indexes[0]);
+            let keys = &self.select_key_columns(&rows)?;
             partition_columns.push(Arc::new(division.compute_ranges(keys)?));
         }
         let indexes = sort_to_indexes(
-            &[partition_columns.clone(), self.select_sort_columns(&rows)].concat(),
+            &[partition_columns.clone(), self.select_sort_columns(&rows)?].concat(),
         )?;
         let partition_columns = take_arrays(&partition_columns, &indexes, None)?;
         let ranges = match partition_columns.is_empty() {

@@ -43,8 +43,7 @@ impl Optimizer {
         self.table.refresh().await?;
         let (state, divisions) = (self.table.parse_state()?, Divisions::default());
         let spec = self.table.metadata().default_partition_spec();
-        let classifier =
-            RunClassifier::new(spec, self.columns.key_field_id, &self.options, &divisions);
+        let classifier = RunClassifier::new(spec, self.columns.key, &self.options, &divisions);
         let (mut file_count, mut path_with_deletes) = (0, None);
         let count_file = |_: &str, file: LiveFile| {
             if file.scan.file.sequence_number <= rewrite.start_sequence_number

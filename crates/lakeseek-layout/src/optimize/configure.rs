@@ -132,7 +132,12 @@ fn list_risks(metadata: &TableMetadata, changes: &PropertyChanges) -> Vec<String
 }
 
 fn build_sort_order(columns: SortColumns) -> Result<SortOrder> {
-    let field_ids = std::iter::once(columns.key_field_id).chain(columns.order_field_id);
+    let field_ids = columns
+        .key
+        .field_ids()
+        .iter()
+        .copied()
+        .chain(columns.order_field_id);
     let fields = field_ids.map(|source_id| SortField {
         source_id,
         transform: Transform::Identity,

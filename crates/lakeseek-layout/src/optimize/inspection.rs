@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, make_comparator};
-use arrow::compute::{SortOptions, concat_batches};
+use arrow::array::{ArrayRef, AsArray};
+use arrow::compute::concat_batches;
 use arrow::datatypes::Int32Type;
 use futures::{StreamExt, TryStreamExt, stream};
 use iceberg::spec::Transform;
@@ -12,9 +12,10 @@ use iceberg::transform::create_transform_function;
 use lakeseek_parquet::{FileScanner, ScanError, StorageSource};
 use lakeseek_source::{LiveFile, Partition, Scalar, TableSchema};
 use lakeseek_storage::Storage;
+use lakeseek_types::KeySpec;
 
 use super::window::{Scope, Window};
-use crate::clustering::parse_run_id;
+use crate::clustering::{encode_sort_keys, parse_run_id};
 use crate::error::{LayoutError, Result};
 use crate::{ClusteringOptions, Layout};
 
@@ -29,12 +30,13 @@ const SAMPLED_ROW_GROUPS: usize = 4;
 pub(super) struct InspectionRules<'a> {
     pub storage: &'a Storage,
     pub schema: &'a TableSchema,
-    pub key_field_id: i32,
+    pub key: KeySpec,
     /// From [`compute_max_row_group_bytes`].
     pub max_row_group_bytes: u64,
-    /// The index and the count of the key's bucket, if another writer may have recorded wrong ones.
+    /// The bucketed part of the key, the index of its partition field and the bucket count, if another
+    /// writer may have recorded wrong buckets.
     /// PyIceberg does in an append that spans a change of spec, and DuckDB for a `uuid` key.
-    pub doubtful_bucket_field: Option<(usize, u32)>,
+    pub doubtful_bucket_field: Option<(usize, usize, u32)>,
 }
 
 /// Returns the largest mean row group size with which another writer's file has the layout.
@@ -110,7 +112,7 @@ fn classify_entry(rules: &InspectionRules<'_>, file: &LiveFile) -> Option<bool> 
 }
 
 async fn inspect_contents(rules: &InspectionRules<'_>, file: &LiveFile) -> Result<bool> {
-    let (storage, schema, key_field_id) = (rules.storage, rules.schema, rules.key_field_id);
+    let (storage, schema) = (rules.storage, rules.schema);
     let file = &file.scan.file;
     let scanner = FileScanner::open(
         StorageSource::new(storage, &file.path),
@@ -127,23 +129,27 @@ async fn inspect_contents(rules: &InspectionRules<'_>, file: &LiveFile) -> Resul
         .take(SAMPLED_ROW_GROUPS)
         .next_back()
         .map_or(0, |group| group.rows.end);
-    let projection = schema.plan_projection(&scanner.arrow_schema(), &[key_field_id])?;
+    let projection = schema.plan_projection(&scanner.arrow_schema(), rules.key.field_ids())?;
     let mut reader = scanner.read(projection.source_columns(), |rows| rows.start < sample_end)?;
     let mut batches = Vec::new();
     while let Some((_, batch)) = reader.next_batch().await? {
         batches.push(projection.apply(&batch, &file.partition_values)?);
     }
     let sample = concat_batches(projection.output_schema(), &batches)?;
-    if let Some((index, count)) = rules.doubtful_bucket_field
-        && !is_in_bucket(sample.column(0), &file.partition_values, index, count)?
+    if let Some((part_index, index, count)) = rules.doubtful_bucket_field
+        && !is_in_bucket(
+            sample.column(part_index),
+            &file.partition_values,
+            index,
+            count,
+        )?
     {
         return Ok(false);
     }
     if file.size_bytes <= MAX_SMALL_READ_BYTES {
         return Ok(true);
     }
-    let compare_rows = make_comparator(sample.column(0), sample.column(0), SortOptions::default())?;
-    Ok((0..sample.num_rows()).is_sorted_by(|&left, &right| compare_rows(left, right).is_le()))
+    Ok(encode_sort_keys(sample.columns())?.iter().is_sorted())
 }
 
 /// Returns whether partition field `index` of `partition_values` is the bucket of all `keys`.

@@ -38,12 +38,13 @@ pub use execution::MIN_MEMORY_LIMIT_BYTES;
 use iceberg::spec::{PartitionSpec, TableMetadata, Transform};
 use inspection::{InspectionRules, Inspector, compute_max_row_group_bytes};
 use lakeseek_source::{TableReader, TableState};
+use lakeseek_types::KeySpec;
 pub use options::{DEFAULT_DAILY_REWRITE_PERCENT, OptimizeOptions, WorkShard};
 pub(crate) use plan::DEFAULT_TIER_COUNT;
 use plan::{FileGroup, GroupKind, Plan, Planner};
 pub use repair::find_mispartitioned_deletes;
 pub use repartition::choose_bucket_count;
-pub(crate) use repartition::{SortColumns, is_key_uuid};
+pub(crate) use repartition::{SortColumns, choose_bucket_source, is_key_uuid};
 pub(crate) use report::{DOLLARS_PER_CORE_SECOND, DOLLARS_PER_GET, estimate_rewrite_dollars};
 pub use report::{OptimizeReport, PlanSummary};
 pub use review::{ChangeReview, review_commits, review_path_mappings};
@@ -338,7 +339,7 @@ impl Optimizer {
                 .max(1),
         );
         if let Some(schedule) = &mut self.schedule {
-            check_one_read_spec(target.default_partition_spec(), columns.key_field_id)?;
+            check_one_read_spec(target.default_partition_spec(), columns.key)?;
             schedule.record_snapshots(current);
         }
         let max_row_group_bytes = compute_max_row_group_bytes(&clustering);
@@ -369,17 +370,18 @@ impl Optimizer {
         let rules = InspectionRules {
             storage: self.table.storage(),
             schema: &state.schema,
-            key_field_id: columns.key_field_id,
+            key: columns.key,
             max_row_group_bytes,
-            doubtful_bucket_field: repartition::find_bucket_field(
-                planner.spec,
-                columns.key_field_id,
-            )
-            .filter(|_| {
-                let key_column = &self.options.clustering.writer.key_column;
-                current.partition_specs_iter().len() > 1
-                    || repartition::is_key_uuid(&state.schema, key_column)
-            }),
+            doubtful_bucket_field: repartition::find_bucket_field(planner.spec, columns.key)
+                .filter(|_| {
+                    current.partition_specs_iter().len() > 1 || is_key_uuid(&state, columns.key)
+                })
+                .and_then(|(index, count)| {
+                    let part_index = columns
+                        .key
+                        .find_part(planner.spec.fields()[index].source_id)?;
+                    Some((part_index, index, count))
+                }),
         };
         self.inspector
             .mark_unclustered_runs(&rules, &mut window)
@@ -432,10 +434,11 @@ impl Optimizer {
 }
 
 /// Fails unless a key is in one partition of `spec`.
-fn check_one_read_spec(spec: &PartitionSpec, key_field_id: i32) -> Result<()> {
+fn check_one_read_spec(spec: &PartitionSpec, key: KeySpec) -> Result<()> {
     let mut fields = spec.fields().iter();
-    match fields.find(|field| field.source_id != key_field_id && field.transform != Transform::Void)
-    {
+    match fields.find(|field| {
+        key.find_part(field.source_id).is_none() && field.transform != Transform::Void
+    }) {
         Some(field) => Err(LayoutError::InvalidOptions(format!(
             "--one-read needs a table that is partitioned only by its key, but this one has the \
              partition field {:?}; add --repartition",

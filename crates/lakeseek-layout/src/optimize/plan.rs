@@ -137,17 +137,12 @@ impl Planner<'_> {
     }
 
     fn build_classifier(&self) -> RunClassifier<'_> {
-        RunClassifier::new(
-            self.spec,
-            self.columns.key_field_id,
-            self.options,
-            &self.divisions,
-        )
+        RunClassifier::new(self.spec, self.columns.key, self.options, &self.divisions)
     }
 
     fn get_bound_columns(&self) -> BoundColumns {
         BoundColumns {
-            key_field_id: Some(self.columns.key_field_id),
+            key_field_id: Some(self.columns.key.get_leading_id()),
             order_field_id: self.columns.order_field_id,
         }
     }

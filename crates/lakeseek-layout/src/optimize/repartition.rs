@@ -8,8 +8,8 @@ use iceberg::spec::{
     FormatVersion, PartitionSpec, TableMetadata, TableMetadataBuildResult, Transform,
     UnboundPartitionField, UnboundPartitionSpec,
 };
-use lakeseek_source::TableSchema;
-use lakeseek_types::KeyType;
+use lakeseek_source::{TableSchema, TableState};
+use lakeseek_types::{KeySpec, KeyType};
 
 use crate::error::{LayoutError, Result};
 use crate::writer::WriterOptions;
@@ -19,26 +19,47 @@ const TARGET_BUCKET_BYTES: u64 = 256 << 20;
 const MIN_DEFAULT_BUCKET_COUNT: u64 = 4;
 const MAX_DEFAULT_BUCKET_COUNT: u64 = 4_096;
 
-/// The field ids of the key column and the order column.
+/// The field ids of the key columns and the order column.
 #[derive(Clone, Copy)]
 pub(crate) struct SortColumns {
-    pub key_field_id: i32,
+    pub key: KeySpec,
     pub order_field_id: Option<i32>,
 }
 
 impl SortColumns {
     pub fn find(schema: &TableSchema, options: &WriterOptions) -> Result<Self> {
         let find_id = |name: &String| {
-            let field = schema.find_by_name(name);
+            let field = schema.find_column_by_name(name);
             field
                 .map(|field| field.id)
                 .ok_or_else(|| LayoutError::from_missing_column(name))
         };
+        let key_ids: Vec<_> = options
+            .key_columns
+            .iter()
+            .map(find_id)
+            .collect::<Result<_>>()?;
         Ok(Self {
-            key_field_id: find_id(&options.key_column)?,
+            key: KeySpec::new(&key_ids)
+                .map_err(|error| LayoutError::InvalidOptions(error.to_string()))?,
             order_field_id: options.order_column.as_ref().map(find_id).transpose()?,
         })
     }
+}
+
+/// Returns the part of `key` that `table` is bucketed by, or else the last one. Iceberg buckets one
+/// column, and any part puts a key in one bucket. The last usually has the most values.
+pub(crate) fn choose_bucket_source(table: &TableState, key: KeySpec) -> i32 {
+    let fields = table
+        .partition_specs
+        .get(&table.default_spec_id)
+        .into_iter()
+        .flatten();
+    let mut source_ids = fields
+        .filter(|it| it.transform.starts_with("bucket"))
+        .filter_map(|it| it.source_id);
+    let bucketed_id = source_ids.find(|id| key.find_part(*id).is_some());
+    bucketed_id.unwrap_or(key.field_ids()[key.part_count() - 1])
 }
 
 /// Returns a power of two that gives a table of `table_bytes` buckets of at most 256 MiB, within
@@ -50,13 +71,15 @@ pub fn choose_bucket_count(table_bytes: u64) -> u32 {
         .next_power_of_two() as u32
 }
 
-/// Returns the index and the bucket count of the field that buckets column `key_field_id`.
-pub(super) fn find_bucket_field(spec: &PartitionSpec, key_field_id: i32) -> Option<(usize, u32)> {
+/// Returns the index and the bucket count of the first field that buckets a part of `key`.
+pub(super) fn find_bucket_field(spec: &PartitionSpec, key: KeySpec) -> Option<(usize, u32)> {
     spec.fields()
         .iter()
         .enumerate()
         .find_map(|(index, field)| match field.transform {
-            Transform::Bucket(count) if field.source_id == key_field_id => Some((index, count)),
+            Transform::Bucket(count) if key.find_part(field.source_id).is_some() => {
+                Some((index, count))
+            }
             _ => None,
         })
 }
@@ -183,8 +206,9 @@ fn build_bucket_field(
     )
 }
 
-pub(crate) fn is_key_uuid(schema: &TableSchema, key_column: &str) -> bool {
-    let field = schema.find_by_name(key_column);
+/// Returns whether the result of [`choose_bucket_source`] has the type `uuid`.
+pub(crate) fn is_key_uuid(table: &TableState, key: KeySpec) -> bool {
+    let field = table.schema.find_column(choose_bucket_source(table, key));
     field.and_then(|field| field.key_type()) == Some(KeyType::Uuid)
 }
 

@@ -121,7 +121,7 @@ impl PlanSummary {
                 .map(|file| &file.scan.file)
         };
         let bucket_count =
-            find_bucket_field(planner.spec, planner.columns.key_field_id).map(|(_, count)| count);
+            find_bucket_field(planner.spec, planner.columns.key).map(|(_, count)| count);
         let input_bytes: u64 = inputs().map(|file| file.size_bytes).sum();
         let largest_group_bytes = groups.iter().map(FileGroup::sum_bytes).max().unwrap_or(0);
         let concurrent_bytes = input_bytes

@@ -70,8 +70,10 @@ impl Optimizer {
         let (state, columns) = (self.table.parse_state()?, self.columns);
         let writer = &mut self.options.clustering.writer;
         let find_name = |id| Some(state.schema.find_by_id(id)?.name.clone());
-        writer.key_column = find_name(columns.key_field_id)
-            .ok_or_else(|| LayoutError::from_missing_column(&writer.key_column))?;
+        writer.key_columns = state
+            .schema
+            .find_key_names(columns.key)
+            .ok_or_else(|| LayoutError::from_missing_column(&writer.key_columns.to_string()))?;
         if let Some((name, id)) = writer.order_column.as_mut().zip(columns.order_field_id) {
             *name = find_name(id).ok_or_else(|| LayoutError::from_missing_column(name))?;
         }
@@ -99,8 +101,7 @@ impl Optimizer {
             return Ok(None);
         }
         let state = self.table.parse_state()?;
-        let writer_options = &self.options.clustering.writer;
-        let key_field_id = self.columns.key_field_id;
+        let key = self.columns.key;
         self.equality_deletes.add_live_deletes(&self.table).await?;
         let survey = match &self.survey {
             Some(survey) => survey,
@@ -109,15 +110,15 @@ impl Optimizer {
                 .insert(survey_table(&self.reader, &state).await?),
         };
         let metadata = self.table.metadata();
-        let current_field =
-            repartition::find_bucket_field(metadata.default_partition_spec(), key_field_id);
+        let current_field = repartition::find_bucket_field(metadata.default_partition_spec(), key);
         let bucket_count = self
             .options
             .bucket_count
             .map(u32::from)
             .or(current_field.map(|(_, count)| count))
             .unwrap_or_else(|| choose_bucket_count(survey.size_bytes));
-        let result = repartition::plan_spec_change(metadata, key_field_id, bucket_count)?;
+        let source_id = repartition::choose_bucket_source(&state, key);
+        let result = repartition::plan_spec_change(metadata, source_id, bucket_count)?;
         Ok(result.map(|result| {
             let repartitioning = Repartitioning {
                 metadata,
@@ -125,7 +126,7 @@ impl Optimizer {
                 target_spec: repartition::describe_spec(&result.metadata),
                 bucket_count,
                 equality_deletes: &self.equality_deletes,
-                is_key_uuid: repartition::is_key_uuid(&state.schema, &writer_options.key_column),
+                is_key_uuid: repartition::is_key_uuid(&state, key),
             };
             let review = repartitioning.build_review();
             SettingsChange::new(None, result, review)

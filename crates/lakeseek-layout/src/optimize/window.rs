@@ -12,6 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use iceberg::spec::PartitionSpec;
 use lakeseek_source::{LiveFile, Partition, Scalar};
+use lakeseek_types::KeySpec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::division::Divisions;
@@ -95,7 +96,7 @@ pub(super) struct RunClassifier<'a> {
 impl<'a> RunClassifier<'a> {
     pub fn new(
         spec: &PartitionSpec,
-        key_field_id: i32,
+        key: KeySpec,
         options: &OptimizeOptions,
         divisions: &'a Divisions,
     ) -> Self {
@@ -103,7 +104,7 @@ impl<'a> RunClassifier<'a> {
             shard: options.shard,
             shares_partitions: !options.rewrites_all,
             spec_id: spec.spec_id(),
-            bucket_field: find_bucket_field(spec, key_field_id),
+            bucket_field: find_bucket_field(spec, key),
             divisions,
         }
     }

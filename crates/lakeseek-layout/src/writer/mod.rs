@@ -30,6 +30,8 @@ pub use parquet::basic::{Compression, ZstdLevel};
 use summary::SummaryBuilder;
 pub use summary::{ColumnSummary, FileSummary};
 
+use crate::column_path::{ColumnPath, find_paths, read_columns};
+
 /// Row group ordinals are 16-bit signed integers.
 const MAX_ROW_GROUPS: usize = i16::MAX as usize;
 /// Row groups grow in this last fraction of their possible count, so that an oversized file fits.
@@ -72,7 +74,7 @@ pub struct ClusteredWriter<W: Write + Send> {
     planner: BoundaryPlanner,
     summary: SummaryBuilder,
     schema: SchemaRef,
-    key_index: usize,
+    key_paths: Vec<ColumnPath>,
     options: WriterOptions,
     buffered_batches: Vec<RecordBatch>,
     buffered_rows: usize,
@@ -92,7 +94,8 @@ impl<W: Write + Send> ClusteredWriter<W> {
     /// Starts a file. The `PARQUET:field_id` metadata of `schema` becomes Parquet field ids.
     pub fn new(output: W, schema: SchemaRef, options: &WriterOptions) -> Result<Self, WriteError> {
         options.check_column_names(&schema)?;
-        let key_index = schema.index_of(&options.key_column)?;
+        let key_paths = find_paths(&schema, options.key_columns.iter().map(String::as_str))
+            .map_err(|name| ArrowError::SchemaError(format!("there is no key column {name:?}")))?;
         let (encoder, file) = RowGroupEncoder::start_file(output, &schema, options)?;
         Ok(Self {
             file,
@@ -100,7 +103,7 @@ impl<W: Write + Send> ClusteredWriter<W> {
             planner: BoundaryPlanner::default(),
             summary: SummaryBuilder::default(),
             schema,
-            key_index,
+            key_paths,
             options: options.clone(),
             buffered_batches: Vec::new(),
             buffered_rows: 0,
@@ -155,7 +158,7 @@ impl<W: Write + Send> ClusteredWriter<W> {
     /// Writes every row group whose end cannot depend on later input.
     fn flush_row_groups(&mut self, is_end_of_input: bool) -> Result<(), WriteError> {
         let rows = concat_batches(&self.schema, &self.buffered_batches)?;
-        let key_runs = partition(std::slice::from_ref(rows.column(self.key_index)))?.ranges();
+        let key_runs = partition(&read_columns(&self.key_paths, &rows)?)?.ranges();
         self.observed_rows += rows.num_rows();
         self.observed_keys += key_runs.len();
         let mut start = 0;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use arrow::datatypes::Schema;
+use lakeseek_types::KeyNames;
 use parquet::basic::{Compression, Encoding, Type as PhysicalType, ZstdLevel};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::schema::types::{ColumnDescriptor, SchemaDescriptor};
@@ -57,7 +58,7 @@ impl DecompressionCharge {
 /// The layout of a clustered file. Sizes are compressed sizes, estimated from earlier row groups.
 #[derive(Clone, Debug)]
 pub struct WriterOptions {
-    pub key_column: String,
+    pub key_columns: KeyNames,
     pub order_column: Option<String>,
     /// A row group ends at the key boundary nearest to this size.
     pub row_group_bytes: usize,
@@ -86,9 +87,9 @@ pub struct WriterOptions {
 impl WriterOptions {
     /// The recommended layout: row groups of 8 to 24 KiB, with keys above four of them split, and zstd
     /// where it saves enough. `journal/design/table-layout.md` has the measurements.
-    pub fn new(key_column: &str, order_column: Option<&str>) -> Self {
+    pub fn new(key_columns: impl Into<KeyNames>, order_column: Option<&str>) -> Self {
         Self {
-            key_column: key_column.to_owned(),
+            key_columns: key_columns.into(),
             order_column: order_column.map(str::to_owned),
             row_group_bytes: 24 * 1024,
             scales_with_key_size: true,
@@ -113,9 +114,12 @@ impl WriterOptions {
         self
     }
 
-    /// Returns the key column and the order column.
+    /// Returns the key columns and the order column.
     pub fn list_sort_columns(&self) -> impl Iterator<Item = &str> {
-        std::iter::once(self.key_column.as_str()).chain(self.order_column.as_deref())
+        self.key_columns
+            .iter()
+            .chain(&self.order_column)
+            .map(String::as_str)
     }
 
     pub(super) fn check_column_names(&self, schema: &Schema) -> Result<(), WriteError> {
@@ -154,7 +158,7 @@ impl WriterOptions {
     pub(super) fn stores_statistics(&self, leaf: &ColumnDescriptor) -> bool {
         let is_sorted = self
             .list_sort_columns()
-            .any(|name| name == get_root_name(leaf));
+            .any(|name| name == leaf.path().string());
         // Parquet's bounds exclude NaN, so engines that rank it highest would skip its rows.
         let is_float = matches!(
             leaf.physical_type(),

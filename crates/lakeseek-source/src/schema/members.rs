@@ -5,10 +5,9 @@
 
 use std::borrow::Cow;
 
-use arrow::array::{Array, ArrayRef, AsArray};
-use arrow::compute::{is_null, nullif};
+use arrow::array::{ArrayRef, AsArray};
 use arrow::error::ArrowError;
-use lakeseek_types::{KeyCodec, KeyNames, KeySpec};
+use lakeseek_types::{KeyCodec, KeyNames, KeySpec, select_member};
 
 use super::{Field, FieldType, TableSchema, get_leaf};
 
@@ -98,8 +97,7 @@ impl TableSchema {
 pub(crate) fn extract_leaf(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
     match array.as_struct_opt() {
         None => Ok(array.clone()),
-        Some(parent) if parent.null_count() == 0 => extract_leaf(parent.column(0)),
-        Some(parent) => extract_leaf(&nullif(parent.column(0), &is_null(parent)?)?),
+        Some(parent) => extract_leaf(&select_member(parent, 0)?),
     }
 }
 

@@ -116,7 +116,7 @@ impl WritingArguments {
             branch: index.reference.clone(),
             has_covering_rows: index.covering_rows_percent > 0.0,
             options: self.apply_overrides(ClusteringOptions::new(
-                &index.key_columns.to_string(),
+                index.key_columns.clone(),
                 index.order_column.as_deref(),
             ))?,
             index: index.clone(),
@@ -186,7 +186,7 @@ impl TargetTable {
         let (storage, state) = (self.catalog.storage(), table.parse_state()?);
         let index =
             resolve_column_names(storage, &self.config.index_store, &self.index, &state).await?;
-        self.options.writer.key_column = index.key_columns.to_string();
+        self.options.writer.key_columns = index.key_columns;
         self.options.writer.order_column = index.order_column;
         Ok(())
     }

@@ -57,6 +57,13 @@ impl TableDefinition {
                 Transform::Truncate(_) => format!("{column}_trunc"),
                 _ => format!("{column}_{transform}"),
             };
+            // Manifests need a valid Avro name, which that of a member is not.
+            let is_member = schema.as_struct().field_by_name(&column).is_none();
+            let name = if is_member {
+                name.replace('.', "_")
+            } else {
+                name
+            };
             spec = spec.add_partition_field(column, name, transform)?;
         }
         let mut sort_order = SortOrder::builder();

@@ -123,10 +123,7 @@ fn build_options(
             .unwrap_or("NAMESPACE.TABLE")
             .to_owned(),
         delta_location: index.delta_location.clone(),
-        writer: WriterOptions::new(
-            &index.key_columns.to_string(),
-            index.order_column.as_deref(),
-        ),
+        writer: WriterOptions::new(index.key_columns.clone(), index.order_column.as_deref()),
         shared_row_group_bytes: None,
         columns: Vec::new(),
         reader: config.get_reader_config(),
@@ -153,8 +150,8 @@ async fn load_advice(
     let source = config.open_table_source(index, &storage).await?;
     let table = source.load().await?;
     let index = resolve_column_names(&storage, &config.index_store, index, &table).await?;
-    (options.writer.key_column, options.writer.order_column) =
-        (index.key_columns.to_string(), index.order_column);
+    (options.writer.key_columns, options.writer.order_column) =
+        (index.key_columns, index.order_column);
     if options.columns.is_empty() {
         options.columns = index.included_columns;
     }
