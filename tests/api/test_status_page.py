@@ -7,6 +7,7 @@ import signal
 
 import pyarrow as pa
 import pytest
+from harness.composite_keys import TENANT_SCHEMA, build_config, generate_plays
 from harness.issuer import Issuer
 from harness.lake import HISTORY_SCHEMA, generate_history
 from harness.processes import wait_until
@@ -431,3 +432,18 @@ def test_page_says_that_the_store_does_not_answer(start_cluster, emulator, lake,
     expect(page.locator("#indexes")).not_to_contain_text("accept-head")
     emulator.process.send_signal(signal.SIGCONT)
     expect(page.locator("#indexes strong")).to_have_text("fresh")
+
+
+def test_page_has_an_input_for_each_key_column(start_cluster, lake, page):
+    lake.create_table(schema=TENANT_SCHEMA).append(generate_plays(1))
+    indexes = {"history": {}, "tracks": {"key_columns": ["track_id"]}}
+    [node] = start_cluster(build_config(lake, **indexes)).nodes
+    page.goto(node.url)
+    page.get_by_label("Key: tenant_id").fill("ab")
+    page.get_by_label("Key: user.id").fill("3")
+    page.get_by_role("button", name="Look up").click()
+    row_count = node.get_rows(["ab", 3])["row_count"]
+    expect(page.locator("#lookup-summary")).to_contain_text(f"{row_count} rows")
+    page.get_by_role("combobox").select_option("tracks")
+    submit_lookup(page, "none", "tracks")
+    expect(page.locator("#lookup-summary")).to_contain_text("0 rows")

@@ -16,6 +16,7 @@ from lakeseek._node import IDENTITY_LIFETIME_SECONDS
 
 VECTORS = json.loads((REPOSITORY / "clients/routing-vectors.json").read_text())
 KEY_TYPES = {case["key_type"]["type"]: case["key_type"] for case in VECTORS["keys"]}
+KEY_TYPES |= {case["index"]: case["key_types"] for case in VECTORS["composite_keys"]}
 LONG_CASES = [case for case in VECTORS["keys"] if case["key_type"]["type"] == "long"]
 SERVING_NODES = set(range(VECTORS["node_count"])) - set(VECTORS["index_only_nodes"])
 UNAVAILABLE = build_refusal(503, "storage_unavailable")
@@ -62,10 +63,11 @@ def test_keys_try_their_replicas_and_then_one_fallback_node(cluster, create_clie
     # The outlier rule ignores cached responses. It reorders the nodes if counted failures are slow.
     refusal = build_refusal(503, "storage_unavailable", {"lakeseek-cache": "hit"})
     cluster.answer_lookup = lambda _: refusal
-    for case in VECTORS["keys"]:
+    for case in VECTORS["keys"] + VECTORS["composite_keys"]:
         cluster.lookups.clear()
         with pytest.raises(lakeseek.RefusedError, match="503 storage_unavailable"):
-            client.call_method("get_rows", case["key_type"]["type"], case["key"])
+            index = case.get("index") or case["key_type"]["type"]
+            client.call_method("get_rows", index, case["key"])
         assert cluster.list_tried_nodes(case["key"]) == case["sequence"][:4], case
 
 

@@ -231,8 +231,8 @@ def test_key_hashes_match_pyiceberg(create_client):
     for key_type, iceberg_type, values in cases:
         compute_bucket = BucketTransform(2**31).transform(iceberg_type)
         for value in values:
-            assert client.hash_key(key_type, format_value(value)) == compute_bucket(value), value
-    assert client.hash_key({"type": "long"}, str(2**63)) is None
+            assert client.hash_key([key_type], format_value(value)) == compute_bucket(value), value
+    assert client.hash_key([{"type": "long"}], str(2**63)) is None
 
 
 def test_cold_keys_go_to_replicas_and_a_hot_key_spreads(cluster, create_client):

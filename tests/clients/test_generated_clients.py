@@ -8,7 +8,8 @@ from pathlib import Path
 
 import pyarrow as pa
 import pytest
-from harness.lake import HISTORY_SCHEMA, generate_history
+from harness.composite_keys import build_config
+from harness.lake import generate_history
 from harness.processes import REPOSITORY, run_tool
 
 MANUAL = (REPOSITORY / "docs/clients.md").read_text()
@@ -32,9 +33,12 @@ def expected_row_count(local_lake, start_cluster, tmp_path, monkeypatch):
     """Serve a table with string keys, and store its node's document in `tmp_path`."""
     rows = generate_history(1)
     keys = [KEY if key == 7 else str(key) for key in rows["listener_id"].to_pylist()]
-    schema = HISTORY_SCHEMA.set(0, pa.field("listener_id", pa.string()))
-    local_lake.create_table(schema=schema).append(rows.set_column(0, "listener_id", pa.array(keys)))
-    [node] = start_cluster(local_lake.build_config()).nodes
+    rows = rows.set_column(0, "listener_id", pa.array(keys))
+    rows = rows.append_column("tenant_id", pa.array(["acme"] * len(keys)))
+    local_lake.create_table(schema=rows.schema).append(rows)
+    config, tenants = local_lake.build_config(), {"key_columns": ["tenant_id", "listener_id"]}
+    config["indexes"] += build_config(local_lake, tenants=tenants)["indexes"]
+    [node] = start_cluster(config).nodes
     (tmp_path / "openapi.json").write_text(node.send_get("/openapi.json").text)
     monkeypatch.setenv("LAKESEEK_URL", node.url)
     assert KEY in keys
@@ -51,7 +55,9 @@ def test_the_java_client_returns_the_rows(tmp_path, expected_row_count):
     options = ["-cp", f"classes:{GENERATOR_JAR}:{ANNOTATIONS_JAR}"]
     sources = ["-sourcepath", "client/src/main/java", "Lookup.java"]
     run_tool(tmp_path, "javac", "-proc:none", "-d", "classes", *options, *sources)
-    assert int(run_tool(tmp_path, "java", *options, "Lookup", KEY)) == expected_row_count
+    assert (
+        run_tool(tmp_path, "java", *options, "Lookup", KEY).split() == [str(expected_row_count)] * 2
+    )
 
 
 @pytest.mark.skipif(not all(map(shutil.which, ["java", "go"])), reason="needs Java and Go")
@@ -60,4 +66,4 @@ def test_the_go_client_returns_the_rows(tmp_path, expected_row_count, monkeypatc
     generate_client(tmp_path, "go")
     (tmp_path / "main.go").write_text(read_example("go"))
     run_tool(tmp_path, "go", "mod", "init", "example")
-    assert int(run_tool(tmp_path, "go", "run", ".", KEY)) == expected_row_count
+    assert run_tool(tmp_path, "go", "run", ".", KEY).split() == [str(expected_row_count)] * 2

@@ -51,9 +51,10 @@ def test_promises_hold_under_faults(group: str, tmp_path: Path) -> None:
 
 
 @pytest.mark.long
-def test_promises_hold_for_a_delta_lake_table(tmp_path: Path) -> None:
+@pytest.mark.parametrize("table_format", ["delta", "tenants"])
+def test_promises_hold_for_delta_lake_and_composite_keys(tmp_path: Path, table_format: str) -> None:
     with Deployment(tmp_path, seed=1, rate=OPERATIONS_PER_SECOND) as deployment:
-        deployment.table_format = "delta"
+        deployment.table_format = table_format
         deployment.start_processes()
         for fault in (kill_leader, storage.flip_bits):
             run_fault(deployment, fault, overlap=True)

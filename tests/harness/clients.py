@@ -114,7 +114,7 @@ class RustDriver(ProcessDriver):
     def call_method(self, method, index="", key=None, **options):
         names = {"from_": "from", "page_size": "limit"}
         request = {names.get(name, name): value for name, value in options.items()}
-        request["keys" if isinstance(key, list) else "key"] = key
+        request["keys" if method in ("get_batch", "get_rows_concurrently") else "key"] = key
         return self.send_call([method, index, request])
 
     def convert_result(self, result):

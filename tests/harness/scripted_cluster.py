@@ -87,6 +87,13 @@ class ScriptedNode(MockServer):
         return 200, topology, headers
 
 
+def describe_key(key_type):
+    """`key_type` is a list for a key of several columns."""
+    if isinstance(key_type, list):
+        return {"key_type": key_type[0], "key_types": key_type}
+    return {"key_type": key_type}
+
+
 class ScriptedCluster:
     """`answer_lookup` maps a `Lookup` to a status, a body and headers, or None for no rows."""
 
@@ -113,7 +120,7 @@ class ScriptedCluster:
                 }
                 for node_index, url in enumerate(self.urls)
             ],
-            "indexes": {name: routing | {"key_type": value} for name, value in key_types.items()},
+            "indexes": {name: routing | describe_key(value) for name, value in key_types.items()},
         }
 
     def __enter__(self):
@@ -126,4 +133,4 @@ class ScriptedCluster:
             node.__exit__()
 
     def list_tried_nodes(self, key):
-        return [lookup.node_index for lookup in self.lookups if lookup.key == str(key)]
+        return [lookup.node_index for lookup in self.lookups if lookup.key in (key, str(key))]

@@ -38,7 +38,7 @@ def main() -> None:
         "--overlap", action="store_true", help="add storage faults and an absent node"
     )
     parser.add_argument("--included-columns", action="store_true", help="serve from the index")
-    parser.add_argument("--format", choices=["iceberg", "delta"], default="iceberg")
+    parser.add_argument("--format", choices=["iceberg", "delta", "tenants"], default="iceberg")
     options = parser.parse_args()
     faults = [fault for name in options.faults for fault in faults_by_name[name]]
 

@@ -8,7 +8,7 @@ from contextlib import closing
 from typing import Any
 from urllib.parse import urlencode
 
-from history.records import KEY_COUNT, ORDER_LIMIT, KeyResult, Operation, compute_digest
+from history.records import KEY_COUNT, ORDER_LIMIT, KeyResult, Operation, compute_digest, spell_key
 
 INDEX_PATH = "/v1/indexes/history"
 KIND_WEIGHTS = {"rows": 12, "batch": 2, "pages": 1, "summary": 2, "index_status": 2, "status": 1}
@@ -66,7 +66,7 @@ def fetch_pages(operation: Operation, parameters: dict[str, Any]) -> dict[str, A
         operation.cursor_snapshot_id = page["snapshot_id"]
 
 
-def fetch_answer(operation: Operation) -> dict[str, Any]:
+def fetch_answer(operation: Operation, keys: list[Any]) -> dict[str, Any]:
     if operation.kind == "index_status":
         return send_request(operation, INDEX_PATH)
     if operation.kind == "status":
@@ -76,13 +76,13 @@ def fetch_answer(operation: Operation) -> dict[str, Any]:
         zip(("from", "to"), operation.order_range or [], strict=False)
     )
     if operation.kind == "batch":
-        return send_request(
-            operation, f"{INDEX_PATH}/rows:batch", parameters | {"keys": operation.keys}
-        )
-    parameters["key"] = operation.keys[0]
+        return send_request(operation, f"{INDEX_PATH}/rows:batch", parameters | {"keys": keys})
+    parameters["key"] = keys[0]
     if operation.kind == "pages":
         return fetch_pages(operation, parameters)
-    return send_request(operation, f"{INDEX_PATH}/{operation.kind}?{urlencode(parameters)}")
+    return send_request(
+        operation, f"{INDEX_PATH}/{operation.kind}?{urlencode(parameters, doseq=True)}"
+    )
 
 
 def parse_rows(key: int, result: dict[str, Any]) -> KeyResult:
@@ -93,7 +93,7 @@ def parse_rows(key: int, result: dict[str, Any]) -> KeyResult:
     return KeyResult(key, result["row_count"], compute_digest(rows), [row[2] for row in rows])
 
 
-def record_answer(operation: Operation, answer: dict[str, Any]) -> None:
+def record_answer(operation: Operation, keys: list[Any], answer: dict[str, Any]) -> None:
     if operation.status != 200:
         if list(answer) != ["error"]:
             raise ValueError(f"the refusal has the fields {list(answer)}")
@@ -104,7 +104,9 @@ def record_answer(operation: Operation, answer: dict[str, Any]) -> None:
     for name in ("snapshot_id", "version", "stale", "lag_ms"):
         setattr(operation, name, answer[name])
     if operation.kind == "batch":
-        operation.results = [parse_rows(int(part["key"]), part) for part in answer["results"]]
+        operation.results = [
+            parse_rows(operation.keys[keys.index(part["key"])], part) for part in answer["results"]
+        ]
     elif operation.kind == "summary":
         row_id_sum = int(answer["sums"]["row_id"] or 0)
         operation.results = [KeyResult(operation.keys[0], answer["row_count"], row_id_sum, None)]
@@ -112,9 +114,10 @@ def record_answer(operation: Operation, answer: dict[str, Any]) -> None:
         operation.results = [parse_rows(operation.keys[0], answer)]
 
 
-def execute_operation(operation: Operation) -> Operation:
+def execute_operation(operation: Operation, table_format: str) -> Operation:
+    keys = [spell_key(key, table_format) for key in operation.keys]
     try:
-        record_answer(operation, fetch_answer(operation))
+        record_answer(operation, keys, fetch_answer(operation, keys))
     except (OSError, http.client.HTTPException) as error:
         operation.error_code = type(error).__name__
     except (ValueError, LookupError, TypeError) as error:

@@ -31,7 +31,8 @@ from history.iceberg import TABLE_LOCATION
 from history.previous_release import PREVIOUS_BINARY
 from history.proxy import Proxy
 from history.purging import PURGE_DEADLINE_SECONDS, record_scans
-from history.records import FAULTS_FILE, KEY_COUNT, RecordLog, read_commits
+from history.records import FAULTS_FILE, KEY_COUNT, RecordLog, read_commits, spell_key
+from history.tenants import KEY_COLUMNS
 
 # P3's bound.
 RECOVERY_TIMEOUT_SECONDS = 180
@@ -56,6 +57,9 @@ def build_config(
     if table_format == "delta":
         del index["catalog"], index["table"]
         index["delta_location"] = TABLE_LOCATION
+    if table_format == "tenants":
+        del index["key_column"]
+        index["key_columns"] = KEY_COLUMNS
     return {
         "index_store": "s3://index/store",
         "stale_after": f"{STALE_AFTER_SECONDS}s",
@@ -71,6 +75,7 @@ class ProxiedNode(Node):
 
     def __init__(self, deployment: "Deployment", roles: str, uses_proxies: bool) -> None:
         self.roles = roles
+        self.keys = [spell_key(key, deployment.table_format) for key in range(KEY_COUNT)]
         self.data_directory = deployment.directory / f"node-{deployment.started_node_count}"
         http_port, rpc_port = (deployment.enter_context(reserve_port()) for _ in range(2))
         self.storage_proxy = Proxy(int(deployment.emulator.url.rsplit(":")[-1]))
@@ -108,7 +113,7 @@ class ProxiedNode(Node):
 
     def fetch_all_keys(self) -> dict[str, Any] | None:
         """Return an answer that needs every shard and data file, or None if it is refused."""
-        body = {"keys": list(range(KEY_COUNT)), "columns": "row_id"}
+        body = {"keys": self.keys, "columns": "row_id"}
         response = requests.post(f"{self.url}{INDEX_PATH}/rows:batch", json=body, timeout=120)
         return response.json() if response.ok else None
 

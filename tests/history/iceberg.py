@@ -84,6 +84,7 @@ class StoredTable:
         pq.write_table(table, buffer, row_group_size=ROW_GROUP_ROW_COUNT, compression="none")
         encoded = buffer.getvalue().to_pybytes()
         is_equality = content == DataFileContent.EQUALITY_DELETES
+        leaf_ids = [id for id in sorted(schema.field_ids) if schema.find_type(id).is_primitive]
         return manifest.DataFile.from_args(
             content=content,
             file_path=self.upload_object("parquet", encoded),
@@ -91,7 +92,7 @@ class StoredTable:
             partition=Record(),
             record_count=len(rows),
             file_size_in_bytes=len(encoded),
-            equality_ids=[field.field_id for field in schema.fields] if is_equality else None,
+            equality_ids=leaf_ids if is_equality else None,
         )
 
     def expire_snapshots(self, served_ids: Container[str | None] | None) -> None:
@@ -114,10 +115,12 @@ class StoredTable:
 
 
 class IcebergTable(StoredTable):
+    added_fields: tuple[NestedField, ...] = ()
+
     def __init__(self, endpoint: str) -> None:
         super().__init__(endpoint)
         self.post_to_catalog("", {"namespace": ["ravel"]})
-        schema = SCHEMA_WITH_NOTES.model_dump(mode="json")
+        schema = self.extend_schema(SCHEMA_WITH_NOTES).model_dump(mode="json")
         self.post_to_catalog(
             "/ravel/tables",
             {
@@ -127,6 +130,9 @@ class IcebergTable(StoredTable):
                 "properties": TABLE_PROPERTIES,
             },
         )
+
+    def extend_schema(self, schema: Schema) -> Schema:
+        return Schema(*schema.fields, *self.added_fields)
 
     def post_to_catalog(self, path: str, body: dict[str, Any]) -> None:
         self.send_request("POST", f"_catalog/v1/namespaces{path}", json=body)
@@ -196,7 +202,7 @@ class IcebergTable(StoredTable):
         return snapshot_id
 
     def drop_notes(self) -> None:
-        schema = TABLE_SCHEMA.model_dump(mode="json") | {"schema-id": 1}
+        schema = self.extend_schema(TABLE_SCHEMA).model_dump(mode="json") | {"schema-id": 1}
         self.update_table(
             {"action": "add-schema", "schema": schema},
             {"action": "set-current-schema", "schema-id": -1},

@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any
 
 KEY_COUNT = 48
+TENANT_COUNT = 12
 ORDER_LIMIT = 1_000
 COMMITS_FILE = "commits.jsonl"
 EXPIRY_PAUSE_FILE = "pause-expiry"
@@ -29,6 +30,15 @@ def generate_row(row_id: int) -> Row:
     """Every value follows from `row_id`, so the logs hold only ids and digests."""
     checksum = zlib.crc32(str(row_id).encode())
     return row_id % KEY_COUNT, checksum % ORDER_LIMIT, row_id, f"track-{checksum:08x}"
+
+
+def split_key(listener_id: int) -> tuple[str, str]:
+    """Return the key of `listener_id` in the table format `tenants`."""
+    return f"tenant-{listener_id % TENANT_COUNT}", str(listener_id // TENANT_COUNT)
+
+
+def spell_key(listener_id: int, table_format: str) -> Any:
+    return list(split_key(listener_id)) if table_format == "tenants" else str(listener_id)
 
 
 def generate_note(row_id: int) -> str:

@@ -13,9 +13,10 @@ from pathlib import Path
 from history.client import choose_operation, execute_operation
 from history.delta_lake import DeltaLakeWriter
 from history.records import COMMITS_FILE, OPERATIONS_FILE, Operation, RecordLog
+from history.tenants import TenantTableWriter
 from history.writer import TableWriter
 
-WRITERS = {"iceberg": TableWriter, "delta": DeltaLakeWriter}
+WRITERS = {"iceberg": TableWriter, "delta": DeltaLakeWriter, "tenants": TenantTableWriter}
 # Requests to an unresponsive node must not use up the threads that the other nodes need.
 MAX_REQUESTS_PER_NODE = 32
 
@@ -37,7 +38,7 @@ def run_clients(
     slots = {url: threading.Semaphore(MAX_REQUESTS_PER_NODE) for url in options.urls}
 
     def record_operation(operation: Operation) -> None:
-        log.append_record(execute_operation(operation))
+        log.append_record(execute_operation(operation, options.format))
         served_snapshot_ids.add(operation.snapshot_id)
         slots[operation.node].release()
 

@@ -111,16 +111,17 @@ class TableWriter:
         content = DataFileContent.POSITION_DELETES
         return self.write_deletes(content, POSITION_DELETE_SCHEMA, deleted), []
 
+    def remove_rows(self, is_deleted: Callable[[Row], bool]) -> None:
+        self.live_rows = {
+            url: {position: row for position, row in rows.items() if not is_deleted(row)}
+            for url, rows in self.live_rows.items()
+        }
+
     def delete_values(self) -> FileChange:
         """Write an equality delete on the key column or on `row_id`."""
         column_index, value_count = self.rng.choice([(0, 1), (2, 20)])
         values = {row[column_index] for row in self.rng.choices(self.list_rows(), k=value_count)}
-        self.live_rows = {
-            url: {
-                position: row for position, row in rows.items() if row[column_index] not in values
-            }
-            for url, rows in self.live_rows.items()
-        }
+        self.remove_rows(lambda row: row[column_index] in values)
         schema = TABLE_SCHEMA.select(TABLE_SCHEMA.fields[column_index].name)
         content = DataFileContent.EQUALITY_DELETES
         return self.write_deletes(content, schema, [(value,) for value in values]), []

@@ -15,7 +15,7 @@ import {
 } from "./decoding.js";
 import { Dispatcher } from "./dispatch.js";
 import { InvalidResponseError, RefusedError } from "./errors.js";
-import { findKeyEncoding, formatValue } from "./keys.js";
+import { findKeyEncoding, formatKey, formatValue } from "./keys.js";
 import { BodyProgress } from "./progress.js";
 import {
   buildSettings,
@@ -215,12 +215,12 @@ export class Client {
       ...others
     } = options;
     const keys = "key" in selection ? [selection.key] : selection.keys;
-    const key = "key" in selection ? formatValue(selection.key) : undefined;
+    const key = "key" in selection ? formatKey(selection.key) : undefined;
     // The service refuses unknown names in `others`, so a misspelled filter is never ignored.
     const body = JSON.stringify({
       ...others,
       key,
-      keys: key === undefined ? keys.map(formatValue) : undefined,
+      keys: key === undefined ? keys.map(formatKey) : undefined,
       from: from === undefined ? undefined : formatValue(from),
       to: to === undefined ? undefined : formatValue(to),
       group_by: groupBy,

@@ -2,7 +2,7 @@
 
 import murmurhash from "murmurhash";
 
-import type { Bound, Key } from "./types.js";
+import type { Bound, Key, KeyPart } from "./types.js";
 
 const MILLISECONDS_PER_DAY = 86_400_000;
 
@@ -11,8 +11,18 @@ export interface KeyType {
   scale?: number;
 }
 
+export type KeyText = string | string[];
+
+function isPartList(key: Key): key is readonly KeyPart[] {
+  return Array.isArray(key);
+}
+
+export function formatKey(key: Key): KeyText {
+  return isPartList(key) ? Array.from(key, formatValue) : formatValue(key);
+}
+
 /** Spells `value` as JSON rows do. */
-export function formatValue(value: Key | Bound): string {
+export function formatValue(value: KeyPart | Bound): string {
   if (typeof value === "string") return value;
   if (value instanceof Date) return value.toISOString();
   if (value instanceof Uint8Array) return Buffer.from(value).toString("base64");
@@ -25,21 +35,40 @@ export function formatValue(value: Key | Bound): string {
 
 /** Returns the value of `lakeseek-key-encoding`. A string spells a key of any type. */
 export function findKeyEncoding(keys: readonly Key[]): string | undefined {
-  const typedKeys = keys.filter((key) => typeof key !== "string");
-  const [encoding, otherEncoding] = new Set(
-    typedKeys.map((key) => (key instanceof Uint8Array ? "base64" : "text")),
-  );
-  if (otherEncoding) throw new TypeError("keys must not mix Uint8Array with other types");
-  return encoding;
+  const names: string[] = [];
+  for (const key of keys) {
+    (isPartList(key) ? key : [key]).forEach((part, index) => {
+      const known = (names[index] ??= "any");
+      if (typeof part === "string") return;
+      names[index] = part instanceof Uint8Array ? "base64" : "text";
+      if (known !== "any" && known !== names[index]) {
+        throw new TypeError("keys must not mix Uint8Array with other types");
+      }
+    });
+  }
+  return names.some((name) => name !== "any") ? names.join() : undefined;
 }
 
-/** Returns Iceberg's 31-bit bucket hash, or undefined if `text` is not a value of `keyType`. */
-export function hashKey(keyType: KeyType, text: string): number | undefined {
+/**
+ * Returns the 31-bit hash that selects the shard, or undefined if `key` does not have `keyTypes`.
+ * For one part, it is Iceberg's bucket hash. Each part but the last follows its length.
+ */
+export function hashKey(keyTypes: readonly KeyType[], key: KeyText): number | undefined {
+  const texts = typeof key === "string" ? [key] : key;
+  if (texts.length !== keyTypes.length) return undefined;
   try {
-    return murmurhash.v3(encodeKey(keyType, text), 0) & 0x7fff_ffff;
+    const chunks = keyTypes.flatMap((keyType, index) => {
+      const part = encodeKey(keyType, texts[index] ?? "");
+      return index + 1 < texts.length ? [Uint8Array.from(encodeVarint(part.length)), part] : [part];
+    });
+    return murmurhash.v3(Buffer.concat(chunks), 0) & 0x7fff_ffff;
   } catch {
     return undefined;
   }
+}
+
+function encodeVarint(value: number): number[] {
+  return value < 0x80 ? [value] : [(value & 0x7f) | 0x80, ...encodeVarint(value >> 7)];
 }
 
 function encodeKey(keyType: KeyType, text: string): Uint8Array {

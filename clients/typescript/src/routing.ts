@@ -22,7 +22,7 @@ import {
   shouldSkipNode,
   SUBSTITUTE_WEIGHT,
 } from "./balancing.js";
-import { hashKey, type KeyType } from "./keys.js";
+import { hashKey, type KeyText, type KeyType } from "./keys.js";
 import { Node } from "./node.js";
 import type { Settings } from "./settings.js";
 import type { Transport } from "./transport.js";
@@ -40,7 +40,7 @@ const SAMPLE_SIZE = 8;
 
 export interface Topology {
   nodes: NodeInfo[];
-  indexes: Record<string, { key_type: KeyType; replicas: number[][] }>;
+  indexes: Record<string, { key_type: KeyType; key_types?: KeyType[]; replicas: number[][] }>;
 }
 
 /** What the topology and the recent lookups say about one key. */
@@ -104,9 +104,9 @@ export class Router {
   }
 
   /** Returns the nodes that should get `key`, best first. */
-  listPreferredNodes(index: string, key: string): Node[] {
+  listPreferredNodes(index: string, key: KeyText): Node[] {
     const routing = this.#indexes.get(index);
-    const keyHash = routing && hashKey(routing.key_type, key);
+    const keyHash = routing && hashKey(routing.key_types ?? [routing.key_type], key);
     if (!routing || keyHash === undefined) return [];
     const shardCount = routing.replicas.length;
     const route = {

@@ -3,7 +3,9 @@
 import type { Table } from "apache-arrow";
 
 /** A `number` must be a safe integer. UUID, date and decimal keys are strings. */
-export type Key = string | bigint | number | Uint8Array;
+export type KeyPart = string | bigint | number | Uint8Array;
+/** A value of the key column, or an array with one for each of several. */
+export type Key = KeyPart | readonly KeyPart[];
 export type Bound = string | bigint | number | Date;
 
 export interface ClientOptions {
@@ -151,6 +153,7 @@ export interface IndexStatus {
   stale_reason?: string | null;
   lag_ms?: number;
   key_column: string;
+  key_columns: string[];
   order_column: string | null;
   schema: ColumnInfo[];
   joins?: JoinStatus[];

@@ -40,13 +40,22 @@ pub(crate) async fn search_file(
         false => (log.storage.get(url).await).map_err(|error| TableError::storage(url, error))?,
     };
     let physical_names = format.definition.physical_names.iter();
-    let other_columns = physical_names.filter(|(field_id, _)| **field_id != key_field.id);
+    let schema = &format.definition.schema;
+    let root_id = schema.find_root_id(key_field.id);
+    let other_columns = physical_names.filter(|(field_id, _)| **field_id != root_id);
+    let other_members = (root_id != key_field.id).then(|| {
+        let members = schema.list_members().into_iter();
+        let mut names = Vec::from_iter(members.filter_map(|it| schema.find_mapped_name(it.id)));
+        names.retain(|name| Some(*name) != schema.find_mapped_name(key_field.id));
+        names
+    });
     let key_type = key_field.key_type();
     let format_key = |key: &Key| Some((key.clone(), key_type?.format_key(key)?));
     let mut search = ValueSearch {
         log,
         searcher,
         other_names: other_columns.map(|(_, name)| name).collect(),
+        other_members,
         key_texts: searcher.keys.iter().filter_map(format_key).collect(),
         keys_by_float: HashMap::new(),
         content: MetadataContent::default(),
@@ -87,6 +96,8 @@ struct ValueSearch<'a> {
     searcher: &'a MetadataSearcher,
     /// The physical names of the other columns. The key column may have had any name but these.
     other_names: Vec<&'a String>,
+    /// Those of the other members, if the key column is a member of a struct.
+    other_members: Option<Vec<&'a String>>,
     key_texts: Vec<(Key, String)>,
     /// Decimal keys, by the bits of the nearest `f64`. The JSON parser rounds their statistics to that.
     keys_by_float: HashMap<u64, Vec<Key>>,
@@ -146,6 +157,16 @@ impl ValueSearch<'_> {
         let is_other_column = self.other_names.iter().any(|other| *other == name);
         if is_other_column && !is_same_name(&self.searcher.key_field.name, name) {
             return;
+        }
+        self.compare_value(value, file_path);
+    }
+
+    fn compare_value(&mut self, value: &Value, file_path: Option<&str>) {
+        if let (Value::Object(members), Some(other_names)) = (value, self.other_members.clone()) {
+            let members = members
+                .iter()
+                .filter(|(name, it)| it.is_object() || !other_names.contains(name));
+            return members.for_each(|(_, member)| self.compare_value(member, file_path));
         }
         let text = value
             .as_str()

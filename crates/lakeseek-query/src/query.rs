@@ -64,7 +64,7 @@ pub struct Query {
     pub permission: Option<KeyPermission>,
     /// Whether each part of the keys is bytes in Base64, if the caller has said so. A single value
     /// applies to all parts.
-    pub binary_parts: PerKeyPart<bool>,
+    pub binary_parts: PerKeyPart<Option<bool>>,
     /// Lookups of one index with the same value share a fair part of a saturated node.
     pub caller_hash: u64,
     /// The other parameters.
@@ -201,8 +201,8 @@ impl Query {
                 is_bytes,
                 matches!(key_type, KeyType::Binary | KeyType::Fixed { .. }),
             ) {
-                (true, false) => "the key is bytes, but the key column is not binary",
-                (false, true) => "the key column is binary, but the key is not bytes",
+                (Some(true), false) => "the key is bytes, but the key column is not binary",
+                (Some(false), true) => "the key column is binary, but the key is not bytes",
                 _ => continue,
             };
             return Err(ErrorCode::BadRequest.with_message(message));

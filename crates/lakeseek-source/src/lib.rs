@@ -30,7 +30,9 @@ pub use file_identity::{DeleteId, FileFingerprint, PathHash};
 pub use file_name::{format_file_name, parse_file_name};
 pub use files::{DataFile, DeleteFile, DeleteKind, FileScan, FileTask, NewDeletes, TaskId};
 pub use partition::{Partition, PartitionValue, Scalar};
-pub use reader::{KeySet, PositionSource, PositionsByFile, TableReader, estimate_delete_memory};
+pub use reader::{
+    KeySet, PositionSource, PositionsByFile, SearchedKeys, TableReader, estimate_delete_memory,
+};
 pub use schema::{Field, FieldIds, FieldType, Projection, TableSchema};
 pub use snapshot::SnapshotPosition;
 pub use table::{BucketView, PartitionField, Snapshot, TableFormat, TableSource, TableState};

@@ -14,7 +14,7 @@ use crate::{KeyCodec, KeyType, NodeId, NodeInfo, Version};
 
 pub const ARROW_CONTENT_TYPE: &str = "application/vnd.apache.arrow.stream";
 /// A request header: `base64` if the caller passed its keys as bytes, and `text` if as other values.
-/// Several comma-separated values apply to one part each.
+/// Several comma-separated values apply to one part each, with `any` for a part that was a string.
 pub const KEY_ENCODING_HEADER: &str = "lakeseek-key-encoding";
 /// A `stale_reason`: the next version is published once replicas have loaded it.
 pub const REPLICAS_LOADING: &str = "replicas_loading";
@@ -116,13 +116,14 @@ impl Columns {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct LookupRequest {
-    /// A value of the key column, spelled as in JSON rows.
+    /// A value of the key column as a string, spelled as in JSON rows. For several key columns, a list
+    /// with one for each; a URL repeats the parameter.
     #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<String>)]
+    #[schema(value_type = Value)]
     pub key: Option<KeyText>,
-    /// Values of the key column, spelled as in JSON rows.
+    /// Keys as in `key`: each a string, or a list of strings for several key columns.
     #[serde(skip_serializing_if = "Option::is_none")]
-    #[schema(value_type = Option<Vec<String>>)]
+    #[schema(value_type = Option<Vec<Value>>)]
     pub keys: Option<Vec<KeyText>>,
     /// The inclusive lower bound on the order column: an integer, a date or an RFC 3339 timestamp.
     #[serde(
@@ -321,8 +322,8 @@ pub struct BatchResponse {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct BatchResult {
-    /// As the request spelled it.
-    #[schema(value_type = String)]
+    /// As the request spelled it: a string, or a list of strings.
+    #[schema(value_type = Value)]
     pub key: KeyParts,
     pub row_count: u64,
     /// Continues this key through `rows`.

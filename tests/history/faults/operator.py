@@ -12,7 +12,7 @@ from history.iceberg import RETENTION_SECONDS
 
 
 def requires_format(node: ProxiedNode) -> bool:
-    response = node.send_get(f"{INDEX_PATH}/rows", key=0)
+    response = node.send_get(f"{INDEX_PATH}/rows", key=node.keys[0])
     return response.status_code == 503 and "lakeseek format" in response.text
 
 

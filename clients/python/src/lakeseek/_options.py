@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from typing import Any, Literal, TypedDict, Unpack
 from urllib.parse import urlsplit
 
-from ._keys import Bound, format_value
+from ._keys import Bound, format_key, format_value
 
 
 class ClientOptions(TypedDict, total=False):
@@ -104,8 +104,10 @@ def mask_credentials(text: str) -> str:
 def build_parameters(options: Mapping[str, Any]) -> dict[str, Any]:
     """Convert keyword arguments to a request body. The service refuses unknown names."""
     parameters = {name.rstrip("_"): value for name, value in options.items() if value is not None}
-    for name in parameters.keys() & {"key", "from", "to"}:
+    for name in parameters.keys() & {"from", "to"}:
         parameters[name] = format_value(parameters[name])
+    if "key" in parameters:
+        parameters["key"] = format_key(parameters["key"])
     if "keys" in parameters:
-        parameters["keys"] = list(map(format_value, parameters["keys"]))
+        parameters["keys"] = list(map(format_key, parameters["keys"]))
     return parameters

@@ -88,6 +88,7 @@ class IndexStatus(TypedDict):
     stale_reason: NotRequired[str | None]
     lag_ms: NotRequired[int]
     key_column: str
+    key_columns: list[str]
     order_column: str | None
     schema: list[ColumnInfo]
     joins: NotRequired[list[JoinStatus]]

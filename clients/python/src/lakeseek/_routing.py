@@ -14,7 +14,7 @@ import math
 import random
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import chain, islice
-from typing import TypedDict, TypeVar
+from typing import NotRequired, TypedDict, TypeVar
 
 from ._balancing import (
     CROSS_ZONE_WEIGHT,
@@ -24,7 +24,7 @@ from ._balancing import (
     select_candidate,
     should_skip_node,
 )
-from ._keys import KeyType, hash_key
+from ._keys import KeyText, KeyType, hash_key
 from ._node import Node
 from ._results import NodeInfo
 from ._transport import Transport
@@ -44,6 +44,7 @@ Element = TypeVar("Element")
 
 class IndexRouting(TypedDict):
     key_type: KeyType
+    key_types: NotRequired[list[KeyType]]
     replicas: list[list[int]]
 
 
@@ -101,10 +102,12 @@ class Router:
         self._indexes = topology["indexes"]
         self._sample_available_nodes()
 
-    def list_preferred_nodes(self, index: str, key: str) -> list[Node]:
+    def list_preferred_nodes(self, index: str, key: KeyText) -> list[Node]:
         """Return the nodes that should get `key`, best first."""
         routing = self._indexes.get(index)
-        if not routing or (key_hash := hash_key(routing["key_type"], key)) is None:
+        if not routing:
+            return []
+        if (key_hash := hash_key(routing.get("key_types", [routing["key_type"]]), key)) is None:
             return []
         offset, shard = divmod(key_hash, len(routing["replicas"]))
         route = routing["replicas"][shard], offset, self._record_lookup(key_hash)

@@ -38,7 +38,7 @@ pub(crate) fn visit_recorded_keys(
 ) -> Result<(), DecodeError> {
     let file = AvroFile::parse(bytes)?;
     let namesake_id = parse_header_schema(bytes)
-        .and_then(|schema| Some(schema.find_by_name(&key_field.name)?.id));
+        .and_then(|schema| Some(schema.find_column_by_name(&key_field.name)?.id));
     let reader = KeyReader {
         key_field,
         field_ids: namesake_id.into_iter().chain([key_field.id]).collect(),

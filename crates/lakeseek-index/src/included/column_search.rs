@@ -1,9 +1,11 @@
-//! Finds values of one column in the objects of an index by another key, whether live or not.
+//! Finds keys in the objects of an index by another key, whether live or not.
+//!
+//! Each part of a searched key is a part of the records' own keys, or a value of one column.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use lakeseek_types::{Entry, Key, OrderBounds, Sum, Sums};
-use serde::{Deserialize, Serialize};
+use lakeseek_types::{Entry, Key, OrderBounds, PerKeyPart, Sum, Sums};
+use serde::{Deserialize, Deserializer, Serialize};
 
 use super::covering::{CoveringHeader, read_covering_column, split_covering_columns};
 use super::rewrite::read_records;
@@ -30,6 +32,30 @@ pub struct ColumnSearch {
     pub sum_indexes: Vec<(usize, usize)>,
     /// By layout id. All columns of covering rows with another layout are searched.
     pub covering_indexes: BTreeMap<u64, Option<usize>>,
+    /// `None` if the keys are just values of the column.
+    #[serde(deserialize_with = "deserialize_key_parts")]
+    pub key_parts: Option<PartSources>,
+}
+
+/// How a record's own key and a value of the column form a searched key.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct PartSources {
+    pub own_part_count: usize,
+    /// For each part of a searched key, its index in the record's key, or `None` for the column.
+    pub own_indexes: Vec<Option<usize>>,
+}
+
+/// The request of release 0.3.2 ends before this field.
+fn deserialize_key_parts<'de, D: Deserializer<'de>>(
+    input: D,
+) -> std::result::Result<Option<PartSources>, D::Error> {
+    Ok(Option::deserialize(input).unwrap_or_default())
+}
+
+/// Counts the copies in the records of `own_key`.
+struct CopyCounter<'a> {
+    own_key: Key,
+    counts: &'a mut KeyCounts,
 }
 
 impl ColumnSearch {
@@ -38,6 +64,7 @@ impl ColumnSearch {
         let mut cursor = KeyCursor::new(segment.clone(), 0..=Position::MAX);
         let mut buffer = self.create_buffer();
         while cursor.read_next_key()?.is_some() {
+            let counts = &mut self.start_key(&cursor.get_key(), counts);
             let records = read_records(&cursor)?;
             for (_, address) in &records.blocks {
                 self.search_bounds(address.order_bounds, counts);
@@ -66,11 +93,22 @@ impl ColumnSearch {
         while !input.is_empty() {
             let block = input.0;
             let (key, _body) = (input.read_bytes()?, input.read_bytes()?);
+            let counts = &mut self.start_key(key, counts);
             buffer.clear();
             buffer.add_block(key, block)?;
             self.search_rows(&buffer, counts);
         }
         Ok(())
+    }
+
+    /// Counts `own_key` itself if it has all parts of a searched key.
+    fn start_key<'a>(&self, own_key: &[u8], counts: &'a mut KeyCounts) -> CopyCounter<'a> {
+        let own_key = Key::from_bytes(own_key);
+        let mut counter = CopyCounter { own_key, counts };
+        if (self.key_parts.as_ref()).is_some_and(|parts| !parts.own_indexes.contains(&None)) {
+            self.count_key(Key::from_bytes(&[]), &mut counter);
+        }
+        counter
     }
 
     fn create_buffer(&self) -> RowBuffer {
@@ -81,7 +119,7 @@ impl ColumnSearch {
         &self,
         entry: &Entry,
         buffer: &mut RowBuffer,
-        counts: &mut KeyCounts,
+        counts: &mut CopyCounter,
     ) -> Result<()> {
         let bounds = entry.order_bounds;
         // A rounded bound equals a value only by chance.
@@ -120,14 +158,14 @@ impl ColumnSearch {
         Ok(())
     }
 
-    fn search_rows(&self, buffer: &RowBuffer, counts: &mut KeyCounts) {
+    fn search_rows(&self, buffer: &RowBuffer, counts: &mut CopyCounter) {
         let first_index = usize::from(!self.is_order_column);
         for cells in buffer.columns.iter().skip(first_index) {
             self.search_cells(buffer, cells, counts);
         }
     }
 
-    fn search_cells(&self, buffer: &RowBuffer, cells: &[Cell], counts: &mut KeyCounts) {
+    fn search_cells(&self, buffer: &RowBuffer, cells: &[Cell], counts: &mut CopyCounter) {
         for cell in cells {
             match buffer.get_value(*cell) {
                 Value::Null => {}
@@ -137,7 +175,7 @@ impl ColumnSearch {
         }
     }
 
-    fn search_bounds(&self, bounds: OrderBounds, counts: &mut KeyCounts) {
+    fn search_bounds(&self, bounds: OrderBounds, counts: &mut CopyCounter) {
         if self.is_order_column && bounds.has_values() {
             self.count_key(Key::from_i64(bounds.min), counts);
             if bounds.max != bounds.min {
@@ -146,9 +184,26 @@ impl ColumnSearch {
         }
     }
 
-    fn count_key(&self, key: Key, counts: &mut KeyCounts) {
-        if self.keys.contains(&key) {
-            *counts.entry(key).or_default() += 1;
+    /// Counts the searched key, if any, that has `value` in the column.
+    fn count_key(&self, value: Key, counter: &mut CopyCounter) {
+        let key = match &self.key_parts {
+            None => Some(value),
+            Some(sources) => sources.build_key(&counter.own_key, &value),
+        };
+        if let Some(key) = key.filter(|key| self.keys.contains(key)) {
+            *counter.counts.entry(key).or_default() += 1;
         }
+    }
+}
+
+impl PartSources {
+    fn build_key(&self, own_key: &Key, value: &Key) -> Option<Key> {
+        let own_parts = own_key.split_parts(self.own_part_count)?;
+        let get_part = |index: &Option<usize>| match index {
+            Some(index) => own_parts.get(*index).copied(),
+            None => Some(value.as_bytes()),
+        };
+        let parts: Option<PerKeyPart<_>> = self.own_indexes.iter().map(get_part).collect();
+        Some(Key::from_parts(&parts?))
     }
 }

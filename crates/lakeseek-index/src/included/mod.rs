@@ -24,7 +24,7 @@ pub(crate) use arrays::build_array;
 pub use arrays::{EncodedRows, build_key_array};
 pub use block::contains_block;
 pub use block_only::FoundRow;
-pub use column_search::{ColumnSearch, KeyCounts};
+pub use column_search::{ColumnSearch, KeyCounts, PartSources};
 pub(crate) use covering::clear_covering_columns;
 pub use covering::{CoveringDecoder, CoveringEncoder, CoveringHeader};
 pub use objects::FinishedObject;

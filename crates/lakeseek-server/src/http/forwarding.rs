@@ -97,7 +97,7 @@ struct ForwardedLookup {
     format: Format,
     request: LookupRequest,
     permission: Option<KeyPermission>,
-    binary_parts: PerKeyPart<bool>,
+    binary_parts: PerKeyPart<Option<bool>>,
 }
 
 /// The first line of a reply, as JSON. The body of an answer follows it.

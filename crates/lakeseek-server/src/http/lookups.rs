@@ -77,9 +77,8 @@ pub(super) async fn handle_lookup(
         query.caller_hash = caller.get_share_hash();
         if let Some(value) = head.headers.get(KEY_ENCODING_HEADER) {
             let encodings = value.as_bytes().split(|byte| *byte == b',');
-            query.binary_parts = encodings
-                .map(|name| name.trim_ascii() == b"base64")
-                .collect();
+            let parse_name = |name: &[u8]| (name != b"any").then_some(name == b"base64");
+            query.binary_parts = encodings.map(<[u8]>::trim_ascii).map(parse_name).collect();
         }
         query.client_round_trip = round_trip;
         let find_key_codec = || service.versions.get_last_active()?.find_key_codec();

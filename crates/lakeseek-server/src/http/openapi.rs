@@ -146,7 +146,7 @@ fn describe_request(route: Route<'_>, method: &Method, components: &mut Componen
         parameters.push(json!({"name": "index", "in": "path", "required": true, "schema": schema}));
     }
     if let Route::Lookup { operation, .. } = route {
-        let (key_name, properties) = list_parameters(operation);
+        let (key_name, mut properties) = list_parameters(operation);
         if method == Method::POST {
             let schema = json!({
                 "type": "object",
@@ -157,6 +157,8 @@ fn describe_request(route: Route<'_>, method: &Method, components: &mut Componen
             request["requestBody"] =
                 json!({"required": true, "content": {"application/json": {"schema": schema}}});
         } else {
+            // Generated clients cannot put a value of any type in a URL. They POST a list of parts.
+            properties[key_name]["type"] = "string".into();
             parameters.extend(properties.iter().map(|(name, schema)| {
                 json!({
                     "name": name,

@@ -18,8 +18,7 @@ use crate::manifest::ManifestFile;
 use crate::reader::run_concurrently;
 use crate::schema::is_same_name;
 use crate::{
-    DataFile, DeleteKind, Field, KeySet, Partition, TableError, TableReader, TableSchema,
-    TableState,
+    DataFile, DeleteKind, Partition, SearchedKeys, TableError, TableReader, TableSchema, TableState,
 };
 
 /// Why a table's storage has a file that can hold column values.
@@ -71,7 +70,7 @@ pub struct Inventory {
 }
 
 impl TableState {
-    /// Iterates over the names that the top-level column `field_id` has had.
+    /// Iterates over the names that the column or member `field_id` has had.
     pub(crate) fn iter_column_names(&self, field_id: i32) -> impl Iterator<Item = &String> {
         self.field_ids_by_name
             .iter()
@@ -124,12 +123,11 @@ impl TableState {
 
 /// Lists the data files that satisfy `is_selected` and the delete files of all
 /// snapshots, on any branch or none, and the orphans in the table's directories.
-/// Searches the metadata for `keys`.
+/// Searches the metadata for `keys`. An object has a key if it has each part for the same file.
 pub async fn list_inventory(
     reader: &TableReader,
     state: &TableState,
-    key_field: &Field,
-    keys: Arc<KeySet>,
+    keys: &SearchedKeys,
     mut is_selected: impl FnMut(&DataFile) -> bool,
 ) -> Result<Inventory, TableError> {
     let mut files = BTreeMap::<Arc<str>, InventoryFile>::new();
@@ -170,20 +168,45 @@ pub async fn list_inventory(
     let list_urls = state
         .iter_snapshots()
         .filter_map(|snapshot| snapshot.get_list_path().map(String::from));
-    let urls = snapshot_ids
-        .into_keys()
-        .filter_map(|(path, _)| path)
-        .chain(list_urls)
-        .collect();
-    let searcher = Arc::new(MetadataSearcher::new(
-        &reader.storage,
-        state,
-        key_field,
-        keys,
-    ));
-    inventory
-        .search_directories(&reader.storage, state, searcher, urls, &listed_hashes)
-        .await?;
+    let urls = BTreeSet::from_iter(
+        snapshot_ids
+            .into_keys()
+            .filter_map(|(path, _)| path)
+            .chain(list_urls),
+    );
+    let mut copies_by_part = Vec::new();
+    for (field, values) in &keys.parts {
+        let searcher = Arc::new(MetadataSearcher::new(
+            &reader.storage,
+            state,
+            field,
+            values.clone(),
+        ));
+        let (mut found, urls) = (Inventory::default(), urls.iter().cloned().collect());
+        found
+            .search_directories(&reader.storage, state, searcher, urls, &listed_hashes)
+            .await?;
+        // Every search lists the same orphans.
+        if copies_by_part.is_empty() {
+            inventory.files.append(&mut found.files);
+        }
+        inventory.errors.append(&mut found.errors);
+        copies_by_part.push(found.metadata_copies);
+    }
+    let find_copies = |key: &Key| {
+        let parts = key
+            .split_parts(copies_by_part.len())?
+            .into_iter()
+            .zip(&copies_by_part);
+        let sets = parts.map(|(part, copies)| {
+            copies
+                .get(&Key::from_bytes(part))
+                .cloned()
+                .unwrap_or_default()
+        });
+        Some((key.clone(), sets.reduce(|left, right| &left & &right)?))
+    };
+    inventory.metadata_copies = keys.keys.iter().filter_map(find_copies).collect();
     inventory
         .files
         .sort_by(|left, right| left.file.path.cmp(&right.file.path));

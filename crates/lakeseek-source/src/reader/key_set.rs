@@ -1,14 +1,46 @@
 //! The keys that a search looks for, and the row groups that can hold them.
 
 use std::collections::{BTreeSet, HashSet};
+use std::sync::Arc;
 
-use lakeseek_types::Key;
+use lakeseek_types::{Key, KeySpec};
 
 use super::row_group_filter::RowGroupFilter;
-use crate::{Field, FieldType, Scalar};
+use crate::{Field, FieldType, Scalar, TableSchema};
 
+/// The keys of a search, with the values that they have in each key column.
+pub struct SearchedKeys {
+    pub spec: KeySpec,
+    pub keys: HashSet<Key>,
+    pub parts: Vec<(Field, Arc<KeySet>)>,
+}
+
+impl SearchedKeys {
+    /// Returns `None` if `schema` lacks a part of `spec`, or one of `keys` does.
+    pub fn new(schema: &TableSchema, spec: KeySpec, keys: &[Key]) -> Option<Self> {
+        let collect_part = |(index, field_id): (usize, &i32)| {
+            let field = schema.find_column(*field_id)?.into_owned();
+            let get_part =
+                |key: &Key| Some(Key::from_bytes(key.split_parts(spec.part_count())?[index]));
+            let values: Option<Vec<_>> = keys.iter().map(get_part).collect();
+            let values = Arc::new(KeySet::new(&field, values?));
+            Some((field, values))
+        };
+        Some(Self {
+            spec,
+            keys: keys.iter().cloned().collect(),
+            parts: spec
+                .field_ids()
+                .iter()
+                .enumerate()
+                .map(collect_part)
+                .collect::<Option<_>>()?,
+        })
+    }
+}
+
+/// Values of one column.
 pub struct KeySet {
-    pub field_id: i32,
     keys: HashSet<Key>,
     pub row_group_filter: RowGroupFilter,
 }
@@ -21,7 +53,6 @@ impl KeySet {
             .map(|key| convert_key(key, &field.field_type))
             .collect();
         Self {
-            field_id: field.id,
             row_group_filter: RowGroupFilter::from_scalars(field, values.as_ref()),
             keys,
         }

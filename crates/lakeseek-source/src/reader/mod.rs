@@ -32,7 +32,7 @@ use roaring::RoaringTreemap;
 use cache::DeleteCache;
 use equality::EqualityDeletes;
 pub use equality::estimate_delete_memory;
-pub use key_set::KeySet;
+pub use key_set::{KeySet, SearchedKeys};
 use parquet_file::ParquetFile;
 pub use position::{PositionSource, PositionsByFile, VECTOR_PATH_HASH};
 

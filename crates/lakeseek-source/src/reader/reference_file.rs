@@ -63,6 +63,11 @@ impl ColumnPlan {
     pub fn list_source_columns(&self) -> &[usize] {
         self.projection.source_columns()
     }
+
+    /// Returns whether the file has the primitive or member that is output column `column`.
+    pub fn reads_stored_values(&self, column: usize) -> bool {
+        self.projection.reads_stored_values(column)
+    }
 }
 
 /// A row group that has rows.
@@ -90,6 +95,14 @@ impl ReferenceFile {
     pub fn list_column_names(&self) -> Vec<&str> {
         let fields = self.metadata.schema().fields().iter();
         fields.map(|field| field.name().as_str()).collect()
+    }
+
+    pub fn iter_leaf_names(&self) -> impl Iterator<Item = &str> {
+        self.metadata
+            .parquet_schema()
+            .columns()
+            .iter()
+            .map(|leaf| leaf.name())
     }
 
     pub fn list_row_groups(&self) -> Vec<RowGroup<'_>> {
@@ -130,9 +143,10 @@ impl ReferenceFile {
         })
     }
 
-    /// Returns `Projection::find_stored_leaf` for the first column of `plan`.
-    pub fn find_key_leaf(&self, plan: &ColumnPlan) -> Option<usize> {
-        plan.projection.find_stored_leaf(0, self.metadata.schema())
+    /// Returns `Projection::find_stored_leaf` for output column `column` of `plan`.
+    pub fn find_stored_leaf(&self, plan: &ColumnPlan, column: usize) -> Option<usize> {
+        plan.projection
+            .find_stored_leaf(column, self.metadata.schema())
     }
 
     /// Limits reading ahead to the columns `mask` of `groups`.

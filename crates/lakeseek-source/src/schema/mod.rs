@@ -184,6 +184,25 @@ impl TableSchema {
         schema
     }
 
+    /// Returns this schema with every column and struct member optional, and without defaults.
+    pub fn remove_requirements(&self) -> Self {
+        let mut schema = self.clone();
+        schema.fields.iter_mut().for_each(remove_requirements);
+        schema
+    }
+
+    /// Returns the first name that the mapping gives the field `field_id`, at any level of nesting.
+    pub fn find_mapped_name(&self, field_id: i32) -> Option<&String> {
+        let mut mappings = Vec::from_iter(&self.name_mapping);
+        while let Some(mapped) = mappings.pop() {
+            if mapped.field_id == Some(field_id) {
+                return mapped.names.first();
+            }
+            mappings.extend(mapped.fields.iter().flatten());
+        }
+        None
+    }
+
     /// Returns the schema of the batches that `plan_projection` gives for `field_ids`.
     pub fn build_arrow_schema(&self, field_ids: &[i32]) -> Result<SchemaRef, SchemaError> {
         build_arrow_schema(&self.select_fields(field_ids)?, FieldIds::Omit)
@@ -273,6 +292,13 @@ impl TableSchema {
             .chain(self.dropped_leaf_paths.iter().cloned())
             .find(|path| get_leaf(path).id == field_id)
             .ok_or(SchemaError::UnknownField { field_id })
+    }
+}
+
+fn remove_requirements(field: &mut Field) {
+    (field.is_required, field.initial_default) = (false, None);
+    if let FieldType::Struct(members) = &mut field.field_type {
+        members.iter_mut().for_each(remove_requirements);
     }
 }
 

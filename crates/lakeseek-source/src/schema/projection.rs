@@ -161,6 +161,18 @@ impl Projection {
         None
     }
 
+    /// Returns whether the file has output column `column`, which is a primitive or a path to one.
+    pub(crate) fn reads_stored_values(&self, column: usize) -> bool {
+        let mut plan = &self.columns[column];
+        while let Source::Column { conversion, .. } = &plan.source {
+            match conversion {
+                Conversion::Nested(children) if !children.is_empty() => plan = &children[0],
+                _ => return true,
+            }
+        }
+        false
+    }
+
     /// Returns whether the result of `apply` can depend on `partition_values`.
     pub fn uses_partition(&self) -> bool {
         self.columns.iter().any(FieldPlan::uses_partition)

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use lakeseek_source::{Field, TableSchema, TableState};
-use lakeseek_types::{Key, KeyType};
+use lakeseek_types::{Key, KeyCodec, KeySpec, KeyType};
 
 use super::{NodeCounts, StoreSearch};
 
@@ -30,17 +30,36 @@ pub struct Namesakes {
 }
 
 impl Namesakes {
-    /// `keys` are values of the column `key_field_id` of `served_schema`, and `key_texts` are the
+    /// `keys` are values of the columns `spec` of `served_schema`, and `key_texts` are the
     /// requested spellings.
     pub fn find(
         table: &TableState,
         served_schema: &TableSchema,
-        key_field_id: i32,
-        key_type: KeyType,
+        spec: KeySpec,
+        codec: &KeyCodec,
         keys: &[Key],
         key_texts: &[String],
     ) -> Self {
         let mut namesakes = Self::default();
+        if !served_schema.is_plain_key(spec) {
+            let fields = spec
+                .field_ids()
+                .iter()
+                .filter_map(|id| served_schema.find_column(*id));
+            let reused = fields.filter(|field| {
+                table.iter_other_types(field).next().is_some()
+                    || !table.list_namesake_columns(field.id).is_empty()
+            });
+            namesakes.errors.extend(reused.map(|field| {
+                format!(
+                    "the key column {:?} has had another type or field id, in which a key of several \
+                     columns or of a struct member is not searched",
+                    field.name
+                )
+            }));
+            return namesakes;
+        }
+        let (key_field_id, key_type) = (spec.get_leading_id(), codec.part_types()[0]);
         let list_retyped = |field_id, schema: &TableSchema| {
             let schemas = table.list_retyped_schemas(schema, field_id).into_iter();
             schemas.map(move |schema| (field_id, schema, true))

@@ -9,8 +9,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use lakeseek_metadata::VersionManifest;
 use lakeseek_source::inventory::{FileRole, InventoryFile, MetadataCopy};
 use lakeseek_source::{
-    BoundColumns, DataFile, Field, FileScan, KeyBucket, KeySet, LiveFile, TableError, TableReader,
-    TableSchema, TableState,
+    BoundColumns, DataFile, Field, FileScan, KeyBucket, LiveFile, SearchedKeys, TableError,
+    TableReader, TableSchema, TableState,
 };
 use lakeseek_storage::Storage;
 use lakeseek_types::redaction::redact_urls;
@@ -81,28 +81,30 @@ struct RowCounts {
 /// Excludes files by their proven bucket. Their key bounds can be too narrow.
 struct FileFilter<'a> {
     table: &'a TableState,
-    keys: &'a KeySet,
-    /// By the number of buckets, those of the keys.
-    buckets: HashMap<NonZero<u32>, HashSet<u32>>,
+    keys: &'a SearchedKeys,
+    /// By a key column and its number of buckets, those of the keys.
+    buckets: HashMap<(i32, NonZero<u32>), HashSet<u32>>,
 }
 
 impl FileFilter<'_> {
     fn may_hold_key(&mut self, file: &DataFile) -> bool {
-        let keys = self.keys;
-        let may_match_bucket = |bucket: KeyBucket| {
-            let list_buckets = || {
-                keys.iter()
-                    .map(|key| key.bucket_hash() % bucket.count)
-                    .collect()
+        self.keys.parts.iter().all(|(field, values)| {
+            let may_match_bucket = |bucket: KeyBucket| {
+                let list_buckets = || {
+                    values
+                        .iter()
+                        .map(|it| it.bucket_hash() % bucket.count)
+                        .collect()
+                };
+                self.buckets
+                    .entry((field.id, bucket.count))
+                    .or_insert_with(list_buckets)
+                    .contains(&bucket.index)
             };
-            self.buckets
-                .entry(bucket.count)
-                .or_insert_with(list_buckets)
-                .contains(&bucket.index)
-        };
-        self.table
-            .find_proven_bucket(file, KeySpec::from_field_id(keys.field_id), false)
-            .is_none_or(may_match_bucket)
+            self.table
+                .find_proven_bucket(file, KeySpec::from_field_id(field.id), false)
+                .is_none_or(may_match_bucket)
+        })
     }
 }
 
@@ -121,17 +123,18 @@ impl KeySearch {
             table.table_uuid == version.table_uuid,
             "the table was replaced, and the index still serves the earlier one"
         );
-        let key_field = version
-            .schema
-            .find_by_id(version.definition.key.get_leading_id());
-        let key_field = key_field.context("the served schema lacks the key column")?;
-        let search_column = async |schema: &TableSchema, field: &Field, keys: &[Key]| {
-            Self::search_column(storage, reader, table.clone(), version, schema, field, keys).await
+        let search_column = async |schema: &TableSchema, spec: KeySpec, keys: &[Key]| {
+            Self::search_column(storage, reader, table.clone(), version, schema, spec, keys).await
         };
-        let mut search = search_column(&version.schema, key_field, keys).await?;
+        let mut search = search_column(&version.schema, version.definition.key, keys).await?;
         search.errors.extend(namesakes.errors.iter().cloned());
         for column in &namesakes.columns {
-            let other = search_column(&column.schema, &column.field, &column.values).await?;
+            let other = search_column(
+                &column.schema,
+                KeySpec::from_field_id(column.field.id),
+                &column.values,
+            )
+            .await?;
             let keys = column.key_indexes.iter().map(|index| &keys[*index]);
             search.add_copies(other, column.values.iter().zip(keys));
         }
@@ -164,13 +167,15 @@ impl KeySearch {
         table: Arc<TableState>,
         version: &VersionManifest,
         schema: &TableSchema,
-        key_field: &Field,
+        spec: KeySpec,
         keys: &[Key],
     ) -> anyhow::Result<Self> {
-        let key_field_id = version.definition.key.get_leading_id();
-        let is_indexed = version.schema.find_by_id(key_field_id) == Some(key_field);
-        let has_key_id = key_field.id == key_field_id;
-        let keys = Arc::new(KeySet::new(key_field, keys.iter().cloned()));
+        let keys = SearchedKeys::new(schema, spec, keys);
+        let keys = Arc::new(keys.context("the served schema lacks the key column")?);
+        let has_key_id = spec == version.definition.key;
+        let is_served =
+            |field: &Field| version.schema.find_column(field.id).as_deref() == Some(field);
+        let is_indexed = has_key_id && keys.parts.iter().all(|(field, _)| is_served(field));
         let mut filter = FileFilter {
             table: &table,
             keys: &keys,
@@ -190,14 +195,8 @@ impl KeySearch {
                 .or_insert_with(|| file.path.clone());
             filter.may_hold_key(file)
         };
-        let inventory = lakeseek_source::inventory::list_inventory(
-            reader,
-            &table,
-            key_field,
-            keys.clone(),
-            is_selected,
-        )
-        .await?;
+        let inventory =
+            lakeseek_source::inventory::list_inventory(reader, &table, &keys, is_selected).await?;
         let mut search = Self {
             table: table.clone(),
             searched_file_count: inventory.files.len(),
@@ -306,7 +305,7 @@ async fn plan_live_scans(
 async fn count_rows(
     reader: &TableReader,
     schema: &TableSchema,
-    keys: Arc<KeySet>,
+    keys: Arc<SearchedKeys>,
     file: &InventoryFile,
     live_scans: &[FileScan],
     table: Arc<TableState>,

@@ -168,12 +168,32 @@ nextPageButton.addEventListener("click", () => {
   showNextPage?.();
 });
 
+const indexSelect = document.querySelector("select[name=index]");
+let shownKeyLabels = "Key";
+
+/** Shows one input for each key column of the selected index. */
+export function updateKeyInputs() {
+  const names = JSON.parse(indexSelect.selectedOptions[0]?.dataset.keyColumns ?? "[]");
+  const labels = names.length > 1 ? names.map((name) => `Key: ${name}`) : ["Key"];
+  if (labels.join() === shownKeyLabels) return;
+  shownKeyLabels = labels.join();
+  // One of several parts can be an empty string.
+  const properties = { name: "key", required: labels.length === 1, autocomplete: "off" };
+  document.querySelectorAll("label:has([name=key])").forEach((label) => label.remove());
+  indexSelect.parentElement.after(
+    ...labels.map((label) => createElement("label", {}, `${label} `, createElement("input", properties))),
+  );
+}
+
+indexSelect.addEventListener("change", updateKeyInputs);
 document.getElementById("lookup-form").addEventListener("input", updateButtonVisibility);
 
 document.getElementById("lookup-form").addEventListener("submit", (event) => {
   event.preventDefault();
-  const fields = [...new FormData(event.target)].filter(([, value]) => value !== "");
+  const form = new FormData(event.target);
+  const fields = [...form].filter(([name, value]) => name === "key" || value !== "");
   const { index, limit, ...parameters } = Object.fromEntries(fields);
+  if (form.getAll("key").length > 1) parameters.key = form.getAll("key");
   clearResults();
   submittedValues = readFormValues();
   const descriptions = fields.map(([name, value]) => `${name} ${JSON.stringify(value)}`);

@@ -9,6 +9,7 @@ import {
   formatDuration,
   setContent,
 } from "./common.js";
+import { updateKeyInputs } from "./lookup.js";
 
 const POLL_INTERVAL_MS = 1000;
 const POLL_TIMEOUT_MS = 10_000;
@@ -98,6 +99,14 @@ function renderIndexes(indexes) {
   if (names.join() !== [...select.options].map((option) => option.value).join()) {
     select.replaceChildren(...names.map((name) => new Option(name, name, false, name === select.value)));
   }
+  setKeyColumns(select, indexes.map((index) => index.key_columns));
+}
+
+function setKeyColumns(select, columnLists) {
+  columnLists.forEach((names, position) => {
+    if (names?.length) select.options[position].dataset.keyColumns = JSON.stringify(names);
+  });
+  updateKeyInputs();
 }
 
 function renderNodes(status) {
@@ -185,6 +194,8 @@ async function fetchStatus() {
     if (error.status === 403 && !select.length) {
       const { indexes } = await (await callApi("v1/topology")).json();
       select.append(...Object.keys(indexes).map((name) => new Option(name)));
+      const nameParts = ({ key_types }) => key_types?.map(({ type }, index) => `part ${index + 1} (${type})`);
+      setKeyColumns(select, Object.values(indexes).map(nameParts));
     }
     throw error;
   }

@@ -7,11 +7,11 @@ use std::time::SystemTime;
 use anyhow::Context;
 use aws_lc_rs::digest::{SHA256, digest};
 use futures::{StreamExt, TryStreamExt, stream};
-use lakeseek_client::{Columns, LookupRequest};
+use lakeseek_client::{Columns, KeyParts, LookupRequest};
 use lakeseek_index::included::ColumnSearch;
 use lakeseek_metadata::{NodeCopies, NodeRecord, VersionManifest};
 use lakeseek_types::redaction::redact_urls;
-use lakeseek_types::{Key, KeyType};
+use lakeseek_types::{Key, KeyCodec, KeySpec};
 use serde::Serialize;
 
 use super::keys_file::decode_line;
@@ -71,7 +71,7 @@ struct Report<'a> {
     request_id: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     line: Option<usize>,
-    /// Of `REQUEST_ID:KEY`.
+    /// Of `REQUEST_ID:KEY`. A key of several parts is a JSON array of strings, without spaces.
     key_sha256: String,
     index: String,
     table: String,
@@ -161,11 +161,17 @@ impl Verifier<'_> {
         RequestedKey { texts, line }: &RequestedKey,
     ) -> anyhow::Result<(Key, String)> {
         let Some(line) = line else {
-            return Ok((self.key_codec.parse_key(texts)?, texts[0].clone()));
+            return Ok((
+                self.key_codec.parse_key(texts)?,
+                KeyParts::from(texts.clone()).to_string(),
+            ));
         };
         let parse_line = || {
-            let text = decode_line(&texts[0], &self.key_codec)?.remove(0);
-            anyhow::Ok((self.key_codec.part_types()[0].parse_key(&text)?, text))
+            let texts = decode_line(&texts[0], &self.key_codec)?;
+            anyhow::Ok((
+                self.key_codec.parse_key(&texts)?,
+                KeyParts::from(texts).to_string(),
+            ))
         };
         parse_line().with_context(|| format!("line {line} of --keys-file"))
     }
@@ -177,11 +183,10 @@ impl Verifier<'_> {
         skips_scan: bool,
     ) -> anyhow::Result<Evidence> {
         let (mut version, mut served_row_counts) = (self.first_version.clone(), Vec::new());
-        let key_field = version
-            .schema
-            .find_by_id(version.definition.key.get_leading_id());
+        let spec = version.definition.key;
+        let key_names = version.schema.find_key_names(spec);
         let request = LookupRequest {
-            columns: key_field.map(|field| Columns::List(vec![field.name.clone()])),
+            columns: key_names.map(|names| Columns::List(names.to_vec())),
             ..self.request.clone()
         };
         let progress = Progress::start(keys.len(), "keys looked up");
@@ -195,7 +200,6 @@ impl Verifier<'_> {
         }
         drop(progress);
         let retention = self.stored.find_retention(version.version).await;
-        let key_field_id = self.first_version.definition.key.get_leading_id();
         let state = async { anyhow::Ok(self.open_source().await?.load().await?) }.await;
         let mut namesakes = Namesakes::default();
         match &state {
@@ -203,8 +207,8 @@ impl Verifier<'_> {
                 namesakes = Namesakes::find(
                     state,
                     &version.schema,
-                    key_field_id,
-                    self.key_codec.part_types()[0],
+                    spec,
+                    &self.key_codec,
                     keys,
                     key_texts,
                 );
@@ -228,7 +232,7 @@ impl Verifier<'_> {
             table = Some(search.await?);
         }
         let mut indexes = self
-            .search_indexes(key_field_id, self.key_codec.part_types()[0], false, keys)
+            .search_indexes(spec, &self.key_codec, false, keys)
             .await?;
         indexes.store.errors.extend(namesakes.errors);
         for column in namesakes
@@ -236,9 +240,10 @@ impl Verifier<'_> {
             .iter()
             .filter(|column| !column.values.is_empty())
         {
+            let codec = KeyCodec::from_iter([column.key_type]);
             let search = self.search_indexes(
-                column.field.id,
-                column.key_type,
+                KeySpec::from_field_id(column.field.id),
+                &codec,
                 column.is_retyped,
                 &column.values,
             );
@@ -255,18 +260,16 @@ impl Verifier<'_> {
         })
     }
 
-    /// Searches all indexes for `keys`, which are values of the column `key_field_id`. If
-    /// `is_retyped`, only the indexes in which it still has `key_type` can hold them.
+    /// Searches all indexes for `keys`, which are values of the columns `spec`. If
+    /// `is_retyped`, only the indexes in which they still have the types of `codec` can hold them.
     async fn search_indexes(
         &self,
-        key_field_id: i32,
-        key_type: KeyType,
+        spec: KeySpec,
+        codec: &KeyCodec,
         is_retyped: bool,
         keys: &[Key],
     ) -> anyhow::Result<IndexCopies> {
-        let scope = self
-            .classify_indexes(key_field_id, key_type, is_retyped, keys)
-            .await?;
+        let scope = self.classify_indexes(spec, codec, is_retyped, keys).await?;
         // Copies move only from the index store to nodes, so the store is searched first.
         let mut store = self.stored.find_copies(keys, &scope.excluded_names).await?;
         store.errors.extend(scope.errors);
@@ -284,8 +287,8 @@ impl Verifier<'_> {
 
     async fn classify_indexes(
         &self,
-        key_field_id: i32,
-        key_type: KeyType,
+        spec: KeySpec,
+        codec: &KeyCodec,
         is_retyped: bool,
         keys: &[Key],
     ) -> anyhow::Result<IndexScope<'_>> {
@@ -310,48 +313,46 @@ impl Verifier<'_> {
             let version = stored
                 .active
                 .filter(|version| version.table_uuid == own.table_uuid);
-            anyhow::ensure!(
-                version
-                    .as_ref()
-                    .is_none_or(|it| it.schema.is_plain_key(it.definition.key)),
-                "index {name} has a key of several columns or of a struct member, which cannot be searched"
-            );
             let has_other_type = is_retyped
                 && version
                     .as_ref()
-                    .and_then(|version| version.schema.find_by_id(key_field_id))
-                    .is_some_and(|field| field.key_type() != Some(key_type));
+                    .and_then(|version| version.schema.find_by_id(spec.get_leading_id()))
+                    .is_some_and(|field| field.key_type() != Some(codec.part_types()[0]));
             if has_other_type {
                 scope
                     .excluded_names
                     .extend(index.map(|index| index.name.as_str()));
                 continue;
             }
-            let has_same_key = name == self.index.name
-                && key_field_id == own.definition.key.get_leading_id()
+            let has_same_key = name == self.index.name && spec == own.definition.key
                 || version
                     .as_ref()
-                    .is_some_and(|version| version.definition.key.get_leading_id() == key_field_id);
-            let stores_column = |version: &VersionManifest| {
+                    .is_some_and(|version| version.definition.key == spec);
+            let stores_column = |version: &VersionManifest, field_id: i32| {
                 let definition = &version.definition;
+                let root_id = version.schema.find_root_id(field_id);
                 (index.is_none_or(|index| index.covering_rows_percent > 0.0)
                     || version.covering.sum_bytes() > 0)
                     && definition.included_columns.is_none()
-                    || definition.list_field_ids().contains(&key_field_id)
-                    || definition.iter_included_ids().any(|id| id == key_field_id)
+                    || definition.list_field_ids().contains(&field_id)
+                    || definition.iter_included_ids().any(|id| id == root_id)
             };
             // Searching an index also removes its cached rows, which can have a namesake.
-            let has_own_key = |it: &VersionManifest| {
-                it.definition.key.get_leading_id() == own.definition.key.get_leading_id()
-            };
-            let storing_version = version
-                .as_ref()
-                .filter(|it| !has_same_key && (stores_column(it) || has_own_key(it)));
-            if let Some(version) = storing_version {
-                let search = plan_column_search(version, key_field_id, key_type, keys);
-                scope
-                    .column_searches
-                    .push((name.clone(), stored.active_url, search.into()));
+            let storing_version = version.as_ref().filter(|it| {
+                let stores_key = spec.field_ids().iter().all(|id| stores_column(it, *id));
+                !has_same_key && (stores_key || it.definition.key == own.definition.key)
+            });
+            match storing_version.map(|version| plan_column_search(version, spec, codec, keys)) {
+                Some(Some(search)) => {
+                    scope
+                        .column_searches
+                        .push((name.clone(), stored.active_url, search.into()))
+                }
+                Some(None) => scope.errors.push(format!(
+                    "index {name}: its included columns or covering rows hold several of the key's \
+                     columns, or a struct with one, which are not searched"
+                )),
+                None => {}
             }
             // Another generation may have another key column.
             let reason = match version {
@@ -392,10 +393,7 @@ impl Verifier<'_> {
         let salted_key = format!("{}:{key_text}", request.request_id);
         let definition = &evidence.version.definition;
         let configured = &definition.configured;
-        let key_field = evidence
-            .version
-            .schema
-            .find_by_id(definition.key.get_leading_id());
+        let key_names = evidence.version.schema.find_key_names(definition.key);
         let table_copies = evidence
             .table
             .as_ref()
@@ -406,9 +404,10 @@ impl Verifier<'_> {
             key_sha256: hex::encode(digest(&SHA256, salted_key.as_bytes())),
             index: self.index.name.clone(),
             table: configured.table.clone(),
-            key_column: key_field
-                .map_or(&configured.key_columns[0], |field| &field.name)
-                .clone(),
+            key_column: key_names
+                .as_ref()
+                .unwrap_or(&configured.key_columns)
+                .to_string(),
             checked_at: humantime::format_rfc3339_seconds(evidence.checked_at).to_string(),
             snapshot_id: format_snapshot_id(&evidence.version),
             version: evidence.version.version,
