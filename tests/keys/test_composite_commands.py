@@ -49,9 +49,10 @@ def list_file_keys(lake: OptimizedLake) -> list[list[tuple[Any, ...]]]:
     return files
 
 
-def assert_each_key_is_in_one_file(lake: OptimizedLake) -> None:
-    key_sets = [set(keys) for keys in list_file_keys(lake)]
-    assert len(key_sets) > 1 and sum(map(len, key_sets)) == len(set().union(*key_sets))
+def assert_files_divide_the_keys(lake: OptimizedLake) -> None:
+    """Files of one bucket or key range have the same keys, and others have none in common."""
+    key_sets = {frozenset(keys) for keys in list_file_keys(lake) if keys}
+    assert len(key_sets) > 1 and sum(map(len, key_sets)) == len(frozenset().union(*key_sets))
 
 
 def test_write_creates_a_table_that_is_bucketed_by_the_last_part(
@@ -64,7 +65,7 @@ def test_write_creates_a_table_that_is_bucketed_by_the_last_part(
     key_ids = [table.schema().find_field(name).field_id for name in KEY_COLUMNS]
     assert [field.source_id for field in table.spec().fields] == key_ids[1:]
     assert [field.source_id for field in table.sort_order().fields][:2] == key_ids
-    assert_each_key_is_in_one_file(lake)
+    assert_files_divide_the_keys(lake)
     lake.assert_rows(rows)
     assert_keys_are_served(start_cluster(build_config(lake)).nodes[0], rows)
 
@@ -88,7 +89,7 @@ def test_optimize_divides_a_partition_and_repartitions(
     assert advice["current"]["reads_per_lookup"] == pytest.approx(read_count, rel=0.3)
     for arguments in (["--max-group-size=600KiB"], ["--repartition", "--buckets=2", "--yes"]):
         lake.run_json("optimize", *arguments)
-        assert_each_key_is_in_one_file(lake)
+        assert_files_divide_the_keys(lake)
     lake.assert_rows(rows)
     cluster.wait_for_snapshot(table.refresh())
     assert_keys_are_served(node, rows, columns=["track_id"])

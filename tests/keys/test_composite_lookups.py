@@ -71,7 +71,7 @@ def remove_matches(rows: pa.Table, deleted: pa.Table, columns: list[str]) -> pa.
 
 
 def test_partitioned_iceberg_table_with_renames_and_widening(
-    local_lake: Lake, start_cluster: Any
+    tmp_path: Path, local_lake: Lake, start_cluster: Any
 ) -> None:
     table = local_lake.create_table(schema=TENANT_SCHEMA)
     table.append(generate_plays(1))
@@ -82,6 +82,9 @@ def test_partitioned_iceberg_table_with_renames_and_widening(
     commit_files(table, [write_file(table, rows, (1, ("ab",)))])
     cluster = start_cluster(build_config(local_lake, **INDEXES), node_count=2)
     assert_indexes_are_served(cluster, table.scan().to_arrow().cast(TENANT_SCHEMA))
+    # Release 0.3.2 reads format version 2, and would take a member for a dropped column.
+    manifests = tmp_path.glob("index/store/indexes/*/*/versions/*")
+    assert {path.read_bytes()[:5] for path in manifests if "#" not in path.name} == {b"LSVM\x03"}
 
     table.delete("ms_played < 30000")
     with table.update_schema() as update:

@@ -89,3 +89,13 @@ def test_claims_that_leave_a_tenant_open_are_refused(
     config["auth"] = {"jwt": [build_section(issuer, **settings)]}
     result = run_command("check", "--config", start_cluster(config, 0).config_path, check=False)
     assert result.returncode != 0 and message in result.stderr
+
+
+@pytest.mark.parametrize("wider", [{"all_keys": True}, {"key_claims": {"tenant_id": "org"}}])
+def test_a_wider_section_must_not_accept_the_tokens_of_users(
+    local_lake: Lake, start_cluster: Any, issuer: Issuer, wider: dict[str, Any]
+) -> None:
+    sections = [build_section(issuer, key_claims=USER_CLAIMS), build_section(issuer, **wider)]
+    config = build_config(local_lake) | {"auth": {"jwt": sections}}
+    result = run_command("check", "--config", start_cluster(config, 0).config_path, check=False)
+    assert result.returncode != 0 and "its own audience or required_scope" in result.stderr

@@ -3,6 +3,7 @@
 import signal
 
 import pytest
+from harness.composite_keys import build_config
 from harness.long_histories import append_long_histories, assert_history_is_served
 from harness.processes import BINARY, wait_until
 from history.checker import check_history
@@ -100,3 +101,23 @@ def test_idle_index_becomes_runs_without_a_scan_and_keeps_its_cursors(lake, star
     assert node.get_rows(0, limit=1, cursor=cursor)["rows"][0]["ms_played"] == 50
     for key, history in enumerate(histories):
         assert_history_is_served(node, key, history)
+
+
+@needs_previous_release
+def test_a_key_of_two_columns_waits_for_the_format_level(
+    tmp_path, lake, history_table, start_cluster
+):
+    cluster = start_cluster(lake.build_config(), node_count=0)
+    previous = cluster.add_node(program=[PREVIOUS_BINARY])
+    cluster.wait_until_ready()
+    previous.stop(signal.SIGTERM)
+    config = build_config(lake, pairs={"key_columns": ["listener_id", "ms_played"]})
+    cluster.write_config(config | {"indexes": cluster.config["indexes"] + config["indexes"]})
+    node = cluster.add_node()
+    wait_until(lambda: "format level has risen" in node.send_get("/v1/status").text, "the block")
+    history_table.delete("listener_id = 1")
+    cluster.wait_for_snapshot(history_table, node=node)
+    manifests = list(tmp_path.glob("s3/index/store/indexes/*/*/versions/*"))
+    assert {(path.parts[-4], path.read_bytes()[:5]) for path in manifests} == {
+        ("history", b"LSVM\x02")
+    }

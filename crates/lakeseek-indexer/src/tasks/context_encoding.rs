@@ -134,3 +134,35 @@ impl<'de, L: PartList> Visitor<'de> for PartVisitor<L> {
         L::from_parts(parts).map_err(Error::custom)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Serialize, Deserialize)]
+    struct Request(#[serde(with = "WorkerDefinition")] IndexDefinition);
+
+    #[test]
+    fn one_part_has_the_layout_of_release_0_3_2_and_several_are_decoded() {
+        let mut definition = IndexDefinition {
+            key: KeySpec::from_field_id(3),
+            order_field_id: Some(2),
+            ..IndexDefinition::default()
+        };
+        definition.configured.key_columns = "id".into();
+        let encode = |definition: &IndexDefinition| {
+            postcard::to_stdvec(&Request(definition.clone())).unwrap()
+        };
+        assert_eq!(
+            encode(&definition),
+            b"\x06\x01\x04\0\0\0\0\0\0\0\0\x02id\0\0\0"
+        );
+        for (field_ids, names) in [(&[3][..], &["id"][..]), (&[5, 3], &["tenant", "user.id"])] {
+            definition.key = KeySpec::new(field_ids).unwrap();
+            let names = names.iter().map(|name| name.to_string());
+            definition.configured.key_columns = KeyNames::new(names.collect()).unwrap();
+            let Request(decoded) = postcard::from_bytes(&encode(&definition)).unwrap();
+            assert_eq!(decoded, definition);
+        }
+    }
+}

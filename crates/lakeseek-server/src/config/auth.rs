@@ -291,18 +291,32 @@ impl JwtConfig {
         Ok(())
     }
 
-    /// A token that one section refuses is tried against the next, so every token for one key must
-    /// fail a section for all keys.
+    /// A token that one section refuses is tried against the next, so every token for some keys
+    /// must fail a section that ignores one of its claims.
     fn check_overlap(&self, other: &Self) -> anyhow::Result<()> {
         let accepts_same_tokens = self.issuer == other.issuer
             && (self.audience == other.audience || self.audience_claim != other.audience_claim)
             && (self.required_scope.is_none() || self.required_scope == other.required_scope);
-        ensure!(
-            !(self.all_keys && other.key_claim.is_some() && accepts_same_tokens),
-            "a section with all_keys accepts the tokens of a section with key_claim; give it its \
-             own audience or required_scope"
-        );
-        Ok(())
+        let own_claims = Vec::from_iter(self.iter_key_claims());
+        let ignored_claim = other
+            .iter_key_claims()
+            .find(|claim| !own_claims.contains(claim));
+        match ignored_claim.filter(|_| accepts_same_tokens) {
+            Some(_) if self.all_keys => bail!(
+                "a section with all_keys accepts the tokens of a section with key_claim or key_claims; \
+                 give it its own audience or required_scope"
+            ),
+            Some(claim) if self.key_claims.is_some() || other.key_claims.is_some() => bail!(
+                "a section that does not bind the claim {claim:?} accepts the tokens of a section \
+                 that does; give it its own audience or required_scope"
+            ),
+            _ => Ok(()),
+        }
+    }
+
+    fn iter_key_claims(&self) -> impl Iterator<Item = &String> {
+        let claims = self.key_claims.iter().flat_map(|claims| claims.values());
+        claims.chain(&self.key_claim)
     }
 }
 
