@@ -131,6 +131,7 @@ async def test_refusals_are_tool_errors(node):
             ({"index": "history"}, "key is required"),
             ({"index": "history", "key": "Rashida"}, "integer"),
             ({"index": "history", "key": "7", "since": "2019-03-01"}, "since"),
+            ({"index": "history", "key": "7", "min_snapshot_id": "5"}, "min_snapshot_id is 5"),
             ({"index": "missing", "key": "7"}, "unknown_index"),
             ({"index": "unordered", "key": "7"}, "--max-rows is 40"),
         ]:

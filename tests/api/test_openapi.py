@@ -74,7 +74,11 @@ def list_parameter_names(operation):
 def test_document_matches_real_answers(node):
     document = node.get_json("/openapi.json")
     validate(document)
-    values = PARAMETER_VALUES | {"cursor": node.get_rows(7, limit=1)["next_cursor"]}
+    page = node.get_rows(7, limit=1)
+    values = PARAMETER_VALUES | {
+        "cursor": page["next_cursor"],
+        "min_snapshot_id": page["snapshot_id"],
+    }
     operations = [(path, method) for path, item in document["paths"].items() for method in item]
     assert len(operations) >= 11
     for path, method in operations:

@@ -108,6 +108,11 @@ def test_rows_pages_batch_and_summary(cluster, create_client):
     assert call_method("get_rows", "history", KEY, page_size=70).plays == list_expected(KEY)
     unknown = call_method("get_rows", "history", -5)
     assert (unknown.plays, unknown.snapshot_id) == ([], cluster.snapshot_id)
+    assert (
+        call_method("get_rows", "history", -5, min_snapshot_id=str(cluster.snapshot_id)).plays == []
+    )
+    with pytest.raises(lakeseek.RefusedError, match="min_snapshot_id is 5"):
+        call_method("get_rows", "history", KEY, min_snapshot_id=5)
 
     february = {"from_": "2019-02-01", "to": "2019-03-01T00:00:00Z"}
     options = february | {"order": "desc", "columns": ["ms_played", "listener_id"], "limit": 20}

@@ -209,6 +209,7 @@ export class Client {
       orderBy,
       timeZone,
       minVersion,
+      minSnapshotId,
       maxLagMs,
       timeoutMs = settings.timeoutMs,
       signal,
@@ -227,6 +228,7 @@ export class Client {
       order_by: orderBy,
       time_zone: timeZone,
       min_version: minVersion,
+      min_snapshot_id: minSnapshotId === undefined ? undefined : formatValue(minSnapshotId),
       max_lag_ms: maxLagMs,
       timeout_ms: timeoutMs,
     });

@@ -18,6 +18,7 @@ const OPTION_NAMES = Object.keys({
   maxConnectionsPerNode: true,
   maxLagMs: true,
   minHedgeDelayMs: true,
+  minSnapshotId: true,
   minVersion: true,
   order: true,
   orderBy: true,
@@ -37,6 +38,7 @@ export const RENAMED_PARAMETERS = [
   "order_by",
   "time_zone",
   "min_version",
+  "min_snapshot_id",
   "max_lag_ms",
   "timeout_ms",
 ];

@@ -36,6 +36,8 @@ export interface LookupOptions {
   timeZone?: string;
   /** Wait until the index has reached this version. */
   minVersion?: number;
+  /** Wait until the index serves this Iceberg snapshot or Delta Lake version, or a later one. */
+  minSnapshotId?: string | bigint | number;
   /** Refuse an answer with more lag. */
   maxLagMs?: number;
   /** Overrides the client's timeout. */

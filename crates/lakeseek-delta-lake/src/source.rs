@@ -96,6 +96,10 @@ impl TableSource for DeltaSource {
         Ok(state)
     }
 
+    fn has_ordered_snapshot_ids(&self) -> bool {
+        true
+    }
+
     fn get_resolved_address(&self, index_store: &str) -> Option<String> {
         let (storage, location) = (&self.log.storage, &self.log.location);
         let is_loaded = self.is_loaded.load(Ordering::Relaxed);

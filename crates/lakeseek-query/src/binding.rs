@@ -10,6 +10,7 @@ use lakeseek_types::OrderType;
 use tokio::sync::OnceCell;
 
 use crate::error::{ErrorCode, Result};
+use crate::min_snapshot::SnapshotWaiter;
 
 /// How a node's `order_column` relates to that of a version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -26,6 +27,7 @@ pub struct IndexBinding {
     pub(crate) configured: ConfiguredDefinition,
     source: Arc<SourceWatcher>,
     credentials: Arc<CredentialCheck>,
+    pub(crate) snapshot_waiter: SnapshotWaiter,
     /// The columns that have had the name `configured.order_column`. Loaded only after a mismatch.
     order_candidate_ids: OnceCell<Vec<i32>>,
 }
@@ -35,6 +37,7 @@ impl IndexBinding {
         Self {
             configured,
             credentials: CredentialCheck::new(source.table_source.clone()),
+            snapshot_waiter: SnapshotWaiter::new(source.table_source.clone()),
             source,
             order_candidate_ids: OnceCell::new(),
         }

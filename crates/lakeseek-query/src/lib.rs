@@ -46,6 +46,7 @@ mod limits;
 mod load_controller;
 mod load_monitor;
 mod memory;
+mod min_snapshot;
 mod missing_files;
 mod page_filter;
 mod paging;

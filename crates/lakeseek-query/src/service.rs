@@ -38,7 +38,12 @@ impl IndexService {
             Box::pin(confirm_version(self, query)).await?;
             is_late = query.arrival.elapsed() > engine.settings.reader.latency_target;
         }
-        if let Some(min_version) = query.request.min_version {
+        let mut min_version = query.request.min_version;
+        if let Some(snapshot_id) = query.request.min_snapshot_id {
+            let version = Box::pin(self.wait_for_snapshot(query, snapshot_id)).await?;
+            min_version = min_version.max(Some(version));
+        }
+        if let Some(min_version) = min_version {
             Box::pin(self.wait_for_version(query, min_version)).await?;
         }
         let flow = self.get_flow(query);
@@ -55,7 +60,7 @@ impl IndexService {
             VersionChoice::Leased(version)
             | VersionChoice::ConfirmAfter(version)
             | VersionChoice::ConfirmDuring(version)
-                if Some(version) < query.request.min_version =>
+                if Some(version) < min_version =>
             {
                 VersionChoice::Unknown
             }
@@ -83,7 +88,7 @@ impl IndexService {
         if let Some(joins) = joins {
             snapshot.add_joined_snapshots(joins.describe_snapshots()?);
         }
-        check_freshness(query, &snapshot)?;
+        check_freshness(query, &snapshot, min_version)?;
         let is_confirmed = !matches!(choice, VersionChoice::Leased(_));
         let explain = query
             .trace
@@ -191,6 +196,19 @@ impl IndexService {
         })
     }
 
+    async fn wait_for_snapshot(&self, query: &Query, snapshot_id: i64) -> Result<Version> {
+        let waiter = &self.binding.snapshot_waiter;
+        let wait = waiter.wait_for_snapshot(&self.versions, snapshot_id);
+        timeout_at(query.deadline, wait).await.unwrap_or_else(|_| {
+            let served = self.versions.get_last_active().and_then(|it| it.snapshot);
+            let served = served.map_or("none".into(), |snapshot| snapshot.id.to_string());
+            Err(ErrorCode::VersionUnavailable.with_message(format_args!(
+                "min_snapshot_id is {snapshot_id}, but the served snapshot was still {served} when \
+                 timeout_ms ended; a commit usually takes 3 to 30 s to be indexed"
+            )))
+        })
+    }
+
     async fn wait_for_version(&self, query: &Query, min_version: Version) -> Result<()> {
         let mut heads = self.head.subscribe();
         let wait = async {
@@ -225,11 +243,15 @@ pub(crate) fn check_access(snapshot: &SnapshotInfo) -> Result<()> {
     Ok(())
 }
 
-fn check_freshness(query: &Query, snapshot: &SnapshotInfo) -> Result<()> {
+fn check_freshness(
+    query: &Query,
+    snapshot: &SnapshotInfo,
+    min_version: Option<Version>,
+) -> Result<()> {
     check_access(snapshot)?;
-    if Some(snapshot.version) < query.request.min_version {
+    if Some(snapshot.version) < min_version {
         return Err(ErrorCode::VersionUnavailable.with_message(format_args!(
-            "the active version, {}, is below min_version",
+            "the active version, {}, is below min_version or min_snapshot_id",
             snapshot.version
         )));
     }

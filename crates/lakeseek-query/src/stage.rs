@@ -10,7 +10,7 @@ use tokio::time::Instant;
 /// In their usual order. A lookup of several rounds or attempts repeats some of them.
 #[derive(Clone, Copy)]
 pub(crate) enum Stage {
-    /// Waiting for the start check, `min_version` and admission.
+    /// Waiting for the start check, `min_version`, `min_snapshot_id` and admission.
     Queue,
     /// Loading the version, and planning the columns.
     Version,

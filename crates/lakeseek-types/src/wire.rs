@@ -179,6 +179,16 @@ pub struct LookupRequest {
     #[schema(value_type = Option<u64>)]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub min_version: Option<Version>,
+    /// Waits until the index serves this commit or a later one: an Iceberg snapshot id, or a Delta
+    /// Lake version.
+    #[serde(
+        default,
+        deserialize_with = "deserialize_snapshot_id",
+        serialize_with = "serialize_snapshot_id",
+        skip_serializing_if = "Option::is_none"
+    )]
+    #[schema(value_type = Option<String>)]
+    pub min_snapshot_id: Option<i64>,
     /// Refuses an answer with a higher `lag_ms`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub max_lag_ms: Option<u64>,
@@ -199,6 +209,26 @@ fn deserialize_bound<'de, D: Deserializer<'de>>(
     Option::deserialize(deserializer)?
         .map(take_bound)
         .transpose()
+}
+
+/// Takes a string, as answers have, or an integer.
+fn deserialize_snapshot_id<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<i64>, D::Error> {
+    let invalid = "min_snapshot_id must be a 64-bit integer, or a string of one";
+    let parse_id = |value| {
+        let id = take_text(value).and_then(|text| text.parse().ok());
+        id.ok_or_else(|| serde::de::Error::custom(invalid))
+    };
+    Option::deserialize(deserializer)?.map(parse_id).transpose()
+}
+
+#[expect(clippy::ref_option, reason = "serde requires this signature")]
+fn serialize_snapshot_id<S: serde::Serializer>(
+    id: &Option<i64>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    id.map(|id| id.to_string()).serialize(serializer)
 }
 
 /// The snapshot that an answer is exact for, and its freshness.

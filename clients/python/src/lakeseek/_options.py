@@ -38,6 +38,8 @@ class LookupOptions(TypedDict, total=False):
     """An IANA name, for `date_trunc`, `extract` and times without an offset. The default is UTC."""
     min_version: int | None
     """Wait until the index has reached this version."""
+    min_snapshot_id: int | str | None
+    """Wait until the index serves this Iceberg snapshot or Delta Lake version, or a later one."""
     max_lag_ms: int | None
     """Refuse an answer with more lag."""
     timeout_ms: int | None

@@ -176,6 +176,7 @@ impl Lookup<'_> {
         let service = &self.index.service;
         if query.operation == Operation::Batch
             || query.request.min_version.is_some()
+            || query.request.min_snapshot_id.is_some()
             || service.lacks_joined_version(query)
         {
             measurement.exclude_lookup();

@@ -24,6 +24,11 @@ pub trait TableSource: Send + Sync {
     /// give different addresses in different working directories, regions or accounts.
     fn get_resolved_address(&self, index_store: &str) -> Option<String>;
 
+    /// Returns whether each commit has a higher snapshot id than all earlier ones.
+    fn has_ordered_snapshot_ids(&self) -> bool {
+        false
+    }
+
     /// Identifies the directories for which the catalog has vended credentials, if it has.
     fn get_vended_hash(&self) -> Option<u64> {
         None

@@ -62,6 +62,9 @@ pub struct Arguments {
     /// Show the probe, each read and hedge, and their timing.
     #[arg(long)]
     explain: bool,
+    /// Wait, within --timeout, until this Iceberg snapshot or Delta Lake version is served, or a later one.
+    #[arg(long, allow_negative_numbers = true)]
+    min_snapshot_id: Option<i64>,
     /// Refuse the lookup after this long.
     #[arg(long, default_value = "5s")]
     timeout: humantime::Duration,
@@ -94,6 +97,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             .map(|_| Order::Desc),
         limit: arguments.limit,
         cursor: arguments.cursor,
+        min_snapshot_id: arguments.min_snapshot_id,
         explain: arguments.explain.then_some(true),
         timeout_ms: Some(arguments.timeout.as_millis().try_into()?),
         ..LookupRequest::default()

@@ -40,6 +40,9 @@ pub struct Arguments {
     connection: ConnectionArguments,
 }
 
+/// A tool has no timeout parameter, and the default would end before most commits are indexed.
+const SNAPSHOT_TIMEOUT_MS: u64 = 30_000;
+
 #[derive(schemars::JsonSchema)]
 #[schemars(untagged, inline)]
 #[expect(dead_code, reason = "it only describes `KeyText`")]
@@ -64,6 +67,9 @@ struct Selection {
     /// The user's IANA time zone, such as Europe/Stockholm, for date_trunc, extract, and dates and
     /// times without a UTC offset. The default is UTC.
     time_zone: Option<String>,
+    /// To see a commit that was just made: its snapshot id or Delta Lake version, as a string. The
+    /// call waits up to 30 s until that commit or a later one is served.
+    min_snapshot_id: Option<String>,
 }
 
 #[derive(Deserialize, schemars::JsonSchema)]
@@ -290,8 +296,13 @@ impl LookupTools {
             }
             (key, fixed_key) => key.or(fixed_key).context("the parameter key is required")?,
         };
+        let min_snapshot_id = selection.min_snapshot_id.map(|id| id.parse()).transpose();
+        let min_snapshot_id =
+            min_snapshot_id.context("min_snapshot_id must be a 64-bit integer")?;
         let request = LookupRequest {
             key: Some(KeyText(key)),
+            min_snapshot_id,
+            timeout_ms: min_snapshot_id.map(|_| SNAPSHOT_TIMEOUT_MS),
             from: selection.from,
             to: selection.to,
             time_zone: selection.time_zone,

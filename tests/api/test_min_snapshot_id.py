@@ -1,0 +1,65 @@
+"""`min_snapshot_id` waits for a commit, on Iceberg and Delta Lake tables."""
+
+import json
+
+from harness.delta_lake import DeltaLake
+from harness.lake import generate_history
+from harness.processes import run_command
+
+ROWS_PATH = "/v1/indexes/history/rows"
+TIMEOUT_MS = 120_000
+
+
+def test_an_iceberg_commit_is_awaited_and_stays_satisfied(lake, start_cluster):
+    table = lake.create_table()
+    table.append(generate_history(1))
+    cluster = start_cluster(lake.build_config())
+    nodes = [cluster.nodes[0], cluster.add_node("--roles", "serve")]
+    cluster.wait_until_ready()
+    snapshot_ids = [table.current_snapshot().snapshot_id]
+    for seed, node in enumerate(nodes, 2):
+        # The index may skip the first of these commits.
+        for _ in range(2):
+            table.append(generate_history(seed, row_count=300))
+            snapshot_ids.append(table.current_snapshot().snapshot_id)
+        answer = node.get_rows(7, min_snapshot_id=snapshot_ids[-2], timeout_ms=TIMEOUT_MS)
+        assert int(answer["snapshot_id"]) in snapshot_ids[-2:]
+
+    body = {"keys": [7, 8], "min_snapshot_id": snapshot_ids[-1], "timeout_ms": TIMEOUT_MS}
+    answer = nodes[1].send_request("POST", f"{ROWS_PATH}:batch", json=body).json()
+    assert answer["snapshot_id"] == str(snapshot_ids[-1])
+    expected_count = len(table.scan(row_filter="listener_id = 7").to_arrow())
+    for snapshot_id in snapshot_ids:
+        answer = nodes[0].get_rows(7, min_snapshot_id=snapshot_id, timeout_ms=TIMEOUT_MS)
+        assert answer["row_count"] == expected_count
+
+    table.manage_snapshots().create_branch(snapshot_ids[-1], "audit").commit()
+    table.append(generate_history(4, row_count=300), branch="audit")
+    for value, message in [
+        (table.refs()["audit"].snapshot_id, "another branch"),
+        (12345, "another branch"),
+        ("latest", "64-bit integer"),
+        (2**63, "64-bit integer"),
+    ]:
+        response = nodes[1].send_get(ROWS_PATH, key=7, min_snapshot_id=value, timeout_ms=TIMEOUT_MS)
+        assert (response.status_code, message in response.text) == (400, True), response.text
+
+    table.append(generate_history(5, row_count=300))
+    snapshot_id = str(table.current_snapshot().snapshot_id)
+    options = ["--url", nodes[1].url, "--timeout=120s", "--format=json"]
+    output = run_command("get", "history", 7, *options, "--min-snapshot-id", snapshot_id).stdout
+    assert json.loads(output)["snapshot_id"] == snapshot_id
+
+
+def test_a_delta_version_is_awaited_until_the_timeout(tmp_path, start_cluster):
+    lake = DeltaLake(tmp_path)
+    lake.write_rows(generate_history(1))
+    [node] = start_cluster(lake.build_config()).nodes
+    response = node.send_get(ROWS_PATH, key=7, min_snapshot_id=1, timeout_ms=300)
+    assert response.status_code == 503
+    assert "version_unavailable" in response.text and "was still 0" in response.text
+
+    lake.open_table().delete("listener_id = 7")
+    for version in (1, 0):
+        answer = node.get_rows(7, min_snapshot_id=version, timeout_ms=TIMEOUT_MS)
+        assert (answer["snapshot_id"], answer["rows"]) == ("1", [])
