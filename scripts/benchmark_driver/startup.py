@@ -29,7 +29,8 @@ def list_virtual_table_arguments(workload: list[str]) -> list[str]:
     for name, emulator_name in VIRTUAL_TABLE_OPTIONS.items():
         parser.add_argument(f"--{name}", dest=emulator_name, required=name == "table-size")
     values = vars(parser.parse_known_args(workload)[0])
-    return [f"--{name}={value}" for name, value in values.items() if value]
+    flags = [word for word in workload if word == "--month-partitions"]
+    return [f"--{name}={value}" for name, value in values.items() if value] + flags
 
 
 class Startup:

@@ -22,6 +22,9 @@ pub struct EmulatorOptions {
     /// The benchmark's --buckets, if it has one.
     #[arg(long = "table-buckets", value_name = "COUNT", requires = "table_size")]
     pub table_bucket_count: Option<u32>,
+    /// The benchmark's --month-partitions.
+    #[arg(long = "month-partitions", requires = "table_size")]
+    pub has_month_partitions: bool,
     /// The benchmark's --seed.
     #[arg(long, default_value_t = 1, requires = "table_size")]
     pub seed: u64,
@@ -31,7 +34,13 @@ pub struct EmulatorOptions {
 pub async fn run_emulator(options: EmulatorOptions) -> Result<()> {
     let create_files = |size: ByteSize| {
         let (row_count, bucket_count) = (options.rows_per_listener, options.table_bucket_count);
-        let table = VirtualTable::new(size.as_u64(), row_count, bucket_count, options.seed)?;
+        let table = VirtualTable::new(
+            size.as_u64(),
+            row_count,
+            bucket_count,
+            options.seed,
+            options.has_month_partitions,
+        )?;
         anyhow::Ok(Arc::new(VirtualFiles::new(table)?) as Arc<dyn VirtualObjectSource>)
     };
     let virtual_objects = options.table_size.map(create_files).transpose()?;

@@ -8,7 +8,7 @@ use crate::model::{
     BASE_PERIOD, ChangeSchedule, ChangeSpec, Column, MICROS_PER_DAY, Partitioning, Population,
     TimeRange, VirtualTable,
 };
-use crate::table::{FileLayout, TABLE_DIRECTORY};
+use crate::table::{FileLayout, SHARED_ROW_GROUP_BYTES, TABLE_DIRECTORY};
 
 /// The latency within which 99% of lookups must be answered.
 pub const LATENCY_TARGET: Duration = Duration::from_millis(60);
@@ -26,7 +26,6 @@ const HOURLY_OPTIMIZER_COUNT: usize = 4;
 /// The optimizer of `one-read` merges a bucket after appends of this share, which the index covers.
 const ONE_READ_APPENDED_FRACTION: f64 = 0.0125;
 const DEFAULT_VIRTUAL_TABLE_SIZE: bytesize::ByteSize = bytesize::ByteSize::tb(2);
-const SHARED_ROW_GROUP_BYTES: usize = 111 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, serde::Serialize)]
 #[serde(rename_all = "kebab-case")]
@@ -79,6 +78,9 @@ pub struct WorkloadOptions {
     /// Size of the table of `ravel`, which scales its keys, files and write rates [default: 2TB]
     #[arg(long, value_name = "SIZE")]
     pub table_size: Option<bytesize::ByteSize>,
+    /// Give `ravel` month partitions and the shared layout, instead of buckets and the serving layout
+    #[arg(long = "month-partitions")]
+    pub has_month_partitions: bool,
     /// Listeners in the base table [default: 1000000; 442 for long-history; 250000 for unsorted; 200000 for second-key]
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..1 << 40))]
     pub listeners: Option<u64>,
@@ -162,6 +164,7 @@ impl WorkloadOptions {
         Self {
             scenario,
             table_size: None,
+            has_month_partitions: false,
             listeners: Some(listener_count),
             rows_per_listener: None,
             buckets: None,
@@ -185,6 +188,10 @@ impl WorkloadOptions {
         anyhow::ensure!(
             is_virtual || self.table_size.is_none(),
             "--table-size applies only to ravel"
+        );
+        anyhow::ensure!(
+            is_virtual || !self.has_month_partitions,
+            "--month-partitions applies only to ravel"
         );
         for (option, is_set) in [
             ("--listeners", self.listeners.is_some()),
@@ -241,6 +248,10 @@ impl WorkloadOptions {
             .filter(|_| self.scenario == Scenario::Ravel);
         arguments
             .filter_map(|(name, value)| Some(format!("--{name}={}", value?)))
+            .chain(
+                self.has_month_partitions
+                    .then(|| "--month-partitions".into()),
+            )
             .collect()
     }
 
@@ -261,6 +272,7 @@ impl WorkloadOptions {
                     self.rows_per_listener,
                     self.buckets,
                     self.seed,
+                    self.has_month_partitions,
                 )
             })
             .transpose()?;
@@ -287,6 +299,7 @@ impl WorkloadOptions {
         if let Some(table) = &virtual_table {
             population.listener_count = table.count_listeners();
             population.bucket_count = table.bucket_count;
+            population.partitioning = table.partitioning;
         }
         let listener_bytes = population.mean_row_count * CLUSTERED_BYTES_PER_ROW;
         let hourly_listener_count =

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 /// Archive files whose numbers and ids are both consecutive, as those of one manifest are.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct ArchiveRange {
-    /// See [`VirtualTable::find_archive_number`].
+    /// See [`VirtualTable::iter_archive_numbers`].
     pub first_number: u64,
     pub first_file_id: FileId,
     pub file_count: u64,
@@ -90,8 +90,9 @@ impl FileList {
         if let FileShape::Archive { part } = file.shape {
             self.archive_sizes[part] = listed.size_bytes;
             self.archive_written_unix_ms = file.written_unix_ms;
-            let listener = file.get_listener(0, table.archive_parts[part].start);
-            let number = table.find_archive_number(listener);
+            let listener = file.get_listener(0, table.archive_parts[part].slots.start);
+            let number =
+                (table.iter_archive_numbers(listener).next()).context("the part is empty")?;
             self.add_archive_files(number, 1, listed.sequence_number);
             return Ok(());
         }

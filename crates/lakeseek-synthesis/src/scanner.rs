@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use futures::future::try_join_all;
-use lakeseek_bench::model::{INITIAL_HOUR_COUNT, VirtualTable};
+use lakeseek_bench::model::VirtualTable;
 use lakeseek_bench::table::TABLE_BUCKET;
 use lakeseek_bench::virtual_files::{FileShape, VirtualFile, VirtualFiles};
 use lakeseek_emulator::{Emulator, EmulatorConfig};
@@ -59,14 +59,12 @@ impl Scanner {
     /// Scans one file of each shape that the base snapshot of `table` can have.
     pub async fn build_templates(&self, table: &Arc<VirtualTable>) -> Result<Templates> {
         let archive_shapes = (0..table.archive_parts.len()).map(|part| FileShape::Archive { part });
-        let recent_shapes = [
-            0..INITIAL_HOUR_COUNT,
-            INITIAL_HOUR_COUNT..INITIAL_HOUR_COUNT + 1,
-        ]
-        .map(|hours| FileShape::Recent {
-            hours,
-            erased_count: 0,
-        });
+        let hour_count = table.initial_hour_count;
+        let recent_shapes =
+            [0..hour_count, hour_count..hour_count + 1].map(|hours| FileShape::Recent {
+                hours,
+                erased_count: 0,
+            });
         let tasks = archive_shapes.chain(recent_shapes).map(|shape| {
             let (table, files) = (table.clone(), self.files.clone());
             tokio::spawn(build_template(self.indexer.clone(), files, table, shape))

@@ -121,7 +121,7 @@ impl Synthesizer {
         listener: VirtualListener,
     ) -> Result<(VirtualFile, Arc<FileRecord>)> {
         let (table, ranges) = (&*self.table, &self.archive_ranges);
-        let number = table.find_archive_number(listener);
+        let number = (table.iter_archive_numbers(listener).next()).context("the slot is absent")?;
         let range = ranges[..ranges.partition_point(|range| range.first_number <= number)]
             .last()
             .filter(|range| number < range.first_number + range.file_count);

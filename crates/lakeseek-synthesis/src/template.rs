@@ -79,7 +79,8 @@ pub fn probe_file(
 pub fn list_listener_numbers(table: &VirtualTable, shape: &FileShape) -> Range<ListenerNumber> {
     match shape {
         FileShape::Archive { part } => {
-            table.archive_parts[*part].start as u32..table.archive_parts[*part].end as u32
+            let slots = &table.archive_parts[*part].slots;
+            slots.start as u32..slots.end as u32
         }
         FileShape::Recent { .. } => 0..table.cohorts_per_bucket * SLOT_COUNT as u32,
     }

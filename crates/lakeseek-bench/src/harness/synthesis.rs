@@ -91,8 +91,13 @@ impl SynthesisSpec {
             "--compared-percent is {compared_percent}, which is not from 0 to 100"
         );
         let table = workload.schedule.virtual_table.clone();
+        let table = table.context("only the index of ravel can be synthesized")?;
+        ensure!(
+            table.has_files_by_slot(),
+            "an index cannot be synthesized with --month-partitions, or for under 2000 --rows-per-listener"
+        );
         Ok(Self {
-            table: table.context("only the index of ravel can be synthesized")?,
+            table,
             schedule: workload.schedule.clone(),
             config_path: config_path.to_owned(),
             endpoint: options.parts.endpoint.clone(),

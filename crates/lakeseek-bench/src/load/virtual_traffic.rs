@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use super::traffic::{HotRanks, KeyClass, TrafficMix};
 use crate::model::{
-    BASE_PERIOD, Column, MICROS_PER_DAY, Random, SLOT_COUNT, Stream, TimeRange, VirtualListener,
-    VirtualTable,
+    Column, MICROS_PER_DAY, Random, SLOT_COUNT, Stream, TimeRange, VirtualListener, VirtualTable,
 };
 use crate::oracle::{Query, QueryKey};
 
@@ -54,7 +53,10 @@ impl VirtualTrafficSampler {
         };
         let query = if random.sample_percent(self.mix.window_percent) {
             let period = TimeRange {
-                end: BASE_PERIOD.end,
+                end: (self
+                    .table
+                    .get_recent_period(&(0..self.table.initial_hour_count)))
+                .end,
                 ..self.table.get_archive_period()
             };
             let window_micros = (window_hours * MICROS_PER_DAY as f64 / 24.0) as i64;

@@ -25,6 +25,5 @@ pub use replacements::ReplaceSnapshots;
 pub use series::Series;
 pub use time_range::{BASE_PERIOD, MICROS_PER_DAY, TimeRange};
 pub use virtual_table::{
-    ARCHIVE_PART_COUNT, INITIAL_HOUR_COUNT, SLOT_COUNT, VirtualListener, VirtualTable,
-    compute_duration_mask,
+    ARCHIVE_PART_COUNT, SLOT_COUNT, VirtualListener, VirtualTable, compute_duration_mask,
 };

@@ -34,6 +34,20 @@ pub enum Partitioning {
     Day,
 }
 
+impl Partitioning {
+    /// Returns the Iceberg partition value of a row in `bucket` with `played_at`.
+    pub fn get_partition(self, bucket: u32, played_at: i64) -> i32 {
+        match self {
+            Self::Bucket => bucket as i32,
+            Self::Month => {
+                let time = DateTime::from_timestamp_micros(played_at).unwrap_or_default();
+                (time.year() - 1970) * 12 + time.month0() as i32
+            }
+            Self::Day => (played_at / MICROS_PER_DAY) as i32,
+        }
+    }
+}
+
 /// The parameters that determine every row of the base table, and the file that holds it.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Population {
@@ -68,12 +82,7 @@ impl Population {
 
     /// Returns the Iceberg partition value of a row in `bucket` with `played_at`.
     pub fn get_partition(&self, bucket: u32, played_at: i64) -> i32 {
-        let time = DateTime::from_timestamp_micros(played_at).unwrap_or_default();
-        match self.partitioning {
-            Partitioning::Bucket => bucket as i32,
-            Partitioning::Month => (time.year() - 1970) * 12 + time.month0() as i32,
-            Partitioning::Day => (played_at / MICROS_PER_DAY) as i32,
-        }
+        self.partitioning.get_partition(bucket, played_at)
     }
 
     /// Returns the period of the base table.

@@ -161,20 +161,23 @@ impl ArchiveManifests {
         sizes: &FileSizes,
         manifest: &mut ManifestFile,
     ) -> Result<Vec<u8>> {
-        let (mut block, mut row_count, mut buckets) = (Vec::new(), 0, [i32::MAX, 0]);
+        let (mut block, mut row_count, mut bounds) = (Vec::new(), 0, [i32::MAX, 0]);
         for number in numbers.clone() {
             let file = self.get_file(number);
             let summary = file.summarize_rows(&self.model, sizes[&file.shape]);
-            let (url, bucket) = (file.format_url(&self.model), file.bucket as i32);
+            let (url, partition) = (
+                file.format_url(&self.model),
+                file.get_partition(&self.model),
+            );
             write_entry(
                 &mut block,
                 manifest.added_snapshot_id,
                 &url,
-                bucket,
+                partition,
                 &summary,
             );
             row_count += summary.record_count;
-            buckets = [buckets[0].min(bucket), buckets[1].max(bucket)];
+            bounds = [bounds[0].min(partition), bounds[1].max(partition)];
         }
         let mut output = header.to_vec();
         write_long(&mut output, (numbers.end - numbers.start) as i64);
@@ -186,8 +189,8 @@ impl ArchiveManifests {
         manifest.partitions = Some(vec![FieldSummary {
             contains_null: false,
             contains_nan: Some(false),
-            lower_bound: Some(Datum::int(buckets[0]).to_bytes()?),
-            upper_bound: Some(Datum::int(buckets[1]).to_bytes()?),
+            lower_bound: Some(Datum::int(bounds[0]).to_bytes()?),
+            upper_bound: Some(Datum::int(bounds[1]).to_bytes()?),
         }]);
         Ok(output)
     }
@@ -218,7 +221,13 @@ async fn encode_manifest_list(
 
 /// Appends an added data file, in the `manifest_entry` schema of the `iceberg` crate. An optional
 /// field starts with 1 if it is present, and is 0 otherwise.
-fn write_entry(output: &mut Vec<u8>, snapshot_id: i64, url: &str, bucket: i32, file: &FileSummary) {
+fn write_entry(
+    output: &mut Vec<u8>,
+    snapshot_id: i64,
+    url: &str,
+    partition: i32,
+    file: &FileSummary,
+) {
     let write_longs =
         |output: &mut _, values: &[i64]| values.iter().for_each(|it| write_long(output, *it));
     let write_map = |output: &mut _,
@@ -241,7 +250,7 @@ fn write_entry(output: &mut Vec<u8>, snapshot_id: i64, url: &str, bucket: i32, f
         output,
         &[
             1,
-            bucket.into(),
+            partition.into(),
             file.record_count as i64,
             file.size_bytes as i64,
         ],

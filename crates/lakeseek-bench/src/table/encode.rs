@@ -6,17 +6,19 @@ use anyhow::Result;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use arrow::error::ArrowError;
+use bytes::Bytes;
 use lakeseek_layout::writer::{
     ClusteredWriter, Compression, FileSummary, MAX_PAGED_DICTIONARY_BYTES, WriterOptions,
     ZstdLevel, count_pages,
 };
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
-use parquet::file::properties::WriterProperties;
+use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterPropertiesBuilder};
 
 use super::batch::{PAYLOAD_COLUMN, SCHEMA, WIDE_SCHEMA, build_batch, build_wide_batch};
 use crate::model::{Column, Play};
 
+pub const SHARED_ROW_GROUP_BYTES: usize = 111 << 10;
 const BATCH_ROW_COUNT: usize = 8_192;
 /// Spark's row groups are set by row count. These are the measured sizes of a row in `monthly`.
 const UNPAGED_BYTES_PER_ROW: usize = 35;
@@ -57,20 +59,44 @@ pub fn encode_file(
             encode_clustered_file(plays, &options, output)
         }
         FileLayout::Stock | FileLayout::Shared { .. } | FileLayout::Unsorted => {
-            let mut writer = ArrowWriter::try_new_with_options(
-                output,
-                layout.get_schema(),
-                build_java_options(layout)?,
-            )?;
-            for batch in build_batches(plays, layout == FileLayout::Unsorted) {
-                writer.write(&batch?)?;
-            }
-            Ok(FileSummary::from_metadata(
-                &writer.finish()?,
-                writer.bytes_written() as u64,
-            ))
+            encode_java_file(plays, layout, build_java_properties(layout)?, output)
         }
     }
+}
+
+/// Returns a file of the default shared layout, in which the values of `listener_id` and `ms_played`
+/// can be replaced.
+pub fn encode_shared_template(plays: impl Iterator<Item = Play>) -> Result<Bytes> {
+    let layout = FileLayout::Shared {
+        row_group_bytes: SHARED_ROW_GROUP_BYTES,
+    };
+    let [key, duration] = [Column::ListenerId, Column::MsPlayed].map(Column::get_name);
+    let properties = build_java_properties(layout)?
+        .set_column_compression(key.into(), Compression::UNCOMPRESSED)
+        .set_column_compression(duration.into(), Compression::UNCOMPRESSED)
+        .set_column_statistics_enabled(duration.into(), EnabledStatistics::None);
+    let mut file = Vec::new();
+    encode_java_file(plays, layout, properties, &mut file)?;
+    Ok(file.into())
+}
+
+fn encode_java_file(
+    plays: impl Iterator<Item = Play>,
+    layout: FileLayout,
+    properties: WriterPropertiesBuilder,
+    output: impl Write + Send,
+) -> Result<FileSummary> {
+    let options = ArrowWriterOptions::new()
+        .with_properties(properties.build())
+        .with_skip_arrow_metadata(true);
+    let mut writer = ArrowWriter::try_new_with_options(output, layout.get_schema(), options)?;
+    for batch in build_batches(plays, layout == FileLayout::Unsorted) {
+        writer.write(&batch?)?;
+    }
+    Ok(FileSummary::from_metadata(
+        &writer.finish()?,
+        writer.bytes_written() as u64,
+    ))
 }
 
 pub fn encode_clustered_file(
@@ -109,7 +135,7 @@ pub fn build_clustered_options() -> WriterOptions {
 }
 
 /// Sets the `parquet` crate up as Iceberg's Java writer is for `layout`.
-fn build_java_options(layout: FileLayout) -> Result<ArrowWriterOptions> {
+fn build_java_properties(layout: FileLayout) -> Result<WriterPropertiesBuilder> {
     let mut properties = WriterProperties::builder()
         .set_compression(Compression::ZSTD(ZstdLevel::try_new(3)?))
         .set_max_row_group_row_count(None)
@@ -143,7 +169,5 @@ fn build_java_options(layout: FileLayout) -> Result<ArrowWriterOptions> {
     for column in plain_columns {
         properties = properties.set_column_dictionary_enabled(column.into(), false);
     }
-    Ok(ArrowWriterOptions::new()
-        .with_properties(properties.build())
-        .with_skip_arrow_metadata(true))
+    Ok(properties)
 }

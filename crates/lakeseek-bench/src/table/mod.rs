@@ -19,7 +19,10 @@ mod writer;
 pub use base::generate_base_files;
 pub use batch::{SCHEMA, build_batch};
 pub use delta_log::{DeltaChange, DeltaLogWriter};
-pub use encode::{FileLayout, build_clustered_options, encode_clustered_file, encode_file};
+pub use encode::{
+    FileLayout, SHARED_ROW_GROUP_BYTES, build_clustered_options, encode_clustered_file,
+    encode_file, encode_shared_template,
+};
 use lakeseek_iceberg::catalog::{Catalog, CatalogConfig};
 use lakeseek_storage::{Storage, StorageConfig};
 pub use live::LiveTable;

@@ -22,13 +22,11 @@ use super::archive_manifests::ArchiveManifests;
 use super::create::define_table;
 use super::upload::Uploader;
 use super::{TABLE_NAME, TableEndpoints};
-use crate::model::{
-    ChangeSchedule, CommitKind, CommitNumber, INITIAL_HOUR_COUNT, Partitioning, VirtualTable,
-};
+use crate::model::{ChangeSchedule, CommitKind, CommitNumber, VirtualTable};
 use crate::scenario::Workload;
 use crate::virtual_files::{FileShape, VirtualFile};
 
-/// A listener has up to three delete files. That of its archive file takes 100 MB to encode.
+/// The delete file of a whole history takes 100 MB to encode.
 const DELETE_CONCURRENCY: usize = 12;
 
 /// A recent file in the current snapshot.
@@ -73,7 +71,7 @@ impl VirtualWriter {
         let mut writer = Self {
             uploader: Uploader {
                 storage: table.storage().clone(),
-                partitioning: Partitioning::Bucket,
+                partitioning: model.partitioning,
             },
             schedule: workload.schedule,
             table,
@@ -93,7 +91,7 @@ impl VirtualWriter {
         let mut change = writer.start_change(0);
         for bucket in 0..writer.model.bucket_count {
             writer
-                .add_recent_file(bucket, 0..INITIAL_HOUR_COUNT, 0, &mut change)
+                .add_recent_file(bucket, 0..writer.model.initial_hour_count, 0, &mut change)
                 .await?;
         }
         let appends = 0..writer.model.count_changes(CommitKind::Append, 0);
@@ -183,7 +181,7 @@ impl VirtualWriter {
     ) -> Result<()> {
         for number in numbers {
             let (bucket, earlier_count) = self.model.locate_change(number);
-            let hour = INITIAL_HOUR_COUNT + earlier_count;
+            let hour = self.model.initial_hour_count + earlier_count;
             self.add_recent_file(bucket, hour..hour + 1, commit, change)
                 .await?;
         }
@@ -223,13 +221,15 @@ impl VirtualWriter {
         let model = self.model.clone();
         let mut deletes = Vec::new();
         for listener in numbers.map(|number| model.get_erased_listener(number)) {
-            let number = model.find_archive_number(listener);
-            if let Some(index) = self.archive.find_manifest(number) {
-                (change.unaffected_manifests).remove(&self.archive_manifest_paths[index]);
+            let mut archive_files = Vec::new();
+            for number in model.iter_archive_numbers(listener) {
+                if let Some(index) = self.archive.find_manifest(number) {
+                    (change.unaffected_manifests).remove(&self.archive_manifest_paths[index]);
+                }
+                archive_files.push(self.archive.get_file(number));
             }
-            let archive_file = self.archive.get_file(number);
             let live_files = self.recent_files[listener.bucket as usize].iter();
-            for file in live_files.map(|live| &live.file).chain([&archive_file]) {
+            for file in live_files.map(|live| &live.file).chain(&archive_files) {
                 deletes.push((
                     file.clone(),
                     file.format_url(&self.model),
@@ -239,9 +239,9 @@ impl VirtualWriter {
         }
         deletes.retain(|(_, _, positions)| !positions.is_empty());
         let uploads = stream::iter(deletes).map(|(file, url, positions)| {
-            let uploader = self.uploader.clone();
+            let (uploader, partition) = (self.uploader.clone(), file.get_partition(&model));
             async move {
-                let upload = uploader.upload_position_deletes(file.bucket as i32, &url, positions);
+                let upload = uploader.upload_position_deletes(partition, &url, positions);
                 anyhow::Ok((file, upload.await?))
             }
         });
@@ -273,6 +273,12 @@ impl VirtualWriter {
             },
             written_unix_ms: Utc::now().timestamp_millis() as u64,
         };
+        let last_time = file.get_period(&self.model).end - 1;
+        ensure!(
+            self.model.partitioning.get_partition(bucket, last_time)
+                == file.get_partition(&self.model),
+            "the appends have filled the newest month; use a larger --table-size or a shorter run"
+        );
         change.added_files.push(self.describe_file(&file).await?);
         self.recent_files[bucket as usize].push(LiveFile {
             file,
@@ -292,7 +298,7 @@ impl VirtualWriter {
         }
         let summary = file.summarize_rows(&self.model, self.sizes_by_shape[&file.shape]);
         Ok(NewFile::new(url, FileContent::Data, summary)
-            .with_partition([Literal::int(file.bucket as i32)]))
+            .with_partition([Literal::int(file.get_partition(&self.model))]))
     }
 
     async fn commit_change(

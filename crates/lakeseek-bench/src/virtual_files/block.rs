@@ -1,4 +1,4 @@
-//! Turns the clustered writer's encoding of one cohort into row groups that fit every cohort.
+//! Turns a real writer's encoding of one cohort into row groups that fit every cohort.
 
 use std::ops::Range;
 
@@ -6,12 +6,13 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use lakeseek_layout::writer::{ColumnEncoding, ColumnOptions, Compression};
 use lakeseek_types::varint::read_varint;
-use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaDataReader};
+use parquet::file::metadata::{ColumnChunkMetaData, PageIndexPolicy, ParquetMetaDataReader};
+use parquet::file::page_index::offset_index::PageLocation;
 
 use super::footer::{ChunkLocation, write_row_group};
 use super::fragment::{Fragment, Patch};
-use crate::model::{Column, Play};
-use crate::table::{build_clustered_options, encode_clustered_file};
+use crate::model::{Column, Partitioning, Play};
+use crate::table::{build_clustered_options, encode_clustered_file, encode_shared_template};
 
 /// The header of a Thrift `i32` field whose id follows that of the previous field.
 const NEXT_INTEGER_FIELD: u8 = 0x15;
@@ -34,17 +35,25 @@ impl std::fmt::Debug for Block {
 
 impl Block {
     /// `plays` are in order, and have their slot as `listener_id`.
-    pub fn encode(plays: impl Iterator<Item = Play>) -> Result<Self> {
+    pub fn encode(plays: impl Iterator<Item = Play>, partitioning: Partitioning) -> Result<Self> {
         let mut slots = Vec::new();
-        let file = encode_template(plays.inspect(|play| slots.push(play.listener_id as u8)))?;
-        let metadata = ParquetMetaDataReader::new().parse_and_finish(&file)?;
+        let plays = plays.inspect(|play| slots.push(play.listener_id as u8));
+        let file = encode_template(plays, partitioning)?;
+        let reader =
+            ParquetMetaDataReader::new().with_offset_index_policy(PageIndexPolicy::Optional);
+        let metadata = reader.parse_and_finish(&file)?;
         let mut block = Self::default();
         block.data.bytes.reserve_exact(file.len());
-        for row_group in metadata.row_groups() {
+        for (group_index, row_group) in metadata.row_groups().iter().enumerate() {
             let slots = &slots[block.row_count as usize..][..row_group.num_rows() as usize];
+            let offset_indexes = metadata.offset_index().and_then(|it| it.get(group_index));
+            let duration_index = offset_indexes.and_then(|it| it.get(Column::MsPlayed as usize));
+            let duration_pages = duration_index.map_or(&[][..], |it| it.page_locations());
             let chunks = row_group.columns().iter().zip(Column::ALL);
             let locations = chunks
-                .map(|(chunk, column)| block.copy_chunk(&file, chunk, column, slots))
+                .map(|(chunk, column)| {
+                    block.copy_chunk(&file, chunk, column, slots, duration_pages)
+                })
                 .collect::<Result<Vec<_>>>()?;
             write_row_group(&mut block.footer, row_group, &locations, slots);
             let start = locations[0].range.start as u64;
@@ -54,13 +63,15 @@ impl Block {
         Ok(block)
     }
 
-    /// `slots` has the slot of each row of `chunk`.
+    /// `slots` has the slot of each row of `chunk`. `duration_pages` is empty if `ms_played` has one
+    /// page and no offset index.
     fn copy_chunk(
         &mut self,
         file: &[u8],
         chunk: &ColumnChunkMetaData,
         column: Column,
         slots: &[u8],
+        duration_pages: &[PageLocation],
     ) -> Result<ChunkLocation> {
         let (offset, length) = chunk.byte_range();
         let (dictionary_page, data_pages) = file[offset as usize..][..length as usize]
@@ -80,14 +91,16 @@ impl Block {
         }
         let data_page_start = data.bytes.len();
         if column == Column::MsPlayed {
-            // The column has no nulls, so a plain page ends with one value for each row.
-            copy_page_without_checksum(data_pages, &mut data.bytes)?;
-            let mut offset = data.bytes.len() - size_of::<u32>() * slots.len();
-            for run in runs {
-                let (slot, value_count) = (run[0], run.len() as u32);
-                data.add_patch(offset, Patch::Durations { slot, value_count });
-                offset += size_of::<u32>() * run.len();
+            let (mut pages, mut slots, mut first_row) = (data_pages, slots, 0);
+            for (page, next) in duration_pages.iter().zip(duration_pages.iter().skip(1)) {
+                let row_count = (next.first_row_index - first_row) as usize;
+                let page = pages.split_off(..page.compressed_page_size as usize);
+                let (page, slots) = (page.zip(slots.split_off(..row_count)))
+                    .context("a page is outside its chunk")?;
+                copy_durations(page, slots, data)?;
+                first_row = next.first_row_index;
             }
+            copy_durations(pages, slots, data)?;
         } else {
             data.bytes.extend_from_slice(data_pages);
         }
@@ -98,8 +111,27 @@ impl Block {
     }
 }
 
-/// Returns a file of the default layout, except that the patched columns are not compressed.
-pub fn encode_template(plays: impl Iterator<Item = Play>) -> Result<Bytes> {
+/// `ms_played` has no nulls, so its plain `page` ends with one value for each of `slots`.
+fn copy_durations(page: &[u8], slots: &[u8], output: &mut Fragment) -> Result<()> {
+    copy_page_without_checksum(page, &mut output.bytes)?;
+    let mut offset = output.bytes.len() - size_of::<u32>() * slots.len();
+    for run in slots.chunk_by(u8::eq) {
+        let (slot, value_count) = (run[0], run.len() as u32);
+        output.add_patch(offset, Patch::Durations { slot, value_count });
+        offset += size_of::<u32>() * run.len();
+    }
+    Ok(())
+}
+
+/// Returns a file of the serving layout, or with time partitions of the shared layout, except that
+/// the patched columns are not compressed.
+pub fn encode_template(
+    plays: impl Iterator<Item = Play>,
+    partitioning: Partitioning,
+) -> Result<Bytes> {
+    if partitioning != Partitioning::Bucket {
+        return encode_shared_template(plays);
+    }
     let mut options = build_clustered_options();
     for (column, encoding) in [
         (Column::ListenerId, ColumnEncoding::Dictionary),
@@ -132,11 +164,12 @@ fn copy_page_without_checksum(page: &[u8], output: &mut Vec<u8>) -> Result<()> {
         _kind,
         _uncompressed_size,
         Some((body_bytes, checksum_start)),
-        Some((_, checksum_end)),
+        checksum,
     ] = fields
     else {
-        anyhow::bail!("a page header does not start with its kind, two sizes and a checksum");
+        anyhow::bail!("a page header does not start with its kind and two sizes");
     };
+    let checksum_end = checksum.map_or(checksum_start, |(_, end)| end);
     let (next_field, remainder) = page[checksum_end..]
         .split_first()
         .context("truncated page")?;
@@ -148,7 +181,7 @@ fn copy_page_without_checksum(page: &[u8], output: &mut Vec<u8>) -> Result<()> {
     );
     output.extend_from_slice(&page[..checksum_start]);
     // The high four bits are the difference from the previous field's id.
-    output.push(next_field + (1 << 4));
+    output.push(next_field + (u8::from(checksum.is_some()) << 4));
     output.extend_from_slice(remainder);
     Ok(())
 }

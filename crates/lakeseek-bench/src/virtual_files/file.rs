@@ -6,13 +6,14 @@ use lakeseek_layout::writer::{ColumnSummary, FileSummary};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
-use crate::model::{Column, Partitioning, SLOT_COUNT, VirtualListener, VirtualTable};
+use crate::model::{Column, Partitioning, SLOT_COUNT, TimeRange, VirtualListener, VirtualTable};
 use crate::table::format_file_path;
 
 /// Files of one shape have the same size, and differ only in their patched values.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum FileShape {
-    /// The archived rows of one of [`VirtualTable::archive_parts`], for one cohort.
+    /// The archived rows of one of [`VirtualTable::archive_parts`], for
+    /// [`VirtualTable::cohorts_per_file`] cohorts.
     Archive { part: usize },
     /// The rows of `hours` for all cohorts of a bucket. The first `erased_count` cohorts lack the
     /// erasable slot.
@@ -32,19 +33,26 @@ pub struct VirtualFile {
 }
 
 impl VirtualFile {
-    /// `number` is a result of [`VirtualTable::find_archive_number`].
+    /// `number` is an item of [`VirtualTable::iter_archive_numbers`].
     pub fn from_archive_number(table: &VirtualTable, number: u64, written_unix_ms: u64) -> Self {
-        let (part_count, bucket_count) = (
-            table.archive_parts.len() as u64,
-            u64::from(table.bucket_count),
-        );
+        let (bucket, first_cohort, part) = table.locate_archive_file(number);
         Self {
-            bucket: (number / part_count % bucket_count) as u32,
-            first_cohort: (number / part_count / bucket_count) as u32,
-            shape: FileShape::Archive {
-                part: (number % part_count) as usize,
-            },
+            bucket,
+            first_cohort,
+            shape: FileShape::Archive { part },
             written_unix_ms,
+        }
+    }
+
+    /// Returns the file's Iceberg partition value.
+    pub fn get_partition(&self, table: &VirtualTable) -> i32 {
+        (table.partitioning).get_partition(self.bucket, self.get_period(table).start)
+    }
+
+    pub fn get_period(&self, table: &VirtualTable) -> TimeRange {
+        match &self.shape {
+            FileShape::Archive { part } => table.archive_parts[*part].period,
+            FileShape::Recent { hours, .. } => table.get_recent_period(hours),
         }
     }
 
@@ -62,8 +70,11 @@ impl VirtualFile {
         };
         let description = format!("{}-{contents}", self.written_unix_ms);
         let hash = hash_description(table, self.bucket, &description);
-        let stem = format!("{hash:032x}-{description}");
-        format_file_path(Partitioning::Bucket, self.bucket as i32, &stem)
+        let stem = match table.partitioning {
+            Partitioning::Bucket => format!("{hash:032x}-{description}"),
+            _ => format!("{hash:032x}-{}-{description}", self.bucket),
+        };
+        format_file_path(table.partitioning, self.get_partition(table), &stem)
     }
 
     pub fn format_url(&self, table: &VirtualTable) -> String {
@@ -78,8 +89,12 @@ impl VirtualFile {
     /// Like [`Self::parse_path`], but checks neither the directory nor the hash.
     pub(super) fn parse_fields(table: &VirtualTable, path: &str) -> Option<Self> {
         let (directory, name) = path.strip_suffix(".parquet")?.rsplit_once('/')?;
-        let bucket = directory.rsplit_once('=')?.1.parse().ok()?;
         let mut fields = name.split('-').skip(1);
+        let bucket = match table.partitioning {
+            Partitioning::Bucket => directory.rsplit_once('=')?.1,
+            _ => fields.next()?,
+        };
+        let bucket = bucket.parse().ok()?;
         let written_unix_ms = fields.next()?.parse().ok()?;
         let numbers: Vec<u32> = fields
             .map(|field| field.parse().ok())
@@ -126,10 +141,8 @@ impl VirtualFile {
     fn count_rows_before(&self, table: &VirtualTable, cohort: u32, end_slot: usize) -> u64 {
         let (hours, erased_count) = match &self.shape {
             FileShape::Archive { part } => {
-                let slots = table.archive_parts[*part].start..end_slot;
-                return slots
-                    .map(|slot| table.get_archive_series(slot).row_count)
-                    .sum();
+                let part = &table.archive_parts[*part];
+                return part.count_rows_before(cohort - self.first_cohort, end_slot);
             }
             FileShape::Recent {
                 hours,
@@ -151,18 +164,14 @@ impl VirtualFile {
 
     /// Returns the row count, and bounds of the key and the order column.
     pub fn summarize_rows(&self, table: &VirtualTable, size_bytes: u64) -> FileSummary {
-        let (cohort_count, slots, period) = match &self.shape {
+        let (cohort_count, slots) = match &self.shape {
             FileShape::Archive { part } => (
-                1,
-                table.archive_parts[*part].clone(),
-                table.get_archive_period(),
+                table.cohorts_per_file,
+                table.archive_parts[*part].slots.clone(),
             ),
-            FileShape::Recent { hours, .. } => (
-                table.cohorts_per_bucket,
-                0..SLOT_COUNT,
-                VirtualTable::get_recent_period(hours),
-            ),
+            FileShape::Recent { .. } => (table.cohorts_per_bucket, 0..SLOT_COUNT),
         };
+        let period = self.get_period(table);
         let first = self.get_listener(0, slots.start);
         let last = self.get_listener(cohort_count - 1, slots.end - 1);
         let summarize_column = |column: Column, [lower, upper]: [i64; 2]| ColumnSummary {

@@ -13,7 +13,7 @@ use parquet::file::metadata::{ColumnChunkMetaData, RowGroupMetaData};
 
 use super::block::encode_template;
 use super::fragment::{Fragment, Patch};
-use crate::model::Column;
+use crate::model::{Column, Partitioning};
 
 pub const MAGIC: &[u8] = b"PAR1";
 /// `FileMetaData.num_rows` of 0, and the header of the field `row_groups`.
@@ -157,12 +157,13 @@ fn write_chunk_metadata(
 /// Returns the bytes of a file between its data and its first `RowGroup`, and those after its last
 /// one. The `RowGroup`s take `row_group_bytes`.
 pub fn encode_envelope(
+    partitioning: Partitioning,
     row_count: u64,
     row_group_count: u64,
     row_group_bytes: u64,
 ) -> Result<(Vec<u8>, Vec<u8>)> {
     // The schema and the fields after the row groups are those of a file without rows.
-    let empty_file = encode_template(std::iter::empty())?;
+    let empty_file = encode_template(std::iter::empty(), partitioning)?;
     let metadata = &empty_file[MAGIC.len()..empty_file.len() - size_of::<u32>() - MAGIC.len()];
     let position = metadata
         .windows(EMPTY_FILE_FIELDS.len())

@@ -8,6 +8,7 @@ use anyhow::Result;
 use super::block::Block;
 use super::footer::{MAGIC, encode_envelope};
 use super::fragment::{Fragment, Patch};
+use crate::model::Partitioning;
 
 /// One copy of `block` for each of `cohorts`, which are relative to the file's first cohort.
 #[derive(Clone, Debug)]
@@ -47,7 +48,7 @@ pub struct Layout {
 }
 
 impl Layout {
-    pub(super) fn new(runs: &[BlockRun]) -> Result<Self> {
+    pub(super) fn new(runs: &[BlockRun], partitioning: Partitioning) -> Result<Self> {
         let mut layout = Self::default();
         layout.push_section(Section::Constant(MAGIC.to_vec().into()));
         let mut footers = Vec::new();
@@ -65,6 +66,7 @@ impl Layout {
                 .sum()
         };
         let (head, tail) = encode_envelope(
+            partitioning,
             sum_blocks(|block| block.row_count),
             sum_blocks(|block| block.row_groups.len() as u64),
             footers.iter().map(Section::count_bytes).sum(),

@@ -13,6 +13,7 @@ mod layout;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::io;
 use std::num::NonZeroUsize;
 use std::ops::Range;
@@ -21,6 +22,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
 use lakeseek_emulator::{VirtualObject, VirtualObjectSource};
+use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 
 use crate::model::{SLOT_COUNT, TimeRange, VirtualTable};
@@ -53,20 +55,16 @@ impl VirtualFiles {
     /// Encodes the archive of one cohort, which stays in memory, on all cores.
     pub fn new(table: VirtualTable) -> Result<Self> {
         let thread_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
-        let blocks = encode_archive(&table, thread_count)?;
-        let build_layout = |slots: &Range<usize>| {
-            let runs = blocks[slots.clone()].iter().map(|block| BlockRun {
-                block: block.clone(),
-                cohorts: 0..1,
+        let build_layout = |blocks: Vec<Arc<Block>>| {
+            let runs = blocks.into_iter().map(|block| BlockRun {
+                block,
+                cohorts: 0..table.cohorts_per_file,
             });
-            Layout::new(&Vec::from_iter(runs)).map(Arc::new)
+            Layout::new(&Vec::from_iter(runs), table.partitioning).map(Arc::new)
         };
+        let parts = encode_archive(&table, thread_count)?.into_iter();
         Ok(Self {
-            archive_layouts: table
-                .archive_parts
-                .iter()
-                .map(build_layout)
-                .collect::<Result<_>>()?,
+            archive_layouts: parts.map(build_layout).collect::<Result<_>>()?,
             table: Arc::new(table),
             recent_layouts: Cache::new(CACHE_CAPACITY),
             recent_blocks: Cache::new(CACHE_CAPACITY),
@@ -93,7 +91,7 @@ impl VirtualFiles {
                     let block = self.get_recent_block(hours, has_erasable_slot)?;
                     Ok(BlockRun { block, cohorts })
                 });
-            Layout::new(&runs.collect::<Result<Vec<_>>>()?).map(Arc::new)
+            Layout::new(&runs.collect::<Result<Vec<_>>>()?, self.table.partitioning).map(Arc::new)
         })
     }
 
@@ -109,36 +107,45 @@ impl VirtualFiles {
                             .map(move |hour| table.get_hour_series(slot, hour))
                     });
                 let plays = series.flat_map(|series| series.generate_plays(TimeRange::ALL));
-                Block::encode(plays).map(Arc::new)
+                Block::encode(plays, table.partitioning).map(Arc::new)
             })
     }
 }
 
-/// Returns one block for each slot.
-fn encode_archive(table: &VirtualTable, thread_count: usize) -> Result<Vec<Arc<Block>>> {
-    let mut slots = Vec::from_iter(0..SLOT_COUNT);
-    slots.sort_by_key(|&slot| table.get_archive_series(slot).row_count);
-    let (slots, blocks) = (
-        parking_lot::Mutex::new(slots),
-        parking_lot::Mutex::new(Vec::new()),
-    );
-    let take_largest_slot = || slots.lock().pop();
+/// Returns the blocks of each of `table.archive_parts`.
+fn encode_archive(table: &VirtualTable, thread_count: usize) -> Result<Vec<Vec<Arc<Block>>>> {
+    let mut tasks = Vec::new();
+    for (index, part) in table.archive_parts.iter().enumerate() {
+        // A file of one cohort can have a block for each slot, which gives more threads work.
+        let step = if table.has_files_by_slot() {
+            1
+        } else {
+            SLOT_COUNT
+        };
+        let starts = part.slots.clone().step_by(step);
+        tasks.extend(starts.map(|start| (index, start..start + step)));
+    }
+    tasks.sort_by_key(|(_, slots)| table.get_archive_series(slots.start).row_count);
+    let (tasks, blocks) = (Mutex::new(tasks), Mutex::new(BTreeMap::new()));
+    let take_largest_task = || tasks.lock().pop();
     std::thread::scope(|scope| {
         for _ in 0..thread_count {
             scope.spawn(|| {
-                while let Some(slot) = take_largest_slot() {
-                    let plays = table
-                        .get_archive_series(slot)
-                        .generate_plays(TimeRange::ALL);
-                    let block = Block::encode(plays).map(Arc::new);
-                    blocks.lock().push((slot, block));
+                while let Some((index, slots)) = take_largest_task() {
+                    let (key, period) = ((index, slots.start), table.archive_parts[index].period);
+                    let plays = slots
+                        .flat_map(|slot| table.get_archive_series(slot).generate_plays(period));
+                    let block = Block::encode(plays, table.partitioning);
+                    blocks.lock().insert(key, block);
                 }
             });
         }
     });
-    let mut blocks = blocks.into_inner();
-    blocks.sort_by_key(|(slot, _)| *slot);
-    blocks.into_iter().map(|(_, block)| block).collect()
+    let mut parts = vec![Vec::new(); table.archive_parts.len()];
+    for ((index, _), block) in blocks.into_inner() {
+        parts[index].push(Arc::new(block?));
+    }
+    Ok(parts)
 }
 
 impl VirtualObjectSource for VirtualFiles {

@@ -9,62 +9,68 @@ use bytes::Bytes;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 
 use super::*;
-use crate::model::{INITIAL_HOUR_COUNT, Play, Random, Stream};
+use crate::model::{Play, Random, Stream};
 use crate::table::{SCHEMA, build_batch};
 
-static FILES: LazyLock<VirtualFiles> = LazyLock::new(|| {
-    VirtualFiles::new(VirtualTable::new(110_000_000, Some(5_000), Some(3), 1).unwrap()).unwrap()
+/// The default layout, short histories, and month partitions.
+static VARIANTS: LazyLock<[VirtualFiles; 3]> = LazyLock::new(|| {
+    [(110, 5_000, false), (7, 300, false), (210, 8_000, true)].map(
+        |(megabytes, row_count, has_months)| {
+            let table = VirtualTable::new(
+                megabytes * 1_000_000,
+                Some(row_count),
+                Some(3),
+                1,
+                has_months,
+            );
+            VirtualFiles::new(table.unwrap()).unwrap()
+        },
+    )
 });
 
-fn list_sample_files() -> [VirtualFile; 4] {
-    let build_recent_shape = |hours, erased_count| FileShape::Recent {
-        hours,
-        erased_count,
-    };
-    [
-        (2, FileShape::Archive { part: 3 }),
-        (0, build_recent_shape(0..30, 0)),
-        (0, build_recent_shape(0..30, 2)),
-        (
-            0,
-            build_recent_shape(INITIAL_HOUR_COUNT - 1..INITIAL_HOUR_COUNT, 3),
-        ),
-    ]
-    .map(|(first_cohort, shape)| VirtualFile {
-        bucket: 2,
-        first_cohort,
-        shape,
-        written_unix_ms: 1_800_000_000_000,
-    })
+fn iter_samples() -> impl Iterator<Item = (&'static VirtualFiles, VirtualFile)> {
+    (VARIANTS.iter()).flat_map(|files| list_sample_files(&files.table).map(|file| (files, file)))
 }
 
-fn read_file(file: &VirtualFile) -> (Arc<dyn VirtualObject>, Bytes) {
-    let object = FILES.open_object(&file.format_path(&FILES.table)).unwrap();
+fn list_sample_files(table: &VirtualTable) -> [VirtualFile; 4] {
+    let build_recent_file = |hours, erased_count| VirtualFile {
+        bucket: 2,
+        first_cohort: 0,
+        shape: FileShape::Recent {
+            hours,
+            erased_count,
+        },
+        written_unix_ms: 1_800_000_000_000,
+    };
+    let end_hour = table.initial_hour_count;
+    [
+        VirtualFile::from_archive_number(table, table.count_archive_files() - 1, 1_800_000_000_000),
+        build_recent_file(0..end_hour.min(30), 0),
+        build_recent_file(0..end_hour.min(30), 2),
+        build_recent_file(end_hour - 1..end_hour, 3),
+    ]
+}
+
+fn read_file(files: &VirtualFiles, file: &VirtualFile) -> (Arc<dyn VirtualObject>, Bytes) {
+    let object = files.open_object(&file.format_path(&files.table)).unwrap();
     let mut bytes = vec![0; object.get_size() as usize];
     object.read_bytes(0, &mut bytes);
     (object, bytes.into())
 }
 
 /// Also checks that `locate_rows` has the positions of each listener.
-fn list_expected_plays(file: &VirtualFile) -> Vec<Play> {
-    let table = &FILES.table;
-    let (cohort_count, slots, period, erased_count) = match &file.shape {
+fn list_expected_plays(table: &VirtualTable, file: &VirtualFile) -> Vec<Play> {
+    let (cohort_count, slots, erased_count) = match &file.shape {
         FileShape::Archive { part } => (
-            1,
-            table.archive_parts[*part].clone(),
-            table.get_archive_period(),
+            table.cohorts_per_file,
+            table.archive_parts[*part].slots.clone(),
             0,
         ),
-        FileShape::Recent {
-            hours,
-            erased_count,
-        } => (
-            table.cohorts_per_bucket,
-            0..SLOT_COUNT,
-            VirtualTable::get_recent_period(hours),
-            *erased_count,
-        ),
+        FileShape::Recent { erased_count, .. } => {
+            (table.cohorts_per_bucket, 0..SLOT_COUNT, *erased_count)
+        }
     };
+    let period = file.get_period(table);
     let mut plays = Vec::new();
     for cohort in 0..cohort_count {
         for slot in slots.clone() {
@@ -85,14 +91,14 @@ fn list_expected_plays(file: &VirtualFile) -> Vec<Play> {
 
 #[test]
 fn files_have_the_rows_and_the_statistics_of_the_model() {
-    assert_eq!(FILES.table.cohorts_per_bucket, 3);
-    for file in list_sample_files() {
-        let (object, bytes) = read_file(&file);
+    for (files, file) in iter_samples() {
+        assert_eq!(files.table.cohorts_per_bucket, 3);
+        let (object, bytes) = read_file(files, &file);
         let builder = ParquetRecordBatchReaderBuilder::try_new(bytes).unwrap();
         let metadata = builder.metadata().clone();
         let batches: Vec<_> = builder.build().unwrap().map(Result::unwrap).collect();
         let rows = concat_batches(&batches[0].schema(), &batches).unwrap();
-        let expected = build_batch(&list_expected_plays(&file)).unwrap();
+        let expected = build_batch(&list_expected_plays(&files.table, &file)).unwrap();
         for (index, field) in SCHEMA.fields().iter().enumerate() {
             let column = arrow::compute::cast(rows.column(index), field.data_type()).unwrap();
             assert!(
@@ -101,7 +107,7 @@ fn files_have_the_rows_and_the_statistics_of_the_model() {
                 field.name()
             );
         }
-        let summary = file.summarize_rows(&FILES.table, object.get_size());
+        let summary = file.summarize_rows(&files.table, object.get_size());
         assert_eq!(summary.record_count, rows.num_rows() as u64);
         assert_eq!(metadata.file_metadata().num_rows(), rows.num_rows() as i64);
 
@@ -125,8 +131,8 @@ fn files_have_the_rows_and_the_statistics_of_the_model() {
 #[test]
 fn every_range_equals_its_part_of_the_whole_file() {
     let mut random = Random::new(1, Stream::Traffic, 0);
-    for file in list_sample_files() {
-        let (object, bytes) = read_file(&file);
+    for (files, file) in iter_samples() {
+        let (object, bytes) = read_file(files, &file);
         let mut offset = 0;
         while offset < bytes.len() {
             let length = (1 + random.sample_below(40) as usize).min(bytes.len() - offset);
@@ -144,15 +150,19 @@ fn every_range_equals_its_part_of_the_whole_file() {
 
 #[test]
 fn only_paths_with_the_hash_of_this_table_are_files() {
-    let other_table = VirtualTable::new(110_000_000, Some(5_000), Some(3), 2).unwrap();
-    for file in list_sample_files() {
-        let path = file.format_path(&FILES.table);
+    for (files, file) in iter_samples() {
+        let mut other_table = (*files.table).clone();
+        other_table.seed += 1;
+        let path = file.format_path(&files.table);
         assert_eq!(
-            VirtualFile::parse_path(&FILES.table, &path),
+            VirtualFile::parse_path(&files.table, &path),
             Some(file.clone())
         );
-        assert!(!FILES.contains_path(&path.replace("bucket=2", "bucket=1")));
-        assert!(!FILES.contains_path(&path.replace(".parquet", "0.parquet")));
-        assert!(!FILES.contains_path(&file.format_path(&other_table)));
+        let other_path = path
+            .replace("bucket=2", "bucket=1")
+            .replace("month=2", "month=1");
+        assert!(!files.contains_path(&other_path));
+        assert!(!files.contains_path(&path.replace(".parquet", "0.parquet")));
+        assert!(!files.contains_path(&file.format_path(&other_table)));
     }
 }

@@ -1,10 +1,11 @@
 //! Listener ids that ascend within a bucket, and that Iceberg's transform assigns to that bucket.
 //!
 //! The high half of an id encodes the listener's position. The low half is the one value that gives
-//! the id a chosen hash: for a fixed high half, MurmurHash3 is a bijection of the low half.
+//! the id a chosen hash: for a fixed high half, MurmurHash3 is a bijection of the low half. With month
+//! partitions the hash is random, and the ids also ascend from one bucket to the next.
 
 use super::{SLOT_COUNT, VirtualTable};
-use crate::model::{Random, Stream, mix_bits};
+use crate::model::{Partitioning, Random, Stream, mix_bits};
 
 /// `ms_played` is below 2^19, and stays so.
 const DURATION_MASK_BITS: u32 = 18;
@@ -49,7 +50,17 @@ impl VirtualTable {
         let position = u64::from(listener.cohort) * POSITIONS_PER_COHORT + listener.slot as u64;
         let (bucket, bucket_count) = (u64::from(listener.bucket), u64::from(self.bucket_count));
         let mut random = Random::new(self.seed, Stream::ListenerId, bucket << 32 | position);
-        let stride = (1 << 32) / (u64::from(self.cohorts_per_bucket) * POSITIONS_PER_COHORT);
+        let bucket_length = u64::from(self.cohorts_per_bucket) * POSITIONS_PER_COHORT;
+        let (position, position_count, bucket, bucket_count) = match self.partitioning {
+            Partitioning::Bucket => (position, bucket_length, bucket, bucket_count),
+            _ => (
+                bucket * bucket_length + position,
+                bucket_count * bucket_length,
+                0,
+                1,
+            ),
+        };
+        let stride = (1 << 32) / position_count;
         // Inverting the sign bit keeps the order of the positions among signed ids.
         let high = (position * stride + random.sample_below(stride)) as u32 ^ 1 << 31;
         let hash = bucket + bucket_count * random.sample_below((1 << 31) / bucket_count);

@@ -7,6 +7,7 @@
 //! Rows are either in the *archive*, which never changes, or in one of the *recent hours*, which
 //! are numbered from the end of the archive. Appends add further hours.
 
+mod archive;
 mod keys;
 mod schedule;
 #[cfg(test)]
@@ -15,24 +16,31 @@ mod tests;
 use std::ops::Range;
 
 use super::{
-    BASE_PERIOD, CommitNumber, MICROS_PER_DAY, Play, Random, Series, Stream, TimeRange, mix_bits,
+    BASE_PERIOD, CommitNumber, MICROS_PER_DAY, Partitioning, Play, Random, Series, Stream,
+    TimeRange, mix_bits,
 };
+pub use archive::ArchivePart;
 pub use keys::{VirtualListener, compute_duration_mask};
 
-/// A cohort's histories fill [`ARCHIVE_PART_COUNT`] files of about 450 MB.
+/// In the default table, a cohort's histories fill [`ARCHIVE_PART_COUNT`] files of about 450 MB.
 pub const SLOT_COUNT: usize = 84;
 pub const ARCHIVE_PART_COUNT: usize = 4;
 /// The recent hours before the first append. A bucket's rows of these hours take about 450 MB.
-pub const INITIAL_HOUR_COUNT: u32 = 140;
+const INITIAL_HOUR_COUNT: u32 = 140;
 /// 21 MB per listener.
 pub const DEFAULT_MEAN_ROW_COUNT: u64 = (21e6 / BYTES_PER_ROW) as u64;
 
 /// Measured, footers included.
 const BYTES_PER_ROW: f64 = 29.7;
+const SHARED_BYTES_PER_ROW: f64 = 35.0;
 const MICROS_PER_HOUR: i64 = MICROS_PER_DAY / 24;
 const DEFAULT_HOUR_COUNT: i64 = (BASE_PERIOD.end - BASE_PERIOD.start) / MICROS_PER_HOUR;
 const MEAN_HOURLY_ROWS: f64 = DEFAULT_MEAN_ROW_COUNT as f64 / DEFAULT_HOUR_COUNT as f64;
-const RECENT_START: i64 = BASE_PERIOD.end - INITIAL_HOUR_COUNT as i64 * MICROS_PER_HOUR;
+/// Shorter histories have a quarter of their hours among the recent ones, and share their files.
+const MIN_LONG_HISTORY_ROW_COUNT: u64 = 2_000;
+const ARCHIVE_FILE_BYTES: f64 = 450e6;
+/// Has the longest archive.
+const CALENDAR: TimeRange = TimeRange::from_years(2010, 2027);
 /// In a recent hour, a listener has a multiple of this many rows.
 const SESSION_ROW_COUNT: u64 = 20;
 const ACTIVITY_SIGMA: f64 = 1.0;
@@ -40,7 +48,7 @@ const ACTIVITY_SIGMA: f64 = 1.0;
 const DEFAULT_COHORTS_PER_BUCKET: f64 = 127.5;
 const MAX_COHORTS_PER_BUCKET: f64 = 1_000.0;
 const MAX_BUCKET_COUNT: f64 = 65_536.0;
-const MEAN_ROW_COUNT_RANGE: std::ops::RangeInclusive<u64> = 2_000..=2 * DEFAULT_MEAN_ROW_COUNT;
+const MEAN_ROW_COUNT_RANGE: std::ops::RangeInclusive<u64> = 100..=2 * DEFAULT_MEAN_ROW_COUNT;
 
 /// The parameters that determine every row, file and change of the virtual table.
 #[derive(Clone, Debug, PartialEq)]
@@ -48,11 +56,18 @@ pub struct VirtualTable {
     pub seed: u64,
     pub bucket_count: u32,
     pub cohorts_per_bucket: u32,
-    /// The slots of each of a cohort's archive files.
-    pub archive_parts: [Range<usize>; ARCHIVE_PART_COUNT],
+    /// With months, the files have the shared layout, and a bucket is a range of ids.
+    pub partitioning: Partitioning,
+    /// Divides `cohorts_per_bucket`.
+    pub cohorts_per_file: u32,
+    pub archive_parts: Vec<ArchivePart>,
+    /// The recent hours before the first append.
+    pub initial_hour_count: u32,
     /// The only slot whose listeners are erased. It has the median activity.
     pub erasable_slot: usize,
     archive_hour_count: u64,
+    /// The end of the archive.
+    recent_start: i64,
     /// The mean rows per hour of each slot.
     hourly_rows: Vec<f64>,
 }
@@ -65,13 +80,19 @@ impl VirtualTable {
         mean_row_count: Option<u64>,
         bucket_count: Option<u32>,
         seed: u64,
+        has_month_partitions: bool,
     ) -> anyhow::Result<Self> {
         let mean_row_count = mean_row_count.unwrap_or(DEFAULT_MEAN_ROW_COUNT);
         anyhow::ensure!(
             MEAN_ROW_COUNT_RANGE.contains(&mean_row_count),
             "--rows-per-listener is {mean_row_count}, but a virtual table needs {MEAN_ROW_COUNT_RANGE:?}"
         );
-        let cohort_bytes = (SLOT_COUNT as f64 * mean_row_count as f64 * BYTES_PER_ROW).round();
+        let partitioning = match has_month_partitions {
+            true => Partitioning::Month,
+            false => Partitioning::Bucket,
+        };
+        let cohort_row_count = SLOT_COUNT as f64 * mean_row_count as f64;
+        let cohort_bytes = (cohort_row_count * get_bytes_per_row(partitioning)).round();
         let cohort_count = table_bytes as f64 / cohort_bytes;
         let default_bucket_count = (cohort_count / DEFAULT_COHORTS_PER_BUCKET).round().max(1.0);
         let bucket_count = bucket_count.map_or(default_bucket_count, f64::from);
@@ -84,37 +105,77 @@ impl VirtualTable {
              {MAX_BUCKET_COUNT} buckets of 1 to {MAX_COHORTS_PER_BUCKET} times that"
         );
         let quantiles = list_hourly_rows();
-        let (hourly_rows, archive_parts) = assign_slots(&quantiles);
+        let (hourly_rows, slot_ranges) = assign_slots(&quantiles);
         let median = quantiles[SLOT_COUNT / 2];
-        Ok(Self {
+        let hour_count = (mean_row_count as f64 / MEAN_HOURLY_ROWS).round() as u32;
+        let is_long = mean_row_count >= MIN_LONG_HISTORY_ROW_COUNT;
+        let initial_hour_count = if is_long {
+            INITIAL_HOUR_COUNT
+        } else {
+            hour_count / 4
+        };
+        let mut table = Self {
             seed,
             bucket_count: bucket_count as u32,
             cohorts_per_bucket: cohorts_per_bucket as u32,
-            archive_parts,
+            partitioning,
+            cohorts_per_file: 1,
+            archive_parts: Vec::new(),
+            initial_hour_count,
             erasable_slot: hourly_rows
                 .iter()
                 .take_while(|rows| **rows != median)
                 .count(),
-            archive_hour_count: (mean_row_count as f64 / MEAN_HOURLY_ROWS).round() as u64
-                - u64::from(INITIAL_HOUR_COUNT),
+            archive_hour_count: (hour_count - initial_hour_count).into(),
+            // A file of recent hours must stay within one month.
+            recent_start: match has_month_partitions {
+                true => BASE_PERIOD.end,
+                false => BASE_PERIOD.end - i64::from(initial_hour_count) * MICROS_PER_HOUR,
+            },
             hourly_rows,
-        })
+        };
+        let period = table.get_archive_period();
+        let parts = match partitioning {
+            Partitioning::Bucket if is_long => slot_ranges.map(|slots| (slots, period)).to_vec(),
+            Partitioning::Bucket => vec![(0..SLOT_COUNT, period)],
+            _ => (CALENDAR.split_by_month().into_iter())
+                .filter(|month| month.end > period.start)
+                .map(|month| {
+                    (
+                        0..SLOT_COUNT,
+                        TimeRange {
+                            start: month.start.max(period.start),
+                            ..month
+                        },
+                    )
+                })
+                .collect(),
+        };
+        if has_month_partitions || !is_long {
+            let bucket_bytes = cohorts_per_bucket * cohort_bytes / parts.len() as f64;
+            let file_count = (bucket_bytes / ARCHIVE_FILE_BYTES)
+                .round()
+                .clamp(1.0, cohorts_per_bucket);
+            table.cohorts_per_file = (cohorts_per_bucket / file_count).round() as u32;
+            table.cohorts_per_bucket = table.cohorts_per_file * file_count as u32;
+        }
+        let build_part = |(slots, period)| ArchivePart::new(&table, slots, period);
+        table.archive_parts = parts.into_iter().map(build_part).collect();
+        anyhow::ensure!(
+            !has_month_partitions || table.count_listeners() < 1 << 31,
+            "a virtual table with month partitions has under 2^31 listeners, not {}",
+            table.count_listeners()
+        );
+        Ok(table)
+    }
+
+    /// Returns whether each archive file has some whole histories of one cohort, as by default.
+    pub fn has_files_by_slot(&self) -> bool {
+        self.archive_parts[0].slots.len() < SLOT_COUNT
     }
 
     pub fn count_cohorts(&self) -> u64 {
         u64::from(self.bucket_count) * u64::from(self.cohorts_per_bucket)
-    }
-
-    pub fn count_archive_files(&self) -> u64 {
-        self.count_cohorts() * ARCHIVE_PART_COUNT as u64
-    }
-
-    /// Returns the number of the archive file that has the rows of `listener`. The files are
-    /// numbered by cohort, then bucket, then part.
-    pub fn find_archive_number(&self, listener: VirtualListener) -> u64 {
-        let bucket_count = u64::from(self.bucket_count);
-        let cohort_number = u64::from(listener.cohort) * bucket_count + u64::from(listener.bucket);
-        cohort_number * ARCHIVE_PART_COUNT as u64 + self.find_archive_part(listener.slot) as u64
     }
 
     pub fn count_listeners(&self) -> u64 {
@@ -125,18 +186,13 @@ impl VirtualTable {
     pub fn count_rows(&self) -> u64 {
         let count_slot_rows = |slot| {
             self.get_archive_series(slot).row_count
-                + self.count_recent_rows(slot, &(0..INITIAL_HOUR_COUNT))
+                + self.count_recent_rows(slot, &(0..self.initial_hour_count))
         };
         self.count_cohorts() * (0..SLOT_COUNT).map(count_slot_rows).sum::<u64>()
     }
 
     pub fn estimate_bytes(&self) -> u64 {
-        (self.count_rows() as f64 * BYTES_PER_ROW) as u64
-    }
-
-    /// Returns the index in `archive_parts` of the part that has `slot`.
-    fn find_archive_part(&self, slot: usize) -> usize {
-        (self.archive_parts).partition_point(|slots| slots.end <= slot)
+        (self.count_rows() as f64 * get_bytes_per_row(self.partitioning)) as u64
     }
 
     pub fn get_hourly_rows(&self, slot: usize) -> f64 {
@@ -145,15 +201,15 @@ impl VirtualTable {
 
     pub fn get_archive_period(&self) -> TimeRange {
         TimeRange {
-            start: RECENT_START - self.archive_hour_count as i64 * MICROS_PER_HOUR,
-            end: RECENT_START,
+            start: self.recent_start - self.archive_hour_count as i64 * MICROS_PER_HOUR,
+            end: self.recent_start,
         }
     }
 
-    pub fn get_recent_period(hours: &Range<u32>) -> TimeRange {
+    pub fn get_recent_period(&self, hours: &Range<u32>) -> TimeRange {
         TimeRange {
-            start: RECENT_START + i64::from(hours.start) * MICROS_PER_HOUR,
-            end: RECENT_START + i64::from(hours.end) * MICROS_PER_HOUR,
+            start: self.recent_start + i64::from(hours.start) * MICROS_PER_HOUR,
+            end: self.recent_start + i64::from(hours.end) * MICROS_PER_HOUR,
         }
     }
 
@@ -173,7 +229,7 @@ impl VirtualTable {
         Series {
             seed: Random::new(archive.seed, Stream::Commit, hour.into()).sample_bits(),
             row_count: self.count_recent_rows(slot, &(hour..hour + 1)),
-            period: Self::get_recent_period(&(hour..hour + 1)),
+            period: self.get_recent_period(&(hour..hour + 1)),
             ..archive
         }
     }
@@ -230,7 +286,7 @@ impl VirtualTable {
         range: TimeRange,
         commit: CommitNumber,
     ) -> impl Iterator<Item = Series> {
-        let find_hour = |time: i64| time.saturating_sub(RECENT_START).max(0) / MICROS_PER_HOUR;
+        let find_hour = |time: i64| time.saturating_sub(self.recent_start).max(0) / MICROS_PER_HOUR;
         let hour_count = self.count_hours(listener.bucket, commit);
         let hours = find_hour(range.start)..(find_hour(range.end) + 1).min(hour_count.into());
         let series = self.has_rows(listener, commit).then(move || {
@@ -240,6 +296,13 @@ impl VirtualTable {
                 .chain([self.get_archive_series(listener.slot)])
         });
         series.into_iter().flatten()
+    }
+}
+
+fn get_bytes_per_row(partitioning: Partitioning) -> f64 {
+    match partitioning {
+        Partitioning::Bucket => BYTES_PER_ROW,
+        _ => SHARED_BYTES_PER_ROW,
     }
 }
 

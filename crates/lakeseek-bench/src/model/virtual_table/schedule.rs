@@ -7,7 +7,7 @@
 
 use std::ops::Range;
 
-use super::{INITIAL_HOUR_COUNT, VirtualListener, VirtualTable};
+use super::{VirtualListener, VirtualTable};
 use crate::model::{ChangeSchedule, CommitKind, CommitNumber};
 
 /// Of 420 million listeners, this is 5% a year.
@@ -65,7 +65,7 @@ impl VirtualTable {
 
     /// Counts the recent hours that `bucket` has at `commit`.
     pub fn count_hours(&self, bucket: u32, commit: CommitNumber) -> u32 {
-        INITIAL_HOUR_COUNT + self.count_bucket_changes(CommitKind::Append, bucket, commit)
+        self.initial_hour_count + self.count_bucket_changes(CommitKind::Append, bucket, commit)
     }
 
     pub fn count_erased_cohorts(&self, bucket: u32, commit: CommitNumber) -> u32 {
