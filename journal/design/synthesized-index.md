@@ -32,15 +32,45 @@ Patching a key's encoded body would be faster still, but the benchmark would nee
 | An import command in the product | Rejected: a special case for a benchmark |
 | **Act as the first leader, with public functions** | Chosen. `format_store`, `FileTracker::diff`, `Cluster` and `Publisher` write the record, ledger, tracker and head. The nodes see a cluster that has restarted |
 
-The version has no ledger position, so the nodes' leader publishes another at once. It is activated only after every part has succeeded, because a shard without a manifest is a valid empty shard.
+The version has no ledger position, so the nodes' leader publishes another at once. It is activated only after every shard is stored, because a shard without a manifest is a valid empty shard.
 
 The code is a crate of its own. The oracle's crate then still depends on no code of the index, and need not be rebuilt after each change of the server.
 
 ## The comparison
 
-Each part runs the real indexer on its share of a random 0.1% of the files, and at least one of each shape. An emulator in its own process serves them, so they cross no network. The fingerprint, and the file record and entries of every key, must equal the synthesized ones. It found one mistake: the indexer records no ETag of a file below 1 MiB.
+Workers run the real indexer on a random 0.1% of the files, and at least one of each shape. An emulator in its own process serves them, so they cross no network. The fingerprint, and the file record and entries of every key, must equal the synthesized ones. It found one mistake: the indexer records no ETag of a file below 1 MiB.
 
 It compares what is passed to the shard's merge, not the stored shard. Lookups check those, with the CRC of every range that they read.
+
+## The queue
+
+The first design gave each host a fixed share, by its cores, and any failure ended all of them. That worked twice on 45 machines, and [failed three times](../measurements/where-the-time-goes.md) on 381. On 45, the median host was done after 182 s and the slowest after 237.
+
+| Option | Result |
+|---|---|
+| Fixed shares with retries | A dead host still ends the run, and all wait for the slowest |
+| Claims as conditional writes in the store | Not built. Near the end, 300 hosts would each try all 25,000 tasks |
+| **A queue in the coordinator, over TCP** | Chosen. Workers need no number, and may join or die at any time |
+
+A closed connection or an error returns a task to the queue, and the twelfth error of one task ends the run. Once the queue is empty, a task that has taken twice the mean is repeated. At most two repetitions upload to one emulator at a time: if that emulator is what is slow, repeating all its 41 shards would fill its disk.
+
+Only the coordinator writes shard manifests, so a late worker cannot undo a node's merge. The planned version is stored, and a second coordinator skips the shards that have a manifest. It repeats the comparisons.
+
+With 40% of the completions' replies lost, and 15% of the parts refused and 20% of their replies lost, 16 shards took 9 failed attempts and 4 s, and left no file behind in the emulators. A test kills the coordinator and one worker, and stops another.
+
+## Serial phases
+
+| At 9 PB | Before | Now |
+|---|---|---|
+| Emulators start | 30 s | The primary's 9-15 s. The others start meanwhile |
+| Creating the table | 25 s | The same, with the emulated latency off |
+| Templates, 95 CPU-seconds on each host | After that | Meanwhile. The hosts are idle then, so sharing templates would gain nothing |
+| From the table to the plan | 86-89 s with the templates | **0.6 s**, in both of two runs |
+| The tracker and the ledger | Before the shards | Beside the shards. 145 s on a busy machine, on which creating the table took 60 s |
+
+The plan needed the file ids, which the tracker gives in manifest order. So they are predicted from the manifest list and the 15 manifests of recent files, and the tracker confirms each id, path, size and partition before the publication. It did for all 20,548,216 files. Its diff runs on one thread, and is now the longest serial step.
+
+**Wrong guess:** that the publication took 67 s. The coordinator's log shows it waiting for the slowest host. Publishing takes 2.3 s, which is one lease.
 
 ## Manifests
 
@@ -70,12 +100,12 @@ Twelve shared cores indexed only 2.6 of those changes' 5 GB/s, so that run says 
 
 The largest complete index on one machine was that of 16 TB: 2.6 GB, synthesized in 29 s on 14 cores. Three nodes answered 112,717 lookups through appends, rewrites and an erasure, with none wrong or refused. The machine was too busy for their latency to mean anything.
 
-On 24 nodes and their emulators and generators, 900 TB took 209 s and 2.6 core-hours. The hosts stored their shards in 60-140 s. That was before the product tables, and each upload passed through one emulator to another. Uploads now go to the owner, and a segment's random name is drawn until it belongs to the emulator whose turn it is.
+On 24 nodes and their emulators and generators, 900 TB took 209 s and 2.6 core-hours. The hosts stored their shards in 60-140 s. That was before the product tables, and each upload passed through one emulator to another. Uploads now go to the [owner](emulator-partitions.md).
 
 ## Wrong guesses and limits
 
 - The multiplication was expected to take 5 ns. With `array::map`, which that profile did not inline, it took 45.
 - The fingerprints were expected to vectorize. A branch for each bit made them 29% of the coordinator's CPU time.
-- Shares follow the hosts' cores, not their speed, so all wait for the slowest host.
+- An abandoned upload keeps its parts on the emulator's disk until the emulator restarts.
+- An emulator has the only copy of its shards, so its loss still ends the run.
 - A shard starts as one segment that has just been purged. So no full merge falls due in a run of minutes, and probes begin with fewer segments than in a long-lived index.
-- A node's downloads still pass through two emulators. Loading takes longer than the synthesis.

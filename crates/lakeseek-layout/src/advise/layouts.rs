@@ -84,6 +84,7 @@ pub(super) struct Layout {
     /// The rows that a query on one of the current partitions reads, relative to that partition.
     pub period_row_ratio: f64,
     pub rows_per_group: f64,
+    pub files_per_key: f64,
 }
 
 /// The sampled rows, written in one layout.
@@ -215,6 +216,7 @@ impl<'a> LayoutModel<'a> {
                 .map(|spans| spans.compute_window_share(spans.partition_days)),
             period_row_ratio: 1.0,
             rows_per_group: count_rows_per_group(self.sample),
+            files_per_key: self.estimate_files_per_key(),
         }
     }
 
@@ -268,11 +270,15 @@ impl<'a> LayoutModel<'a> {
         // The mean size of the row group of a random row. The last one of a partition is smaller.
         let last_rows = partition_rows % full_rows;
         let group_rows = full_rows - last_rows / partition_rows * (full_rows - last_rows);
-        let predict_key = |key: &KeyReads| {
+        let count_partitions = |key: &KeyReads| {
             let occupied_count =
                 (key.partition_count as f64 * self.history_scale).min(self.partition_count);
-            let partition_count =
-                estimate_merged_count(occupied_count, self.partition_count, merged_count);
+            estimate_merged_count(occupied_count, self.partition_count, merged_count)
+        };
+        let file_count: f64 = self.sample.keys.values().map(count_partitions).sum();
+        trial.layout.files_per_key = file_count / self.sample.keys.len() as f64;
+        let predict_key = |key: &KeyReads| {
+            let partition_count = count_partitions(key);
             let row_count = key.row_count as f64 * self.history_scale / partition_count;
             let read_rows = (group_rows + row_count - 1.0).min(partition_rows.max(row_count));
             let group_count = (read_rows / group_rows).round();
@@ -308,7 +314,7 @@ impl<'a> LayoutModel<'a> {
             .spans
             .map(|spans| spans.compute_window_share(spans.table_days / tier_count as f64));
         // A query on a period reads its tier, and a period is in a tier in proportion to its size.
-        let (mut remaining_share, mut period_share) = (1.0, 0.0);
+        let (mut remaining_share, mut period_share, mut file_count) = (1.0, 0.0, 0);
         for newer_tier_count in (0..tier_count).rev() {
             let newer_share = if newer_tier_count > 0 {
                 remaining_share / TIER_RATIO as f64
@@ -316,6 +322,7 @@ impl<'a> LayoutModel<'a> {
                 0.0
             };
             let row_counts = self.list_row_counts(remaining_share - newer_share);
+            file_count += row_counts.iter().filter(|count| **count > 0).count();
             let spans = self.options.predict_key_spans(
                 &row_counts,
                 trial.data_bytes_per_row,
@@ -332,6 +339,7 @@ impl<'a> LayoutModel<'a> {
             period_share += f64::powi(remaining_share - newer_share, 2);
             remaining_share = newer_share;
         }
+        trial.layout.files_per_key = file_count as f64 / self.sample.keys.len() as f64;
         trial.layout.period_row_ratio = f64::max(period_share * self.partition_count, 1.0);
         Ok(trial.layout)
     }

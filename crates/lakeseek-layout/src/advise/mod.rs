@@ -9,6 +9,7 @@
 
 mod delta_lake;
 mod files;
+mod index_size;
 mod large_columns;
 mod layouts;
 mod lookups;
@@ -108,6 +109,8 @@ pub async fn advise_table(
         latencies: &latencies,
         bandwidth,
         table_bytes: files.totals.size_bytes,
+        row_count: files.totals.record_count as f64,
+        rows_per_key: model.estimate_rows_per_key(),
         period_rows: files.totals.record_count as f64 / files.partition_count as f64,
     };
     let predict_layout = |layout, unmerged_count| {

@@ -6,6 +6,7 @@ use lakeseek_storage::{LookupShape, ReaderConfig, predict_latency};
 use serde::Serialize;
 
 use super::Recipes;
+use super::index_size::estimate_index_bytes;
 use super::layouts::{KeyCost, Layout};
 use super::periods::DAYS_PER_MONTH;
 use super::store_latency::Bandwidth;
@@ -221,6 +222,8 @@ pub struct LayoutReport {
     /// For the configured target, and two looser ones.
     pub latency_targets: Vec<TargetReport>,
     pub table_bytes: u64,
+    /// One copy, without included columns or covering rows.
+    pub index_bytes: u64,
     pub storage_dollars_per_month: f64,
     pub window: Option<WindowReport>,
     /// The newest 92 days: as they are in the current layout, and in the others under frequent
@@ -242,6 +245,8 @@ pub(super) struct Predictor<'a> {
     pub latencies: &'a [Duration],
     pub bandwidth: Option<Bandwidth>,
     pub table_bytes: u64,
+    pub row_count: f64,
+    pub rows_per_key: f64,
     /// The mean row count of the current partitions, with all buckets of the key together.
     pub period_rows: f64,
 }
@@ -434,6 +439,11 @@ impl Predictor<'_> {
             dollars_per_million: cost.dollars_per_million,
             latency_targets: latency_targets.into_iter().collect::<Option<_>>()?,
             table_bytes: table_bytes as u64,
+            index_bytes: estimate_index_bytes(
+                self.row_count / self.rows_per_key,
+                layout.files_per_key,
+                self.row_count / layout.rows_per_group,
+            ),
             storage_dollars_per_month: table_bytes * DOLLARS_PER_BYTE_MONTH,
             newest_window: match unmerged_count > 0.0 {
                 true => predict_window(unmerged_count),

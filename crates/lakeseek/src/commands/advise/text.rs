@@ -14,11 +14,13 @@ use crate::text_table::write_table;
 
 /// Included values above this share of the table are most of it.
 const MOST_PERCENT: f64 = 50.0;
+/// Three replicas, and as much again for merges and failed nodes.
+const DISK_TO_INDEX_RATIO: u64 = 6;
 
 type FormatCell = fn(&LayoutReport) -> Option<String>;
 
 /// A row without cells is left out.
-const ROWS: [(&str, FormatCell); 16] = [
+const ROWS: [(&str, FormatCell); 18] = [
     ("Whole history: reads", |layout| {
         Some(format!("{:.1}", layout.reads_per_lookup))
     }),
@@ -72,6 +74,12 @@ const ROWS: [(&str, FormatCell); 16] = [
     }),
     ("Table size", |layout| {
         Some(format_size(layout.table_bytes).to_string())
+    }),
+    ("Index size", |layout| {
+        Some(format_size(layout.index_bytes).to_string())
+    }),
+    ("  disks of all nodes", |layout| {
+        Some(format_size(DISK_TO_INDEX_RATIO * layout.index_bytes).to_string())
     }),
 ];
 
