@@ -56,7 +56,7 @@ A closed connection or an error returns a task to the queue, and the twelfth err
 
 Only the coordinator writes shard manifests, so a late worker cannot undo a node's merge. The planned version is stored, and a second coordinator skips the shards that have a manifest. It repeats the comparisons.
 
-With 40% of the completions' replies lost, and 15% of the parts refused and 20% of their replies lost, 16 shards took 9 failed attempts and 4 s, and left no file behind in the emulators. A test kills the coordinator and one worker, and stops another.
+With the replies to 40% of the uploads' starts and completions lost, and 15% of the parts refused and 20% of their replies lost, 16 shards took 9 failed attempts and 4 s, and left under 1 MB of parts in each emulator. A test kills the coordinator and one worker, and stops another.
 
 ## Serial phases
 
@@ -70,7 +70,7 @@ With 40% of the completions' replies lost, and 15% of the parts refused and 20% 
 
 The plan needed the file ids, which the tracker gives in manifest order. So they are predicted from the manifest list and the 15 manifests of recent files, and the tracker confirms each id, path, size and partition before the publication. It did for all 20,548,216 files. Its diff runs on one thread, and is now the longest serial step.
 
-**Wrong guess:** that the publication took 67 s. The coordinator's log shows it waiting for the slowest host. Publishing takes 2.3 s, which is one lease.
+**Wrong guess:** that the publication took 67 s. That was the time after the coordinator's own share, which includes the wait for the slowest host. Publishing takes 2.3 s, which is one lease.
 
 ## Manifests
 

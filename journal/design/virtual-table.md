@@ -64,8 +64,15 @@ On a shared, busy machine, with the `bench-dev` profile unless stated. Ranges ar
 - Padded varints are not what writers emit. PyArrow, DuckDB, the `parquet` crate and lakeseek read them. Java readers are untested.
 - There are 84 history sizes, and all keys of a slot have the same times. An index that compressed across keys would look better than it is.
 - A recent file grows by 3.5 MB with each rewrite and is never closed: by 280 MB in an hour at 2 TB, and by 57 MB at 10 TB.
-- There is no variant with month partitions, or with keys of 300 rows.
+
+## Month partitions and short histories
+
+Both variants generalize the old files: a file has one *part* of the rows, for several adjacent cohorts. By default a part is a quarter of the slots. With month partitions it is a month, and for short histories it is everything.
+
+- Month files come from the writer that imitates Iceberg's Java writer, with row groups of 111 KiB in several pages. Each page of `ms_played` is patched. Row groups end at every 84th key, which a real writer's do not, and the files have no page index.
+- Their ids ascend across files and have random hashes, as after Spark's range distribution. With the default ids, a file's keys would all fall into few shards, and the index would look smaller than it is.
+- Keys of 300 rows keep the hourly rate, so a history spans 30 hours. Over 8 years, a cohort would have a third of a row an hour, and one block could not serve all appends.
 
 ## The partitioned store
 
-Replicas already spread reads, but every emulator held every copy, and one executed all writes. An index of terabytes needs its bytes divided. Each key now has one owner, by hash, so conditional writes need no protocol, and listings merge the peers' first pages. Owners by key range would keep a listing on one peer, but the index's ascending names would send all new objects to it. The cost is a second hop for most index requests, which the emulated latency hides. It has run only as processes on one machine.
+Replicas already spread reads, but every emulator held every copy, and one executed all writes. An index of terabytes needs its bytes divided. Each key now has one owner, by hash, so conditional writes need no protocol, and listings merge the peers' first pages. Owners by key range would keep a listing on one peer, but the index's ascending names would send all new objects to it. The cost is a second hop for most index requests, which the emulated latency hides. [At 100 peers](emulator-partitions.md) that needed changes.

@@ -31,13 +31,13 @@ def emulator(tmp_path):
     process.stop()
 
 
-def list_writer_arguments(emulator, table_size=TABLE_SIZE):
-    arguments = ["bench", "ravel", "--table-size", table_size, *SHAPE, "--buckets", "2"]
+def list_writer_arguments(emulator, table_size=TABLE_SIZE, shape=SHAPE):
+    arguments = ["bench", "ravel", "--table-size", table_size, *shape, "--buckets", "2"]
     endpoints = ["--endpoint", emulator.url, "--catalog-uri", f"{emulator.url}/_catalog"]
     return [*arguments, "--part", "write", *endpoints]
 
 
-def write_table(emulator, is_complete, *options):
+def write_table(emulator, is_complete, *options, **workload):
     """Commit changes until `is_complete(table)`, and return the table."""
     properties = {
         "s3.endpoint": emulator.url,
@@ -46,7 +46,7 @@ def write_table(emulator, is_complete, *options):
         "s3.secret-access-key": "test",
     }
     catalog = RestCatalog("lake", uri=f"{emulator.url}/_catalog", **properties)
-    writer = subprocess.Popen([BINARY, *list_writer_arguments(emulator), *options])
+    writer = subprocess.Popen([BINARY, *list_writer_arguments(emulator, **workload), *options])
 
     def load_complete_table():
         assert writer.poll() is None
@@ -82,8 +82,8 @@ def read_sorted_rows(table, snapshot_id):
     return rows.sort_by([("listener_id", "ascending"), ("played_at", "ascending")])
 
 
-def check_file(emulator, file):
-    """Compare a manifest entry with what PyArrow reads."""
+def read_checked_file(emulator, file):
+    """Compare a manifest entry with what PyArrow reads, and return the rows."""
     content = fetch_object(emulator, file.file_path).content
     rows = pq.read_table(io.BytesIO(content), page_checksum_verification=True)
     assert (len(content), rows.num_rows) == (file.file_size_in_bytes, file.record_count)
@@ -92,15 +92,15 @@ def check_file(emulator, file):
         bounds = pc.min_max(rows[name].cast("int64")).as_py()
         assert from_bytes(LongType(), file.lower_bounds[field_id]) <= bounds["min"]
         assert from_bytes(LongType(), file.upper_bounds[field_id]) >= bounds["max"]
-    find_bucket = BucketTransform(2).transform(LongType())
-    keys = rows["listener_id"].unique().to_pylist()
-    assert {find_bucket(key) for key in keys} == {file.partition[0]}
+    return rows
 
 
 def test_engines_read_consistent_rows_through_every_kind_of_commit(emulator):
     table = write_table(emulator, has_rewrites_after_erasure, "--retention", "1h")
+    find_bucket = BucketTransform(2).transform(LongType())
     for task in table.scan().plan_files():
-        check_file(emulator, task.file)
+        keys = read_checked_file(emulator, task.file)["listener_id"].unique().to_pylist()
+        assert {find_bucket(key) for key in keys} == {task.file.partition[0]}
 
     # The first two snapshots have only parts of the base table.
     (_, base_id), *changes = list_operations(table)[2:]
@@ -126,6 +126,26 @@ def test_engines_read_consistent_rows_through_every_kind_of_commit(emulator):
     connection = connect_duckdb(emulator.url, f"{emulator.url}/_catalog")
     totals = connection.sql(f"SELECT count(*), sum(ms_played) FROM {source}").fetchone()
     assert totals == (rows.num_rows, pc.sum(rows["ms_played"]).as_py())
+
+
+def test_month_files_have_their_partition_and_lose_the_erased_listeners(tmp_path):
+    shape = ["--rows-per-listener", "10000", "--month-partitions"]
+    options = ["--virtual-table", "50MB", *shape, "--table-buckets", 2, "--bucket", "ravel-lake"]
+    emulator = Emulator(tmp_path, options=options)
+    try:
+        table = write_table(emulator, has_rewrites_after_erasure, table_size="50MB", shape=shape)
+        files = [task.file for task in table.scan().plan_files()]
+        for file in files:
+            rows = read_checked_file(emulator, file)
+            times = rows["played_at"]
+            months = pc.add(pc.multiply(pc.subtract(pc.year(times), 1970), 12), pc.month(times))
+            assert months.unique().to_pylist() == [file.partition[0] + 1]
+        assert len({file.partition[0] for file in files}) == 3
+        erasure_count = [operation for operation, _ in list_operations(table)].count("delete")
+        keys = table.scan().to_arrow()["listener_id"].unique()
+        assert len(keys) == 2 * 84 - erasure_count
+    finally:
+        emulator.stop()
 
 
 def test_expiry_deletes_replaced_files_and_keeps_metadata_files(emulator):

@@ -14,7 +14,7 @@ use crate::table::{SCHEMA, build_batch};
 
 /// The default layout, short histories, and month partitions.
 static VARIANTS: LazyLock<[VirtualFiles; 3]> = LazyLock::new(|| {
-    [(110, 5_000, false), (7, 300, false), (210, 8_000, true)].map(
+    [(110, 5_000, false), (7, 300, false), (180, 8_000, true)].map(
         |(megabytes, row_count, has_months)| {
             let table = VirtualTable::new(
                 megabytes * 1_000_000,

@@ -6,7 +6,7 @@ use lakeseek_storage::{LookupShape, ReaderConfig, predict_latency};
 use serde::Serialize;
 
 use super::Recipes;
-use super::index_size::estimate_index_bytes;
+use super::index_size::KeyShape;
 use super::layouts::{KeyCost, Layout};
 use super::periods::DAYS_PER_MONTH;
 use super::store_latency::Bandwidth;
@@ -430,6 +430,12 @@ impl Predictor<'_> {
         let latency_targets =
             COMPARED_TARGET_RATIOS.map(|ratio| self.predict_target(layout, ratio));
         let table_bytes = self.table_bytes as f64 * layout.storage_ratio;
+        let key_count = self.row_count / self.rows_per_key;
+        let key_shape = KeyShape {
+            file_count: layout.files_per_key,
+            row_group_count: self.rows_per_key / layout.rows_per_group,
+            table_bytes: table_bytes / key_count,
+        };
         Some(LayoutReport {
             reads_per_lookup: cost.mean.read_count,
             bytes_per_lookup: cost.mean.read_bytes,
@@ -439,11 +445,7 @@ impl Predictor<'_> {
             dollars_per_million: cost.dollars_per_million,
             latency_targets: latency_targets.into_iter().collect::<Option<_>>()?,
             table_bytes: table_bytes as u64,
-            index_bytes: estimate_index_bytes(
-                self.row_count / self.rows_per_key,
-                layout.files_per_key,
-                self.row_count / layout.rows_per_group,
-            ),
+            index_bytes: (key_count * key_shape.estimate_index_bytes()) as u64,
             storage_dollars_per_month: table_bytes * DOLLARS_PER_BYTE_MONTH,
             newest_window: match unmerged_count > 0.0 {
                 true => predict_window(unmerged_count),

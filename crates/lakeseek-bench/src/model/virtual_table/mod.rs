@@ -30,9 +30,8 @@ const INITIAL_HOUR_COUNT: u32 = 140;
 /// 21 MB per listener.
 pub const DEFAULT_MEAN_ROW_COUNT: u64 = (21e6 / BYTES_PER_ROW) as u64;
 
-/// Measured, footers included.
+/// Measured, footers included. Month partitions have 28.5.
 const BYTES_PER_ROW: f64 = 29.7;
-const SHARED_BYTES_PER_ROW: f64 = 35.0;
 const MICROS_PER_HOUR: i64 = MICROS_PER_DAY / 24;
 const DEFAULT_HOUR_COUNT: i64 = (BASE_PERIOD.end - BASE_PERIOD.start) / MICROS_PER_HOUR;
 const MEAN_HOURLY_ROWS: f64 = DEFAULT_MEAN_ROW_COUNT as f64 / DEFAULT_HOUR_COUNT as f64;
@@ -92,7 +91,7 @@ impl VirtualTable {
             false => Partitioning::Bucket,
         };
         let cohort_row_count = SLOT_COUNT as f64 * mean_row_count as f64;
-        let cohort_bytes = (cohort_row_count * get_bytes_per_row(partitioning)).round();
+        let cohort_bytes = (cohort_row_count * BYTES_PER_ROW).round();
         let cohort_count = table_bytes as f64 / cohort_bytes;
         let default_bucket_count = (cohort_count / DEFAULT_COHORTS_PER_BUCKET).round().max(1.0);
         let bucket_count = bucket_count.map_or(default_bucket_count, f64::from);
@@ -192,7 +191,7 @@ impl VirtualTable {
     }
 
     pub fn estimate_bytes(&self) -> u64 {
-        (self.count_rows() as f64 * get_bytes_per_row(self.partitioning)) as u64
+        (self.count_rows() as f64 * BYTES_PER_ROW) as u64
     }
 
     pub fn get_hourly_rows(&self, slot: usize) -> f64 {
@@ -296,13 +295,6 @@ impl VirtualTable {
                 .chain([self.get_archive_series(listener.slot)])
         });
         series.into_iter().flatten()
-    }
-}
-
-fn get_bytes_per_row(partitioning: Partitioning) -> f64 {
-    match partitioning {
-        Partitioning::Bucket => BYTES_PER_ROW,
-        _ => SHARED_BYTES_PER_ROW,
     }
 }
 

@@ -43,7 +43,7 @@ fn month_files_have_about_450_megabytes_and_adjacent_ranges_of_ids() {
     let table = VirtualTable::new(10_000_000_000_000, None, None, 1, true).unwrap();
     assert_eq!(table.archive_parts.len(), 96);
     let row_count = table.archive_parts[50].count_rows_before(table.cohorts_per_file, 0);
-    assert!((400e6..500e6).contains(&(row_count as f64 * SHARED_BYTES_PER_ROW)));
+    assert!((400e6..500e6).contains(&(row_count as f64 * BYTES_PER_ROW)));
     let get_id = |bucket, cohort, slot| {
         table.get_listener_id(VirtualListener {
             bucket,
