@@ -65,7 +65,6 @@ def test_an_ordinary_writer_gives_the_predicted_reads(
     assert partial_advice["table"]["sampled_history_share"] < 0.5
     assert_predictions(cluster, table, advice["current"], partial_advice["current"])
     index_bytes = cluster.nodes[0].get_index_status()["segments"]["segment_bytes"]
-    print("INDEX", index_bytes, advice["current"]["index_bytes"])
     assert index_bytes / 2 < advice["current"]["index_bytes"] < 2 * index_bytes
 
     rewrite_with_pyiceberg(lake, advice)
