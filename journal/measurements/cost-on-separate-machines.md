@@ -22,3 +22,7 @@ Measured in one run each, on `b26caeb2` without link-time optimization: 225 TB w
 So indexing causes most of the lateness, although it adds only a tenth to the CPU time. It comes in bursts, and the clients answer each burst by leaving their zone.
 
 The time outside the process, over nodes, emulators and generators, fits **75 us for each packet and 1.2 us for each kB**. The earlier figure of 7 us for each kB was a wrong guess: it divided the whole cost by the bytes. A hedge therefore costs about 300 us, and closing a loser's connection would cost more packets than its body.
+
+## The second question
+
+Paced scans, routing by the machine's CPU time and the new hedge rule each gain in a simulation whose costs were fitted to that run. Do they gain on the machines, and what does each gain by itself? Do one serving thread, or resetting a hedge's loser, save packets and wake-ups there? Routing within a zone needs five nodes in it, so this takes 15 nodes.
