@@ -9,6 +9,7 @@ import pytest
 from harness.delta_lake import DeltaLake, wait_for_version
 from harness.joins import (
     ROWS,
+    TITLE_COMMENT,
     TRACK_COUNT,
     TRACK_INDEX,
     TRACK_JOIN,
@@ -204,6 +205,7 @@ def test_delta_lake_tables_join_by_integers_of_different_widths(tmp_path, start_
     config["indexes"].append(TRACK_INDEX | {"delta_location": tracks.location, "key_column": "id"})
     [node] = start_cluster(config).nodes
     assert_titles(get_titles(node), map_titles(rows))
+    assert node.get_index_status("tracks")["schema"][1]["comment"] == TITLE_COMMENT
 
     tracks.open_table().update({"title": "artist"}, predicate="id % 5 = 0")
     tracks.open_table().delete("id < 40")

@@ -11,6 +11,7 @@ from harness.cluster import Cluster
 from harness.issuer import Issuer
 from harness.joins import (
     ROWS,
+    TITLE_COMMENT,
     TRACK_COUNT,
     TRACK_JOIN,
     create_joined_tables,
@@ -133,6 +134,7 @@ async def test_each_question_is_one_call_through_mcp(served, issuer):
         [index] = (await client.call_tool("list_indexes", {})).structured_content["indexes"]
         columns = {column["name"]: column for column in index["joined_columns"]}
         assert columns["track.title"]["type"] == "string"
+        assert columns["track.title"]["comment"] == TITLE_COMMENT
         assert "public.title" in columns and "public.artist" not in columns
         for question, (parameters, _) in QUESTIONS.items():
             arguments = dict(parameters)

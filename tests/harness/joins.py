@@ -13,10 +13,11 @@ from harness.lake import HISTORY_SCHEMA, Lake
 from harness.processes import wait_until
 
 TRACK_COUNT = 600
+TITLE_COMMENT = "As the label spells it"
 TRACK_SCHEMA = pa.schema(
     [
         ("track_id", pa.string()),
-        ("title", pa.string()),
+        pa.field("title", pa.string(), metadata={"doc": TITLE_COMMENT, "comment": TITLE_COMMENT}),
         ("artist", pa.string()),
         ("duration_ms", pa.int32()),
         ("album", pa.struct([("name", pa.string()), ("released_on", pa.date32())])),

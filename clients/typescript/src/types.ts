@@ -132,6 +132,7 @@ export interface ColumnInfo {
   name: string;
   type: string;
   required: boolean;
+  comment?: string;
 }
 
 export interface JoinStatus {

@@ -1,22 +1,25 @@
-//! `lakeseek demo`: a small live table, three nodes and one lookup.
+//! `lakeseek demo`: a small live table with its tracks, three nodes and one lookup.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use lakeseek_types::wire::RowsResponse;
+use lakeseek_types::wire::{IndexStatus, RowsResponse};
 
 use crate::deployment::{Deployment, DeploymentSpec, INDEX_NAME, Node, STORE_DIRECTORY};
 use crate::model::Listener;
 use crate::run_context::{RunContext, run_until_signal};
 use crate::scenario::{Scenario, WorkloadOptions};
-use crate::table::{LiveTable, generate_base_files};
+use crate::table::{
+    CATALOG_NAME, LiveTable, TRACKS_TABLE_NAME, create_tracks_table, generate_base_files,
+};
 
 const NODE_COUNT: usize = 3;
 /// Over eight years, this gives Rashida about 300 plays in a season.
 const RASHIDA_ROW_COUNT: u64 = 9_600;
 const SPRING_PARAMETERS: &str =
-    "from=2019-03-01&to=2019-06-01&columns=played_at,track_id,ms_played";
+    "from=2019-03-01&to=2019-06-01&columns=played_at,track.title,track.artist";
 const PRINTED_ROW_COUNT: usize = 5;
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Debug, clap::Args)]
@@ -62,13 +65,31 @@ async fn start_demo(context: &RunContext, options: &DemoOptions) -> Result<()> {
         emulator_count: 1,
         node_cpus: vec![Vec::new(); NODE_COUNT],
         cache_bytes_per_node: 16 << 20,
+        settings: vec![toml::toml! {
+            [[index.joins]]
+            name = "track"
+            column = "track_id"
+            index = "tracks"
+        }],
         ..DeploymentSpec::default()
     };
     let deployment = Deployment::start(directory, &spec).await?;
     let table =
         LiveTable::create(&context.writer_runtime, &workload, &deployment.endpoints).await?;
+    create_tracks_table(population, &deployment.endpoints).await?;
+    deployment.add_index(&toml::toml! {
+        [[indexes]]
+        name = "tracks"
+        catalog = CATALOG_NAME
+        table = TRACKS_TABLE_NAME
+        key_column = "track_id"
+        max_resident_size = "16MiB"
+    })?;
     table.start_changes();
     deployment.start_nodes(STARTUP_TIMEOUT).await?;
+    tokio::time::timeout(STARTUP_TIMEOUT, wait_for_joins(&deployment))
+        .await
+        .context("the tracks were not indexed in time")??;
     print_lookup(&deployment, population.get_listener_id(Listener::FEATURED)).await?;
     let report_exit = |node: &Node, error: &anyhow::Error| {
         println!(
@@ -81,6 +102,21 @@ async fn start_demo(context: &RunContext, options: &DemoOptions) -> Result<()> {
         error = table.wait_for_failure() => Err(error),
         error = deployment.supervise_nodes(report_exit) => Err(error),
     }
+}
+
+/// A node is ready once any of its indexes is.
+async fn wait_for_joins(deployment: &Deployment) -> Result<()> {
+    let path = format!("/v1/indexes/{INDEX_NAME}");
+    for node in &deployment.nodes {
+        loop {
+            let status: IndexStatus = deployment.fetch_path(node, &path).await?.json().await?;
+            if status.ready && status.joins.iter().all(|join| join.error.is_none()) {
+                break;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+    Ok(())
 }
 
 async fn print_lookup(deployment: &Deployment, listener_id: i64) -> Result<()> {

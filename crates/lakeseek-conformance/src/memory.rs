@@ -129,6 +129,7 @@ impl MemoryFormat {
             reference: "main".into(),
             format_version: 1,
             schema: TableSchema::new(0, vec![Field::optional(1, "id", FieldType::Long)]).into(),
+            column_comments: Default::default(),
             field_ids_by_name: Arc::new([("id".into(), vec![1])].into()),
             changed_types: Arc::default(),
             snapshot: snapshots.next(),

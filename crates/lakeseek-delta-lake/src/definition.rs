@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use delta_kernel::actions::{Metadata, Protocol};
+use delta_kernel::schema::MetadataValue;
 use delta_kernel::table_configuration::TableConfiguration;
 use delta_kernel::table_features::Operation;
-use lakeseek_source::{PartitionField, TableError, TableSchema};
+use lakeseek_source::{ColumnComments, PartitionField, TableError, TableSchema};
 
 use crate::engine::LogError;
 use crate::log::KERNEL_ROOT;
@@ -42,6 +43,7 @@ const DEFAULT_FILE_RETENTION: Duration = Duration::from_hours(7 * 24);
 pub(crate) struct TableDefinition {
     configuration: TableConfiguration,
     pub schema: Arc<TableSchema>,
+    pub column_comments: ColumnComments,
     /// By field id, the name of each top-level column in data files and in the log.
     pub physical_names: HashMap<i32, String>,
     pub partition_columns: Vec<PartitionColumn>,
@@ -73,6 +75,12 @@ impl TableDefinition {
             partition_columns: partition_columns.collect::<Result<_, _>>()?,
             physical_names: pairs()
                 .map(|(column, field)| (field.id, column.physical_name(mode).into()))
+                .collect(),
+            column_comments: pairs()
+                .filter_map(|(column, field)| match column.metadata().get("comment")? {
+                    MetadataValue::String(text) => Some((field.id, text.as_str())),
+                    _ => None,
+                })
                 .collect(),
             schema: schema.into(),
             configuration,

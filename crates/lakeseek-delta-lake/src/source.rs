@@ -270,6 +270,7 @@ fn build_state(format: &DeltaFormat) -> TableState {
         reference: REFERENCE.into(),
         format_version: definition.get_reader_version(),
         schema: schema.clone(),
+        column_comments: definition.column_comments.clone(),
         field_ids_by_name: Arc::new(names.collect()),
         changed_types: Arc::default(),
         snapshot: snapshots.next(),

@@ -208,6 +208,9 @@ pub fn parse_table_state(
             .collect(),
         format_version: metadata.format_version,
         schema: metadata.build_schema(path, tag_schema_id)?.into(),
+        column_comments: metadata
+            .find_schema(path, tag_schema_id)?
+            .collect_comments(),
         field_ids_by_name: metadata.collect_column_names().into(),
         changed_types: SchemaJson::collect_changed_types(
             metadata.schemas.as_deref().unwrap_or_default(),
@@ -277,17 +280,20 @@ impl MetadataJson {
     }
 
     /// Builds schema `schema_id`, or else the current schema.
-    fn build_schema(&self, path: &str, schema_id: Option<i32>) -> Result<TableSchema, TableError> {
+    fn find_schema(&self, path: &str, schema_id: Option<i32>) -> Result<&SchemaJson, TableError> {
         let schemas = self.schemas.as_deref().unwrap_or_default();
         let schema_id = schema_id.or(self.current_schema_id);
-        let schema = schemas
+        schemas
             .iter()
             .find(|schema| Some(schema.schema_id) == schema_id)
             .or(self.schema.as_ref())
-            .ok_or_else(|| TableError::corrupt(path, "the schema in use is not listed"))?;
-        schema
+            .ok_or_else(|| TableError::corrupt(path, "the schema in use is not listed"))
+    }
+
+    fn build_schema(&self, path: &str, schema_id: Option<i32>) -> Result<TableSchema, TableError> {
+        self.find_schema(path, schema_id)?
             .to_table_schema(
-                schemas,
+                self.schemas.as_deref().unwrap_or_default(),
                 self.properties["schema.name-mapping.default"].as_str(),
             )
             .map_err(|error| {

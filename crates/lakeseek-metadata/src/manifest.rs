@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use lakeseek_index::SegmentRef;
-use lakeseek_source::{BucketView, Field, Snapshot, SnapshotPosition, TableSchema};
+use lakeseek_source::{BucketView, ColumnComments, Field, Snapshot, SnapshotPosition, TableSchema};
 use lakeseek_types::wire::ColumnInfo;
 use lakeseek_types::{BodyError, KeyCodec, Version, decode_named_fields};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -34,6 +34,8 @@ pub struct VersionManifest {
     #[serde(default)]
     pub ledger: Option<LedgerPosition>,
     pub schema: Arc<TableSchema>,
+    #[serde(default)]
+    pub column_comments: ColumnComments,
     pub definition: IndexDefinition,
     /// The base-2 logarithm of the shard count. Never decreases within a generation.
     pub shard_bits: u8,
@@ -152,6 +154,7 @@ impl VersionManifest {
             name: field.name.clone(),
             type_name: field.field_type.to_string(),
             required: field.is_required,
+            comment: self.column_comments.get(field.id).map(str::to_owned),
         }
     }
 

@@ -33,7 +33,7 @@ pub use partition::{Partition, PartitionValue, Scalar};
 pub use reader::{
     KeySet, PositionSource, PositionsByFile, SearchedKeys, TableReader, estimate_delete_memory,
 };
-pub use schema::{Field, FieldIds, FieldType, Projection, TableSchema};
+pub use schema::{ColumnComments, Field, FieldIds, FieldType, Projection, TableSchema};
 pub use snapshot::SnapshotPosition;
 pub use table::{BucketView, PartitionField, Snapshot, TableFormat, TableSource, TableState};
 pub use tracker::{

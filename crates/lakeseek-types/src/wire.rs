@@ -631,6 +631,9 @@ pub struct ColumnInfo {
     #[serde(rename = "type")]
     pub type_name: String,
     pub required: bool,
+    /// The first 512 bytes of the column's comment in the table.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub comment: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -65,6 +65,7 @@ class ColumnInfo(TypedDict):
     name: str
     type: str
     required: bool
+    comment: NotRequired[str]
 
 
 class JoinStatus(TypedDict):

@@ -48,16 +48,16 @@ pub fn render_config(
     Ok(toml::to_string(&config)?)
 }
 
-/// Renders a second index of the table, to be appended to a configuration.
-pub fn render_other_index(key_column: &str) -> Result<String> {
-    Ok(toml::to_string(&toml::toml! {
+/// Returns the section of a second index of the table.
+pub fn build_other_index(key_column: &str) -> Table {
+    toml::toml! {
         [[indexes]]
         name = OTHER_INDEX_NAME
         catalog = CATALOG_NAME
         table = TABLE_NAME
         key_column = key_column
         order_column = "played_at"
-    })?)
+    }
 }
 
 fn merge_tables(target: &mut Table, source: &Table) {

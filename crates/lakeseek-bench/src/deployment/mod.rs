@@ -163,7 +163,12 @@ impl Deployment {
 
     /// Adds [`OTHER_INDEX_NAME`] to the nodes' configuration files.
     pub fn add_other_index(&self, key_column: &str) -> Result<()> {
-        let section = config::render_other_index(key_column)?;
+        self.add_index(&config::build_other_index(key_column))
+    }
+
+    /// Appends an `[[indexes]]` section to the nodes' configuration files.
+    pub fn add_index(&self, section: &toml::Table) -> Result<()> {
+        let section = toml::to_string(section)?;
         for path in BTreeSet::from_iter(self.nodes.iter().map(|node| &node.spec.config_path)) {
             write!(
                 fs_err::OpenOptions::new().append(true).open(path)?,

@@ -18,7 +18,7 @@ pub use changes::{
     Deletion, PlannedFile,
 };
 pub use history::History;
-pub use play::{Column, Play, TextBuffer, Value};
+pub use play::{Column, Play, TextBuffer, Value, get_artist_number};
 pub use population::{Listener, Partitioning, Population};
 pub use random::{Random, Stream, mix_bits};
 pub use replacements::ReplaceSnapshots;

@@ -129,6 +129,16 @@ impl TextBuffer {
     }
 }
 
+#[inline]
+fn get_album_number(track: u32) -> u64 {
+    mix_bits(!u64::from(track)) % (ARTIST_COUNT * ALBUMS_PER_ARTIST)
+}
+
+#[inline]
+pub fn get_artist_number(track: u32) -> u64 {
+    get_album_number(track) % ARTIST_COUNT
+}
+
 /// One play of one track, in compact form.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Play {
@@ -200,15 +210,14 @@ impl Play {
     pub fn get_value<'a>(&self, column: Column, buffer: &'a mut TextBuffer) -> Value<'a> {
         let get_text =
             |names: &[&'static str], index: u8| Value::Text(names[usize::from(index)].as_bytes());
-        let get_album = || mix_bits(!u64::from(self.track)) % (ARTIST_COUNT * ALBUMS_PER_ARTIST);
         let get_catalog_id =
             |ordinal| Value::Integer((mix_bits(ordinal) >> (64 - CATALOG_ID_BITS)) as i64);
         match column {
             Column::ListenerId => Value::Integer(self.listener_id),
             Column::PlayedAt => Value::Integer(self.played_at),
             Column::TrackId => Value::Text(buffer.format_track_id(self.track)),
-            Column::ArtistId => get_catalog_id(!(get_album() % ARTIST_COUNT)),
-            Column::AlbumId => get_catalog_id(get_album()),
+            Column::ArtistId => get_catalog_id(!get_artist_number(self.track)),
+            Column::AlbumId => get_catalog_id(get_album_number(self.track)),
             Column::MsPlayed => Value::Integer(self.ms_played.into()),
             Column::Country => get_text(&COUNTRIES, self.country_index),
             Column::Platform => get_text(&PLATFORMS, self.platform_index),

@@ -12,6 +12,7 @@ mod inventory;
 mod live;
 mod padding;
 mod search;
+mod tracks;
 mod upload;
 mod virtual_writer;
 mod writer;
@@ -26,6 +27,7 @@ pub use encode::{
 use lakeseek_iceberg::catalog::{Catalog, CatalogConfig};
 use lakeseek_storage::{Storage, StorageConfig};
 pub use live::LiveTable;
+pub use tracks::{TRACKS_TABLE_NAME, create_tracks_table};
 pub use writer::ChangeWriter;
 
 use crate::model::{Partitioning, Population};

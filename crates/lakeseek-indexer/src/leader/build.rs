@@ -573,6 +573,7 @@ impl Build {
             removed_file_ids,
             tracker_change: change.tracker_change.encode().into(),
             snapshot: poll.get_snapshot(),
+            column_comments: poll.table.column_comments.clone(),
             is_complete: change.is_complete,
             polled_at: Some(poll.started_at),
             polled_at_unix_ms: poll.started_at_unix_ms,

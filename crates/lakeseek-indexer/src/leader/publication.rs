@@ -365,6 +365,7 @@ impl IndexWriter {
             snapshot: plan.snapshot,
             ledger: plan.ledger,
             schema: plan.context.schema.clone(),
+            column_comments: plan.column_comments.clone(),
             definition: build.definition.clone(),
             shard_bits: self
                 .choose_shard_bits(build)

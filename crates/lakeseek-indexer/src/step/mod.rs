@@ -87,6 +87,8 @@ pub(crate) struct StepPlan {
     /// An encoded `TrackerChange`.
     pub tracker_change: Bytes,
     pub snapshot: Option<SnapshotRef>,
+    #[serde(default)]
+    pub column_comments: lakeseek_source::ColumnComments,
     /// Whether the index matches `snapshot` after this step.
     pub is_complete: bool,
     pub is_durable: bool,

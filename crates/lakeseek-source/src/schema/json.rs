@@ -6,7 +6,7 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use super::former_names::has_lost_name;
-use super::{Field, FieldType, TableSchema, get_leaf, list_leaf_paths};
+use super::{ColumnComments, Field, FieldType, TableSchema, get_leaf, list_leaf_paths};
 
 #[derive(Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -25,6 +25,9 @@ struct FieldJson {
     required: bool,
     r#type: TypeJson,
     initial_default: Option<Value>,
+    /// Any other type than a string is ignored.
+    #[serde(default)]
+    doc: Value,
 }
 
 #[derive(Deserialize)]
@@ -49,6 +52,13 @@ enum TypeJson {
 }
 
 impl SchemaJson {
+    pub fn collect_comments(&self) -> ColumnComments {
+        let fields = self.fields.iter();
+        fields
+            .filter_map(|field| Some((field.id, field.doc.as_str()?)))
+            .collect()
+    }
+
     /// Iterates over the name and id of each top-level column.
     pub fn iter_columns(&self) -> impl Iterator<Item = (String, i32)> {
         self.fields

@@ -1,6 +1,7 @@
 //! The table schema of one index version, and the projection of data files onto it.
 
 mod changes;
+mod comments;
 mod constants;
 mod former_names;
 mod json;
@@ -18,6 +19,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::datatypes::{Fields, Schema, SchemaRef};
+pub use comments::ColumnComments;
 pub(crate) use constants::{convert_scalars, parse_integer_text};
 pub use json::SchemaJson;
 pub use matching::{ColumnMatching, is_same_name};

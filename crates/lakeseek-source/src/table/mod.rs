@@ -37,6 +37,7 @@ pub struct TableState {
     /// The table's current schema for a branch, and the snapshot's schema for a tag.
     /// It can change while the snapshot does not.
     pub schema: Arc<TableSchema>,
+    pub column_comments: crate::ColumnComments,
     /// The ids of the top-level columns that have had each name, in the order of the table's schemas.
     /// A name with dots that no column has had gives the ids of struct members.
     pub field_ids_by_name: Arc<HashMap<String, Vec<i32>>>,

@@ -156,7 +156,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
 
 #[tool_router]
 impl LookupTools {
-    /// List the indexes, each with its key column, order column and columns. A call that
+    /// List the indexes, each with its key column, order column and columns with their comments. A call that
     /// uses only the key column, the order column and included_columns is much faster.
     /// joined_columns, such as names, work like the others in columns, filter, group_by and
     /// aggregates, and need no further call.
