@@ -3,10 +3,13 @@ kind: Kustomization
 resources:
   - statefulset.yaml
   - network.yaml
-# The generated name includes a hash, so a changed configuration restarts the pods one at a time.
+  # - optimize.yaml
+# The name stays the same, so running pods get a changed file and reload it. Settings that are not
+# reloaded need `kubectl rollout restart statefulset lakeseek`.
 configMapGenerator:
   - name: lakeseek
     files: [lakeseek.toml]
+    options: { disableNameSuffixHash: true }
 images:
   - name: lakeseek
     newName: lakeseek # Replace with the repository to which you pushed the image.

@@ -161,3 +161,13 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
           runbook: docs/operations.md#lakeseekcertificateexpiring
+      - alert: LakeseekOptimizeOverdue
+        # A restart resets the timestamp to 0, and can leave scrapes without it.
+        expr: >-
+          time() - max by (job, table) (max_over_time(lakeseek_optimize_last_success_timestamp_seconds[6h]))
+          > 3 * max by (job, table) (max_over_time(lakeseek_optimize_interval_seconds[6h]))
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "No run of optimize on {{ $labels.table }} has succeeded for three intervals and an hour."
+          runbook: docs/operations.md#lakeseekoptimizeoverdue

@@ -72,3 +72,18 @@ tests:
       - expr: count by (index) (ALERTS{alertname="LakeseekIndexNotReady", alertstate="firing"})
         eval_time: 20m
         exp_samples: [{ labels: '{index="hung"}', value: 1 }]
+  - name: optimize fails and restarts for two hours, while that of another table succeeds
+    interval: 10m
+    input_series:
+      - series: 'lakeseek_optimize_last_success_timestamp_seconds{job="a", table="failing"}'
+        values: 0 600 1200 0 _ _ 0 _ _ 0x5 9000
+      - { series: 'lakeseek_optimize_interval_seconds{job="a", table="failing"}', values: 600x15 }
+      - series: 'lakeseek_optimize_last_success_timestamp_seconds{job="a", table="working"}'
+        values: 0+600x15
+      - { series: 'lakeseek_optimize_interval_seconds{job="a", table="working"}', values: 600x15 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing"}', eval_time: 100m, exp_samples: [] }
+      - expr: count by (alertname, table) (ALERTS{alertstate="firing"})
+        eval_time: 120m
+        exp_samples: [{ labels: '{alertname="LakeseekOptimizeOverdue", table="failing"}', value: 1 }]
+      - { expr: ALERTS, eval_time: 151m, exp_samples: [] }

@@ -29,6 +29,8 @@ def set_test_environment() -> None:
         AWS_REGION="us-east-1",
         AWS_EC2_METADATA_DISABLED="true",
         LAKESEEK_FORMAT_IF_EMPTY="true",
+        # Tests give nodes different settings through one file.
+        LAKESEEK_WATCH_CONFIG="false",
         # Many clusters run at once.
         TOKIO_WORKER_THREADS="2",
     )

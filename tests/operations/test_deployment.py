@@ -35,7 +35,8 @@ def test_data_directory_is_on_a_persistent_volume():
 
 
 def test_manifests_match_the_kubernetes_schemas():
-    for resource in load_resources():
+    optional_resources = yaml.safe_load_all((DIRECTORY / "optimize.yaml").read_text())
+    for resource in [*load_resources(), *optional_resources]:
         assert kubernetes_validate.validate(resource, "1.34", strict=True) == "1.34"
 
 

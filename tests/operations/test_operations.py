@@ -50,6 +50,7 @@ def test_every_metric_in_rules_dashboard_and_runbook_exists(start_cluster, emula
         assert node.send_get("/missing").status_code == 404
 
         expected = set(re.findall(r"\b(?:lakeseek|process)_\w+", f"{RULES}{DASHBOARD}{RUNBOOK}"))
+        expected = {name for name in expected if not name.startswith("lakeseek_optimize_")}
         assert len(expected) > 25
         retention = 'lakeseek_snapshot_retention_seconds{index="history"}'
         wait_until(lambda: get_samples(node).get(retention) == 7200, "the leader's report")

@@ -268,7 +268,6 @@ def test_bad_file_changes_nothing(local_lake: Lake, start_cluster: StartCluster)
         (config | {"unknown_key": 1}, "unknown field"),
         (config | {"auth": build_auth("short")}, "at least 16"),
         (config | {"index_store": "/elsewhere"}, "needs a restart"),
-        (add_index(config, name="other", key_column="missing"), "not a column"),
     ]:
         cluster.write_config(bad_config)
         send_reload(node, FAILURE_MESSAGE)

@@ -193,7 +193,7 @@ impl IndexService {
         find_cached: FindCached<'_, T>,
     ) -> Result<Execution<T>> {
         let reader = self.create_reader(query, lookup.options);
-        let cached = find_cached(lookup.fingerprint).filter(|_| query.trace.is_none());
+        let cached = find_cached(lookup.fingerprint).filter(|_| !query.is_explained());
         let outcome = match (cached, query.operation) {
             (Some(cached), _) => Outcome::Cached(cached),
             (None, Operation::Rows | Operation::Batch) => {

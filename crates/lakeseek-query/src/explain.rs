@@ -13,7 +13,6 @@ use crate::prepare::PreparedLookup;
 
 pub(crate) fn build_explain(
     query: &Query,
-    trace: &ReadTrace,
     state: &VersionState,
     lookup: &PreparedLookup,
     read_end: Instant,
@@ -24,8 +23,6 @@ pub(crate) fn build_explain(
         .iter()
         .map(|history| Shard::from_key(&history.key, state.manifest.shard_bits).to_string())
         .collect();
-    let attempts = trace.list_attempts();
-    let mut started_reads = std::collections::HashSet::new();
     Explain {
         shard: shards.join(","),
         confirmed_version,
@@ -41,15 +38,36 @@ pub(crate) fn build_explain(
         read_end_ms: to_milliseconds(read_end - query.arrival),
         // The caller sets it once the answer is encoded.
         total_ms: 0.0,
-        reads: attempts
-            .iter()
-            .map(|attempt| {
-                describe_attempt(
-                    attempt,
-                    started_reads.insert((&attempt.url, attempt.offset)),
-                )
-            })
-            .collect(),
+        reads: query.list_reads(),
+    }
+}
+
+impl Query {
+    /// Makes the lookup record its stages and reads. Call it before the lookup starts.
+    pub fn start_tracing(&mut self) {
+        self.timeline.start_tracing();
+        self.trace.get_or_insert_default();
+    }
+
+    pub(crate) fn is_explained(&self) -> bool {
+        self.request.explain == Some(true)
+    }
+
+    /// Lists the name, start and end of each stage of a traced lookup. Times are since its arrival.
+    pub fn list_stages(&self) -> Vec<(&'static str, Duration, Duration)> {
+        self.timeline.list_stages(self.arrival)
+    }
+
+    /// Lists the requests of a traced or explained lookup.
+    pub fn list_reads(&self) -> Vec<ExplainRead> {
+        let attempts = self.trace.as_ref().map(ReadTrace::list_attempts);
+        let mut started_reads = std::collections::HashSet::new();
+        Vec::from_iter(attempts.iter().flatten().map(|attempt| {
+            describe_attempt(
+                attempt,
+                started_reads.insert((&attempt.url, attempt.offset)),
+            )
+        }))
     }
 }
 

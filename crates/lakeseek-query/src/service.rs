@@ -91,9 +91,8 @@ impl IndexService {
         check_freshness(query, &snapshot, min_version)?;
         let is_confirmed = !matches!(choice, VersionChoice::Leased(_));
         let explain = query
-            .trace
-            .as_ref()
-            .map(|trace| build_explain(query, trace, &state, lookup, read_end, is_confirmed));
+            .is_explained()
+            .then(|| build_explain(query, &state, lookup, read_end, is_confirmed));
         Ok(Answer {
             snapshot,
             fingerprint: lookup.fingerprint,

@@ -74,6 +74,8 @@ struct TimelineState {
     /// The time until this instant has been assigned.
     last_end: Instant,
     seconds: [f32; STAGE_NAMES.len()],
+    /// Each stage with its end, if the lookup is traced.
+    stage_ends: Option<Vec<(Stage, Instant)>>,
 }
 
 impl Timeline {
@@ -81,6 +83,7 @@ impl Timeline {
         Self(Mutex::new(TimelineState {
             last_end: arrival,
             seconds: Default::default(),
+            stage_ends: None,
         }))
     }
 
@@ -92,7 +95,32 @@ impl Timeline {
     pub fn end_stage_at(&self, stage: Stage, end: Instant) {
         let mut state = self.0.lock();
         state.seconds[stage as usize] += (end - state.last_end).as_secs_f32();
-        state.last_end = end.max(state.last_end);
+        if end > state.last_end {
+            state.last_end = end;
+            if let Some(stage_ends) = &mut state.stage_ends {
+                stage_ends.push((stage, end));
+            }
+        }
+    }
+
+    /// Makes [`Self::list_stages`] list the stages that end from now on.
+    pub fn start_tracing(&mut self) {
+        self.0.get_mut().stage_ends = Some(Vec::new());
+    }
+
+    /// Returns the name of each stage that took time, with its start and end since `arrival`.
+    pub fn list_stages(&self, arrival: Instant) -> Vec<(&'static str, Duration, Duration)> {
+        let (state, mut start) = (self.0.lock(), Duration::ZERO);
+        let describe_stage = |&(stage, end): &(Stage, Instant)| {
+            let start = std::mem::replace(&mut start, end - arrival);
+            (STAGE_NAMES[stage as usize], start, end - arrival)
+        };
+        state
+            .stage_ends
+            .iter()
+            .flatten()
+            .map(describe_stage)
+            .collect()
     }
 
     /// Adds the stages of an answered lookup to the metrics.

@@ -1,7 +1,7 @@
 //! Checks of the index store and the tables, for start-up, `lakeseek check` and `lakeseek init`.
 //!
-//! A node refuses to start only for a fault that makes it unsafe or an index impossible to build.
-//! An index that already has a version prevents the start only if its table overlaps the node's own
+//! A node refuses to start only for a fault that makes it unsafe, or if none of its indexes can be
+//! built. An index that already has a version fails only if its table overlaps the node's own
 //! locations. Whether it may then answer is decided by the start check of `lakeseek_cluster`. A
 //! catalog that does not answer never prevents the start.
 
@@ -28,6 +28,8 @@ use crate::http::start_tls;
 const EXISTING_INDEX_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long the start reads the heads after a failed check of the index store.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(5);
+/// Of the indexes without a version, each of which can take `CHECK_TIMEOUT`.
+const CHECK_CONCURRENCY: usize = 8;
 
 pub async fn build_table_check(
     config: &Config,
@@ -89,57 +91,108 @@ pub(crate) async fn run_startup_checks(
             .and_then(|result| Ok(result?))
             .context("cannot use the index store")?;
     }
-    let mut checks = Vec::new();
-    for (index, has_version) in config.indexes.iter().zip(has_versions) {
-        let check = build_table_check(config, index, &storage, Some(data_directory));
-        checks.push((check.await?, has_version));
-    }
-    run_table_checks(checks, background).await
+    let indexes = config.indexes.iter().zip(has_versions);
+    let plans = indexes.map(|(index, has_version)| CheckPlan {
+        index,
+        is_new: has_version == Some(false),
+        allows_column_change: false,
+    });
+    let checks = run_table_checks(
+        config,
+        plans.collect(),
+        &storage,
+        data_directory,
+        background,
+    );
+    let mut failures = checks.await?;
+    let is_usable = failures.len() < config.indexes.len();
+    let fatal_failure = (!is_usable).then(|| failures.remove(0));
+    (failures.iter()).for_each(|(name, error)| report_failed_index(name, error));
+    fatal_failure.map_or(Ok(()), |(_, error)| Err(error))
+}
+
+pub(crate) fn report_failed_index(index: &str, error: &anyhow::Error) {
+    let error = format!("{error:#}");
+    tracing::warn!(
+        index,
+        error,
+        "an index has failed its check; the others are not affected"
+    );
+}
+
+/// The name of each index that has failed its check, with the cause.
+type Failures = Vec<(String, anyhow::Error)>;
+
+struct CheckPlan<'a> {
+    index: &'a IndexConfig,
+    /// Whether the index has no version that could answer.
+    is_new: bool,
+    allows_column_change: bool,
 }
 
 /// Runs the table checks of a start for some of the indexes. One whose table or columns differ from
 /// `previous` is checked like a new one, because its version would stop answering.
 pub(crate) async fn check_tables(
     (previous, config): (&Config, &Config),
-    indexes: &[&IndexConfig],
+    indexes: Vec<&IndexConfig>,
     data_directory: &Path,
     background: &Handle,
-) -> anyhow::Result<()> {
-    let (storage, mut checks) = (Storage::new(config.storage.clone())?, Vec::new());
-    for index in indexes {
-        let mut check = build_table_check(config, index, &storage, Some(data_directory)).await?;
-        if previous.indexes.iter().any(|old| {
-            old.name == index.name && previous.build_configured_definition(old) != check.definition
-        }) {
-            check.allows_column_change = true;
-            checks.push((check, Some(false)));
-            continue;
+) -> anyhow::Result<Failures> {
+    let storage = &Storage::new(config.storage.clone())?;
+    let plans = indexes.into_iter().map(|index| async move {
+        let definition = config.build_configured_definition(index);
+        let is_redefined = previous.indexes.iter().any(|old| {
+            old.name == index.name && previous.build_configured_definition(old) != definition
+        });
+        let has_version = timeout(CHECK_TIMEOUT, has_version(config, index, storage));
+        CheckPlan {
+            index,
+            is_new: is_redefined || has_version.await == Ok(Some(false)),
+            allows_column_change: is_redefined,
         }
-        let has_version = timeout(CHECK_TIMEOUT, has_version(config, index, &storage)).await;
-        checks.push((check, has_version.unwrap_or_default()));
-    }
-    run_table_checks(checks, background).await
+    });
+    let plans = join_all(plans).await;
+    run_table_checks(config, plans, storage, data_directory, background).await
 }
 
-/// Each of `checks` comes with the result of `has_version`.
+/// Fails only if a table overlaps the node's own locations.
 async fn run_table_checks(
-    checks: Vec<(TableCheck, Option<bool>)>,
+    config: &Config,
+    plans: Vec<CheckPlan<'_>>,
+    storage: &Storage,
+    data_directory: &Path,
     background: &Handle,
-) -> anyhow::Result<()> {
-    let mut pending_checks = FuturesUnordered::new();
-    for (check, has_version) in checks {
-        if has_version == Some(false) {
-            let result = timeout(CHECK_TIMEOUT, check.run()).await;
-            handle_result(result.ok(), &format!("index {}", check.index.name))?;
-            continue;
+) -> anyhow::Result<Failures> {
+    let (mut failures, mut new_checks) = (Failures::new(), Vec::new());
+    let mut existing_checks = FuturesUnordered::new();
+    for plan in plans {
+        match build_table_check(config, plan.index, storage, Some(data_directory)).await {
+            Err(error) => failures.push((plan.index.name.clone(), error)),
+            Ok(check) if plan.is_new => new_checks.push(async move {
+                let check = TableCheck {
+                    allows_column_change: plan.allows_column_change,
+                    ..check
+                };
+                let result = timeout(CHECK_TIMEOUT, check.run()).await;
+                (check.index.name, result.ok())
+            }),
+            Ok(check) => existing_checks.push(background.spawn(check_existing_index(check))),
         }
-        pending_checks.push(background.spawn(check_existing_index(check)));
+    }
+    let mut results = futures::stream::iter(new_checks).buffered(CHECK_CONCURRENCY);
+    while let Some((name, result)) = results.next().await {
+        let is_overlapping = matches!(result, Some(Err(CheckError::Overlapping(_))));
+        match handle_result(result, &format!("index {name}")) {
+            Err(error) if is_overlapping => return Err(error),
+            Err(error) => failures.push((name, error)),
+            Ok(()) => {}
+        }
     }
     let deadline = Instant::now() + EXISTING_INDEX_TIMEOUT;
-    while let Ok(Some(result)) = timeout_at(deadline, pending_checks.next()).await {
+    while let Ok(Some(result)) = timeout_at(deadline, existing_checks.next()).await {
         result??;
     }
-    Ok(())
+    Ok(failures)
 }
 
 /// Logs any failure, and returns only an overlap.

@@ -16,7 +16,7 @@ use crate::Config;
 use crate::cluster_record::RecordWatcher;
 
 pub struct NodeContext {
-    /// As it was at the start. `Api::config` has the sections that SIGHUP reloads.
+    /// As it was at the start. `Api::config` has the sections that a reload applies.
     pub config: Config,
     /// As lookups see it.
     pub memory: MemoryBudget,

@@ -10,7 +10,8 @@ use lakeseek_metadata::{SourceWatcher, VersionLog};
 use lakeseek_query::{IndexBinding, IndexService, QueryEngine};
 use lakeseek_replica::{Prober, ReplicaService};
 use lakeseek_runtime::exit_on_panic;
-use lakeseek_source::TableSource;
+use lakeseek_source::{LoadFailure, TableError, TableSource, TableState};
+use tokio::time::Instant;
 use tokio_util::sync::DropGuard;
 
 use crate::Config;
@@ -27,9 +28,10 @@ pub struct ServedIndex {
     pub source: Arc<SourceWatcher>,
     /// False until this node has the credentials that the index's catalog vends.
     pub has_credentials: Arc<AtomicBool>,
+    pub started_at: Instant,
 }
 
-/// The part of starting an index that can fail.
+/// The part of starting an index that is asynchronous.
 pub struct PreparedIndex {
     config: IndexConfig,
     source: Arc<dyn TableSource>,
@@ -153,6 +155,7 @@ impl IndexSet {
             service: Arc::new(service),
             source,
             has_credentials,
+            started_at: Instant::now(),
         }
     }
 
@@ -171,19 +174,45 @@ impl IndexSet {
     }
 }
 
-/// Contacts no catalog.
+/// Contacts no catalog. If its settings are unusable, each load of the table reports that.
 pub async fn prepare_index(
     context: &NodeContext,
     config: &Config,
     index: &IndexConfig,
-) -> anyhow::Result<PreparedIndex> {
+) -> PreparedIndex {
     let catalog = index
         .catalog
         .as_ref()
         .and_then(|name| config.catalogs.get(name));
-    Ok(PreparedIndex {
+    let source = config.open_table_source(index, &context.storage).await;
+    PreparedIndex {
         config: index.clone(),
-        source: config.open_table_source(index, &context.storage).await?,
-        vends_credentials: catalog.is_some_and(|catalog| catalog.vends_credentials()),
-    })
+        vends_credentials: source.is_ok() && catalog.is_some_and(|it| it.vends_credentials()),
+        source: source.unwrap_or_else(|error| {
+            Arc::new(UnusableSource {
+                table: index.describe_table().unwrap_or_default(),
+                cause: format!("{error:#}"),
+            })
+        }),
+    }
+}
+
+struct UnusableSource {
+    table: String,
+    cause: String,
+}
+
+#[async_trait::async_trait]
+impl TableSource for UnusableSource {
+    async fn load(&self) -> Result<Arc<TableState>, TableError> {
+        Err(TableError::Catalog {
+            table: self.table.clone(),
+            kind: LoadFailure::Misconfigured,
+            source: self.cause.clone().into(),
+        })
+    }
+
+    fn get_resolved_address(&self, _: &str) -> Option<String> {
+        None
+    }
 }

@@ -14,15 +14,17 @@ mod http;
 mod indexes;
 mod joins;
 mod known_nodes;
+pub mod monitoring;
 mod node;
 mod node_options;
 mod node_registration;
 mod reconfiguration;
 mod reload;
 mod runtimes;
+mod telemetry;
 mod transfer_pacing;
 mod vending;
 
 pub use config::Config;
 pub use node::run_node;
-pub use node_options::NodeOptions;
+pub use node_options::{NodeOptions, resolve_address};

@@ -2,7 +2,7 @@
 //!
 //! On SIGTERM or SIGINT the node stops being ready, leaves the cluster, keeps answering while
 //! clients move away, finishes the requests in progress, and only then stops background work. On
-//! SIGHUP it reloads its configuration.
+//! SIGHUP, or when the file changes, it reloads its configuration.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -42,6 +42,7 @@ use crate::indexes::{IndexSet, prepare_index};
 use crate::node_registration::register_node;
 use crate::reconfiguration::Reconfiguration;
 use crate::runtimes::{build_background_runtime, build_serving_runtime, choose_worker_count};
+use crate::telemetry::{start_tracing, stop_tracing};
 use crate::transfer_pacing::sample_serving_load;
 use crate::{Config, NodeOptions};
 
@@ -110,6 +111,7 @@ async fn serve_until_signal(
     let (api, cluster) = (Arc::new(ArcSwap::from_pointee(api)), &context.cluster);
     register_node(&api, killed_node_ids);
     start_health_monitor(&api);
+    start_tracing(cluster.node(), &context.background);
     register_forwarding_handler(&api);
     (context.cluster_record.clone()).follow_store(context.shutdown.clone());
     let reconfiguration = Reconfiguration {
@@ -120,7 +122,7 @@ async fn serve_until_signal(
         set_memory_limit,
     };
     tokio::spawn(exit_on_panic(
-        reconfiguration.handle_signals(reload_signals),
+        reconfiguration.follow_changes(reload_signals),
     ));
     // The node serves whether or not its standard output works.
     let url = cluster.node().url.clone();
@@ -141,6 +143,7 @@ async fn serve_until_signal(
         tokio::time::sleep(context.config.drain_delay).await;
     };
     serve_connections(listener, tls, api.clone(), leave_on_signal).await;
+    stop_tracing().await;
     context.shutdown.cancel();
     cluster.stop();
     if options.data_directory.is_none() {
@@ -309,7 +312,7 @@ async fn start_services(
     for index in &config.indexes {
         prepared_indexes.push((
             index.name.clone(),
-            prepare_index(context, config, index).await?,
+            prepare_index(context, config, index).await,
         ));
     }
     // Nothing is awaited from here on, so that cleanups find every index open.

@@ -50,6 +50,9 @@ pub struct NodeOptions {
     /// has a cluster. Left on, it lets removed rows return after a loss of the index store.
     #[arg(long, env = "LAKESEEK_FORMAT_IF_EMPTY", value_parser = clap::builder::BoolishValueParser::new())]
     pub format_if_empty: bool,
+    /// Whether a change of the configuration file is applied as on SIGHUP.
+    #[arg(long = "watch-config", env = "LAKESEEK_WATCH_CONFIG", value_name = "BOOLEAN", default_value_t = true, action = clap::ArgAction::Set, value_parser = clap::builder::BoolishValueParser::new())]
+    pub watches_config: bool,
 }
 
 fn parse_directory(text: &str) -> anyhow::Result<PathBuf> {
@@ -61,7 +64,7 @@ fn parse_directory(text: &str) -> anyhow::Result<PathBuf> {
     Ok(text.into())
 }
 
-fn resolve_address(text: &str) -> std::io::Result<SocketAddr> {
+pub fn resolve_address(text: &str) -> std::io::Result<SocketAddr> {
     std::net::ToSocketAddrs::to_socket_addrs(text)?
         .min()
         .ok_or_else(|| std::io::ErrorKind::AddrNotAvailable.into())

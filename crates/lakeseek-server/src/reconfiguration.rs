@@ -1,24 +1,30 @@
-//! Applies the configuration file to a running node on SIGHUP.
+//! Applies the configuration file to a running node, when it has changed and on SIGHUP.
 //!
-//! Everything that can fail precedes the first change, so a bad file changes nothing. Requests in
-//! progress finish with the [`Api`] that they started with.
+//! Everything that can fail precedes the first change, so an invalid file changes nothing. Indexes
+//! fail their checks independently: one that has been built keeps its previous settings, and any other
+//! starts and reports the cause. Requests in progress finish with the [`Api`] that they started with.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use tokio::signal::unix::Signal;
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep};
 
 use crate::auth::Authenticator;
-use crate::checks::check_tables;
+use crate::checks::{check_tables, report_failed_index};
 use crate::http::{Api, SharedApi};
 use crate::indexes::{IndexSet, prepare_index};
 use crate::node::{build_host_filter, check_exposure};
-use crate::reload::{clear_reload_failures, set_reload_failing};
+use crate::reload::{RELOAD_INTERVAL, clear_reload_failures, set_reload_failing};
 use crate::{Config, NodeOptions};
 
 const RELOAD_SOURCE: &str = "config";
+/// A file can precede the secret or the table that it names.
+const RETRY_INTERVAL: Duration = Duration::from_secs(15);
 
 pub(crate) struct Reconfiguration {
     pub config_path: PathBuf,
@@ -29,24 +35,80 @@ pub(crate) struct Reconfiguration {
 }
 
 impl Reconfiguration {
-    pub async fn handle_signals(mut self, mut signals: Signal) {
-        while signals.recv().await.is_some() {
-            let result = self.reload_config().await;
+    pub async fn follow_changes(mut self, mut signals: Signal) {
+        let mut last_text = self.api.load().config.get_text().to_owned();
+        let mut last_failure = None::<(String, Instant)>;
+        loop {
+            let retry_at = last_failure
+                .as_ref()
+                .map(|(_, time)| *time + RETRY_INTERVAL);
+            let (text, is_retry) = tokio::select! {
+                Some(()) = signals.recv() => (self.read_file().await, false),
+                text = self.wait_for_change(&last_text, retry_at) => {
+                    let is_retry = text == last_text;
+                    (Ok(text), is_retry)
+                }
+            };
+            let result = match text {
+                Ok(text) => {
+                    last_text = text;
+                    self.reload_config(&last_text).await
+                }
+                Err(error) => Err(error),
+            };
             set_reload_failing(RELOAD_SOURCE, result.is_err());
-            match result {
-                Ok(()) => tracing::info!("reloaded the configuration"),
-                Err(error) => tracing::warn!(
-                    error = format!("{error:#}"),
-                    "cannot reload the configuration; keeping the previous one"
-                ),
+            let error = result.err().map(|error| format!("{error:#}"));
+            match &error {
+                None => tracing::info!("reloaded the configuration"),
+                Some(error) if is_retry && last_failure.is_some_and(|(it, _)| it == *error) => {}
+                Some(error) => tracing::warn!(error, "cannot reload the configuration"),
+            }
+            last_failure = error.map(|error| (error, Instant::now()));
+        }
+    }
+
+    async fn read_file(&self) -> anyhow::Result<String> {
+        let path = self.config_path.clone();
+        spawn_blocking(move || Config::read_text(&path)).await?
+    }
+
+    /// Returns the file's text once it differs from `last_text`, or `retry_at` has passed. Two polls
+    /// must agree, because the start of a file that is being written can be valid.
+    async fn wait_for_change(&self, last_text: &str, retry_at: Option<Instant>) -> String {
+        // A pipe can be read only once.
+        if !self.options.watches_config || self.config_path.metadata().is_ok_and(|it| !it.is_file())
+        {
+            return std::future::pending().await;
+        }
+        let mut previous_text = None;
+        loop {
+            sleep(RELOAD_INTERVAL).await;
+            let text = self.read_file().await.ok();
+            let is_due = retry_at.is_some_and(|time| Instant::now() >= time);
+            match text {
+                Some(text)
+                    if previous_text.as_ref() == Some(&text) && (is_due || text != last_text) =>
+                {
+                    return text;
+                }
+                text => previous_text = text,
             }
         }
     }
 
-    async fn reload_config(&mut self) -> anyhow::Result<()> {
-        let (previous, path) = (self.api.load_full(), self.config_path.clone());
+    /// Also fails if it has applied all but the settings of some indexes.
+    async fn reload_config(&mut self, text: &str) -> anyhow::Result<()> {
+        let result = self.apply_config(text).await;
+        let failures = result.context("keeping the previous one")?;
+        ensure!(failures.is_empty(), "{}", failures.join("; "));
+        Ok(())
+    }
+
+    /// Returns why each index that keeps its previous settings does so.
+    async fn apply_config(&mut self, text: &str) -> anyhow::Result<Vec<String>> {
+        let previous = self.api.load_full();
         let context = &previous.context;
-        let mut config = tokio::task::spawn_blocking(move || Config::load(&path)).await??;
+        let mut config = Config::parse_file(text, &self.config_path)?;
         ensure!(
             config.index_store == context.config.index_store,
             "index_store has changed, which needs a restart"
@@ -55,28 +117,15 @@ impl Reconfiguration {
         config.tls.clone_from(&context.config.tls);
         config.storage.clone_from(&context.config.storage);
         config.cache_size = context.config.cache_size;
-        let memory_plan = config.plan_memory()?;
+        config.plan_memory()?;
         check_exposure(&config, &self.options)?;
         let authenticator = Authenticator::start(&config, Some(&previous.authenticator)).await?;
-        let changed_indexes = Vec::from_iter(
-            config
-                .indexes
-                .iter()
-                .filter(|index| !config.has_same_index(&previous.config, index)),
-        );
-        check_tables(
-            (&previous.config, &config),
-            &changed_indexes,
-            &context.data_directory,
-            &context.background,
-        )
-        .await?;
+        let failures = check_changed_indexes(&previous, &mut config).await?;
+        let memory_plan = config.plan_memory()?;
         let mut prepared_indexes = BTreeMap::new();
-        for index in changed_indexes {
-            prepared_indexes.insert(
-                index.name.clone(),
-                prepare_index(context, &config, index).await?,
-            );
+        for index in config.list_changed_indexes(&previous.config) {
+            let prepared = prepare_index(context, &config, index).await;
+            prepared_indexes.insert(index.name.clone(), prepared);
         }
 
         context.cluster_record.apply_config(&config).await;
@@ -117,6 +166,28 @@ impl Reconfiguration {
         if !fixed_keys.is_empty() {
             tracing::warn!(keys = ?fixed_keys, "these changed settings need a restart");
         }
-        Ok(())
+        Ok(failures)
     }
+}
+
+/// Restores the previous settings of each built index that fails its check, and returns the causes.
+async fn check_changed_indexes(previous: &Api, config: &mut Config) -> anyhow::Result<Vec<String>> {
+    let (context, mut failures) = (&previous.context, Vec::new());
+    let checks = check_tables(
+        (&previous.config, config),
+        config.list_changed_indexes(&previous.config),
+        &context.data_directory,
+        &context.background,
+    );
+    for (name, error) in checks.await? {
+        let running = previous.indexes.get(&name);
+        if running.is_none_or(|index| index.service.versions.get_last_active().is_none()) {
+            report_failed_index(&name, &error);
+            continue;
+        }
+        let failure = format!("index {name} keeps its previous settings: {error:#}");
+        (config.restore_index(&previous.config, &name)).with_context(|| failure.clone())?;
+        failures.push(failure);
+    }
+    Ok(failures)
 }

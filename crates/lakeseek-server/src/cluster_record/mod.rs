@@ -42,6 +42,8 @@ pub struct FormatReport {
     pub has_created_record: bool,
     /// The indexes whose ledgers were missing.
     pub index_names: Vec<String>,
+    /// One for each index whose ledger is still missing.
+    pub errors: Vec<anyhow::Error>,
 }
 
 /// The ledger of one configured index, as it was found in the index store.
@@ -120,26 +122,37 @@ impl<'a> StoreState<'a> {
     }
 }
 
-/// Creates the missing ledgers of `config` from their tables, and the record if it is missing.
+/// Creates the missing ledgers of `config` from their tables, and the record if it is missing. It
+/// fails, and writes nothing, if no index has a ledger in the end.
 pub async fn format_store(config: &Config, storage: &Storage) -> anyhow::Result<FormatReport> {
     let mut state = StoreState::read(config, storage).await?;
-    let mut index_names = Vec::new();
+    let (mut index_names, mut errors) = (Vec::new(), Vec::new());
     for found in &mut state.ledgers {
         if found.presence == LedgerPresence::Missing {
             let name = &found.index.name;
-            let source = config.open_table_source(found.index, storage).await?;
-            (found.ledger.create(&*source).await)
-                .with_context(|| format!("cannot create the ledger of index {name}"))?;
+            let create_ledger = async {
+                let source = config.open_table_source(found.index, storage).await?;
+                anyhow::Ok(found.ledger.create(&*source).await?)
+            };
+            let context = format!("cannot create the ledger of index {name}");
+            if let Err(error) = create_ledger.await.context(context) {
+                errors.push(error);
+                continue;
+            }
             found.presence = LedgerPresence::Present;
             index_names.push(name.clone());
         }
     }
     let ledger_ids = state.list_existing_ids();
+    if ledger_ids.is_empty() && !errors.is_empty() {
+        return Err(errors.remove(0));
+    }
     let record = ClusterRecord::add_ledgers(storage, &config.index_store, &ledger_ids, true).await;
     let record = record.context("cannot write the cluster record")?;
     Ok(FormatReport {
         cluster_id: record.expect("`may_create` is set").cluster_id,
         has_created_record: state.record.is_none(),
         index_names,
+        errors,
     })
 }

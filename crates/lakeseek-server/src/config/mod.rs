@@ -213,9 +213,17 @@ fn check_auth_section(document: &toml::Value, auth: &AuthConfig) -> anyhow::Resu
 impl Config {
     /// Reads and validates the file at `path`.
     pub fn load(path: &Path) -> anyhow::Result<Self> {
-        let text = std::fs::read_to_string(path)
-            .with_context(|| format!("cannot read configuration file {}", path.display()))?;
-        Self::parse(&text).with_context(|| format!("invalid configuration file {}", path.display()))
+        Self::parse_file(&Self::read_text(path)?, path)
+    }
+
+    pub fn read_text(path: &Path) -> anyhow::Result<String> {
+        std::fs::read_to_string(path)
+            .with_context(|| format!("cannot read configuration file {}", path.display()))
+    }
+
+    /// Like [`Self::parse`], and errors name `path`.
+    pub fn parse_file(text: &str, path: &Path) -> anyhow::Result<Self> {
+        Self::parse(text).with_context(|| format!("invalid configuration file {}", path.display()))
     }
 
     /// Parses and validates TOML text.
@@ -230,7 +238,7 @@ impl Config {
                 None => anyhow!(description),
             }
         })?;
-        config.document.0 = text.parse()?;
+        config.document = changes::Document(text.parse()?, text.into());
         let document = toml::Value::Table(config.document.0.clone());
         check_variables("", &document)?;
         check_auth_section(&document, &config.auth)?;

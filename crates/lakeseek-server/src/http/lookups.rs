@@ -24,6 +24,7 @@ use super::response::{EncodedAnswer, HttpResponse, build_answer, get_status};
 use crate::auth::Caller;
 use crate::config::Limits;
 use crate::encode::{Format, encode_content};
+use crate::telemetry::LookupSpan;
 
 const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// The number of connections bounds the memory of smaller bodies.
@@ -84,6 +85,7 @@ pub(super) async fn handle_lookup(
         let find_key_codec = || service.versions.get_last_active()?.find_key_codec();
         let key_count = query.iter_requested_keys().len();
         caller.charge_lookups(key_count, query.permission.as_ref(), find_key_codec)?;
+        let span = LookupSpan::start(&head.headers, index, &mut query);
         let lookup = Lookup {
             api,
             index_name: index,
@@ -93,11 +95,20 @@ pub(super) async fn handle_lookup(
         };
         let cause = lookup.find_forwarding_cause();
         is_starting = cause == Some(ForwardingCause::Starting);
-        let answer = lookup.answer_or_forward(cause).await?;
-        DURATION
-            .with_label_values(&[index])
-            .observe(query.record_answer(&api.engine.settings).as_secs_f64());
-        Ok::<_, LookupError>((answer, format))
+        let result = lookup.answer_or_forward(cause).await;
+        if result.is_ok() {
+            DURATION
+                .with_label_values(&[index])
+                .observe(query.record_answer(&api.engine.settings).as_secs_f64());
+        }
+        if let Some(span) = span {
+            let answer = result.as_ref().map_err(|error| error.code);
+            span.finish(
+                &query,
+                answer.map(|it| (&it.snapshot, it.output.row_count, it.is_cached)),
+            );
+        }
+        Ok::<_, LookupError>((result?, format))
     }
     .await;
     let outcome = match &result {

@@ -25,6 +25,7 @@ use crate::auth::Caller;
 use crate::indexes::ServedIndex;
 
 const MAX_LISTED_FILE_COUNT: usize = 100;
+const PEER_PROOF_TIMEOUT: Duration = Duration::from_secs(10);
 const VERSION_TIMEOUT: Duration = Duration::from_secs(2);
 
 async fn load_active_state(service: &IndexService) -> Result<Arc<VersionState>, LookupError> {
@@ -129,6 +130,10 @@ async fn check_index(
         let error = error.code.with_message(redact_urls(&error.message));
         return match awaits_rebuild(service) {
             Some(true) => Ok(Err(error)),
+            // A peer that could answer would have ended the hold, so no rollout can be stopped.
+            _ if service.head.is_held() && index.started_at.elapsed() > PEER_PROOF_TIMEOUT => {
+                Ok(Err(error))
+            }
             _ => Err(error),
         };
     }
@@ -185,6 +190,10 @@ fn explain_exemption(name: &str, service: &IndexService) -> Option<LookupError> 
     }
     let message = match IndexingStatus::from_head(&service.head).blocked {
         Some(blocked) => format!("index {name} cannot be built: {}", blocked.message),
+        None if service.head.get_progress().is_none() => format!(
+            "index {name} has no active version yet, and no leader has reported on it; if this \
+             lasts, add it to the configuration of every node"
+        ),
         None => format!("index {name} has no active version yet"),
     };
     Some(ErrorCode::NotReady.with_message(message))

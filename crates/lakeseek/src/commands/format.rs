@@ -1,7 +1,7 @@
 //! `lakeseek format`: creates the cluster record and the missing ledgers.
 
 use anstream::println;
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use lakeseek_indexer::checks::check_index_store;
 use lakeseek_server::Config;
 use lakeseek_server::cluster_record::format_store;
@@ -37,5 +37,7 @@ pub(super) async fn format_and_report(config: &Config) -> anyhow::Result<()> {
         true => println!("Created cluster {cluster_id:016x} in {index_store}."),
         false => println!("Cluster {cluster_id:016x} exists in {index_store}."),
     }
+    let errors = Vec::from_iter(report.errors.iter().map(crate::format_error));
+    ensure!(errors.is_empty(), "{}", errors.join("; "));
     Ok(())
 }

@@ -18,6 +18,7 @@ mod local_cluster;
 mod mcp;
 mod mcp_transport;
 mod optimize;
+mod optimize_service;
 mod serve;
 mod status;
 mod table_writing;

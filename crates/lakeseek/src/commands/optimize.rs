@@ -1,20 +1,21 @@
 //! `lakeseek optimize`.
 
 use std::io::{self, Write};
+use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::time::Duration;
 
 use anyhow::ensure;
 use bytesize::ByteSize;
+use lakeseek_layout::Layout;
 use lakeseek_layout::advise::measure_configuration;
 use lakeseek_layout::optimize::{
     ChangeReview, DEFAULT_DAILY_REWRITE_PERCENT, OptimizeOptions, OptimizeReport, Optimizer,
     PlanSummary, WorkShard, describe_conflicting_writer, review_commits,
 };
-use lakeseek_layout::{Layout, LayoutError};
-use tokio::time::MissedTickBehavior;
 
 use super::confirmation::ConfirmationArguments;
+use super::optimize_service::OptimizeService;
 use super::table_writing::{
     WritingArguments, cancel_on_signal, format_size, print_result, show_progress,
 };
@@ -30,6 +31,9 @@ pub struct Arguments {
     /// Keep running, and start a run this often, such as 10m.
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, conflicts_with = "dry_run")]
     interval: Option<Duration>,
+    /// Serve /health, /ready and /metrics at this address, without TLS or tokens.
+    #[arg(long, value_name = "ADDRESS", requires = "interval", value_parser = lakeseek_server::resolve_address)]
+    listen: Option<SocketAddr>,
     /// First set the sort order and properties with which other engines write the layout. Asks for confirmation.
     #[arg(long)]
     configure_table: bool,
@@ -104,6 +108,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     if arguments.repartition {
         target.options.layout = Some(Layout::Serving);
     }
+    let service = match arguments.interval {
+        Some(period) => Some(OptimizeService::start(&target.name, period, arguments.listen).await?),
+        None => None,
+    };
     let table = target.open().await?;
     target.resolve_columns(&table).await?;
     let commit_review = review_commits(&target.catalog_config, &table)?;
@@ -167,27 +175,15 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     }
 
     let (cancellation, progress) = (cancel_on_signal()?, optimizer.progress());
-    let Some(period) = arguments.interval else {
-        let report = show_progress(progress, optimizer.run(&cancellation)).await?;
-        return print_report(&target.name, &report, is_json);
-    };
-    let mut interval = tokio::time::interval(period);
-    interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    while cancellation
-        .run_until_cancelled(interval.tick())
-        .await
-        .is_some()
-    {
-        match show_progress(progress.clone(), optimizer.run(&cancellation)).await {
-            Ok(report) => print_report(&target.name, &report, is_json)?,
-            Err(LayoutError::Cancelled) => break,
-            Err(error) if error.is_permanent() => return Err(error.into()),
-            Err(error) => {
-                tracing::warn!(%error, "the run failed; the next one starts within {period:?}")
-            }
+    let print_report = |report: &OptimizeReport| print_report(&target.name, report, is_json);
+    match service {
+        Some(service) => {
+            service
+                .repeat_runs(optimizer, &cancellation, print_report)
+                .await
         }
+        None => print_report(&show_progress(progress, optimizer.run(&cancellation)).await?),
     }
-    Ok(())
 }
 
 fn print_report(table: &str, report: &OptimizeReport, is_json: bool) -> anyhow::Result<()> {

@@ -1,13 +1,17 @@
-//! `lakeseek init`: inspects a table, and writes a configuration file that has passed the checks.
+//! `lakeseek init`: inspects a table, and writes or extends a configuration file that has passed the
+//! checks.
 
+mod addition;
 mod columns;
 
+use std::fs::Metadata;
 use std::io::Write;
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anstream::println;
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, bail};
 use columns::{choose_key_column, choose_order_column};
 use lakeseek_delta_lake::DeltaSource;
 use lakeseek_iceberg::IcebergSource;
@@ -27,7 +31,7 @@ const CATALOG_NAME: &str = "lake";
   lakeseek init --metadata-location s3://lake/history/metadata/v7.metadata.json
   lakeseek init --delta-location s3://lake/plays --key-column listener_id")]
 pub struct Arguments {
-    /// A REST catalog's URL, a SQLite or PostgreSQL URI, or the word glue.
+    /// A REST catalog's URL, a SQLite or PostgreSQL URI, the word glue, or the name of a catalog in the output file.
     #[arg(
         long,
         value_name = "URI",
@@ -68,10 +72,10 @@ pub struct Arguments {
     /// Replaces a URL prefix of a table that was moved. Can be repeated.
     #[arg(long = "path-mapping", value_name = "FROM=TO", value_parser = parse_pair)]
     path_mappings: Vec<(String, String)>,
-    /// The file to write.
+    /// The file to write. If it exists, the index is added to it.
     #[arg(long, short, value_name = "FILE", default_value = super::config_file::DEFAULT_CONFIG_PATH)]
     output: PathBuf,
-    /// Replace the output file if it exists.
+    /// Replace the output file if it exists, instead of adding to it.
     #[arg(long)]
     force: bool,
 }
@@ -93,7 +97,7 @@ struct Catalogs {
 #[derive(Serialize)]
 struct IndexSection {
     name: String,
-    catalog: Option<&'static str>,
+    catalog: Option<String>,
     table: Option<String>,
     metadata_location: Option<String>,
     delta_location: Option<String>,
@@ -114,38 +118,51 @@ fn parse_pair(text: &str) -> Result<(String, String), &'static str> {
 pub async fn run(mut arguments: Arguments) -> anyhow::Result<()> {
     let output = arguments.output.clone();
     let path = output.display();
-    ensure!(
-        arguments.force || !arguments.output.exists(),
-        "{path} exists; pass --force to replace it, or another --output"
-    );
-    let file = inspect_table(&mut arguments).await?;
-    let text = toml::to_string(&file)?;
-    let config = Config::parse(&text)?;
-    super::check::run_checks(&config, true).await?;
-    super::format::format_and_report(&config).await?;
-    write_private_file(&arguments.output, &text).with_context(|| format!("cannot write {path}"))?;
-    let [index] = &file.indexes;
-    println!("\nWrote {path}.");
+    let is_addition = !arguments.force && output.exists();
+    let config = match is_addition {
+        true => addition::add_index(&mut arguments).await?,
+        false => create_file(&mut arguments).await?,
+    };
+    let index = &config.indexes[0];
     if index.order_column.is_none() {
         println!("It has no order_column, which time ranges and paging need.");
     }
-    if arguments.index_store.is_none() {
+    if arguments.index_store.is_none() && !is_addition {
         println!("Its index_store is local; nodes on several machines need an s3:// URL there.");
     }
     println!(
         "\n{}",
         super::advise::summarize_lookup_cost(&config, &output).await
     );
-    println!(
-        "\nNext:\n  lakeseek serve --config {path}\n  lakeseek get {}{}",
-        index.name,
-        " KEY".repeat(config.indexes[0].key_columns.len())
-    );
+    match is_addition {
+        true => println!("\nRunning nodes reload the file. Then:"),
+        false => println!("\nNext:\n  lakeseek serve --config {path}"),
+    }
+    println!("  lakeseek get {} KEY", index.name);
     Ok(())
 }
 
-async fn inspect_table(arguments: &mut Arguments) -> anyhow::Result<ConfigFile> {
-    let storage_config = StorageConfig {
+async fn create_file(arguments: &mut Arguments) -> anyhow::Result<Config> {
+    let storage = build_storage_config(arguments)?;
+    let (index, catalog) = inspect_table(arguments, &storage, None).await?;
+    let default_store = arguments.output.with_file_name("lakeseek-index");
+    let default_store = default_store.to_string_lossy();
+    let text = toml::to_string(&ConfigFile {
+        index_store: resolve_url(arguments.index_store.as_deref().unwrap_or(&default_store))?,
+        storage,
+        catalogs: catalog.map(|lake| Catalogs { lake }),
+        indexes: [index],
+    })?;
+    let (config, path) = (Config::parse(&text)?, arguments.output.display());
+    super::check::run_checks(&config, true).await?;
+    super::format::format_and_report(&config).await?;
+    write_file(&arguments.output, &text, None).with_context(|| format!("cannot write {path}"))?;
+    println!("\nWrote {path}.");
+    Ok(config)
+}
+
+fn build_storage_config(arguments: &Arguments) -> anyhow::Result<StorageConfig> {
+    Ok(StorageConfig {
         endpoint: arguments.endpoint.clone(),
         region: arguments.region.clone(),
         path_mappings: arguments
@@ -159,18 +176,23 @@ async fn inspect_table(arguments: &mut Arguments) -> anyhow::Result<ConfigFile> 
             })
             .collect::<anyhow::Result<_>>()?,
         ..StorageConfig::default()
+    })
+}
+
+/// `named_catalog` is the section of an existing file that `--catalog` names, if it does.
+async fn inspect_table(
+    arguments: &mut Arguments,
+    storage: &StorageConfig,
+    named_catalog: Option<(&String, &CatalogConfig)>,
+) -> anyhow::Result<(IndexSection, Option<CatalogConfig>)> {
+    let catalog_name = named_catalog.map_or(CATALOG_NAME, |(name, _)| name);
+    let mut catalog = match (named_catalog, &arguments.catalog) {
+        (Some((_, catalog)), _) => Some(catalog.clone()),
+        (None, Some(uri)) => Some(build_catalog_config(uri, &arguments.catalog_options)?),
+        (None, None) => None,
     };
-    let mut catalog = arguments
-        .catalog
-        .as_ref()
-        .map(|uri| build_catalog_config(uri, &arguments.catalog_options))
-        .transpose()?;
-    let table = load_table(
-        arguments,
-        catalog.as_mut(),
-        Storage::new(storage_config.clone())?,
-    )
-    .await?;
+    let storage = Storage::new(storage.clone())?;
+    let table = load_table(arguments, catalog_name, catalog.as_mut(), storage).await?;
     let key_columns = KeyNames::new(match &arguments.key_column[..] {
         [] => vec![choose_key_column(&table)?],
         [list] if table.schema.find_column_by_name(list).is_none() => {
@@ -178,47 +200,38 @@ async fn inspect_table(arguments: &mut Arguments) -> anyhow::Result<ConfigFile> 
         }
         names => names.into(),
     })?;
-    let default_store = arguments.output.with_file_name("lakeseek-index");
-    Ok(ConfigFile {
-        index_store: resolve_url(
-            arguments
-                .index_store
-                .as_deref()
-                .unwrap_or(&default_store.to_string_lossy()),
-        )?,
-        storage: storage_config,
-        indexes: [IndexSection {
-            name: arguments
-                .name
-                .clone()
-                .unwrap_or_else(|| derive_index_name(arguments, &table)),
-            catalog: catalog.as_ref().map(|_| CATALOG_NAME),
-            table: arguments.table.clone(),
-            metadata_location: arguments
-                .metadata_location
-                .as_deref()
-                .filter(|_| catalog.is_none())
-                .map(resolve_url)
-                .transpose()?,
-            delta_location: arguments
-                .delta_location
-                .as_deref()
-                .map(resolve_url)
-                .transpose()?,
-            order_column: arguments
-                .order_column
-                .clone()
-                .or_else(|| choose_order_column(&table, &key_columns)),
-            key_column: (key_columns.len() == 1).then(|| key_columns[0].clone()),
-            key_columns: (key_columns.len() > 1).then_some(key_columns),
-        }],
-        catalogs: catalog.map(|lake| Catalogs { lake }),
-    })
+    let index = IndexSection {
+        name: arguments
+            .name
+            .clone()
+            .unwrap_or_else(|| derive_index_name(arguments, &table)),
+        catalog: catalog.as_ref().map(|_| catalog_name.into()),
+        table: arguments.table.clone(),
+        metadata_location: arguments
+            .metadata_location
+            .as_deref()
+            .filter(|_| catalog.is_none())
+            .map(resolve_url)
+            .transpose()?,
+        delta_location: arguments
+            .delta_location
+            .as_deref()
+            .map(resolve_url)
+            .transpose()?,
+        order_column: arguments
+            .order_column
+            .clone()
+            .or_else(|| choose_order_column(&table, &key_columns)),
+        key_column: (key_columns.len() == 1).then(|| key_columns[0].clone()),
+        key_columns: (key_columns.len() > 1).then_some(key_columns),
+    };
+    Ok((index, catalog))
 }
 
 /// Removes the catalog's name from `arguments.table`, where SQL engines put it first.
 async fn load_table(
     arguments: &mut Arguments,
+    catalog_name: &str,
     catalog: Option<&mut CatalogConfig>,
     storage: Storage,
 ) -> anyhow::Result<Arc<TableState>> {
@@ -232,11 +245,12 @@ async fn load_table(
         &arguments.metadata_location,
     ) {
         (Some((config, table)), _) => {
-            let mut result = connect_catalog(config, table, &storage).await;
+            let mut result = connect_catalog(catalog_name, config, table, &storage).await;
             if let Err(CatalogError::TableNotFound { .. }) = result
                 && let Some((_, short_name)) = table.split_once('.')
                 && short_name.contains('.')
-                && let Ok(catalog) = connect_catalog(config, short_name, &storage).await
+                && let Ok(catalog) =
+                    connect_catalog(catalog_name, config, short_name, &storage).await
             {
                 println!("Using table {short_name}; the catalog has none named {table}.");
                 (*table, result) = (short_name.into(), Ok(catalog));
@@ -257,17 +271,18 @@ async fn load_table(
 /// Fails unless the catalog has `table`. Sets a SQL catalog's `name` to the one that the table is
 /// registered under, unless it is set.
 async fn connect_catalog(
+    name: &str,
     config: &mut CatalogConfig,
     table: &str,
     storage: &Storage,
 ) -> Result<Catalog, CatalogError> {
-    let catalog = Catalog::connect(CATALOG_NAME, config, storage.clone()).await?;
+    let catalog = Catalog::connect(name, config, storage.clone()).await?;
     match (catalog.load_table(table).await, &mut *config) {
         (Err(CatalogError::CatalogNameMismatch { actual, .. }), CatalogConfig::Sql(sql))
             if sql.name.is_none() =>
         {
             sql.name = Some(actual);
-            Catalog::connect(CATALOG_NAME, config, storage.clone()).await
+            Catalog::connect(name, config, storage.clone()).await
         }
         (result, _) => result.map(|_| catalog),
     }
@@ -312,11 +327,16 @@ fn resolve_url(text: &str) -> anyhow::Result<String> {
     Ok(format!("file://{}", std::path::absolute(text)?.display()))
 }
 
-/// Only the owner may read the file, because a catalog's settings can include a password.
-fn write_private_file(path: &Path, text: &str) -> anyhow::Result<()> {
+/// The file gets the owner and permissions of `replaced`. Otherwise only its owner may read it, because a
+/// catalog's settings can include a password.
+fn write_file(path: &Path, text: &str, replaced: Option<Metadata>) -> anyhow::Result<()> {
     let path = std::path::absolute(path)?;
     let mut file = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(&path))?;
     file.write_all(text.as_bytes())?;
+    if let Some(replaced) = replaced {
+        fchown(file.as_file(), Some(replaced.uid()), Some(replaced.gid()))?;
+        file.as_file().set_permissions(replaced.permissions())?;
+    }
     file.persist(path)?;
     Ok(())
 }
