@@ -13,6 +13,7 @@ from harness.joins import (
     ROWS,
     TITLE_COMMENT,
     TRACK_COUNT,
+    TRACK_INDEX,
     TRACK_JOIN,
     create_joined_tables,
     generate_tracks,
@@ -20,7 +21,7 @@ from harness.joins import (
     wait_for_join_error,
 )
 from harness.lake import Lake
-from harness.processes import BINARY, run_command
+from harness.processes import BINARY, get_startup_error, run_command
 
 TOKEN = "service-0123456789abcdef"
 TRACKS = generate_tracks(range(TRACK_COUNT))
@@ -246,8 +247,30 @@ def test_errors_name_the_cause(served, columns, status, message):
     assert response.status_code == status and message in response.json()["error"]["message"]
 
 
-def test_status_names_the_joins_that_cannot_be_used(served):
+def test_status_and_check_name_the_joins_that_cannot_be_used(served):
+    config_path = served[0].log_path.with_name("lakeseek.toml")
+    lines = run_command("check", "--config", config_path, check=False).stdout.splitlines()
+    results = [line.split()[:3:2] for line in lines if " join " in line]
+    failures = [["FAILED", name] for name in ["mistyped", "misspelled", "ms_played"]]
+    assert results == [["ok", "track"], ["ok", "public"], *failures]
     errors = {join["name"]: join["error"] for join in served[0].get_index_status()["joins"]}
     assert (errors["track"], errors["public"]) == (None, None)
     assert "does not have the type" in errors["mistyped"]
     assert "has a column of that name" in errors["ms_played"]
+
+
+@pytest.mark.parametrize(
+    ("join", "track_settings", "message"),
+    [
+        ({"index": "trakcs"}, {}, 'no [[indexes]] section named "trakcs"'),
+        ({"name": "my.track"}, {}, "name must be ASCII letters"),
+        ({"columns": []}, {}, "columns is empty"),
+        ({}, {"key_column": ["track_id", "title"]}, "a key of several columns"),
+        ({}, {"included_columns": ["title"]}, "has included_columns"),
+        ({}, {"max_resident_size": "1TiB"}, "raise max_memory, or lower max_resident_size"),
+    ],
+)
+def test_an_invalid_join_stops_the_start(local_lake, tmp_path, join, track_settings, message):
+    config = local_lake.build_config(joins=[TRACK_JOIN | join])
+    config["indexes"].append(TRACK_INDEX | {"catalog": "lake", "table": "a.b"} | track_settings)
+    assert message in get_startup_error(tmp_path, config)

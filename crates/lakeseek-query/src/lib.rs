@@ -68,7 +68,7 @@ pub use binding::IndexBinding;
 pub use engine::{QueryEngine, QuerySettings};
 pub use error::{ErrorCode, LookupError};
 pub use executor::IndexService;
-pub use join::{Join, Prerequisite, ResidentIndex, ResidentSettings};
+pub use join::{Join, Prerequisite, ResidentIndex, ResidentSettings, check_join};
 pub use key_permission::KeyPermission;
 pub use limits::{QueryLimits, RequestLimits, check_response_size};
 pub use memory::{TransientMemory, build_shortage_error};

@@ -15,6 +15,7 @@ use futures::stream::FuturesUnordered;
 use lakeseek_cluster::read_head;
 use lakeseek_indexer::IndexConfig;
 use lakeseek_indexer::checks::{CHECK_TIMEOUT, CheckError, TableCheck, check_index_store};
+pub use lakeseek_query::check_join;
 use lakeseek_runtime::RetryPolicy;
 use lakeseek_storage::{Location, Storage};
 use tokio::runtime::Handle;

@@ -4,6 +4,7 @@ mod corruption;
 mod included;
 mod model;
 mod readahead;
+mod resident;
 mod runs;
 mod sizes;
 mod workloads;

@@ -11,7 +11,7 @@ use lakeseek_types::wire::JoinConfig;
 use parking_lot::Mutex;
 
 use super::execution::PinnedVersion;
-use super::loading::ResidentVersion;
+use super::loading::select_fields;
 use crate::error::{ErrorCode, LookupError, Result};
 use crate::expression::ColumnPath;
 use crate::memory::{ROW_COPY_COUNT, TransientMemory};
@@ -62,7 +62,7 @@ impl<'a> JoinBinder<'a> {
             return Ok(Some(bound.clone()));
         }
         let pin = joins.pin_version(join)?;
-        let (key_column, members) = resolve_join(&join.config, schema, &pin.version)?;
+        let (key_column, members) = resolve_join(&join.config, schema, &pin.version.fields)?;
         let (column_indexes, members): (Vec<_>, Vec<_>) = members.into_iter().unzip();
         let to_arrow = |member: &Field| member.to_arrow(FieldIds::Omit);
         let bound = Arc::new(BoundJoin {
@@ -97,11 +97,12 @@ impl<'a> JoinBinder<'a> {
     }
 }
 
-/// Returns the join's column of `schema`, and its columns of `version` with their resident indexes.
+/// Returns the join's column of `schema`, and those of `resident_fields` that it lists, with their
+/// indexes.
 pub(super) fn resolve_join(
     config: &JoinConfig,
     schema: &TableSchema,
-    version: &ResidentVersion,
+    resident_fields: &[Field],
 ) -> Result<(ColumnPath, Vec<(usize, Field)>)> {
     let build_error = |cause: &dyn std::fmt::Display| {
         ErrorCode::UnsupportedColumn.with_message(format_args!("join {:?}: {cause}", config.name))
@@ -113,8 +114,9 @@ pub(super) fn resolve_join(
     }
     let key_column = ColumnPath::from_name(schema, &config.column);
     let key_column = key_column.map_err(|error| build_error(&error))?;
-    let key_field = &version.fields[0];
-    if !are_keys_comparable(key_column.field.data_type(), &version.key_type) {
+    let key_field = &resident_fields[0];
+    let key_type = key_field.to_arrow(FieldIds::Omit)?;
+    if !are_keys_comparable(key_column.field.data_type(), key_type.data_type()) {
         return Err(build_error(&format_args!(
             "column {:?} does not have the type of {:?}, the key of index {}, which is {}",
             config.column, key_field.name, config.index, key_field.field_type
@@ -122,7 +124,7 @@ pub(super) fn resolve_join(
     }
     let is_listed =
         |field: &Field| (config.columns.as_ref()).is_none_or(|it| it.contains(&field.name));
-    let fields = version.fields.iter().cloned().enumerate();
+    let fields = resident_fields.iter().cloned().enumerate();
     let members = Vec::from_iter(fields.filter(|(_, field)| is_listed(field)));
     let is_missing = |name: &&String| members.iter().all(|(_, field)| field.name != **name);
     match config.columns.iter().flatten().find(is_missing) {
@@ -132,6 +134,16 @@ pub(super) fn resolve_join(
         ))),
         None => Ok((key_column, members)),
     }
+}
+
+/// Fails as a lookup would, if the schemas do not allow the join. `key_name` is of `joined_schema`.
+pub fn check_join(
+    config: &JoinConfig,
+    schema: &TableSchema,
+    (joined_schema, key_name): (&TableSchema, &str),
+) -> Result<()> {
+    let fields = select_fields(joined_schema, joined_schema.find_by_name(key_name), None)?;
+    resolve_join(config, schema, &fields).map(drop)
 }
 
 /// Returns whether equal values of both types have equal encodings.

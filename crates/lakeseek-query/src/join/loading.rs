@@ -19,7 +19,7 @@ use lakeseek_metadata::{VersionState, find_read_usage};
 use lakeseek_parquet::{DecodeError, FileSchema, GrowthBudget, RowDecoder, decode_with_budget};
 use lakeseek_replica::{ProbeError, Prober};
 use lakeseek_runtime::{MemoryBudget, RetryPolicy};
-use lakeseek_source::{Field, FieldIds, Projection};
+use lakeseek_source::{Field, FieldIds, Projection, TableSchema};
 use lakeseek_storage::{ReadPurpose, Storage};
 use lakeseek_types::{ByteRange, FileId, FileRecord, Location, RowSet};
 use tokio::task::spawn_blocking;
@@ -95,7 +95,13 @@ impl Loader<'_> {
         state: &Arc<VersionState>,
         base: Option<&ResidentVersion>,
     ) -> Result<ResidentVersion> {
-        let fields = self.select_fields(state)?;
+        let (schema, definition) = (&state.manifest.schema, &state.manifest.definition);
+        if definition.included_columns.is_some() {
+            return Err(ErrorCode::IndexUnavailable
+                .with_message("it has included columns until it has been rebuilt without them"));
+        }
+        let key_field = (definition.key.get_single_id()).and_then(|id| schema.find_by_id(id));
+        let fields = select_fields(schema, key_field, self.columns)?;
         let key_type = fields[0].to_arrow(FieldIds::Omit)?.data_type().clone();
         let collect_rows = |base: Option<&ResidentVersion>| {
             let (version, key_type) = (state.manifest.version, key_type.clone());
@@ -142,25 +148,6 @@ impl Loader<'_> {
         })
     }
 
-    fn select_fields(&self, state: &VersionState) -> Result<Vec<Field>> {
-        let (schema, definition) = (&state.manifest.schema, &state.manifest.definition);
-        if definition.included_columns.is_some() {
-            return Err(ErrorCode::IndexUnavailable
-                .with_message("it has included columns until it has been rebuilt without them"));
-        }
-        let key_field = (definition.key.get_single_id()).and_then(|id| schema.find_by_id(id));
-        let key_field = key_field.ok_or_else(|| {
-            ErrorCode::UnsupportedColumn.with_message("its key is not one top-level column")
-        })?;
-        let readable_ids = schema.list_readable_field_ids();
-        let others = schema.fields.iter().filter(|field| {
-            field.id != key_field.id
-                && readable_ids.contains(&field.id)
-                && self.columns.is_none_or(|names| names.contains(&field.name))
-        });
-        Ok([key_field].into_iter().chain(others).cloned().collect())
-    }
-
     async fn insert_pieces(
         &self,
         state: &VersionState,
@@ -204,6 +191,24 @@ impl Loader<'_> {
             table = insertion.await?.map_err(|_| build_size_error(max_bytes))?;
         }
     }
+}
+
+/// Returns `key_field`, then the other readable columns that are among `names`, if there are any.
+pub(super) fn select_fields(
+    schema: &TableSchema,
+    key_field: Option<&Field>,
+    names: Option<&BTreeSet<String>>,
+) -> Result<Vec<Field>> {
+    let key_field = key_field.ok_or_else(|| {
+        ErrorCode::UnsupportedColumn.with_message("the joined key is not one top-level column")
+    })?;
+    let readable_ids = schema.list_readable_field_ids();
+    let others = schema.fields.iter().filter(|field| {
+        field.id != key_field.id
+            && readable_ids.contains(&field.id)
+            && names.is_none_or(|names| names.contains(&field.name))
+    });
+    Ok([key_field].into_iter().chain(others).cloned().collect())
 }
 
 /// Returns whether the store has failed, so that reading other objects would not help.

@@ -11,6 +11,7 @@ mod resident;
 
 use std::sync::Arc;
 
+pub use binding::check_join;
 pub(crate) use binding::{BoundJoin, JoinBinder};
 pub(crate) use execution::{QueryJoins, execute_with_joins};
 use lakeseek_types::wire::{Columns, JoinConfig, LookupRequest};

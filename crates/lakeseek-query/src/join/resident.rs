@@ -155,7 +155,12 @@ impl ResidentIndex {
 
     /// Returns the version that a confirmation will probably give, if it is loaded.
     pub(super) fn choose_version(&self) -> (VersionChoice, Option<Arc<ResidentVersion>>) {
-        (self.get_service().head.choose_version(), self.find_active())
+        let head = &self.settings.load().service.head;
+        // A lookup that is likely to be refused reads no data.
+        (
+            head.choose_version(),
+            self.find_active().filter(|_| !head.is_held()),
+        )
     }
 
     /// Returns a version that was active after `query` arrived. It waits while that is being loaded.
@@ -165,9 +170,12 @@ impl ResidentIndex {
         choice: VersionChoice,
     ) -> Result<Arc<ResidentVersion>> {
         let wait = async {
-            if let Some(version) = self.confirm_loaded_version(query, choice).await? {
+            if !self.is_unavailable()
+                && let Some(version) = self.confirm_loaded_version(query, choice).await?
+            {
                 return Ok(version);
             }
+            // A long wait takes no capacity from the lookups without this join.
             query.large_slot.lock().take();
             let permit = query.permit.get().expect("the lookup has been admitted");
             permit.suspend_during(self.wait_for_load(query)).await
@@ -511,7 +519,7 @@ impl Join {
             })?;
             status.row_count = version.table.get_row_count();
             status.resident_bytes = version.table.count_bytes();
-            let (_, members) = resolve_join(config, schema, &version)?;
+            let (_, members) = resolve_join(config, schema, &version.fields)?;
             let describe = |(_, field): &(_, _)| version.state.manifest.describe_column(field);
             status.schema = members.iter().map(describe).collect();
             check_completeness(&version.state)?;

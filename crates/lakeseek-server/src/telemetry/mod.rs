@@ -69,7 +69,8 @@ impl LookupSpan {
         query: &mut Query,
     ) -> Option<Box<Self>> {
         let parent = TraceContextPropagator::new().extract(&HeaderExtractor(headers));
-        let start_time = SystemTime::from(lakeseek_runtime::get_wall_time()) - query.arrival.elapsed();
+        let start_time =
+            SystemTime::from(lakeseek_runtime::get_wall_time()) - query.arrival.elapsed();
         let name = match query.operation {
             Operation::Rows => "rows",
             Operation::Batch => "rows:batch",

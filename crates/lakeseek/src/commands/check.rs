@@ -1,12 +1,14 @@
 //! `lakeseek check`: runs a node's start-up checks without starting it.
 
+use std::collections::HashMap;
+
 use anstream::println;
 use anyhow::ensure;
 use bytesize::ByteSize;
 use lakeseek_indexer::checks::check_index_store;
 use lakeseek_indexer::{IndexConfig, resolve_column_names};
 use lakeseek_server::Config;
-use lakeseek_server::checks::{build_table_check, check_access_control, check_memory};
+use lakeseek_server::checks::{build_table_check, check_access_control, check_join, check_memory};
 use lakeseek_server::cluster_record::StoreState;
 use lakeseek_source::TableState;
 use lakeseek_storage::Storage;
@@ -60,15 +62,34 @@ pub(super) async fn run_checks(config: &Config, may_be_empty: bool) -> anyhow::R
             state.and_then(|it| describe_record(&it, may_be_empty)),
         );
     }
+    let mut schemas = HashMap::new();
     for index in &config.indexes {
         let describe_index = async {
             let mut check = build_table_check(config, index, &storage, None).await?;
             check.is_strict = true;
             let table = check.run().await?;
             let index = resolve_column_names(&storage, &config.index_store, index, &table).await?;
+            schemas.insert(
+                index.name.clone(),
+                (table.schema.clone(), index.key_columns.to_string()),
+            );
             Ok(describe_table(&index, &table))
         };
         print_result(&format!("index {}", index.name), describe_index.await);
+    }
+    for index in &config.indexes {
+        for join in &index.joins {
+            if let Some(((schema, _), (joined_schema, key_name))) =
+                schemas.get(&index.name).zip(schemas.get(&join.index))
+            {
+                let result = check_join(join, schema, (joined_schema, key_name));
+                let description = format!("{} matches {key_name} of {}", join.column, join.index);
+                print_result(
+                    &format!("join {} of index {}", join.name, index.name),
+                    result.map(|()| description).map_err(Into::into),
+                );
+            }
+        }
     }
     ensure!(failure_count == 0, "{failure_count} of the checks failed");
     Ok(())
