@@ -16,8 +16,8 @@ SUCCESS_METRIC = "lakeseek_optimize_last_success_timestamp_seconds"
 
 def test_probes_and_metrics_follow_the_runs(optimized_lake: OptimizedLake) -> None:
     table, emulator = optimized_lake.create_table(), optimized_lake.emulator
-    table.append(generate_history(1))
-    emulator.add_fault({"type": "error", "status": 500}, method="GET", suffix=".parquet")
+    table.append(generate_history(1, 100_000))
+    emulator.add_fault({"type": "error", "status": 403}, method="PUT", suffix=".parquet")
     resources = yaml.safe_load_all((REPOSITORY / "deploy/kubernetes/optimize.yaml").read_text())
     [container] = [*resources][1]["spec"]["template"]["spec"]["containers"]
     replaced_options = ("optimize", "--config", "--interval", "--listen", "--json")

@@ -43,7 +43,7 @@ def test_bad_indexes_stop_neither_a_start_nor_a_reload(
     wait_for_rows(node, "history")
     wait_for_cause(node, "other", "ravel.otehr does not exist")
     wait_for_cause(node, "column", "is not a column")
-    wait_for_cause(node, "unusable", "LAKESEEK_TEST_UNSET")
+    wait_for_cause(node, "unusable", "token_env names is not set")
 
     # One table is corrected, one is added, and a built one is misspelled.
     config = add_index(good, name="other", table="ravel.other")
@@ -103,3 +103,19 @@ def test_init_adds_an_index_that_a_running_node_serves(
     for name, table in tables.items():
         wait_for_rows(node, name)
         assert_table_is_served([node], table, index=name)
+
+
+def test_a_built_index_that_no_node_can_serve_leaves_the_node_ready(
+    local_lake: Lake, start_cluster: StartCluster
+) -> None:
+    for name in ["history", "other"]:
+        local_lake.create_table(name).append(generate_history(1))
+    config = local_lake.build_config()
+    cluster = start_cluster(add_index(config, name="other", table="ravel.other"))
+    [node] = cluster.nodes
+    node.stop()
+    cluster.write_config(add_index(config, name="other", table="ravel.otehr"))
+    node.start()
+    wait_until(lambda: node.send_get("/ready").ok, "readiness", timeout_seconds=40)
+    assert node.get_rows(7)["rows"]
+    assert node.send_get("/v1/indexes/other/rows", key=7, timeout_ms=500).status_code == 503

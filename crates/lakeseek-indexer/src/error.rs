@@ -11,7 +11,7 @@ use lakeseek_types::wire::{BlockedStatus, READ_RESTRICTED};
 use serde::{Deserialize, Serialize};
 
 pub(crate) const ACCESS_DENIED: &str = "access_denied";
-pub(crate) const CATALOG_UNAVAILABLE: &str = "catalog_unavailable";
+pub const CATALOG_UNAVAILABLE: &str = "catalog_unavailable";
 pub(crate) const CONFIGURATION_MISMATCH: &str = "configuration_mismatch";
 pub(crate) const INDEXING_FAILED: &str = "indexing_failed";
 

@@ -29,7 +29,7 @@ use std::sync::Arc;
 
 pub use config::{IndexConfig, MAX_SHARD_COUNT, RollbackPolicy};
 pub use context::{IndexerContext, SLOT_MEMORY_BYTES, Thresholds};
-pub use error::{IndexingError, ROLLBACK};
+pub use error::{CATALOG_UNAVAILABLE, IndexingError, ROLLBACK};
 pub use leader::publication::compute_shard_bits;
 pub use ledger::{IndexLedger, LedgerPresence, PendingRollback};
 pub use node::Indexing;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use chrono::DateTime;
 use futures::future::join_all;
 use lakeseek_cluster::ClusterError;
-use lakeseek_indexer::{IndexingStatus, ROLLBACK};
+use lakeseek_indexer::{CATALOG_UNAVAILABLE, IndexingStatus, ROLLBACK};
 use lakeseek_metadata::{VersionManifest, VersionState};
 use lakeseek_query::{ErrorCode, IndexService, LookupError};
 use lakeseek_types::redaction::redact_urls;
@@ -309,11 +309,14 @@ pub(super) async fn build_index_status(
         return IndexStatus {
             not_ready_code: Some("other".into()),
             not_ready_reason: Some(error.message.to_string()),
-            blocked: Some(BlockedStatus {
-                reason: "unformatted".into(),
-                message: error.message.to_string(),
-                file: None,
-            }),
+            // A table that does not load gets no ledger either.
+            blocked: (status.blocked)
+                .filter(|blocked| blocked.reason == CATALOG_UNAVAILABLE)
+                .or(Some(BlockedStatus {
+                    reason: "unformatted".into(),
+                    message: error.message.to_string(),
+                    file: None,
+                })),
             ..status
         };
     }
