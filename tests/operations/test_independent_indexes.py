@@ -26,7 +26,7 @@ def wait_for_rows(node: Node, index: str) -> None:
 def test_bad_indexes_stop_neither_a_start_nor_a_reload(
     local_lake: Lake, start_cluster: StartCluster
 ) -> None:
-    for name in ["history", "other", "third"]:
+    for name in ["history", "other", "third", "last"]:
         local_lake.create_table(name).append(generate_history(1))
     good = local_lake.build_config()
     config = add_index(good, name="other", table="ravel.otehr")
@@ -34,9 +34,12 @@ def test_bad_indexes_stop_neither_a_start_nor_a_reload(
     config = add_index(config, name="unusable", catalog="unusable")
     catalog = {"type": "rest", "uri": "http://127.0.0.1:1", "token_env": "LAKESEEK_TEST_UNSET"}
     config["catalogs"] = config["catalogs"] | {"unusable": catalog}
-    cluster = start_cluster(config, node_count=0)
+    cluster = start_cluster(good, node_count=0)
+    cluster.format_store()
+    config = add_index(config, name="last", table="ravel.last")
+    cluster.write_config(config)
     result = run_command("format", "--config", cluster.config_path, check=False)
-    assert "Created the ledger of index history" in result.stdout
+    assert "Created the ledger of index last" in result.stdout
     assert result.returncode == 1 and "ravel.otehr does not exist" in result.stderr
     node = cluster.add_node(environment=SERVE_ENVIRONMENT)
     wait_until(lambda: node.send_get("/ready").ok, "readiness")

@@ -122,8 +122,8 @@ impl<'a> StoreState<'a> {
     }
 }
 
-/// Creates the missing ledgers of `config` from their tables, and the record if it is missing. It
-/// fails, and writes nothing, if no index has a ledger in the end.
+/// Creates the missing ledgers of `config` from their tables, and the record if it is missing. A
+/// table that fails prevents only a new record.
 pub async fn format_store(config: &Config, storage: &Storage) -> anyhow::Result<FormatReport> {
     let mut state = StoreState::read(config, storage).await?;
     let (mut index_names, mut errors) = (Vec::new(), Vec::new());
@@ -144,7 +144,7 @@ pub async fn format_store(config: &Config, storage: &Storage) -> anyhow::Result<
         }
     }
     let ledger_ids = state.list_existing_ids();
-    if ledger_ids.is_empty() && !errors.is_empty() {
+    if state.record.is_none() && !errors.is_empty() {
         return Err(errors.remove(0));
     }
     let record = ClusterRecord::add_ledgers(storage, &config.index_store, &ledger_ids, true).await;
