@@ -2,9 +2,12 @@
 
 from typing import Any
 
+import numpy as np
+import pyarrow as pa
 import pytest
+from harness.answers import list_paged_values
 from harness.cluster import Node, StartCluster
-from harness.lake import Lake
+from harness.lake import HISTORY_SCHEMA, Lake
 from harness.long_histories import (
     GROUP_ROW_COUNT,
     SUMMARY_PATH,
@@ -67,3 +70,38 @@ def test_runs_serve_pages_windows_and_summaries_through_deletes(
     for key, history in enumerate(histories):
         assert_history_is_served(node, key, [row for row in history if row[0] not in deleted])
     run_command("verify", "--config", cluster.config_path)
+
+
+def test_a_page_with_a_filter_reads_rounds_until_it_is_full(
+    local_lake: Lake, start_cluster: StartCluster
+) -> None:
+    table = local_lake.create_table(properties={"write.parquet.row-group-limit": 1_000})
+    row_count, random = 60_000, np.random.default_rng(0)
+    # Adjacent row groups overlap, some rows tie, and the last ones have no time.
+    hours = np.arange(row_count) // 3 + random.integers(0, 500, row_count)
+    is_null = np.arange(row_count) >= row_count - 1_500
+    columns = [
+        np.zeros(row_count, np.int64),
+        pa.array(hours * 3_600_000_000, HISTORY_SCHEMA.types[1], mask=is_null),
+        random.choice(["common", "rare"], row_count, p=[0.999, 0.001]),
+        np.arange(row_count, dtype=np.int32),
+    ]
+    table.append(pa.table(columns, schema=HISTORY_SCHEMA))
+    [node] = start_cluster(local_lake.build_config()).nodes
+    for order, sign in [("asc", 1), ("desc", -1)]:
+        ranks = np.where(is_null, row_count, sign * hours)
+        for condition, limit, is_match in [
+            ("track_id = 'rare'", 7, np.asarray(columns[2]) == "rare"),
+            ("ms_played BETWEEN 30000 AND 30020", 20, abs(np.arange(row_count) - 30_010) <= 10),
+            ("track_id = 'absent'", 1, np.zeros(row_count, bool)),
+        ]:
+            options = {"filter": condition, "limit": limit, "order": order}
+            actual = list_paged_values(node, 0, "ms_played", **options)
+            assert sorted(actual) == list(np.flatnonzero(is_match))
+            assert list(ranks[actual]) == sorted(ranks[actual])
+        common, absent = (
+            node.get_rows(0, filter=f"track_id = '{track}'", limit=5, order=order, explain="true")
+            for track in ("common", "absent")
+        )
+        assert common["next_cursor"]
+        assert count_read_bytes(common) < count_read_bytes(absent) / 5

@@ -49,6 +49,7 @@ mod memory;
 mod min_snapshot;
 mod missing_files;
 mod page_filter;
+mod page_search;
 mod paging;
 mod plan;
 mod plan_cache;

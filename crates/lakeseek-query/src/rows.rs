@@ -4,11 +4,13 @@ use std::sync::Arc;
 
 use arrow::array::{RecordBatch, UInt32Array};
 use arrow::compute::{concat_batches, take_record_batch};
+use futures::FutureExt;
 
 use crate::error::Result;
-use crate::fetch::HitIndex;
+use crate::fetch::{FetchReport, HitIndex};
 use crate::history::KeyHistory;
 use crate::memory::ROW_COPY_COUNT;
+use crate::page_search::PageSearch;
 use crate::paging::Page;
 use crate::prepare::PreparedLookup;
 use crate::probing::IndexReader;
@@ -19,6 +21,8 @@ use crate::result::{Content, KeyPage, LookupResult};
 struct KeyRows {
     batches: Vec<RecordBatch>,
     has_later_rows: bool,
+    /// The entries that remain, for a page with a filter and a limit.
+    search: Option<PageSearch>,
 }
 
 pub(crate) async fn execute_rows(
@@ -29,45 +33,27 @@ pub(crate) async fn execute_rows(
     let mut hits = Vec::new();
     let mut key_rows = Vec::with_capacity(lookup.histories.len());
     for (history, key_history) in lookup.histories.iter().enumerate() {
-        let (indexes, has_later_rows) = lookup
-            .page
-            .select_entries(key_history.hits.iter().map(|hit| &hit.entry));
+        let (page, entries) = (lookup.page, &key_history.hits);
+        let (mut indexes, has_later_rows) =
+            page.select_entries(entries.iter().map(|hit| &hit.entry));
+        let mut search = None;
+        if page.has_filter && page.limit.is_some() {
+            let selected = indexes.iter().map(|&index| (index, &entries[index].entry));
+            indexes = search.insert(PageSearch::new(page, selected)).take_round();
+        }
         key_rows.push(KeyRows {
             batches: Vec::with_capacity(indexes.len()),
             has_later_rows: has_later_rows || key_history.has_later_rows,
+            search,
         });
         hits.extend(indexes.into_iter().map(|hit| HitIndex { history, hit }));
     }
-
-    // `shrunk_bytes` is what the last shrinking left, which includes columns that are no output.
-    let (mut held_bytes, mut shrunk_bytes) = (0, 0);
-    let may_drop_rows = lookup.page.limit.is_some() || lookup.page.has_filter;
-    let collect = |history: usize, batch: RecordBatch| {
-        held_bytes += batch.get_array_memory_size();
-        key_rows[history].batches.push(batch);
-        // Allocated bytes overstate the answer, and `limit` may discard most of the rows.
-        let is_large = || {
-            fetcher.limits.check_response_size(held_bytes / 2).is_err()
-                || may_drop_rows
-                    && ROW_COPY_COUNT * held_bytes as u64 > query.memory.get_max_round_bytes()
-        };
-        if held_bytes / 2 > shrunk_bytes && is_large()
-            || query.memory.cover_rows(held_bytes).is_err()
-        {
-            let mut output_bytes = 0;
-            held_bytes = 0;
-            for rows in &mut key_rows {
-                let page = rows.shrink_to_page(lookup)?;
-                held_bytes += count_used_bytes(&page)?;
-                output_bytes += count_used_bytes(&select_output(lookup, page)?)?;
-            }
-            shrunk_bytes = held_bytes;
-            fetcher.limits.check_response_size(output_bytes)?;
-            query.memory.cover_rows(held_bytes)?;
-        }
-        Ok(())
-    };
-    let mut report = reader.read_rows(lookup, hits, collect).await?;
+    let mut report = read_round(reader, lookup, hits, &mut key_rows).await?;
+    if key_rows.iter().any(KeyRows::has_unread_entries) {
+        key_rows = complete_searches(reader, lookup, key_rows, &mut report)
+            .boxed()
+            .await?;
+    }
 
     let schema = lookup.get_output_schema();
     let shared_lookup = lookup.clone();
@@ -105,6 +91,79 @@ pub(crate) async fn execute_rows(
     })
 }
 
+/// Adds the rows of `hits` to `key_rows`, and drops those beyond the pages if memory is short.
+fn read_round(
+    reader: IndexReader<'_>,
+    lookup: &Arc<PreparedLookup>,
+    hits: Vec<HitIndex>,
+    key_rows: &mut [KeyRows],
+) -> impl Future<Output = Result<FetchReport>> {
+    let (fetcher, query) = (&reader.engine.fetcher, reader.query);
+    // `shrunk_bytes` is what the last shrinking left, which includes columns that are no output.
+    let batches = key_rows.iter().flat_map(|rows| &rows.batches);
+    let mut held_bytes: usize = batches.map(RecordBatch::get_array_memory_size).sum();
+    let mut shrunk_bytes = held_bytes;
+    let may_drop_rows = lookup.page.limit.is_some() || lookup.page.has_filter;
+    let collect = move |history: usize, batch: RecordBatch| {
+        held_bytes += batch.get_array_memory_size();
+        key_rows[history].batches.push(batch);
+        // Allocated bytes overstate the answer, and `limit` may discard most of the rows.
+        let is_large = || {
+            fetcher.limits.check_response_size(held_bytes / 2).is_err()
+                || may_drop_rows
+                    && ROW_COPY_COUNT * held_bytes as u64 > query.memory.get_max_round_bytes()
+        };
+        if held_bytes / 2 > shrunk_bytes && is_large()
+            || query.memory.cover_rows(held_bytes).is_err()
+        {
+            let mut output_bytes = 0;
+            held_bytes = 0;
+            for rows in &mut *key_rows {
+                let page = rows.shrink_to_page(lookup)?;
+                held_bytes += count_used_bytes(&page)?;
+                output_bytes += count_used_bytes(&select_output(lookup, page)?)?;
+            }
+            shrunk_bytes = held_bytes;
+            fetcher.limits.check_response_size(output_bytes)?;
+            query.memory.cover_rows(held_bytes)?;
+        }
+        Ok(())
+    };
+    reader.read_rows(lookup, hits, collect)
+}
+
+/// Reads further rounds, until no unread entry can have a row of its key's page.
+async fn complete_searches(
+    reader: IndexReader<'_>,
+    lookup: &Arc<PreparedLookup>,
+    mut key_rows: Vec<KeyRows>,
+    report: &mut FetchReport,
+) -> Result<Vec<KeyRows>> {
+    while key_rows.iter().any(KeyRows::has_unread_entries) {
+        let shared_lookup = lookup.clone();
+        let plan_round = move || {
+            let mut hits = Vec::new();
+            for (history, rows) in key_rows.iter_mut().enumerate() {
+                rows.shrink_to_page(&shared_lookup)?;
+                let indexes = rows.search.iter_mut().flat_map(PageSearch::take_round);
+                hits.extend(indexes.map(|hit| HitIndex { history, hit }));
+            }
+            Ok((key_rows, hits))
+        };
+        let hits;
+        (key_rows, hits) = reader.run_computation(report.priority, plan_round).await?;
+        if !hits.is_empty() {
+            let round = read_round(reader, lookup, hits, &mut key_rows).await?;
+            *report = FetchReport {
+                entry_count: report.entry_count + round.entry_count,
+                priority: report.priority.max(round.priority),
+                ..round
+            };
+        }
+    }
+    Ok(key_rows)
+}
+
 async fn build_next_cursor(
     reader: IndexReader<'_>,
     lookup: &PreparedLookup,
@@ -125,6 +184,10 @@ async fn build_next_cursor(
 }
 
 impl KeyRows {
+    fn has_unread_entries(&self) -> bool {
+        self.search.as_ref().is_some_and(|it| !it.is_complete())
+    }
+
     fn cut_page(&self, lookup: &PreparedLookup) -> Result<Page> {
         let rows = match self.batches.as_slice() {
             [batch] => batch.clone(),
@@ -143,14 +206,17 @@ impl KeyRows {
         })
     }
 
-    /// Drops the rows that cannot be in the page, and returns the others.
+    /// Drops the rows and unread entries that cannot be in the page, and returns the other rows.
     fn shrink_to_page(&mut self, lookup: &PreparedLookup) -> Result<RecordBatch> {
         let Page {
             mut rows,
             continues_after,
         } = self.cut_page(lookup)?;
-        if continues_after.is_some() {
+        if let Some(last_value) = continues_after {
             self.has_later_rows = true;
+            if let Some(search) = &mut self.search {
+                search.end_page_at(lookup.page.to_rank(last_value));
+            }
             // The page may be a slice, which would keep all rows allocated.
             rows = take_record_batch(
                 &rows,
