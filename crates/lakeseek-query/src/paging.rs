@@ -237,9 +237,13 @@ impl PageRequest {
                 .is_sorted_by_key(|value| self.to_rank(*value));
         let permutation = (!is_sorted).then(|| {
             let mut indexes: Vec<u32> = (0..row_count as u32).collect();
-            indexes.sort_by_key(|row| {
-                get_value(*row as usize).map_or((true, 0), |value| (false, self.to_rank(value)))
-            });
+            let numbers = &values.values()[..];
+            match values.null_count() {
+                0 => indexes.sort_by_key(|row| self.to_rank(numbers[*row as usize])),
+                _ => indexes.sort_by_key(|row| {
+                    get_value(*row as usize).map_or((true, 0), |value| (false, self.to_rank(value)))
+                }),
+            }
             indexes
         });
         let get_sorted_value = |row: usize| {

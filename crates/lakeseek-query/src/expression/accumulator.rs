@@ -20,8 +20,8 @@ use crate::error::{ErrorCode, Result};
 /// An estimate of what the allocator adds to each distinct value.
 const ALLOCATION_OVERHEAD_BYTES: usize = 16;
 
-/// A group's index, and a value in the row format.
-type DistinctValue = (usize, Box<[u8]>);
+/// A group's index in four bytes, and a value in the row format.
+type DistinctValue = Box<[u8]>;
 
 #[derive(Clone, Default)]
 struct GroupState {
@@ -84,6 +84,7 @@ impl Accumulator {
         } else {
             Ordering::Greater
         };
+        let mut distinct_value = Vec::new();
         for (row, &group_index) in group_indexes.iter().enumerate() {
             if nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
                 continue;
@@ -91,12 +92,13 @@ impl Accumulator {
             let group = &mut self.groups[group_index];
             let value = rows.as_ref().map(|rows| rows.row(row));
             if let Some(value) = value.filter(|_| aggregate.is_distinct) {
-                if self
-                    .distinct_values
-                    .insert((group_index, value.data().into()))
-                {
+                distinct_value.clear();
+                distinct_value.extend_from_slice(&(group_index as u32).to_le_bytes());
+                distinct_value.extend_from_slice(value.data());
+                if !self.distinct_values.contains(&distinct_value[..]) {
+                    self.distinct_values.insert(distinct_value[..].into());
                     group.value_count += 1;
-                    self.distinct_bytes += value.data().len() + ALLOCATION_OVERHEAD_BYTES;
+                    self.distinct_bytes += distinct_value.len() + ALLOCATION_OVERHEAD_BYTES;
                 }
                 continue;
             }

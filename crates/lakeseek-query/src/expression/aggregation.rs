@@ -206,7 +206,7 @@ impl Aggregator {
             .map(|column| column.read_comparable_values(batch))
             .collect::<Result<_>>()?;
         let keys = self.converter.convert_columns(&columns)?;
-        let assign_group = |key: Row<'_>| {
+        let mut find_group = |key: Row<'_>| {
             if let Some(index) = self.group_indexes.get(key.data()) {
                 return Ok(*index);
             }
@@ -220,7 +220,18 @@ impl Aggregator {
             self.group_keys.push(key);
             Ok(index)
         };
-        keys.iter().map(assign_group).collect()
+        let mut indexes = Vec::with_capacity(keys.num_rows());
+        // Rows are mostly in time order, so those of one period are adjacent.
+        let mut previous = None;
+        for key in &keys {
+            let index = match previous {
+                Some((previous_key, index)) if key == previous_key => index,
+                _ => find_group(key)?,
+            };
+            previous = Some((key, index));
+            indexes.push(index);
+        }
+        Ok(indexes)
     }
 
     pub fn finish(self) -> Result<RecordBatch> {

@@ -24,6 +24,9 @@ use super::temporal::{
     MICROSECONDS_PER_SECOND, NANOSECONDS_PER_SECOND, write_date, write_time, write_timestamp,
 };
 
+/// A member's name of up to this length, with its punctuation, is copied without a call or a loop.
+const SHORT_PREFIX_BYTES: usize = 32;
+
 /// Appends the JSON value of a row of one array.
 type Encoder<'a> = Box<dyn Fn(usize, &mut Vec<u8>) + 'a>;
 
@@ -37,7 +40,9 @@ pub(super) fn write_rows(
     output.push(b'[');
     for row in 0..batch.num_rows() {
         check_size(output.len())?;
-        output.extend((row > 0).then_some(b','));
+        if row > 0 {
+            output.push(b',');
+        }
         encoder(row, output);
     }
     output.push(b']');
@@ -178,7 +183,9 @@ fn build_string_encoder(array: &dyn Array) -> Encoder<'_> {
     if needs_escaping {
         return encode_with(strings, write_serialized);
     }
-    encode_quoted(strings, |text, output| output.extend(text.as_bytes()))
+    encode_quoted(strings, |text, output| {
+        output.extend_from_slice(text.as_bytes())
+    })
 }
 
 fn build_object_encoder<'a>(
@@ -190,12 +197,19 @@ fn build_object_encoder<'a>(
         let mut prefix = Vec::from_iter((!members.is_empty()).then_some(b','));
         write_serialized(field.name(), &mut prefix);
         prefix.push(b':');
-        members.push((prefix, build_encoder(field, column)?));
+        let length = prefix.len();
+        prefix.resize(length.max(SHORT_PREFIX_BYTES), 0);
+        members.push((prefix, length, build_encoder(field, column)?));
     }
     Ok(Box::new(move |row, output| {
         output.push(b'{');
-        for (prefix, encoder) in &members {
-            output.extend(prefix);
+        for (prefix, length, encoder) in &members {
+            let end = output.len() + length;
+            match <&[u8; SHORT_PREFIX_BYTES]>::try_from(&prefix[..]) {
+                Ok(block) => output.extend_from_slice(block),
+                Err(_) => output.extend_from_slice(prefix),
+            }
+            output.truncate(end);
             encoder(row, output);
         }
         output.push(b'}');

@@ -10,37 +10,45 @@ const SECONDS_PER_DAY: i64 = 86_400;
 /// The Gregorian calendar repeats after this many days.
 const DAYS_PER_400_YEARS: i64 = 146_097;
 
+/// The text of each number below 100.
+const DIGIT_PAIRS: [[u8; 2]; 100] = {
+    let (mut pairs, mut value) = ([[0; 2]; 100], 0);
+    while value < 100 {
+        pairs[value as usize] = [b'0' + value / 10, b'0' + value % 10];
+        value += 1;
+    }
+    pairs
+};
+
 pub(super) fn write_date(epoch_days: i64, output: &mut Vec<u8>) {
     let date = NaiveDate::from_epoch_days(epoch_days.rem_euclid(DAYS_PER_400_YEARS) as i32)
         .expect("the date is within 400 years of 1970");
     let year = i64::from(date.year()) + 400 * epoch_days.div_euclid(DAYS_PER_400_YEARS);
+    let mut text = *b"0000-00-00";
+    set_digits(&mut text[5..7], date.month());
+    set_digits(&mut text[8..], date.day());
     if (0..10_000).contains(&year) {
-        write_digits::<4>(year, output);
+        set_digits(&mut text[..4], year as u32);
+        output.extend_from_slice(&text);
     } else {
         write!(output, "{year:+07}").expect("writing to memory cannot fail");
-    }
-    for part in [date.month(), date.day()] {
-        output.push(b'-');
-        write_digits::<2>(part.into(), output);
+        output.extend_from_slice(&text[4..]);
     }
 }
 
 /// Writes the fraction only if it is not zero.
 pub(super) fn write_time<const UNITS_PER_SECOND: i64>(value: i64, output: &mut Vec<u8>) {
     let (seconds, fraction) = (value / UNITS_PER_SECOND, value % UNITS_PER_SECOND);
-    write_digits::<2>(seconds / 3_600, output);
-    for part in [seconds / 60 % 60, seconds % 60] {
-        output.push(b':');
-        write_digits::<2>(part, output);
+    let (seconds, fraction, mut text) = (seconds as u32, fraction as u32, *b"00:00:00.000000000");
+    set_digits(&mut text[..2], seconds / 3_600);
+    set_digits(&mut text[3..5], seconds / 60 % 60);
+    set_digits(&mut text[6..8], seconds % 60);
+    if fraction == 0 {
+        return output.extend_from_slice(&text[..8]);
     }
-    if fraction != 0 {
-        output.push(b'.');
-        if UNITS_PER_SECOND == MICROSECONDS_PER_SECOND {
-            write_digits::<6>(fraction, output)
-        } else {
-            write_digits::<9>(fraction, output)
-        }
-    }
+    let end = 9 + UNITS_PER_SECOND.ilog10() as usize;
+    set_digits(&mut text[9..end], fraction);
+    output.extend_from_slice(&text[..end]);
 }
 
 pub(super) fn write_timestamp<const UNITS_PER_SECOND: i64>(
@@ -52,16 +60,22 @@ pub(super) fn write_timestamp<const UNITS_PER_SECOND: i64>(
     write_date(value.div_euclid(units_per_day), output);
     output.push(b'T');
     write_time::<UNITS_PER_SECOND>(value.rem_euclid(units_per_day), output);
-    output.extend(has_zone.then_some(b'Z'));
+    if has_zone {
+        output.push(b'Z');
+    }
 }
 
-fn write_digits<const WIDTH: usize>(value: i64, output: &mut Vec<u8>) {
-    let (mut digits, mut remaining) = ([b'0'; WIDTH], value as u32);
-    for digit in digits.iter_mut().rev() {
-        *digit += (remaining % 10) as u8;
-        remaining /= 10;
+/// Fills `digits` with the last digits of `value`.
+#[inline(always)]
+fn set_digits(digits: &mut [u8], mut value: u32) {
+    let (first_digit, pairs) = digits.as_rchunks_mut();
+    for pair in pairs.iter_mut().rev() {
+        *pair = DIGIT_PAIRS[(value % 100) as usize];
+        value /= 100;
     }
-    output.extend(digits);
+    if let [digit] = first_digit {
+        *digit = b'0' + (value % 10) as u8;
+    }
 }
 
 #[cfg(test)]
@@ -80,5 +94,8 @@ mod tests {
             write_timestamp::<MICROSECONDS_PER_SECOND>(microseconds, true, &mut text);
             assert_eq!(String::from_utf8(text).unwrap(), expected);
         }
+        let mut text = Vec::new();
+        write_timestamp::<NANOSECONDS_PER_SECOND>(86_399_102_030_405, false, &mut text);
+        assert_eq!(text, b"1970-01-01T23:59:59.102030405");
     }
 }
