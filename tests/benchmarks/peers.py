@@ -103,6 +103,7 @@ def build_engine_command(engine: str, directory: Path, endpoint: str) -> list:
             "127.0.0.1:0",
             "--data-dir",
             directory / "node",
+            "--format-if-empty",
         ]
     arguments = [directory / "store", endpoint, get_snapshot_id(endpoint)]
     if engine.startswith("arrow-rs"):

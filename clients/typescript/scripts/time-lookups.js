@@ -9,7 +9,7 @@ import { Client } from "../dist/index.js";
 
 const job = await json(process.stdin);
 const { key, ...options } = job.request;
-const client = new Client(job.url);
+const client = new Client(job.url, job.options);
 const durationsMs = [];
 while (durationsMs.length < job.lookup_count) {
   const startTimeMs = performance.now();
