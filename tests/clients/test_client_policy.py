@@ -248,6 +248,24 @@ def test_a_lookup_that_the_store_limits_is_sent_to_no_other_node(cluster, create
     assert len(cluster.lookups) == 1
 
 
+def test_slow_lookups_are_not_hedged_early_while_the_store_limits_others(cluster, create_client):
+    refusal = build_refusal(503, "storage_unavailable", {"lakeseek-shedding": "store"})
+
+    def is_slow_lookup_sent_once():
+        cluster.answer_lookup = lambda _: None
+        client = discover_nodes(cluster, create_client(cluster.urls[0], min_hedge_delay_ms=200))
+        cluster.answer_lookup = lambda _: refusal
+        with pytest.raises(lakeseek.RefusedError, match="503 storage_unavailable"):
+            look_up_key(client, 1)
+        cluster.lookups.clear()
+        cluster.answer_lookup = lambda _: time.sleep(1.5)
+        look_up_key(client, 1)
+        return len(cluster.lookups) == 1
+
+    # Under load, a health check can be late, which moves the lookup.
+    wait_until(is_slow_lookup_sent_once, "a slow lookup without a hedge")
+
+
 def test_a_client_withholds_lookups_from_a_shedding_node_until_it_recovers(cluster, create_client):
     client = create_client(cluster.urls[0], routing=False, **NO_HEDGING)
     keys = list(range(20))

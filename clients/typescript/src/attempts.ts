@@ -18,6 +18,7 @@ import { parseRefusal, type Request, type Response } from "./transport.js";
 // crates/lakeseek-client/src/attempts.rs explains these constants.
 const TIMER_SCHEDULE = [1, 1.3, 2, 6, 18, 54];
 const [HEALTH_CHECK_STAGE, UNRESPONSIVE_STAGE, BUDGETED_HEDGE_STAGE] = [0, 1, 2];
+const THROTTLED_HEDGE_STAGE = 4;
 const OUTLIER_LATENCY_RATIO = 1.5;
 const TIMER_TOLERANCE_MS = 2;
 const LAG_MULTIPLE = 4;
@@ -80,7 +81,10 @@ export class AttemptGroup {
           if (response?.status === 304 && this.request.knownTag) return response;
           const error = response ? parseRefusal(response) : outcome.error;
           // No other node would answer.
-          if (response?.headers["lakeseek-shedding"] === "store") throw error;
+          if (response?.headers["lakeseek-shedding"] === "store") {
+            this.dispatcher.budget.recordThrottling();
+            throw error;
+          }
           this.#retryRequest(attempt.node, error);
         } else if (timerMs < this.#deadlineMs) {
           if (!this.#postponeStage(timerMs)) this.#runStage();
@@ -127,6 +131,8 @@ export class AttemptGroup {
     }
     const [stage, node] = [this.#stage++, this.#triedNodes.at(-1)];
     if (stage >= BUDGETED_HEDGE_STAGE || !node) {
+      const isThrottling = this.dispatcher.budget.isStoreThrottling();
+      if (isThrottling && stage < THROTTLED_HEDGE_STAGE && node?.isAvailable) return;
       const elapsedMs = performance.now() - this.#scheduleStartMs;
       const isUsual = elapsedMs < OUTLIER_LATENCY_RATIO * this.dispatcher.meanLatencyMs;
       const isOptional = (stage === BUDGETED_HEDGE_STAGE || isUsual) && node?.isAvailable === true;

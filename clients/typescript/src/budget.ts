@@ -5,9 +5,19 @@ export type AttemptKind = "free" | "failover" | "optional";
 const TOKENS_PER_OPTIONAL_ATTEMPT = 10;
 const INITIAL_TOKENS = 20 * TOKENS_PER_OPTIONAL_ATTEMPT;
 const MAX_TOKENS = 100 * TOKENS_PER_OPTIONAL_ATTEMPT;
+const THROTTLING_MS = 3_000;
 
 export class RetryBudget {
   #tokens = INITIAL_TOKENS;
+  #throttledUntilMs = 0;
+
+  recordThrottling(): void {
+    this.#throttledUntilMs = performance.now() + THROTTLING_MS;
+  }
+
+  isStoreThrottling(): boolean {
+    return performance.now() < this.#throttledUntilMs;
+  }
 
   recordAnswer(): void {
     this.#tokens = Math.min(this.#tokens + 1, MAX_TOKENS);

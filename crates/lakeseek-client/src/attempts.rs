@@ -34,6 +34,8 @@ const TIMER_SCHEDULE: [f64; 6] = [1.0, 1.3, 2.0, 6.0, 18.0, 54.0];
 const HEALTH_CHECK_STAGE: usize = 0;
 const UNRESPONSIVE_STAGE: usize = 1;
 const BUDGETED_HEDGE_STAGE: usize = 2;
+/// The first hedge while the store throttles, when each one has another lookup refused.
+const THROTTLED_HEDGE_STAGE: usize = 4;
 /// A later hedge counts as a failover from this many times the mean latency. It comes earlier only
 /// if the timeout caps the hedge delay, and would then end too late anyway.
 const OUTLIER_LATENCY_RATIO: f64 = 1.5;
@@ -134,6 +136,7 @@ impl<'a> AttemptGroup<'a> {
                     let error = parse_refusal(&node.url, &response);
                     let shedding = response.headers().get(headers::SHEDDING);
                     if shedding.is_some_and(|value| value == headers::SHEDDING_STORE) {
+                        self.dispatcher.budget.record_throttling();
                         return Err(error);
                     }
                     (node, error, parse_retry_after(response.headers()))
@@ -177,6 +180,10 @@ impl<'a> AttemptGroup<'a> {
         self.stage += 1;
         let node = self.tried_nodes.last().expect("an attempt is pending");
         if stage >= BUDGETED_HEDGE_STAGE {
+            let is_throttling = self.dispatcher.budget.is_store_throttling();
+            if is_throttling && stage < THROTTLED_HEDGE_STAGE && node.is_available() {
+                return;
+            }
             let outlier_latency = self
                 .dispatcher
                 .get_mean_latency()

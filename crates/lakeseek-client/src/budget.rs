@@ -2,12 +2,18 @@
 
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
 /// An answer earns one token.
 const TOKENS_PER_OPTIONAL_ATTEMPT: i64 = 10;
 const INITIAL_TOKENS: i64 = 20 * TOKENS_PER_OPTIONAL_ATTEMPT;
 /// Covers the requests that are in flight on a node when it pauses.
 const MAX_TOKENS: i64 = 100 * TOKENS_PER_OPTIONAL_ATTEMPT;
+/// The store counts as throttling for this long after a node has refused a lookup for that reason.
+const THROTTLING_TIME: Duration = Duration::from_secs(3);
 
 /// What an attempt costs.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -21,16 +27,30 @@ pub(crate) enum AttemptKind {
     Optional,
 }
 
-pub(crate) struct RetryBudget(AtomicI64);
+pub(crate) struct RetryBudget {
+    tokens: AtomicI64,
+    throttled_until: Mutex<Option<Instant>>,
+}
 
 impl RetryBudget {
     pub fn new() -> Self {
-        Self(INITIAL_TOKENS.into())
+        Self {
+            tokens: INITIAL_TOKENS.into(),
+            throttled_until: Mutex::default(),
+        }
+    }
+
+    pub fn record_throttling(&self) {
+        *self.throttled_until.lock() = Some(Instant::now() + THROTTLING_TIME);
+    }
+
+    pub fn is_store_throttling(&self) -> bool {
+        *self.throttled_until.lock() > Some(Instant::now())
     }
 
     pub fn record_answer(&self) {
-        if self.0.load(Relaxed) < MAX_TOKENS {
-            self.0.fetch_add(1, Relaxed);
+        if self.tokens.load(Relaxed) < MAX_TOKENS {
+            self.tokens.fetch_add(1, Relaxed);
         }
     }
 
@@ -42,6 +62,8 @@ impl RetryBudget {
             AttemptKind::Optional => (TOKENS_PER_OPTIONAL_ATTEMPT, 0),
         };
         let subtract_cost = |tokens: i64| Some(tokens - cost).filter(|left| *left >= min_tokens);
-        self.0.fetch_update(Relaxed, Relaxed, subtract_cost).is_ok()
+        self.tokens
+            .fetch_update(Relaxed, Relaxed, subtract_cost)
+            .is_ok()
     }
 }

@@ -1,5 +1,6 @@
 """Bounds the attempts beyond the first by the answers that the cluster gives."""
 
+import time
 from typing import Literal
 
 # crates/lakeseek-client/src/budget.rs explains these kinds and constants.
@@ -7,11 +8,19 @@ AttemptKind = Literal["free", "failover", "optional"]
 TOKENS_PER_OPTIONAL_ATTEMPT = 10
 INITIAL_TOKENS = 20 * TOKENS_PER_OPTIONAL_ATTEMPT
 MAX_TOKENS = 100 * TOKENS_PER_OPTIONAL_ATTEMPT
+THROTTLING_SECONDS = 3
 
 
 class RetryBudget:
     def __init__(self) -> None:
         self._tokens = INITIAL_TOKENS
+        self._throttled_until = time.monotonic()
+
+    def record_throttling(self) -> None:
+        self._throttled_until = time.monotonic() + THROTTLING_SECONDS
+
+    def is_store_throttling(self) -> bool:
+        return time.monotonic() < self._throttled_until
 
     def record_answer(self) -> None:
         self._tokens = min(self._tokens + 1, MAX_TOKENS)

@@ -37,6 +37,7 @@ RESTART_PERIOD_SECONDS = 10.0
 RESTART_REFRESH_SECONDS = 0.3
 TIMER_SCHEDULE = [1.0, 1.3, 2.0, 6.0, 18.0, 54.0, math.inf]
 HEALTH_CHECK_STAGE, UNRESPONSIVE_STAGE, BUDGETED_HEDGE_STAGE = range(3)
+THROTTLED_HEDGE_STAGE = 4
 OUTLIER_LATENCY_RATIO = 1.5
 TIMER_TOLERANCE_SECONDS = 0.002
 LAG_MULTIPLE = 4
@@ -204,6 +205,7 @@ class AttemptGroup:
                         error = parse_refusal(result)
                         # No other node would answer.
                         if result.headers.get("lakeseek-shedding") == "store":
+                            self._dispatcher.budget.record_throttling()
                             raise error
                     self._retry_request(self._pending.pop(task), error)
                     # A refusal says more than a connection failure.
@@ -232,6 +234,9 @@ class AttemptGroup:
         stage, node = self._stage, self._tried_nodes[-1]
         self._stage += 1
         if stage >= BUDGETED_HEDGE_STAGE:
+            is_throttling = self._dispatcher.budget.is_store_throttling()
+            if is_throttling and stage < THROTTLED_HEDGE_STAGE and node.is_available:
+                return
             elapsed_ms = (time.monotonic() - self._schedule_start) * 1000
             is_usual = elapsed_ms < OUTLIER_LATENCY_RATIO * self._dispatcher.mean_latency_ms
             is_optional = (stage == BUDGETED_HEDGE_STAGE or is_usual) and node.is_available
