@@ -38,6 +38,7 @@ pub enum ErrorCode {
     RateLimited,
     SumOverflow,
     TooManyGroups,
+    TooManyReads,
     AmbiguousJoin,
     JoinTooLarge,
     UnsupportedColumn,

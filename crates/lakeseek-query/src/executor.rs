@@ -1,5 +1,6 @@
 //! Runs the two phases of a lookup at a given version.
 
+use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwap;
@@ -97,12 +98,18 @@ impl IndexService {
         }
     }
 
-    fn create_reader<'a>(&'a self, query: &'a Query, options: AttemptOptions) -> IndexReader<'a> {
+    fn create_reader<'a>(
+        &'a self,
+        query: &'a Query,
+        options: AttemptOptions,
+        read_count: &'a AtomicUsize,
+    ) -> IndexReader<'a> {
         IndexReader {
             engine: &self.engine,
             prober: &self.prober,
             query,
             options,
+            read_count,
         }
     }
 
@@ -159,11 +166,13 @@ impl IndexService {
             }
         };
         let create_usage = || find_read_usage(state.paths.url(), ReadPurpose::Lookup);
-        query
-            .usage
-            .get_or_init(|| self.usage.get_or_init(create_usage).clone());
+        query.usage.get_or_init(|| {
+            let caller = query.read_account.as_ref().map(|it| it.usage.clone());
+            self.usage.get_or_init(create_usage).with_caller(caller)
+        });
         query.timeline.end_stage(Stage::Version);
-        let reader = self.create_reader(query, options);
+        let read_count = AtomicUsize::default();
+        let reader = self.create_reader(query, options, &read_count);
         let mut lookup = PreparedLookup::new(reader, plan, refinement, state).await?;
         query.timeline.end_stage_at(Stage::Probe, lookup.probe_end);
         lookup.fingerprint ^= self.fingerprint_salt;
@@ -192,7 +201,8 @@ impl IndexService {
         lookup: Arc<PreparedLookup>,
         find_cached: FindCached<'_, T>,
     ) -> Result<Execution<T>> {
-        let reader = self.create_reader(query, lookup.options);
+        let read_count = AtomicUsize::default();
+        let reader = self.create_reader(query, lookup.options, &read_count);
         let cached = find_cached(lookup.fingerprint).filter(|_| !query.is_explained());
         let outcome = match (cached, query.operation) {
             (Some(cached), _) => Outcome::Cached(cached),

@@ -32,6 +32,7 @@ use crate::decode_task::{DecodeTask, DecodedRun, plan_tasks};
 use crate::error::{ErrorCode, Result};
 use crate::memory::{RoundMemory, RoundSize};
 use crate::prepare::PreparedLookup;
+use crate::probing::IndexReader;
 use crate::{Operation, Query, QueryLimits, QuerySettings};
 
 /// A turn on a serving thread starts no task after this time. I/O and timers wait for the turn.
@@ -134,12 +135,12 @@ impl Fetcher {
     /// Passes the matching rows of `hits` to `consume`, in order, with the history's index.
     pub(crate) async fn fetch_rows(
         &self,
-        query: &Query,
+        reader: IndexReader<'_>,
         lookup: &Arc<PreparedLookup>,
         hits: Vec<HitIndex>,
         consume: impl FnMut(usize, RecordBatch) -> Result<()>,
     ) -> Result<FetchReport> {
-        let decode_rate = *self.decode_rate.lock();
+        let (query, decode_rate) = (reader.query, *self.decode_rate.lock());
         let tasks = plan_tasks(
             lookup,
             &query.memory,
@@ -149,6 +150,7 @@ impl Fetcher {
         let max_read_bytes = self.limits.max_read_memory.as_u64() / 2;
         let rounds = split_into_rounds(tasks, max_read_bytes, query.memory.get_max_round_bytes());
         let rounds = Vec::from_iter(rounds.into_iter().map(|tasks| self.plan_reads(tasks)));
+        reader.charge_reads(rounds.iter().map(|round| round.plan.count_reads()).sum())?;
         let _memory = self.admit_rounds(query, &rounds, decode_rate).await?;
         let mut output = OrderedOutput {
             consume,

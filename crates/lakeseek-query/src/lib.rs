@@ -56,6 +56,7 @@ mod plan_cache;
 mod prepare;
 mod probing;
 mod query;
+mod read_account;
 mod reading;
 mod result;
 mod rows;
@@ -74,6 +75,7 @@ pub use key_permission::KeyPermission;
 pub use limits::{QueryLimits, RequestLimits, check_response_size};
 pub use memory::{TransientMemory, build_shortage_error};
 pub use query::{Operation, Query};
+pub use read_account::ReadAccount;
 pub use result::{
     Answer, AnswerKeys, Content, FindCached, KeyPage, LookupResult, Outcome, Summary,
 };

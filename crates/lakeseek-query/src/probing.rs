@@ -4,6 +4,7 @@
 //! serving thread, with a small limit. If that is too low, it is repeated at low priority with ever
 //! larger reservations, which wastes at most the work of the last attempt again.
 
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -29,6 +30,8 @@ pub(crate) struct IndexReader<'a> {
     pub prober: &'a Prober,
     pub query: &'a Query,
     pub options: AttemptOptions,
+    /// The reads of this attempt at this version.
+    pub read_count: &'a AtomicUsize,
 }
 
 /// How a repeated attempt of a lookup avoids the failure of an earlier one.

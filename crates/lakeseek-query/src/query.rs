@@ -1,7 +1,7 @@
 //! A request, validated as far as is possible without a version's schema.
 
-use std::sync::OnceLock;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,7 +20,7 @@ use crate::key_permission::KeyPermission;
 use crate::large_lookups::Slot;
 use crate::memory::{LookupMemory, TransientMemory};
 use crate::stage::{Stage, Timeline};
-use crate::{QueryLimits, QuerySettings};
+use crate::{QueryLimits, QuerySettings, ReadAccount};
 
 const DEFAULT_TIMEOUT_MS: u64 = 5_000;
 const MAX_TIMEOUT_MS: u64 = 600_000;
@@ -67,6 +67,7 @@ pub struct Query {
     pub binary_parts: PerKeyPart<Option<bool>>,
     /// Lookups of one index with the same value share a fair part of a saturated node.
     pub caller_hash: u64,
+    pub read_account: Option<Arc<ReadAccount>>,
     /// The other parameters.
     pub request: LookupRequest,
     /// The parsed `filter`.
@@ -133,6 +134,7 @@ impl Query {
             permission: None,
             binary_parts: PerKeyPart::new(),
             caller_hash: 0,
+            read_account: None,
             condition,
             time_zone: TimeZone::from_name(request.time_zone.as_deref())?,
             joins: OnceLock::new(),

@@ -42,11 +42,7 @@ impl IndexReader<'_> {
         let needs_parts = hits.len() >= MIN_RESERVED_ENTRY_COUNT || has_stub(lookup, &hits);
         let mut report = match needs_parts || may_share_pages(lookup, &hits) {
             true => Box::pin(self.fetch_many_entries(lookup, hits, &mut consume)).await?,
-            false => {
-                fetcher
-                    .fetch_rows(self.query, lookup, hits, &mut consume)
-                    .await?
-            }
+            false => fetcher.fetch_rows(self, lookup, hits, &mut consume).await?,
         };
         // Covered rows are usually the latest, so this order saves a sort.
         if !covered.is_empty() {

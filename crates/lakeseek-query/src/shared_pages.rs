@@ -44,7 +44,7 @@ impl IndexReader<'_> {
     ) -> Result<FetchReport> {
         let (fetcher, joint_entries) = (&self.engine.fetcher, self.join_entries(lookup, &hits)?);
         if joint_entries.is_empty() {
-            return fetcher.fetch_rows(self.query, lookup, hits, consume).await;
+            return fetcher.fetch_rows(self, lookup, hits, consume).await;
         }
         let (joint_lookup, run_starts) = build_joint_lookup(lookup, &hits, &joint_entries);
         let histories = joint_lookup.histories.iter().enumerate();
@@ -59,7 +59,7 @@ impl IndexReader<'_> {
             self.query.memory.cover_rows(held_bytes / 2)
         };
         let report = fetcher
-            .fetch_rows(self.query, &joint_lookup, joint_hits, collect)
+            .fetch_rows(self, &joint_lookup, joint_hits, collect)
             .await?;
 
         let lookup = lookup.clone();

@@ -54,4 +54,4 @@ pub use routes::{DelegatedAccess, DelegatedSettings, DelegationOwner};
 pub use service_signer::ServiceSigner;
 pub use storage::{ETag, ObjectInfo, PutCondition, PutOutcome, Storage};
 pub use store_clock::{ClockReading, MAX_SERVER_SKEW, StoreActivity, StoreClock};
-pub use usage::{ReadPurpose, ReadUsage};
+pub use usage::{CallerUsage, ReadPurpose, ReadUsage};

@@ -196,6 +196,7 @@ impl<'a> IndexReader<'a> {
         }
         let (query, fetcher) = (self.query, &self.engine.fetcher);
         let plan = fetcher.reader.plan_reads(&requests);
+        self.charge_reads(plan.count_reads())?;
         let (mut reads, permit) = fetcher.start_reads(query, plan, decode_time).await?;
         let started_at = Instant::now();
         let arrival = async {

@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 use std::sync::{Arc, LazyLock};
 
-use lakeseek_query::{ErrorCode, KeyPermission, LookupError};
+use lakeseek_query::{ErrorCode, KeyPermission, LookupError, ReadAccount};
 use lakeseek_types::wire::KeyParts;
 use lakeseek_types::{KeyCodec, KeyNames};
 use prometheus::{IntCounter, IntCounterVec, register_int_counter_vec};
@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::key_claims::ClaimedKey;
 use super::rate_limiter::SubjectLimiters;
 use super::{TokenDigest, compute_digest};
-use crate::config::ALL_INDEXES;
+use crate::config::{ALL_INDEXES, Limits};
 
 static REQUESTED_KEYS: LazyLock<IntCounterVec> = LazyLock::new(|| {
     register_int_counter_vec!(
@@ -22,6 +22,33 @@ static REQUESTED_KEYS: LazyLock<IntCounterVec> = LazyLock::new(|| {
     )
     .expect("the metric name is unique")
 });
+
+/// The limits of a section of `[auth]`, or the defaults of `[limits]`.
+#[derive(Clone, Copy)]
+pub(super) struct CallerLimits {
+    max_lookups_per_second: Option<NonZeroU32>,
+    max_reads: Option<NonZeroU32>,
+}
+
+impl CallerLimits {
+    pub fn from_defaults(limits: &Limits) -> Self {
+        Self {
+            max_lookups_per_second: limits.max_lookups_per_second,
+            max_reads: limits.max_reads,
+        }
+    }
+
+    pub fn with_overrides(
+        self,
+        max_lookups_per_second: Option<NonZeroU32>,
+        max_reads: Option<NonZeroU32>,
+    ) -> Self {
+        Self {
+            max_lookups_per_second: max_lookups_per_second.or(self.max_lookups_per_second),
+            max_reads: max_reads.or(self.max_reads),
+        }
+    }
+}
 
 #[derive(Clone)]
 pub struct Caller {
@@ -37,6 +64,7 @@ pub struct Caller {
     name_hash: u64,
     rate_limiters: Option<Arc<SubjectLimiters>>,
     requested_keys: IntCounter,
+    pub read_account: Arc<ReadAccount>,
 }
 
 impl Caller {
@@ -44,8 +72,9 @@ impl Caller {
         name: &str,
         indexes: &[String],
         can_monitor: bool,
-        rate: Option<NonZeroU32>,
+        limits: CallerLimits,
     ) -> Self {
+        let rate = limits.max_lookups_per_second;
         Self {
             indexes: indexes.into(),
             can_monitor,
@@ -55,6 +84,7 @@ impl Caller {
             name_hash: xxh3_64(name.as_bytes()),
             rate_limiters: rate.map(|rate| Arc::new(SubjectLimiters::new(rate))),
             requested_keys: REQUESTED_KEYS.with_label_values(&[name]),
+            read_account: ReadAccount::new(name, limits.max_reads).into(),
         }
     }
 
@@ -66,10 +96,10 @@ impl Caller {
         }
     }
 
-    pub(super) fn new_anonymous(rate: Option<NonZeroU32>) -> Self {
+    pub(super) fn new_anonymous(limits: CallerLimits) -> Self {
         Self {
             is_admin: true,
-            ..Self::new("anonymous", &[ALL_INDEXES.into()], true, rate)
+            ..Self::new("anonymous", &[ALL_INDEXES.into()], true, limits)
         }
     }
 

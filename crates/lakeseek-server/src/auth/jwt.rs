@@ -2,7 +2,6 @@
 //!
 //! A verified token is cached until it expires or its issuer's key set changes.
 
-use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use anyhow::Context;
@@ -14,7 +13,7 @@ use serde_json::Value;
 
 use super::jwks::{KeySet, KeySource};
 use super::key_claims::ClaimedKey;
-use super::{Caller, TokenDigest, compute_digest};
+use super::{Caller, CallerLimits, TokenDigest, compute_digest};
 use crate::config::JwtConfig;
 
 const CACHE_CAPACITY: usize = 50_000;
@@ -45,7 +44,7 @@ struct VerifiedToken {
 impl JwtVerifier {
     pub(super) async fn start(
         configs: &[JwtConfig],
-        default_rate: Option<NonZeroU32>,
+        default_limits: CallerLimits,
         previous: Option<&Self>,
     ) -> anyhow::Result<Self> {
         let mut issuers = Vec::new();
@@ -59,11 +58,12 @@ impl JwtVerifier {
                         .await
                         .with_context(|| format!("JWT issuer {:?}", config.issuer))?,
                 };
-            let rate = config.max_lookups_per_second.or(default_rate);
+            let limits =
+                default_limits.with_overrides(config.max_lookups_per_second, config.max_reads);
             issuers.push(Issuer {
                 config: config.clone(),
                 key_source,
-                base_caller: Caller::new(&config.issuer, &config.indexes, config.monitor, rate),
+                base_caller: Caller::new(&config.issuer, &config.indexes, config.monitor, limits),
             });
         }
         Ok(Self {

@@ -19,6 +19,7 @@ use http::HeaderMap;
 use http::header::AUTHORIZATION;
 
 pub use caller::Caller;
+use caller::CallerLimits;
 pub use host_filter::HostFilter;
 use lakeseek_query::{ErrorCode, LookupError};
 
@@ -42,10 +43,10 @@ pub enum Authenticator {
 impl Authenticator {
     /// Loads the tokens, and starts the tasks that reload token files and key sets until it is dropped.
     pub async fn start(config: &Config, previous: Option<&Self>) -> anyhow::Result<Self> {
-        let default_rate = config.limits.max_lookups_per_second;
+        let default_limits = CallerLimits::from_defaults(&config.limits);
         if !config.auth.is_enabled() {
             return Ok(Self::Disabled(Arc::new(Caller::new_anonymous(
-                default_rate,
+                default_limits,
             ))));
         }
         let previous_jwts = match previous {
@@ -53,9 +54,9 @@ impl Authenticator {
             _ => None,
         };
         Ok(Self::Enabled {
-            tokens: TokenTable::start(&config.auth.tokens, default_rate)?,
+            tokens: TokenTable::start(&config.auth.tokens, default_limits)?,
             jwts: Box::new(
-                JwtVerifier::start(&config.auth.jwt, default_rate, previous_jwts).await?,
+                JwtVerifier::start(&config.auth.jwt, default_limits, previous_jwts).await?,
             ),
         })
     }

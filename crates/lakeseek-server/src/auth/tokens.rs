@@ -3,7 +3,6 @@
 //! A reload fails closed: a token is valid only while its file can be read and lists it.
 
 use std::collections::HashMap;
-use std::num::NonZeroU32;
 use std::sync::{Arc, LazyLock};
 
 use anyhow::{Context, anyhow, ensure};
@@ -12,7 +11,7 @@ use parking_lot::Mutex;
 use regex::Regex;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Caller, TokenDigest, compute_digest};
+use super::{Caller, CallerLimits, TokenDigest, compute_digest};
 use crate::config::TokenConfig;
 use crate::reload::spawn_reloads;
 
@@ -47,12 +46,13 @@ pub struct TokenTable {
 impl TokenTable {
     pub(super) fn start(
         configs: &[TokenConfig],
-        default_rate: Option<NonZeroU32>,
+        default_limits: CallerLimits,
     ) -> anyhow::Result<Arc<Self>> {
         let table = Arc::new(Self::default());
         for (section_index, config) in configs.iter().enumerate() {
-            let rate = config.max_lookups_per_second.or(default_rate);
-            let mut caller = Caller::new(&config.name, &config.indexes, config.monitor, rate);
+            let limits =
+                default_limits.with_overrides(config.max_lookups_per_second, config.max_reads);
+            let mut caller = Caller::new(&config.name, &config.indexes, config.monitor, limits);
             caller.is_admin = config.admin;
             let load_tokens = {
                 let (table, config) = (Arc::downgrade(&table), config.clone());

@@ -64,6 +64,8 @@ pub struct TokenConfig {
     #[serde(default)]
     pub admin: bool,
     pub max_lookups_per_second: Option<NonZeroU32>,
+    /// Replaces `limits.max_reads`.
+    pub max_reads: Option<NonZeroU32>,
 }
 
 /// One kind of JSON Web Token.
@@ -105,6 +107,8 @@ pub struct JwtConfig {
     pub monitor: bool,
     /// Applies to each key, or with `all_keys` to each `sub`.
     pub max_lookups_per_second: Option<NonZeroU32>,
+    /// Replaces `limits.max_reads`.
+    pub max_reads: Option<NonZeroU32>,
 }
 
 fn check_key_claims(

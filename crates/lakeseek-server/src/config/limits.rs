@@ -26,6 +26,8 @@ pub struct Limits {
     pub max_indexing_memory: Option<ByteSize>,
     /// For each caller on each node. Every key of a batch counts.
     pub max_lookups_per_second: Option<NonZeroU32>,
+    /// The most storage reads of one lookup or batch, without hedges and retries.
+    pub max_reads: Option<NonZeroU32>,
     /// A cap on client connections, which memory and the open-file limit also bound.
     pub max_connections: NonZeroU32,
 }
@@ -41,6 +43,7 @@ impl Default for Limits {
             max_read_memory: ByteSize::mib(512),
             max_indexing_memory: None,
             max_lookups_per_second: None,
+            max_reads: None,
             max_connections: const { NonZeroU32::new(65_536).unwrap() },
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! The peer receives the lookup after it arrived, and answers as it would a caller of its own, so the
 //! answer is exact and no older than any earlier one. It never forwards the lookup again. The caller's
-//! permissions and rate limit are checked here; a limit to one key is passed on.
+//! permissions and rate limit are checked here; a limit to one key, and that on its reads, are passed on.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -15,7 +15,7 @@ use futures::FutureExt;
 use lakeseek_cluster::FormatLevel;
 use lakeseek_cluster::rpc::methods::FORWARD_LOOKUP_METHOD;
 use lakeseek_metadata::ConfiguredDefinition;
-use lakeseek_query::{ErrorCode, KeyPermission, LookupError, Operation, Query};
+use lakeseek_query::{ErrorCode, KeyPermission, LookupError, Operation, Query, ReadAccount};
 use lakeseek_types::PerKeyPart;
 use lakeseek_types::wire::{Explain, JoinConfig, LookupRequest, SnapshotInfo};
 use parking_lot::Mutex;
@@ -98,6 +98,7 @@ struct ForwardedLookup {
     request: LookupRequest,
     permission: Option<KeyPermission>,
     binary_parts: PerKeyPart<Option<bool>>,
+    read_account: Option<ReadAccount>,
 }
 
 /// The first line of a reply, as JSON. The body of an answer follows it.
@@ -281,6 +282,7 @@ impl Lookup<'_> {
             request,
             permission: query.permission.clone(),
             binary_parts: query.binary_parts.clone(),
+            read_account: query.read_account.as_deref().cloned(),
         };
         serde_json::to_vec(&lookup).expect("a lookup is serializable")
     }
@@ -352,6 +354,7 @@ impl ForwardedLookup {
         let mut query = Query::new(self.operation, self.request, &api.engine.settings)
             .map_err(|error| error.message)?;
         (query.permission, query.binary_parts) = (self.permission, self.binary_parts);
+        query.read_account = self.read_account.map(Arc::new);
         let lookup = Lookup {
             api,
             index_name,

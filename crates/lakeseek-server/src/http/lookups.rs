@@ -76,6 +76,7 @@ pub(super) async fn handle_lookup(
         let key_columns = &service.get_configured_definition().key_columns;
         query.permission = caller.find_key_permission(key_columns)?;
         query.caller_hash = caller.get_share_hash();
+        query.read_account = Some(caller.read_account.clone());
         if let Some(value) = head.headers.get(KEY_ENCODING_HEADER) {
             let encodings = value.as_bytes().split(|byte| *byte == b',');
             let parse_name = |name: &[u8]| (name != b"any").then_some(name == b"base64");

@@ -206,6 +206,7 @@ pub(super) fn get_status(code: ErrorCode) -> StatusCode {
         | ErrorCode::ResponseTooLarge
         | ErrorCode::SumOverflow
         | ErrorCode::TooManyGroups
+        | ErrorCode::TooManyReads
         | ErrorCode::AmbiguousJoin
         | ErrorCode::JoinTooLarge
         | ErrorCode::UnreadableFile

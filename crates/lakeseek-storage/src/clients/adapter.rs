@@ -135,14 +135,14 @@ impl Adapter {
             .await
             .map_err(|error| convert_error(HttpErrorKind::InvalidRequest, error))?;
         let usage = request.extensions().get::<ReadUsage>().cloned();
-        usage.iter().for_each(|usage| usage.requests.inc());
+        usage.iter().for_each(|usage| usage.record_request());
         let has_body = request.method() != Method::HEAD;
         let (head, body) = self.receive_response(request).await?.into_parts();
         if head.status.is_success() || head.status == StatusCode::NOT_MODIFIED {
             if let Some(usage) = usage.filter(|_| has_body && head.status.is_success()) {
                 let length = head.headers.get(CONTENT_LENGTH);
                 let length = length.and_then(|value| value.to_str().ok()?.parse().ok());
-                usage.bytes.inc_by(length.unwrap_or_default());
+                usage.record_bytes(length.unwrap_or_default());
             }
             return Ok((HttpResponse::from_parts(head, body), None));
         }

@@ -296,7 +296,7 @@ impl HedgedRead<'_> {
             Some(_) => (&METRICS.hedge_requests, true),
         };
         counter.inc();
-        self.usage.iter().for_each(|usage| usage.requests.inc());
+        self.usage.iter().for_each(ReadUsage::record_request);
         let traced_attempt = self
             .tracer
             .as_ref()
@@ -324,7 +324,7 @@ impl HedgedRead<'_> {
             let received_length = length - unread_length as u64;
             METRICS.received_bytes.inc_by(received_length);
             if let Some(usage) = &self.usage {
-                usage.bytes.inc_by(received_length);
+                usage.record_bytes(received_length);
             }
             self.record_response(started_at, first_byte_at, received_length);
             match unread_length {
