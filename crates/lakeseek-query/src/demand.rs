@@ -5,33 +5,43 @@
 
 use std::time::Duration;
 
-/// The time constants of the two averages. The second bounds how long a queue is put down to others.
+/// The time constants of the averages.
 const RECENT_TIME: Duration = Duration::from_millis(250);
-const CALM_TIME: Duration = Duration::from_secs(10);
+const HISTORY_TIME: Duration = Duration::from_secs(10);
 /// A demand of up to this multiple of the calm one is not new.
 const MAX_USUAL_RATIO: f64 = 1.4;
+/// A queue is put down to others for at most this share of the time, or for 4 s on end.
+const MAX_QUEUE_SHARE: f64 = 0.33;
+/// A node that has just started counts as having had no demand for this long.
+const PRIOR_CALM_SECONDS: f64 = 0.5;
 
-/// Rates are in estimated CPU microseconds of arriving lookups for each second.
+/// Sums that decay with time. Costs are the estimated CPU microseconds of arriving lookups.
 #[derive(Default)]
 pub(crate) struct Demand {
-    recent_rate: f64,
-    /// Counts the time with a queue as one without demand.
-    calm_rate: f64,
+    recent_cost: f64,
+    calm_cost: f64,
+    calm_seconds: f64,
+    queue_seconds: f64,
 }
 
 impl Demand {
     /// `has_queue` says whether lookups waited for the network or for admission during `duration`.
     pub fn record_sample(&mut self, duration: Duration, arrived_cost: u64, has_queue: bool) {
-        let add_cost = |rate: f64, cost: u64, time: Duration| {
-            rate * (-duration.div_duration_f64(time)).exp() + cost as f64 / time.as_secs_f64()
-        };
-        self.recent_rate = add_cost(self.recent_rate, arrived_cost, RECENT_TIME);
-        let calm_cost = arrived_cost * u64::from(!has_queue);
-        self.calm_rate = add_cost(self.calm_rate, calm_cost, CALM_TIME);
+        let [recent_decay, decay] =
+            [RECENT_TIME, HISTORY_TIME].map(|time| (-duration.div_duration_f64(time)).exp());
+        let (cost, seconds) = (arrived_cost as f64, duration.as_secs_f64());
+        self.recent_cost = self.recent_cost * recent_decay + cost;
+        self.queue_seconds = self.queue_seconds * decay + seconds * f64::from(has_queue);
+        if !has_queue {
+            self.calm_cost = self.calm_cost * decay + cost;
+            self.calm_seconds = self.calm_seconds * decay + seconds;
+        }
     }
 
     pub fn is_usual(&self) -> bool {
-        self.recent_rate <= MAX_USUAL_RATIO * self.calm_rate
+        let calm_rate = self.calm_cost / (self.calm_seconds + PRIOR_CALM_SECONDS);
+        self.recent_cost / RECENT_TIME.as_secs_f64() <= MAX_USUAL_RATIO * calm_rate
+            && self.queue_seconds <= MAX_QUEUE_SHARE * HISTORY_TIME.as_secs_f64()
     }
 }
 
@@ -51,8 +61,10 @@ mod tests {
     fn a_queue_is_put_down_to_others_only_briefly_and_at_the_usual_demand() {
         let demand = &mut Demand::default();
         assert!(!run_traffic(demand, 1.0, 100, false));
-        assert!(run_traffic(demand, 60.0, 100, false));
-        assert!(run_traffic(demand, 2.0, 100, true));
+        for _ in 0..10 {
+            assert!(run_traffic(demand, 8.0, 100, false));
+            assert!(run_traffic(demand, 2.0, 100, true));
+        }
         assert!(!run_traffic(demand, 2.0, 100, true));
         assert!(run_traffic(demand, 60.0, 100, false));
         assert!(!run_traffic(demand, 0.2, 200, true));
