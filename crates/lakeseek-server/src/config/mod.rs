@@ -51,9 +51,6 @@ pub struct Config {
     /// The percentage of answers that hedging lets exceed `latency_target`.
     #[serde(default = "default_late_percent")]
     pub late_percent: f64,
-    /// The losing requests of a longer read are cancelled, which costs a new connection each.
-    #[serde(default = "default_max_drained_size")]
-    pub max_drained_size: ByteSize,
     /// The bound on all cached table data and results.
     #[serde(default = "default_cache_size")]
     pub cache_size: ByteSize,
@@ -109,10 +106,6 @@ fn default_latency_target() -> Duration {
 
 fn default_late_percent() -> f64 {
     100.0 * ReaderConfig::default().late_share
-}
-
-fn default_max_drained_size() -> ByteSize {
-    ByteSize(ReaderConfig::default().max_drained_bytes)
 }
 
 fn default_cache_size() -> ByteSize {
@@ -256,7 +249,6 @@ impl Config {
         ReaderConfig {
             latency_target: self.latency_target,
             late_share: self.late_percent / 100.0,
-            max_drained_bytes: self.max_drained_size.as_u64(),
             ..ReaderConfig::default()
         }
     }

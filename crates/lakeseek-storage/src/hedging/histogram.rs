@@ -30,15 +30,15 @@ impl LatencyHistogram {
         self.total_weight
     }
 
-    pub fn record_latency(&mut self, relative_latency: f64, weight: f64) {
+    pub fn record_latency(&mut self, relative_latency: f64) {
         let bin = if relative_latency < 2.0 {
             (relative_latency * STEP_COUNT as f64) as usize
         } else {
             MAX_STEP
                 + ((relative_latency / 2.0).log(TAIL_BIN_RATIO) as usize).min(TAIL_BIN_COUNT - 1)
         };
-        self.weights[bin] += weight;
-        self.total_weight += weight;
+        self.weights[bin] += 1.0;
+        self.total_weight += 1.0;
     }
 
     /// Adds the samples of `other`, each with its weight multiplied by `factor`.

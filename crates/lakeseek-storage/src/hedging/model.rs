@@ -33,8 +33,6 @@ pub(crate) struct ResponseSample {
     pub transfer_time: Duration,
     /// The bytes received in `transfer_time`.
     pub length: u64,
-    /// The number of requests that it stands for.
-    pub weight: u8,
 }
 
 struct Samples {
@@ -109,14 +107,12 @@ impl ModelLearner {
         let first_byte_seconds = sample.first_byte_time.as_secs_f64();
         let completion_seconds =
             (first_byte_seconds + transfer_seconds - expected_seconds).max(0.0);
-        samples.first_byte.record_latency(
-            first_byte_seconds / self.target_seconds,
-            sample.weight.into(),
-        );
-        samples.completion.record_latency(
-            completion_seconds / self.target_seconds,
-            sample.weight.into(),
-        );
+        samples
+            .first_byte
+            .record_latency(first_byte_seconds / self.target_seconds);
+        samples
+            .completion
+            .record_latency(completion_seconds / self.target_seconds);
         if length >= MIN_TRANSFER_SAMPLE_BYTES || expected_seconds >= MIN_TRANSFER_SAMPLE_SECONDS {
             // A transfer that waited for the CPU says little about the store.
             let max_sample = 1.5 * self.transfer_seconds_per_byte.value + 1e-9;

@@ -141,7 +141,6 @@ impl Simulation<'_> {
             first_byte_time: latency,
             transfer_time: Duration::ZERO,
             length: 0,
-            weight: 1,
         });
     }
 

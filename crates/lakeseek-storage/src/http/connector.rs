@@ -90,13 +90,6 @@ struct Address {
 
 pub(super) type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
-pub(super) fn get_socket(stream: &Stream) -> &TcpStream {
-    match stream {
-        Either::Left(socket) => socket,
-        Either::Right(stream) => stream.get_socket(),
-    }
-}
-
 pub(super) struct Connector {
     host: String,
     port: u16,

@@ -136,10 +136,6 @@ impl HttpObject {
         NetworkProbe(self.host.pool.connector.clone())
     }
 
-    pub fn has_full_reserve(&self) -> bool {
-        self.host.pool.has_full_reserve()
-    }
-
     /// Sends one GET for the non-empty `range`, whose bytes go to `target`.
     ///
     /// A connection is closed when its responses keep taking longer than `slow_threshold`.

@@ -14,7 +14,7 @@
 //!
 //! All pools of a process share a quarter of its open-file limit.
 //!
-//! Dropping a request resets its connection, so that the store does not send the response.
+//! Dropping a request closes its connection.
 
 use std::collections::VecDeque;
 use std::io;
@@ -32,7 +32,7 @@ use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::address_health::AddressHealth;
-use super::connector::{Connector, Stream, get_socket};
+use super::connector::{Connector, Stream};
 use super::response::{BodyTarget, Response, read_response};
 use crate::descriptors::get_descriptor_share;
 
@@ -84,20 +84,6 @@ struct Connection {
     /// Whether the server may have closed it unnoticed.
     may_be_stale: bool,
     was_last_response_slow: bool,
-}
-
-/// Resets the connection of a request that is dropped before its response has ended.
-struct ResetGuard<'a> {
-    stream: &'a mut Stream,
-    demand_changed: &'a Notify,
-}
-
-impl Drop for ResetGuard<'_> {
-    fn drop(&mut self) {
-        // After a failure, the connection closes in the ordinary way.
-        let _ = socket2::SockRef::from(get_socket(self.stream)).set_linger(Some(Duration::ZERO));
-        self.demand_changed.notify_one();
-    }
 }
 
 pub(super) struct ConnectionPool {
@@ -164,17 +150,11 @@ impl ConnectionPool {
             let exchange = async {
                 connection.stream.write_all(request).await?;
                 connection.stream.flush().await?;
-                let guard = ResetGuard {
-                    stream: &mut connection.stream,
-                    demand_changed: &self.demand_changed,
-                };
-                let result = read_response(guard.stream, target, || {
+                read_response(&mut connection.stream, target, || {
                     may_be_stale = false;
                     on_first_byte();
                 })
-                .await;
-                std::mem::forget(guard);
-                result
+                .await
             };
             let response = match exchange.await {
                 // The server closed the connection while it was idle.
@@ -203,13 +183,6 @@ impl ConnectionPool {
             }
             return Ok(response);
         }
-    }
-
-    /// Returns false while handshakes, at their bounded pace, lag behind the closed connections.
-    pub fn has_full_reserve(&self) -> bool {
-        let state = self.state.lock();
-        let count = state.idle_connections.len() + self.count_active_requests();
-        state.waiters.is_empty() && count + MIN_RESERVE_CONNECTIONS / 2 >= state.target_count
     }
 
     fn admit_replacement(&self) -> bool {

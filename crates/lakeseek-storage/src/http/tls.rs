@@ -58,10 +58,6 @@ enum Message<'a> {
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> TlsStream<S> {
-    pub fn get_socket(&self) -> &S {
-        &self.socket
-    }
-
     /// Returns when the handshake is complete.
     pub async fn connect(
         config: Arc<ClientConfig>,

@@ -2,11 +2,10 @@
 //!
 //! They fill one [`Download`], so a hedge or retry of a started body asks only for the rest. Losers
 //! are left to respond, because cancelling a request closes its connection, and because their
-//! latencies are the tail that the planner must learn. Those of a long read are mostly cancelled.
+//! latencies are the tail that the planner must learn.
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
-use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -34,8 +33,6 @@ pub(super) const WAITER_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Bounds a read that a succession of lookups keeps waiting for.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 const DUPLICATE_DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
-/// Where losers are cancelled, those of one read in this many still respond, and count this often.
-const LOSER_SAMPLING_INTERVAL: u8 = 4;
 
 pub(super) struct HedgedRead<'a> {
     pub planner: &'a Mutex<HedgePlanner>,
@@ -47,9 +44,6 @@ pub(super) struct HedgedRead<'a> {
     pub read: &'a MergedRead,
     pub tracer: Option<ReadTracer>,
     pub usage: Option<ReadUsage>,
-    pub cancels_losers: bool,
-    /// The number of requests for which each further response is a sample.
-    pub sample_weight: AtomicU8,
 }
 
 /// The pending timers and the counters of a read.
@@ -154,12 +148,6 @@ impl HedgedRead<'_> {
             self.planner.lock().record_read(false);
         }
         if !attempts.is_empty() {
-            if self.cancels_losers && self.source.can_replace_connection() {
-                if lakeseek_runtime::random_range(0..LOSER_SAMPLING_INTERVAL) > 0 {
-                    return METRICS.cancelled_requests.inc_by(attempts.len() as u64);
-                }
-                self.sample_weight.store(LOSER_SAMPLING_INTERVAL, Relaxed);
-            }
             timer
                 .as_mut()
                 .reset(Instant::now() + DUPLICATE_DRAIN_TIMEOUT);
@@ -380,7 +368,6 @@ impl HedgedRead<'_> {
                 transfer_time: now - started_at - first_byte_time,
                 // Without a first byte, the transfer time is unknown.
                 length: first_byte_at.map_or(0, |_| length),
-                weight: self.sample_weight.load(Relaxed),
             });
         }
     }

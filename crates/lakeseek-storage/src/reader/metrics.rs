@@ -14,7 +14,6 @@ pub(super) struct Metrics {
     pub primary_requests: IntCounter,
     pub hedge_requests: IntCounter,
     pub retry_requests: IntCounter,
-    pub cancelled_requests: IntCounter,
     pub shared_reads: IntCounter,
     pub throttled_lookups: IntCounter,
     pub received_bytes: IntCounter,
@@ -34,10 +33,6 @@ impl Metrics {
             primary_requests: requests.with_label_values(&["primary"]),
             hedge_requests: requests.with_label_values(&["hedge"]),
             retry_requests: requests.with_label_values(&["retry"]),
-            cancelled_requests: register_int_counter!(
-                "lakeseek_storage_cancelled_requests_total",
-                "Requests whose connection was closed because another one had provided the bytes"
-            )?,
             shared_reads: register_int_counter!(
                 "lakeseek_storage_shared_reads_total",
                 "Reads that joined a concurrent identical read"

@@ -48,8 +48,6 @@ pub struct ReaderConfig {
     pub late_share: f64,
     /// The most duplicates per read, on average. Zero disables hedging.
     pub hedge_budget: f64,
-    /// The losers of a longer read are cancelled, which closes their connections.
-    pub max_drained_bytes: u64,
 }
 
 impl Default for ReaderConfig {
@@ -59,7 +57,6 @@ impl Default for ReaderConfig {
             // The rest of the 1% is slack for pauses, and for delays that a node cannot see.
             late_share: 0.005,
             hedge_budget: 1.5,
-            max_drained_bytes: 1 << 20,
         }
     }
 }
@@ -92,7 +89,6 @@ struct ReaderState {
     storage: Storage,
     planner: Mutex<HedgePlanner>,
     latency_target: Duration,
-    max_drained_bytes: u64,
     in_flight_reads: InFlightReads,
     /// For the host of a recent read.
     network_probe: Mutex<Option<NetworkProbe>>,
@@ -117,7 +113,6 @@ impl RangeReader {
             storage,
             planner: Mutex::new(HedgePlanner::new(&config)),
             latency_target: config.latency_target,
-            max_drained_bytes: config.max_drained_bytes,
             in_flight_reads: InFlightReads::default(),
             network_probe: Mutex::default(),
         }))
@@ -297,8 +292,6 @@ impl ReadStarter {
                 read: &read,
                 tracer,
                 usage,
-                cancels_losers: read.length() > state.max_drained_bytes,
-                sample_weight: 1.into(),
             };
             poll_with_prefetch(pin!(hedged_read.run(registration))).await;
         });

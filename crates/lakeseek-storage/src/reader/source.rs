@@ -21,11 +21,6 @@ pub(super) enum Source {
 }
 
 impl Source {
-    /// Returns whether a cancelled request's connection can be replaced before it is needed.
-    pub fn can_replace_connection(&self) -> bool {
-        matches!(self, Self::Http(object) if object.has_full_reserve())
-    }
-
     /// Adds `span`, which is the part of a read from `target.offset` on, to the read's download.
     /// Returns the length of the body that was left unread.
     pub async fn fetch_span(

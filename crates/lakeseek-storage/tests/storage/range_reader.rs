@@ -1,6 +1,5 @@
 //! The read path under faults.
 
-use std::io::ErrorKind;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -265,23 +264,20 @@ async fn a_long_range_is_read_in_parts_and_verified_as_a_whole() {
     }
 }
 
-/// Returns `socket` with the first offset of its next request's range.
-async fn read_request(mut socket: TcpStream) -> Option<(TcpStream, usize)> {
-    let mut head = Vec::new();
-    while !head.ends_with(b"\r\n\r\n") {
-        head.push(socket.read_u8().await.ok()?);
-    }
-    let head = String::from_utf8(head).ok()?;
-    let (offset, _) = head.split_once("bytes=")?.1.split_once('-')?;
-    Some((socket, offset.parse().ok()?))
-}
-
-/// Accepts connections until one sends a request.
+/// Accepts connections until one sends a request. Returns it with the first offset of its range.
 async fn accept_request(listener: &TcpListener) -> (TcpStream, usize) {
     let mut heads = FuturesUnordered::new();
     loop {
         tokio::select! {
-            Ok((socket, _)) = listener.accept() => heads.push(read_request(socket)),
+            Ok((mut socket, _)) = listener.accept() => heads.push(async move {
+                let mut head = Vec::new();
+                while !head.ends_with(b"\r\n\r\n") {
+                    head.push(socket.read_u8().await.ok()?);
+                }
+                let head = String::from_utf8(head).ok()?;
+                let (offset, _) = head.split_once("bytes=")?.1.split_once('-')?;
+                Some((socket, offset.parse().ok()?))
+            }),
             Some(Some(request)) = heads.next() => return request,
         }
     }
@@ -356,49 +352,5 @@ async fn losing_bodies_are_skipped_and_their_connections_stay_usable() {
             .collect();
         assert!(outcomes.contains(&AttemptOutcome::Lost), "{outcomes:?}");
         assert!(!outcomes.contains(&AttemptOutcome::Failed), "{outcomes:?}");
-    }
-}
-
-#[tokio::test]
-async fn most_losers_of_long_reads_are_reset_before_their_response() {
-    let content = generate_content(2);
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let endpoint = format!("http://{}", listener.local_addr().unwrap());
-    let storage = Storage::new(StorageConfig::with_placeholder_keys(endpoint)).unwrap();
-    let config = ReaderConfig {
-        max_drained_bytes: 1,
-        ..ReaderConfig::default()
-    };
-    let reader = RangeReader::new(storage, config);
-    let (mut heads, mut losers) = (FuturesUnordered::new(), FuturesUnordered::new());
-    // A loser that is kept as a sample is reset only at the drain timeout, and is not counted.
-    loop {
-        let request = build_request(URL, &content, 0..content.len());
-        let mut read = std::pin::pin!(reader.read_all(vec![request], build_options()));
-        let mut has_loser = false;
-        let actual = loop {
-            tokio::select! {
-                result = &mut read => break result.unwrap(),
-                Ok((socket, _)) = listener.accept() => heads.push(read_request(socket)),
-                Some(Some((mut socket, _))) = heads.next() => {
-                    if std::mem::replace(&mut has_loser, true) {
-                        let head = b"HTTP/1.1 206 OK\r\ncontent-length: 2\r\n\r\n";
-                        // It fails for a further duplicate that has been reset.
-                        let _ = socket.write_all(&[head, &content[..]].concat()).await;
-                        heads.push(read_request(socket));
-                    } else {
-                        losers.push(async move { socket.read_u8().await.unwrap_err().kind() });
-                    }
-                }
-            }
-        };
-        assert_eq!(actual, [&content]);
-        assert_eq!(losers.next().await, Some(ErrorKind::ConnectionReset));
-        let metrics = prometheus::gather();
-        let cancelled = (metrics.iter())
-            .find(|family| family.name() == "lakeseek_storage_cancelled_requests_total");
-        if cancelled.unwrap().get_metric()[0].get_counter().get_value() > 0.0 {
-            return;
-        }
     }
 }

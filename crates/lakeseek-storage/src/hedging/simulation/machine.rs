@@ -224,7 +224,6 @@ impl Simulation {
                     first_byte_time: self.now - started_at,
                     transfer_time: Duration::ZERO,
                     length: 0,
-                    weight: 1,
                 });
                 if self.lookups[index].read_end.is_none() {
                     self.lookups[index].read_end = Some(self.now);

@@ -173,7 +173,6 @@ impl Simulation {
                 first_byte_time: from_ms(latency_ms),
                 transfer_time: Duration::ZERO,
                 length: 0,
-                weight: 1,
             };
             simulation.push_event(start_ms + latency_ms, Event::Response(sample));
             start_ms + latency_ms
