@@ -90,6 +90,21 @@ struct Address {
 
 pub(super) type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
 
+/// Lets the next request carry the acknowledgement of the next response, in place of a packet of its
+/// own. Linux stops doing that once an acknowledgement has waited for its timer.
+#[cfg(target_os = "linux")]
+pub(super) fn delay_acknowledgements(stream: &Stream) {
+    let socket = match stream {
+        Either::Left(socket) => socket,
+        Either::Right(stream) => stream.get_socket(),
+    };
+    // A failure costs only that packet.
+    let _ = socket.set_quickack(false);
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(super) fn delay_acknowledgements(_: &Stream) {}
+
 pub(super) struct Connector {
     host: String,
     port: u16,

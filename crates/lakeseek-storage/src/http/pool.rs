@@ -32,7 +32,7 @@ use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::address_health::AddressHealth;
-use super::connector::{Connector, Stream};
+use super::connector::{Connector, Stream, delay_acknowledgements};
 use super::response::{BodyTarget, Response, read_response};
 use crate::descriptors::get_descriptor_share;
 
@@ -61,6 +61,8 @@ const DEMAND_SAMPLE_WEIGHT: f64 = 0.2;
 const MAX_IDLE_TIME: Duration = Duration::from_secs(5);
 /// A reserve connection that has been idle for this long gets the next request.
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
+/// Linux sends a delayed acknowledgement after 40 ms, less a tick.
+const MIN_ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_millis(35);
 /// Connections are replaced within this range of ages, so that they follow DNS changes.
 const LIFETIME_SECONDS: std::ops::Range<u64> = 300..600;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
@@ -145,6 +147,9 @@ impl ConnectionPool {
         used_addresses.fetch_or(connection.address.mask, Relaxed);
         // The wait for a connection says nothing about its address.
         let sent_at = Instant::now();
+        if sent_at - connection.idle_since > MIN_ACKNOWLEDGEMENT_DELAY {
+            delay_acknowledgements(&connection.stream);
+        }
         loop {
             let mut may_be_stale = connection.may_be_stale;
             let exchange = async {

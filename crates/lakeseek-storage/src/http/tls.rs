@@ -58,6 +58,11 @@ enum Message<'a> {
 }
 
 impl<S: AsyncRead + AsyncWrite + Unpin> TlsStream<S> {
+    #[cfg(target_os = "linux")]
+    pub fn get_socket(&self) -> &S {
+        &self.socket
+    }
+
     /// Returns when the handshake is complete.
     pub async fn connect(
         config: Arc<ClientConfig>,
