@@ -100,8 +100,10 @@ def test_shared_prefixes_are_counted_while_they_are_decoded(serve_files):
     rows = build_rows([1] * 12_000, text=pa.chunked_array([chunk] * 12))
     options = {"use_dictionary": False, "column_encoding": {"text": "DELTA_BYTE_ARRAY"}}
     node = serve_files([rows], options)
-    error = post_lookup(node, key=1, limit=1)["error"]
+    # With a filter, the limit does not reduce the rows that are decoded.
+    error = post_lookup(node, key=1, limit=1, filter="text IS NOT NULL")["error"]
     assert error["code"] == "response_too_large" and "max_memory" in error["message"]
+    assert post_lookup(node, key=1, limit=1)["row_count"] == 1
     assert node.read_peak_memory_mib() < MAX_MEMORY_MIB
 
 
