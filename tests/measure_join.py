@@ -3,10 +3,12 @@
 Usage: python tests/measure_join.py [--tracks N] [--rate N] [--seconds N] [--directory PATH]
 
 One node without a result cache reads from the emulator's 15-40 ms profile. Every answer is checked.
-Each phase prints one line of JSON. Needs a release build in LAKESEEK_BINARY.
+Each phase prints one line of JSON; the first is a warm-up.
+Needs a release build in LAKESEEK_BINARY.
 """
 
 import argparse
+import gc
 import json
 import os
 import random
@@ -25,7 +27,7 @@ from harness.cluster import Cluster, Node
 from harness.emulator import Emulator
 from harness.joins import TRACK_INDEX, TRACK_JOIN
 from harness.lake import HISTORY_SCHEMA, Lake
-from harness.open_loop import send_lookups
+from harness.open_loop import Answer, send_lookups
 from harness.processes import set_test_environment
 from harness.table_files import add_field_ids, commit_files, write_equality_deletes, write_file
 from pyiceberg.manifest import DataFile
@@ -36,9 +38,11 @@ LISTENER_ROW_COUNT = 1_200
 YEAR_START_US, YEAR_US = 1_546_300_800 * 10**6, 365 * 86_400 * 10**6
 FILE_TRACK_COUNT = 1_000_000
 UPDATED_TRACK_COUNT = 1_000
+# Barely enough for the default --tracks.
+MAX_RESIDENT_SIZE, LIMITS = "810MiB", {"max_memory": "3GiB"}
 ID_PREFIX = "ravel:track:"
 SPRING = {"from": "2019-03-01", "to": "2019-06-01"}
-IDS, NAMES = "played_at,track_id", "played_at,track_id,track.title,track.artist"
+COLUMNS = {"ids": "played_at,track_id", "names": "played_at,track_id,track.title,track.artist"}
 
 
 def format_text(prefix: str, numbers: np.ndarray, width: int) -> pa.Array:
@@ -83,20 +87,33 @@ def check_answer(body: bytes) -> None:
         assert rows["track.artist"] == expected["artist"]
 
 
-def read_counters(node: Node) -> tuple[float, float]:
-    """Return the node's CPU seconds, and the first requests of its lookups' reads."""
+def read_counters(node: Node) -> list[float]:
+    """Return the node's CPU seconds, its lookups' reads without hedges, and its late lookups."""
     fields = Path(f"/proc/{node.process.pid}/stat").read_text().rsplit(")", 1)[1].split()
-    pattern = r'^lakeseek_storage_requests_total\{kind="primary"\} (\S+)'
-    reads = re.findall(pattern, node.send_get("/metrics").text, re.MULTILINE)
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"), sum(map(float, reads))
+    metrics = node.send_get("/metrics").text
+    series = ['storage_requests_total{kind="primary"}', 'staged_lookups_total{late="true"}']
+    samples = [re.findall(rf"^lakeseek_{name} (\S+)", metrics, re.MULTILINE) for name in series]
+    cpu_seconds = (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+    return [cpu_seconds, *(sum(map(float, values)) for values in samples)]
+
+
+def describe_latencies(answers: list[Answer]) -> dict[str, float]:
+    latencies = np.array([answer.latency_ms for answer in answers])
+    return {
+        "count": len(answers),
+        "p50_ms": round(np.percentile(latencies, 50), 1),
+        "p99_ms": round(np.percentile(latencies, 99), 1),
+        "late_percent": round(100 * np.mean(latencies > 60), 2),
+    }
 
 
 def measure_phase(
-    name: str, node: Node, columns: str, rate: float, act: Callable[[], None]
+    name: str, node: Node, kinds: list[str], rate: float, act: Callable[[], None]
 ) -> None:
-    """Send lookups while `act` runs."""
+    """Send a mix of lookups while `act` runs, so that all `kinds` meet the same noise."""
 
     def choose_query() -> dict[str, object]:
+        columns = COLUMNS[random.choice(kinds)]
         return {"key": random.randrange(LISTENER_COUNT), "columns": columns, **SPRING}
 
     before, start = read_counters(node), time.monotonic()
@@ -105,19 +122,19 @@ def measure_phase(
         answers = send_lookups(node.url, choose_query, rate, lambda _: action.done())
         action.result()
     seconds = time.monotonic() - start
-    cpu_seconds, read_count = np.subtract(read_counters(node), before)
+    cpu_seconds, read_count, late_count = np.subtract(read_counters(node), before)
     for answer in answers:
         if answer.snapshot_id is not None:
             check_answer(answer.body)
-    latencies = np.array([answer.latency_ms for answer in answers])
     result = {
         "phase": name,
         "seconds": round(seconds, 1),
-        "lookup_count": len(answers),
+        **{
+            kind: describe_latencies([it for it in answers if it.query["columns"] == COLUMNS[kind]])
+            for kind in kinds
+        },
         "refusal_count": sum(answer.snapshot_id is None for answer in answers),
-        "p50_ms": round(np.percentile(latencies, 50), 1),
-        "p99_ms": round(np.percentile(latencies, 99), 1),
-        "late_percent": round(100 * np.mean(latencies > 60), 2),
+        "node_late_percent": round(100 * late_count / len(answers), 2),
         "reads_per_lookup": round(read_count / len(answers), 3),
         "cpu_us_per_lookup": round(1e6 * cpu_seconds / len(answers)),
         "resident_mib": node.get_index_status()["joins"][0]["resident_bytes"] >> 20,
@@ -138,14 +155,13 @@ def measure_join(directory: Path, options: argparse.Namespace) -> None:
         commit_files(tracks, first_files := write_tracks(tracks, np.arange(options.tracks)))
         second_files = write_tracks(tracks, rng.permutation(options.tracks))
         config = lake.build_config(joins=[TRACK_JOIN])
-        config["indexes"].append(TRACK_INDEX | {"catalog": "lake", "table": "ravel.tracks"})
-        cluster = Cluster(
-            directory, config | {"cache_size": "0B", "limits": {"max_memory": "6GiB"}}
-        )
+        source = {"catalog": "lake", "table": "ravel.tracks"}
+        config["indexes"].append(TRACK_INDEX | source | {"max_resident_size": MAX_RESIDENT_SIZE})
+        cluster = Cluster(directory, config | {"cache_size": "0B", "limits": LIMITS})
         node = cluster.add_node(environment={"RUST_LOG": "info,lakeseek_query::join=debug"})
         stack.callback(node.stop)
         cluster.wait_until_ready()
-        node.get_rows(0, columns=NAMES, timeout_ms=100_000)
+        node.get_rows(0, columns=COLUMNS["names"], timeout_ms=100_000)
 
         def update_tracks() -> None:
             deadline = time.monotonic() + 2 * options.seconds
@@ -162,10 +178,12 @@ def measure_join(directory: Path, options: argparse.Namespace) -> None:
             cluster.wait_for_snapshot(tracks, "tracks")
             time.sleep(2)
 
-        for name, columns in [("warm-up", NAMES), *[("ids", IDS), ("names", NAMES)] * 3]:
-            measure_phase(name, node, columns, options.rate, lambda: time.sleep(options.seconds))
-        measure_phase("names during upserts", node, NAMES, options.rate, update_tracks)
-        measure_phase("names during a rewrite", node, NAMES, options.rate, rewrite_tracks)
+        for kinds in [["names"], ["ids"], ["names"], *[list(COLUMNS)] * 3]:
+            measure_phase(
+                "no commits", node, kinds, options.rate, lambda: time.sleep(options.seconds)
+            )
+        measure_phase("upserts", node, list(COLUMNS), options.rate, update_tracks)
+        measure_phase("rewrite", node, list(COLUMNS), options.rate, rewrite_tracks)
         print(*re.findall(r"\w+ a joined index.*", node.read_log()), sep="\n")
 
 
@@ -177,5 +195,6 @@ if __name__ == "__main__":
     parser.add_argument("--directory")
     options = parser.parse_args()
     set_test_environment()
+    gc.disable()  # A collection would make lookups late.
     with tempfile.TemporaryDirectory(dir=options.directory) as directory:
         measure_join(Path(directory), options)

@@ -1,5 +1,6 @@
 """A join follows the commits of its table, and is refused when it cannot."""
 
+import shutil
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -7,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pyarrow as pa
 import pytest
 from harness.delta_lake import DeltaLake, wait_for_version
+from harness.erasure import verify_key
 from harness.joins import (
     ROWS,
     TITLE_COMMENT,
@@ -35,6 +37,8 @@ from harness.table_files import (
 )
 from pyiceberg.types import StringType
 
+# Longer than a version takes to become active once its shards are loaded.
+PUBLICATION_MS = 7_000
 PAGE = {"key": 1, "columns": "track.title", "limit": 10}
 
 
@@ -191,6 +195,68 @@ def test_a_node_without_the_rows_refuses_the_join_or_forwards_it(local_lake, sta
     small.process.send_signal(signal.SIGHUP)
     wait_for_join_error(small, None)
     assert_titles(get_titles(small), titles)
+
+
+def test_a_version_is_published_only_after_a_serving_node_has_its_rows(
+    lake, emulator, start_cluster
+):
+    tracks, config = create_joined_tables(lake)
+    cluster = start_cluster(config, node_count=0)
+    indexer = cluster.add_node("--roles", "index")
+    server = cluster.add_node("--roles", "serve", environment={"AWS_ACCESS_KEY_ID": "server"})
+    cluster.wait_until_ready()
+    wait_for_join_error(server, None)
+    old_snapshot_id = str(get_snapshot_id(tracks))
+    rows = generate_tracks(range(TRACK_COUNT), "New")
+    emulator.add_fault({"type": "hold_reply"}, prefix="lake/tracks/data/", access_key_id="server")
+    compact_table(tracks, rows)
+    wait_until(lambda: emulator.send_control("GET", "held")["count"], "the load")
+
+    def get_answer_with_lag():
+        answer = get_titles(server)
+        assert get_joined_snapshot_id(answer) == old_snapshot_id
+        return answer["joined_snapshots"][0]["lag_ms"] > PUBLICATION_MS and answer
+
+    answer = wait_until(get_answer_with_lag, "the time of a publication")
+    assert answer["lag_ms"] >= answer["joined_snapshots"][0]["lag_ms"]
+    assert server.send_get(ROWS, max_lag_ms=PUBLICATION_MS, **PAGE).status_code == 503
+    emulator.clear_faults()
+    emulator.send_control("DELETE", "held")
+    cluster.wait_for_snapshot(tracks, "tracks")
+    # A node without the role `serve` holds no rows, and forwards.
+    assert_titles(get_titles(indexer), map_titles(rows))
+
+
+@pytest.mark.long
+def test_an_erased_row_leaves_memory_and_a_lost_ledger_refuses_the_join(
+    tmp_path, local_lake, start_cluster
+):
+    tracks, config = create_joined_tables(local_lake)
+    cluster = start_cluster(config | {"purge_deadline": "4s"})
+    [node], titles = cluster.nodes, map_titles(generate_tracks(range(TRACK_COUNT)))
+    track_id = next(row["track_id"] for row in get_titles(node)["rows"] if row["track.title"])
+    assert_titles(get_titles(node), titles)
+    commit_files(tracks, [write_equality_deletes(tracks, [{"track_id": track_id}])])
+    del titles[track_id]
+
+    def is_purged():
+        return verify_key(cluster, track_id, "tracks", "--skip-scan")["result"] == "purged"
+
+    wait_until(is_purged, "the purge")
+    assert_titles(get_titles(node), titles)
+    # The shards have merged and purged their deltas, so a first load finds no delete.
+    node.stop()
+    node.start()
+    wait_for_join_error(node, None)
+    assert_titles(get_titles(node), titles)
+
+    node.stop()
+    table_id = str(tracks.metadata.table_uuid).encode()
+    roots = tmp_path.glob("index/store/ledgers/*/root")
+    shutil.rmtree(next(root.parent for root in roots if table_id in root.read_bytes()))
+    node.start()
+    wait_for_join_error(node, "no ledger")
+    assert_refused(node, 503, "index_unavailable", 'join "track" to index tracks')
 
 
 def test_delta_lake_tables_join_by_integers_of_different_widths(tmp_path, start_cluster):

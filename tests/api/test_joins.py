@@ -1,6 +1,7 @@
 """Lookups that join a resident index, compared with DuckDB."""
 
 import json
+from collections import Counter
 from datetime import datetime
 
 import lakeseek
@@ -16,6 +17,7 @@ from harness.joins import (
     TRACK_INDEX,
     TRACK_JOIN,
     create_joined_tables,
+    generate_plays,
     generate_tracks,
     run_reference_query,
     wait_for_join_error,
@@ -184,6 +186,23 @@ def test_rows_equal_duckdb_in_one_answer_and_in_pages(served, columns, condition
     expected = run_reference_query(query, TRACKS)
     for answer in answers:
         assert expected and [tuple(row.values()) for row in answer.to_dicts()] == expected
+
+
+def test_a_long_history_is_joined_in_the_background(local_lake, start_cluster):
+    _, config = create_joined_tables(local_lake)
+    copy_count = 20
+    local_lake.catalog.load_table("ravel.history").append(
+        pa.concat_tables([generate_plays()] * (copy_count - 1))
+    )
+    [node] = start_cluster(config).nodes
+    wait_for_join_error(node, None)
+    query = f"SELECT track.artist, {copy_count} * count(*) FROM plays GROUP BY 1 ORDER BY 1"
+    expected = run_reference_query(query, TRACKS)
+    with lakeseek.Client(node.url, timeout_ms=60_000) as client:
+        groups = client.get_aggregate("history", 1, group_by=["track.artist"]).to_dicts()
+        rows = client.get_rows("history", 1, columns=["track.artist"]).table["track.artist"]
+    assert [tuple(group.values()) for group in groups] == expected
+    assert Counter(rows.to_pylist()) == dict(expected)
 
 
 def test_each_client_filters_by_a_join_and_names_its_snapshot(served, create_client):

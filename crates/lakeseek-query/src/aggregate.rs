@@ -8,7 +8,7 @@ use arrow::compute::concat_batches;
 use crate::error::Result;
 use crate::expression::{Aggregator, Refinement};
 use crate::fetch::{FetchReport, Fetcher, HitIndex};
-use crate::memory::LookupMemory;
+use crate::memory::{LookupMemory, TransientMemory};
 use crate::prepare::PreparedLookup;
 use crate::probing::IndexReader;
 use crate::result::{Content, KeyPage, LookupResult};
@@ -29,6 +29,38 @@ struct Fold {
     pending_bytes: usize,
 }
 
+/// Batches whose join waits for the last step, which can run in the background. The serving thread
+/// that receives them would otherwise stall for 3 ms in each chunk.
+struct DeferredBatches {
+    batches: Vec<RecordBatch>,
+    byte_count: usize,
+    memory: TransientMemory,
+    max_bytes: usize,
+}
+
+impl DeferredBatches {
+    fn new(memory: &LookupMemory) -> Self {
+        Self {
+            batches: Vec::new(),
+            byte_count: 0,
+            memory: memory.create_transient(),
+            max_bytes: memory.get_max_round_bytes() as usize / 4,
+        }
+    }
+
+    /// Returns `batch` if it does not fit.
+    fn offer_batch(&mut self, batch: RecordBatch) -> Result<Option<RecordBatch>> {
+        let byte_count = self.byte_count + batch.get_array_memory_size();
+        if byte_count > self.max_bytes {
+            return Ok(Some(batch));
+        }
+        self.memory.resize(byte_count)?;
+        self.byte_count = byte_count;
+        self.batches.push(batch);
+        Ok(None)
+    }
+}
+
 pub(crate) async fn execute_aggregate(
     reader: IndexReader<'_>,
     lookup: &Arc<PreparedLookup>,
@@ -39,9 +71,20 @@ pub(crate) async fn execute_aggregate(
     let hits = (0..hit_count)
         .map(|hit| HitIndex { history: 0, hit })
         .collect();
-    let add_batch = |_, batch| fold.add_batch(batch);
-    let report = reader.read_rows(lookup, hits, add_batch).await?;
-    fold.finish(fetcher, query, report).await
+    let mut deferred = (fold.refinement.has_join()).then(|| DeferredBatches::new(&query.memory));
+    let add_batch = |_, batch| {
+        let batch = match &mut deferred {
+            Some(deferred) => deferred.offer_batch(batch)?,
+            None => Some(batch),
+        };
+        batch.map_or(Ok(()), |batch| fold.add_batch(batch))
+    };
+    let mut report = reader.read_rows(lookup, hits, add_batch).await?;
+    let batches = deferred.iter().flat_map(|it| &it.batches);
+    report
+        .priority
+        .include_join(batches.map(RecordBatch::num_rows).sum());
+    fold.finish(fetcher, query, report, deferred).await
 }
 
 impl Fold {
@@ -95,8 +138,12 @@ impl Fold {
         fetcher: &Fetcher,
         query: &Query,
         report: FetchReport,
+        mut deferred: Option<DeferredBatches>,
     ) -> Result<LookupResult> {
         let sort_groups = move || {
+            for batch in deferred.iter_mut().flat_map(|it| it.batches.drain(..)) {
+                self.add_batch(batch)?;
+            }
             self.aggregate_pending_rows()?;
             self.aggregator.finish()
         };

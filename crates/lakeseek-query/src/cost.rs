@@ -14,6 +14,8 @@ pub(crate) const BASE_COST: Duration = Duration::from_micros(100);
 const READ_COST: Duration = Duration::from_micros(60);
 /// For decoding, sorting or encoding a row, apart from its bytes.
 const ROW_NANOSECONDS: f64 = 200.0;
+/// A row that is joined to a large table takes about five cache misses.
+const JOINED_ROW_WEIGHT: u64 = 4;
 const BYTE_NANOSECONDS: f64 = 1.5;
 /// The longest step that runs on a serving thread without a break. I/O and timers wait for it.
 pub(crate) const MAX_INLINE_TIME: Duration = Duration::from_micros(1_500);
@@ -64,6 +66,11 @@ impl Priority {
     /// Moves to the background if a step of `row_count` rows and `byte_count` bytes belongs there.
     pub fn include_step(&mut self, row_count: u64, byte_count: u64) {
         *self = Self::choose(row_count, byte_count).max(*self);
+    }
+
+    /// The same for a step that joins `row_count` rows.
+    pub fn include_join(&mut self, row_count: usize) {
+        self.include_step(JOINED_ROW_WEIGHT * row_count as u64, 0);
     }
 }
 

@@ -55,6 +55,7 @@ pub(crate) async fn execute_rows(
             .await?;
     }
 
+    (report.priority).include_join(count_joined_rows(lookup, &key_rows));
     let schema = lookup.get_output_schema();
     let shared_lookup = lookup.clone();
     let cut_pages = move || {
@@ -89,6 +90,19 @@ pub(crate) async fn execute_rows(
         content: Content::Rows { schema, pages },
         report,
     })
+}
+
+/// Returns how many of `key_rows` the cutting of their pages joins.
+fn count_joined_rows(lookup: &PreparedLookup, key_rows: &[KeyRows]) -> usize {
+    if !lookup.refinement.as_ref().is_some_and(|it| it.has_join()) {
+        return 0;
+    }
+    let limit = lookup.page.limit.filter(|_| !lookup.page.has_filter);
+    let count_rows = |rows: &KeyRows| {
+        let row_count: usize = rows.batches.iter().map(RecordBatch::num_rows).sum();
+        limit.map_or(row_count, |limit| row_count.min(limit as usize))
+    };
+    key_rows.iter().map(count_rows).sum()
 }
 
 /// Adds the rows of `hits` to `key_rows`, and drops those beyond the pages if memory is short.
@@ -140,6 +154,7 @@ async fn complete_searches(
     report: &mut FetchReport,
 ) -> Result<Vec<KeyRows>> {
     while key_rows.iter().any(KeyRows::has_unread_entries) {
+        (report.priority).include_join(count_joined_rows(lookup, &key_rows));
         let shared_lookup = lookup.clone();
         let plan_round = move || {
             let mut hits = Vec::new();

@@ -122,6 +122,10 @@ impl Refinement {
         self.filter.is_some()
     }
 
+    pub fn has_join(&self) -> bool {
+        self.join_digest != 0
+    }
+
     pub fn filter_rows(&self, batch: RecordBatch) -> Result<RecordBatch> {
         Ok(match &self.filter {
             Some(filter) => filter_record_batch(&batch, &filter.evaluate(&batch)?)?,
