@@ -107,7 +107,7 @@ async fn serve_until_signal(
         result = start_node(config, options, data_directory, background) => result?,
         () = &mut stop_signal => return Ok(()),
     };
-    let (context, draining) = (api.context.clone(), api.draining.clone());
+    let (context, drain) = (api.context.clone(), api.drain.clone());
     let (api, cluster) = (Arc::new(ArcSwap::from_pointee(api)), &context.cluster);
     register_node(&api, killed_node_ids);
     start_health_monitor(&api);
@@ -130,7 +130,7 @@ async fn serve_until_signal(
     let leave_on_signal = async {
         stop_signal.await;
         tracing::info!("draining");
-        draining.cancel();
+        drain.start();
         if cluster.subscribe_leadership().borrow().is_some() {
             let _ = tokio::time::timeout(LEAVE_TIMEOUT, wait_for_activations(&api)).await;
         }
@@ -140,7 +140,7 @@ async fn serve_until_signal(
         {
             tracing::warn!("cannot announce the departure; peers will detect it");
         }
-        tokio::time::sleep(context.config.drain_delay).await;
+        drain.wait_for_callers(context.config.drain_delay).await;
     };
     serve_connections(listener, tls, api.clone(), leave_on_signal).await;
     stop_tracing().await;
@@ -333,7 +333,7 @@ async fn start_services(
         health: Arc::new(NodeHealth::new(config.latency_target)),
         forwarding_budget: Default::default(),
         has_been_ready: Default::default(),
-        draining: CancellationToken::new(),
+        drain: Default::default(),
     };
     index_set.start_joins(&api);
     Ok((api, index_set))

@@ -120,7 +120,7 @@ impl Lookup<'_> {
     pub fn find_forwarding_cause(&self) -> Option<ForwardingCause> {
         let cause = if self.api.health.is_ejected() {
             ForwardingCause::Ejected
-        } else if self.is_index_starting() {
+        } else if self.api.health.is_cold() || self.is_index_starting() {
             ForwardingCause::Starting
         } else if self.index.service.lacks_joined_version(self.query) {
             ForwardingCause::Join
@@ -383,8 +383,8 @@ pub fn register_forwarding_handler(api: &SharedApi) {
 }
 
 async fn handle_forwarded_lookup(api: Arc<Api>, request: Bytes) -> Result<Bytes, String> {
-    if api.health.is_ejected() || api.draining.is_cancelled() {
-        return Err("this node is ejected or shutting down".into());
+    if api.health.is_ejected() || api.health.is_cold() || api.drain.has_started() {
+        return Err("this node is ejected, starting or shutting down".into());
     }
     // The parser's message could quote a key.
     let lookup: ForwardedLookup =

@@ -7,7 +7,8 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use http::header::CONNECTION;
-use http::{HeaderMap, HeaderValue};
+use http::{HeaderMap, HeaderValue, Request};
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
@@ -16,13 +17,14 @@ use prometheus::{IntCounter, IntGauge, register_int_counter, register_int_gauge}
 use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use super::SharedApi;
 use super::connection::{Activity, ConnectionSet, GuardedStream, HeadCounter, MAX_HEAD_BYTES};
 use super::oversized_head::{RefusalFilter, build_oversized_head_error};
 use super::request_id::RequestId;
+use super::tls::accept_tls_stream;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -127,7 +129,7 @@ async fn accept_stream(listener: &TcpListener) -> io::Result<TcpStream> {
 }
 
 async fn serve_tls_stream(stream: GuardedStream<TcpStream>, tls: TlsAcceptor, client: Client) {
-    match timeout(HANDSHAKE_TIMEOUT, tls.accept(stream)).await {
+    match timeout(HANDSHAKE_TIMEOUT, accept_tls_stream(&tls, stream)).await {
         Ok(Ok(stream)) => serve_stream(stream, client).await,
         _ => HANDSHAKE_FAILURES.inc(),
     }
@@ -144,13 +146,15 @@ where
     } = client;
     let head_counter = HeadCounter::new(activity.clone(), &api.load().context.memory);
     let (api, activity, mut stream) = (&api, &*activity, RefusalFilter::new(stream, head_counter));
-    let service = service_fn(move |request| {
+    let open_time = Instant::now();
+    let service = service_fn(move |request: Request<Incoming>| {
         let api = api.load_full();
         activity.start_request();
+        let is_lookup = request.uri().path().starts_with("/v1/indexes/");
         async move {
             let mut response =
                 poll_with_prefetch(pin!(api.handle_request(request, round_trip))).await;
-            if activity.has_long_head() {
+            if api.drain.record_response(is_lookup, open_time) || activity.has_long_head() {
                 response
                     .headers_mut()
                     .insert(CONNECTION, HeaderValue::from_static("close"));

@@ -2,6 +2,7 @@
 
 mod acceptance;
 mod connection;
+mod drain;
 mod forwarding;
 mod health;
 mod listener;
@@ -25,14 +26,14 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use http::header::{CONNECTION, CONTENT_TYPE};
+use http::header::CONTENT_TYPE;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request};
 use hyper::body::Incoming;
 use lakeseek_types::wire::headers;
 use parking_lot::Mutex;
 use prometheus::{IntCounterVec, register_int_counter_vec};
-use tokio_util::sync::CancellationToken;
 
+use drain::Drain;
 use forwarding::ForwardingBudget;
 pub use forwarding::register_forwarding_handler;
 pub use health::{NodeHealth, start_health_monitor};
@@ -83,8 +84,7 @@ pub struct Api {
     pub forwarding_budget: Arc<ForwardingBudget>,
     /// Whether `/ready` has succeeded.
     pub has_been_ready: Arc<AtomicBool>,
-    /// Cancelled when the node begins to shut down. It still answers, but is no longer ready.
-    pub draining: CancellationToken,
+    pub drain: Arc<Drain>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -193,12 +193,6 @@ impl Api {
         if let Some(state) = status::find_unready_state(self) {
             let value = HeaderValue::from_static(state.into());
             response.headers_mut().insert(headers::NODE_STATE, value);
-        }
-        if self.draining.is_cancelled() {
-            // A connection that is closed while idle can race with the client's next request.
-            response
-                .headers_mut()
-                .insert(CONNECTION, HeaderValue::from_static("close"));
         }
         response
     }

@@ -20,7 +20,7 @@ use lakeseek_types::wire::{
 };
 
 use super::Api;
-use super::health::list_ejected_nodes;
+use super::health::{StartupPhase, list_ejected_nodes};
 use crate::auth::Caller;
 use crate::indexes::ServedIndex;
 
@@ -70,33 +70,47 @@ pub(super) enum UnreadyState {
     Draining,
     Ejected,
     Isolated,
+    Starting,
 }
 
 pub(super) fn find_unready_state(api: &Api) -> Option<UnreadyState> {
-    if api.draining.is_cancelled() {
+    if api.drain.has_started() {
         return Some(UnreadyState::Draining);
     }
     if api.context.cluster.is_isolated() {
         return Some(UnreadyState::Isolated);
     }
-    api.health.is_ejected().then_some(UnreadyState::Ejected)
+    if api.health.is_ejected() {
+        return Some(UnreadyState::Ejected);
+    }
+    api.health.is_cold().then_some(UnreadyState::Starting)
+}
+
+pub(super) async fn check_readiness(api: &Api) -> Result<(), LookupError> {
+    let message = match find_unready_state(api) {
+        Some(UnreadyState::Draining) => "the node is shutting down",
+        Some(UnreadyState::Isolated) => {
+            "the node is isolated: it cannot reach the leader, as most members can"
+        }
+        Some(UnreadyState::Ejected) => {
+            "the node is ejected: far more of its lookups are late or fail than its peers'"
+        }
+        Some(UnreadyState::Starting) | None => {
+            check_indexes(api).await?;
+            match api.health.get_startup_phase().await {
+                StartupPhase::Finished => return Ok(()),
+                StartupPhase::Returning => "the node is waiting for its clients to return",
+                _ => "the node is warming up on copies of its peers' lookups",
+            }
+        }
+    };
+    Err(ErrorCode::NotReady.with_message(message))
 }
 
 /// Succeeds if some index can answer, and each other one is held or has yet to be built with this
 /// node's settings. Those can last for days and affect all nodes alike, so they must not take the
 /// others out of service. Nor does an index that a reload has started, as it may on all nodes at once.
-pub(super) async fn check_readiness(api: &Api) -> Result<(), LookupError> {
-    if let Some(state) = find_unready_state(api) {
-        return Err(ErrorCode::NotReady.with_message(match state {
-            UnreadyState::Draining => "the node is shutting down",
-            UnreadyState::Isolated => {
-                "the node is isolated: it cannot reach the leader, as most members can"
-            }
-            UnreadyState::Ejected => {
-                "the node is ejected: far more of its lookups are late or fail than its peers'"
-            }
-        }));
-    }
+pub(super) async fn check_indexes(api: &Api) -> Result<(), LookupError> {
     let checks = api.indexes.iter().map(|(name, index)| async move {
         match check_index(api, name, index).await {
             Err(error) if api.reloaded_names.lock().contains(name) => Ok(Err(error)),

@@ -3,18 +3,23 @@
 //! New connections use the latest certificate that was loaded together with its matching key, so
 //! the two files need not be replaced at the same instant.
 
+use std::io;
 use std::sync::{Arc, LazyLock};
 
 use anyhow::{Context, anyhow, ensure};
 use arc_swap::ArcSwap;
 use lakeseek_storage::build_crypto_provider;
-use prometheus::{IntGauge, register_int_gauge};
-use tokio_rustls::TlsAcceptor;
+use prometheus::{IntCounter, IntGauge, register_int_counter, register_int_gauge};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::Semaphore;
+use tokio::task::yield_now;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use tokio_rustls::rustls::server::{ClientHello, ResolvesServerCert};
+use tokio_rustls::rustls::server::{Acceptor, ClientHello, ResolvesServerCert};
 use tokio_rustls::rustls::sign::CertifiedKey;
+use tokio_rustls::server::TlsStream;
+use tokio_rustls::{LazyConfigAcceptor, TlsAcceptor};
 
 use crate::config::TlsConfig;
 use crate::reload::spawn_reloads;
@@ -27,6 +32,17 @@ static EXPIRY: LazyLock<IntGauge> = LazyLock::new(|| {
     .expect("the metric name is unique")
 });
 
+/// The handshakes that one round of the scheduler computes.
+const MAX_HANDSHAKE_COUNT: usize = 4;
+
+static DELAYED_HANDSHAKES: LazyLock<IntCounter> = LazyLock::new(|| {
+    register_int_counter!(
+        "lakeseek_tls_delayed_handshakes_total",
+        "Client handshakes that waited for others, so that lookups ran between them"
+    )
+    .expect("the metric name is unique")
+});
+
 #[derive(Debug)]
 struct CertificateResolver(ArcSwap<CertifiedKey>);
 
@@ -34,6 +50,25 @@ impl ResolvesServerCert for CertificateResolver {
     fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
         Some(self.0.load_full())
     }
+}
+
+/// Computes few handshakes at a time, and lets every other runnable task run before the next. After a
+/// failover, hundreds arrive at once, and would delay the lookups on open connections. A permit is
+/// never held while the client is awaited, so a slow client delays no other.
+pub(super) async fn accept_tls_stream<S>(tls: &TlsAcceptor, stream: S) -> io::Result<TlsStream<S>>
+where
+    S: AsyncRead + AsyncWrite + Unpin,
+{
+    static PERMITS: Semaphore = Semaphore::const_new(MAX_HANDSHAKE_COUNT);
+    let hello = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
+    DELAYED_HANDSHAKES.inc_by((PERMITS.available_permits() == 0).into());
+    let permit = PERMITS.acquire().await;
+    let handshake = hello.into_stream(tls.config().clone());
+    let release_permit = async {
+        yield_now().await;
+        drop(permit);
+    };
+    tokio::join!(handshake, release_permit).0
 }
 
 /// Loads the certificate, and starts the task that reloads it.

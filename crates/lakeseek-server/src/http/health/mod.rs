@@ -6,6 +6,7 @@
 
 mod meter;
 mod monitor;
+mod startup;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
@@ -25,6 +26,7 @@ use tokio::time::Instant;
 pub use self::meter::Measurement;
 use self::meter::MissMeter;
 pub use self::monitor::start_health_monitor;
+pub(super) use self::startup::StartupPhase;
 
 /// The peers with which a node compares itself, and to which it forwards.
 const MAX_PEER_COUNT: usize = 8;
@@ -37,12 +39,15 @@ const LIST_EJECTED_TIMEOUT: Duration = Duration::from_millis(500);
 pub(super) enum PeerFault {
     Silent,
     Ejected,
+    Starting,
 }
 
 pub struct NodeHealth {
     meter: MissMeter,
     is_ejected: AtomicBool,
     ejection_started: Notify,
+    startup_phase: watch::Sender<StartupPhase>,
+    is_cold: AtomicBool,
     /// Of the last finished interval.
     last_counts: Mutex<OutcomeCounts>,
     /// The number of lookups that are still to be copied into `samples`.
@@ -65,6 +70,7 @@ struct HealthReport {
     counts: OutcomeCounts,
     load: NodeLoad,
     is_ejected: bool,
+    is_starting: bool,
     sample_lookups: Vec<Vec<u8>>,
 }
 
@@ -74,6 +80,8 @@ impl NodeHealth {
             meter: MissMeter::new(latency_target),
             is_ejected: false.into(),
             ejection_started: Notify::new(),
+            startup_phase: watch::Sender::default(),
+            is_cold: false.into(),
             last_counts: Mutex::default(),
             sample_demand: 0.into(),
             samples: Mutex::default(),
@@ -84,6 +92,18 @@ impl NodeHealth {
 
     pub fn is_ejected(&self) -> bool {
         self.is_ejected.load(Relaxed)
+    }
+
+    /// Returns whether the node has yet to warm up, while its peers have traffic.
+    pub fn is_cold(&self) -> bool {
+        self.is_cold.load(Relaxed)
+    }
+
+    /// Waits for the peers' first reports.
+    pub(super) async fn get_startup_phase(&self) -> StartupPhase {
+        let mut phases = self.startup_phase.subscribe();
+        let phase = phases.wait_for(|phase| *phase != StartupPhase::Unknown);
+        *phase.await.expect("self has the sender")
     }
 
     /// Completes when the next ejection begins.
@@ -120,6 +140,7 @@ impl NodeHealth {
             counts: *self.last_counts.lock(),
             load,
             is_ejected: self.is_ejected(),
+            is_starting: self.is_cold(),
             sample_lookups,
         }
     }

@@ -19,12 +19,15 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, timeout_at};
 
-use super::{HealthReport, NodeHealth, PeerFault, Samples, select_peers};
+use super::{HealthReport, NodeHealth, PeerFault, Samples, StartupPhase, select_peers};
 use crate::http::SharedApi;
 use crate::http::forwarding::run_sample_lookup;
+use crate::http::status::check_indexes;
 
 /// A later report counts for the next interval, as it may on a node that is short of CPU.
 const REPORT_WAIT: Duration = Duration::from_millis(50);
+/// The first reports also need connections.
+const FIRST_REPORT_WAIT: Duration = Duration::from_millis(300);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(1);
 /// Enough to show a share of misses of a few percent, and little load for a slow node.
@@ -44,6 +47,13 @@ static IS_ISOLATED: LazyLock<IntGauge> = LazyLock::new(|| {
     )
     .expect("the metric name is unique")
 });
+static IS_STARTING: LazyLock<IntGauge> = LazyLock::new(|| {
+    register_int_gauge!(
+        "lakeseek_node_starting",
+        "1 while this node loads, warms up or waits for its clients, beside peers that have traffic"
+    )
+    .expect("the metric name is unique")
+});
 static SCORE: LazyLock<Gauge> = LazyLock::new(|| {
     register_gauge!(
         "lakeseek_outlier_score",
@@ -58,6 +68,8 @@ struct HealthMonitor {
     cluster: Cluster,
     ejection: NodeEjection,
     members: watch::Receiver<Arc<Vec<NodeInfo>>>,
+    /// When the current `StartupPhase` began.
+    phase_start: Instant,
     calls: JoinSet<(NodeId, Option<HealthReport>)>,
     /// The peers that `calls` waits for.
     pending_ids: BTreeSet<NodeId>,
@@ -87,6 +99,7 @@ pub fn start_health_monitor(api: &SharedApi) {
         cluster: context.cluster.clone(),
         ejection: NodeEjection::default(),
         members: context.cluster.subscribe_members(),
+        phase_start: Instant::now(),
         calls: JoinSet::new(),
         pending_ids: BTreeSet::new(),
         peer_faults: BTreeMap::new(),
@@ -100,6 +113,8 @@ pub fn start_health_monitor(api: &SharedApi) {
 impl HealthMonitor {
     async fn run_intervals(mut self) {
         let start = Instant::now();
+        let peers = self.collect_reports(false, FIRST_REPORT_WAIT).await;
+        self.advance_startup(peers.counts).await;
         let mut ticks = tokio::time::interval(INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -107,24 +122,44 @@ impl HealthMonitor {
             let counts = self.health.meter.finish_interval().await;
             *self.health.last_counts.lock() = counts;
             let has_forwarded = self.health.has_forwarded.swap(false, Relaxed);
-            let peers = if self.cluster.get_format_level() >= FormatLevel::V0_4
-                && (has_forwarded || self.ejection.needs_peers(counts))
-            {
-                self.collect_reports().await
+            let is_cold = self.health.is_cold();
+            let peers = if is_cold || has_forwarded || self.ejection.needs_peers(counts) {
+                let is_warming = *self.health.startup_phase.borrow() == StartupPhase::Warming;
+                let needs_samples = is_warming || self.ejection.is_ejected();
+                self.collect_reports(needs_samples, REPORT_WAIT).await
             } else {
                 (self.calls, self.pending_ids, self.peer_faults) = Default::default();
                 PeerSummary::default()
             };
             let load = self.api.load().utilization.get_load();
-            self.ejection
-                .record_interval(counts, load, &peers, start.elapsed());
+            if !is_cold {
+                (self.ejection).record_interval(counts, load, &peers, start.elapsed());
+            }
+            self.advance_startup(peers.counts).await;
             self.publish_state(counts, load, &peers);
             self.drop_old_samples();
         }
     }
 
+    async fn advance_startup(&mut self, peer_counts: OutcomeCounts) {
+        let phase = *self.health.startup_phase.borrow();
+        let is_loaded =
+            phase == StartupPhase::Loading && check_indexes(&self.api.load_full()).await.is_ok();
+        let next_phase = phase.compute_next(self.phase_start, is_loaded, peer_counts);
+        if next_phase != phase {
+            self.phase_start = Instant::now();
+            let is_cold = matches!(next_phase, StartupPhase::Loading | StartupPhase::Warming);
+            self.health.is_cold.store(is_cold, Relaxed);
+            self.health.startup_phase.send_replace(next_phase);
+            IS_STARTING.set((next_phase != StartupPhase::Finished).into());
+        }
+    }
+
     /// Asks the peers for their reports, and starts the lookups in them.
-    async fn collect_reports(&mut self) -> PeerSummary {
+    async fn collect_reports(&mut self, needs_samples: bool, wait: Duration) -> PeerSummary {
+        if self.cluster.get_format_level() < FormatLevel::V0_4 {
+            return PeerSummary::default();
+        }
         let members = self.members.borrow().clone();
         let peers = select_peers(&members, self.cluster.node());
         let overdue_ids = self.pending_ids.clone();
@@ -134,7 +169,6 @@ impl HealthMonitor {
                 peer.id,
                 peer.rpc_address.clone(),
             );
-            let needs_samples = self.ejection.is_ejected();
             self.calls.spawn(async move {
                 let call = rpc.call_typed(
                     &address,
@@ -146,13 +180,16 @@ impl HealthMonitor {
             });
         }
         let (mut summary, mut sample_lookups) = (PeerSummary::default(), Vec::new());
-        let deadline = Instant::now() + REPORT_WAIT;
+        let deadline = Instant::now() + wait;
         while let Ok(Some(Ok((id, report)))) = timeout_at(deadline, self.calls.join_next()).await {
             self.pending_ids.remove(&id);
             match report {
                 None => self.peer_faults.insert(id, PeerFault::Silent),
                 Some(report) if report.is_ejected => {
                     self.peer_faults.insert(id, PeerFault::Ejected)
+                }
+                Some(report) if report.is_starting => {
+                    self.peer_faults.insert(id, PeerFault::Starting)
                 }
                 Some(report) => {
                     summary.add_report(report.counts, report.load);
