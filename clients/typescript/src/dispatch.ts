@@ -22,6 +22,7 @@ const TOPOLOGY_REFRESH_MS = 3_000;
 // crates/lakeseek-client/src/dispatch.rs explains these constants.
 const RESTART_PERIOD_MS = 10_000;
 const RESTART_REFRESH_MS = 300;
+const ANSWERS_PER_KEEPALIVE = 50;
 
 export class Dispatcher {
   readonly router: Router;
@@ -31,6 +32,8 @@ export class Dispatcher {
   #restartPeriodEndMs = 0;
   #topologyTag?: string;
   meanLatencyMs = 0;
+  /** Since the last refresh. */
+  #answerCount = 0;
   /** Of the routed lookups to all nodes. */
   #outcomeCounts = ZERO_COUNTS;
   #isClosed = false;
@@ -73,6 +76,7 @@ export class Dispatcher {
     }
     if (response.status !== 200) return response;
     this.meanLatencyMs += (performance.now() - sendTimeMs - this.meanLatencyMs) / 16;
+    this.#answerCount += 1;
     this.budget.recordAnswer();
     return response;
   }
@@ -99,6 +103,10 @@ export class Dispatcher {
   }
 
   async #refreshTopology(): Promise<void> {
+    const idleNodes = this.router.servingNodes.filter((node) => node.needsKeepalive());
+    const keepaliveCount = 1 + Math.floor(this.#answerCount / ANSWERS_PER_KEEPALIVE);
+    for (const node of idleNodes.slice(0, keepaliveCount)) void node.checkHealth();
+    this.#answerCount = 0;
     try {
       const request = {
         path: "/v1/topology",

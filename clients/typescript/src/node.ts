@@ -14,6 +14,8 @@ const SLOW_START_MS = 2_000;
 const STATE_CHECK_MS = 250;
 /** Above this utilization, the duplicate of a slow lookup would make others slow. */
 const MAX_HEDGE_UTILIZATION = 75;
+/** A connection that has been idle for this long gets a health check, before it would be closed. */
+const KEEPALIVE_MS = 30_000;
 /** After this long without a response, another process may have a discovered node's address. */
 const IDENTITY_LIFETIME_MS = 5_000;
 const HEALTH_REQUEST = { path: HEALTH_PATH, timeoutMs: HEALTH_CHECK_MS };
@@ -125,6 +127,10 @@ export class Node {
     }
     const share = (performance.now() - this.#slowStartTimeMs) / SLOW_START_MS;
     return Math.random() > share || this.isWindowFull() || this.ejection.shouldSamplePeer();
+  }
+
+  needsKeepalive(): boolean {
+    return this.isAvailable && performance.now() - this.#lastResponseTimeMs > KEEPALIVE_MS;
   }
 
   /** Returns whether a duplicate of a slow lookup would find spare capacity. */

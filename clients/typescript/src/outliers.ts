@@ -6,6 +6,7 @@ const EJECTION_SCORE = 4;
 const TOLERATED_SHARE = 0.02;
 const TOLERATED_PEER_MULTIPLE = 3;
 const MIN_PEER_LOOKUP_COUNT = 10;
+const HISTORY_WEIGHT = 0.95;
 const FIRST_EJECTION_MS = 4_000;
 const MAX_DOUBLING_COUNT = 3;
 const BUSY_UTILIZATION = 65;
@@ -37,6 +38,9 @@ export class OutlierDetector {
   /** The counts of an interval that continues. */
   #ownCounts = ZERO_COUNTS;
   #peerCounts = ZERO_COUNTS;
+  /** Moving sums of the peers' counts. */
+  #lookupSum = 0;
+  #missSum = 0;
 
   recordInterval(ownCounts: OutcomeCounts, peerCounts: OutcomeCounts): void {
     this.#ownCounts = addCounts(this.#ownCounts, ownCounts);
@@ -45,7 +49,12 @@ export class OutlierDetector {
     const [peerLookupCount, peerMissCount] = this.#peerCounts;
     const hasManyMisses = missCount > TOLERATED_SHARE * lookupCount;
     if (hasManyMisses && peerLookupCount < MIN_PEER_LOOKUP_COUNT) return;
-    const peerShare = (peerMissCount + 1) / (peerLookupCount + 1);
+    this.#lookupSum = HISTORY_WEIGHT * this.#lookupSum + peerLookupCount;
+    this.#missSum = HISTORY_WEIGHT * this.#missSum + peerMissCount;
+    const intervalShare = peerMissCount / Math.max(peerLookupCount, 1);
+    const cautiousShare = (peerMissCount + 1) / (peerLookupCount + 1);
+    const lastingShare = (this.#missSum + 1) / (this.#lookupSum + 1);
+    const peerShare = Math.max(Math.min(lastingShare, cautiousShare), intervalShare);
     const toleratedShare = TOLERATED_SHARE + TOLERATED_PEER_MULTIPLE * peerShare;
     const excessCount = missCount - toleratedShare * lookupCount;
     this.score = clampValue(this.score + clampValue(excessCount, -1, 1), 0, EJECTION_SCORE);

@@ -1,8 +1,8 @@
 //! The state that all requests of one client share: topology, mean latency and the retry budget.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 use crate::attempts::{AttemptGroup, NodeResponse};
 use crate::budget::RetryBudget;
+use crate::node::Node;
 use crate::random::draw_index;
 use crate::response::decode_json;
 use crate::routing::{KeyFrequencies, RoutingTable};
@@ -26,6 +27,9 @@ const TOPOLOGY_REFRESH_INTERVAL_MS: u64 = 3000;
 /// this long, the topology is refreshed at a shorter interval.
 const RESTART_PERIOD_MS: u64 = 10_000;
 const RESTART_REFRESH_INTERVAL_MS: u64 = 300;
+/// Each refresh checks one idle node, and one more for this many answers. A failover to another zone
+/// then finds open connections, and current utilizations.
+const ANSWERS_PER_KEEPALIVE: usize = 50;
 
 pub(crate) struct Dispatcher {
     pub config: ClientConfig,
@@ -36,6 +40,8 @@ pub(crate) struct Dispatcher {
     next_refresh_ms: AtomicU64,
     restart_period_end_ms: AtomicU64,
     mean_latency_us: AtomicU64,
+    /// Since the last refresh.
+    answer_count: AtomicUsize,
     pub budget: RetryBudget,
     /// Of the routed lookups to all nodes.
     pub outcome_counts: Mutex<OutcomeCounts>,
@@ -57,6 +63,7 @@ impl Dispatcher {
             next_refresh_ms: 0.into(),
             restart_period_end_ms: 0.into(),
             mean_latency_us: 0.into(),
+            answer_count: 0.into(),
             budget: RetryBudget::new(),
             outcome_counts: Mutex::default(),
             config,
@@ -127,6 +134,14 @@ impl Dispatcher {
             self.routing_table.store(table.clone());
         }
         table.sample_available_nodes();
+        let keepalive_count = 1 + self.answer_count.swap(0, Relaxed) / ANSWERS_PER_KEEPALIVE;
+        let idle_nodes = table
+            .serving_nodes
+            .iter()
+            .filter(|node| node.needs_keepalive());
+        idle_nodes
+            .take(keepalive_count)
+            .for_each(Node::start_health_check);
         Ok(table)
     }
 
@@ -143,6 +158,7 @@ impl Dispatcher {
     pub fn record_success(&self, latency: Duration) {
         let mean_us = (self.mean_latency_us.load(Relaxed) * 15 + latency.as_micros() as u64) / 16;
         self.mean_latency_us.store(mean_us, Relaxed);
+        self.answer_count.fetch_add(1, Relaxed);
         self.budget.record_answer();
     }
 }

@@ -32,6 +32,8 @@ const STATE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const SLOW_START_DURATION: Duration = Duration::from_secs(2);
 /// Above this utilization, the duplicate of a slow lookup would make others slow.
 const MAX_HEDGE_UTILIZATION: f64 = 75.0;
+/// A connection that has been idle for this long gets a health check, before its pool would close it.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(30);
 /// After this long without a response, another process may have a discovered node's address.
 const IDENTITY_LIFETIME: Duration = Duration::from_secs(5);
 
@@ -191,6 +193,10 @@ impl Node {
             draw_fraction() >= time.elapsed().div_duration_f64(SLOW_START_DURATION)
         });
         is_starting || self.is_window_full() || self.ejection.should_sample_peer()
+    }
+
+    pub fn needs_keepalive(&self) -> bool {
+        self.is_available() && self.last_response_time.lock().elapsed() > KEEPALIVE_INTERVAL
     }
 
     pub fn is_withdrawn(&self) -> bool {

@@ -18,9 +18,9 @@ mod cpu;
 mod memory;
 mod prefetch;
 mod retry;
-mod round_trip;
 mod self_wake;
 mod supervision;
+mod tcp_statistics;
 mod time_slice;
 
 use std::cell::RefCell;
@@ -38,9 +38,9 @@ pub use cpu::{CpuLoad, CpuTimes};
 pub use memory::{Consumer, MemoryBudget, MemoryShares, Reservation};
 pub use prefetch::{poll_with_prefetch, prefetch_value};
 pub use retry::RetryPolicy;
-pub use round_trip::read_round_trip_time;
 pub use self_wake::absorb_self_wakes;
 pub use supervision::exit_on_panic;
+pub use tcp_statistics::{read_retransmission_count, read_round_trip_time};
 pub use time_slice::set_time_slice;
 
 /// Clocks and randomness. The provided methods read the calling thread's source, so a source that

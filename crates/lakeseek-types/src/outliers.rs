@@ -18,6 +18,8 @@ const TOLERATED_SHARE: f64 = 0.02;
 const TOLERATED_PEER_MULTIPLE: f64 = 3.0;
 /// An interval with many misses continues until the peers have had this many lookups.
 const MIN_PEER_LOOKUP_COUNT: u64 = 10;
+/// What an interval leaves of the earlier counts of the peers.
+const HISTORY_WEIGHT: f64 = 0.95;
 const FIRST_EJECTION_DURATION: Duration = Duration::from_secs(4);
 const MAX_DOUBLING_COUNT: u32 = 3;
 /// Load can explain the misses of a node above this utilization, and this gap to its peers'.
@@ -88,6 +90,8 @@ pub struct OutlierDetector {
     /// The counts of an interval that continues.
     own_counts: OutcomeCounts,
     peer_counts: OutcomeCounts,
+    /// Moving sums of the peers' lookups and misses.
+    peer_history: (f64, f64),
 }
 
 impl OutlierDetector {
@@ -98,12 +102,19 @@ impl OutlierDetector {
             (self.own_counts, self.peer_counts) = (own, peers);
             return;
         }
-        // The added miss makes few lookups of the peers weak evidence.
-        let peer_share = (peers.miss_count + 1) as f64 / (peers.lookup_count + 1) as f64;
+        let lookup_sum = HISTORY_WEIGHT * self.peer_history.0 + peers.lookup_count as f64;
+        let miss_sum = HISTORY_WEIGHT * self.peer_history.1 + peers.miss_count as f64;
+        // An added miss makes few lookups of the peers weak evidence, unless earlier ones agree.
+        let cautious_share = (peers.miss_count + 1) as f64 / (peers.lookup_count + 1) as f64;
+        let lasting_share = (miss_sum + 1.0) / (lookup_sum + 1.0);
+        let peer_share = lasting_share
+            .min(cautious_share)
+            .max(peers.get_miss_share());
         let tolerated_share = TOLERATED_SHARE + TOLERATED_PEER_MULTIPLE * peer_share;
         let excess_count = own.miss_count as f64 - tolerated_share * own.lookup_count as f64;
         *self = Self {
             score: (self.score + excess_count.clamp(-1.0, 1.0)).clamp(0.0, EJECTION_SCORE),
+            peer_history: (lookup_sum, miss_sum),
             ..Self::default()
         };
     }

@@ -35,6 +35,7 @@ from ._transport import Request, Response, Transport, parse_refusal
 TOPOLOGY_REFRESH_SECONDS = 3.0
 RESTART_PERIOD_SECONDS = 10.0
 RESTART_REFRESH_SECONDS = 0.3
+ANSWERS_PER_KEEPALIVE = 50
 TIMER_SCHEDULE = [1.0, 1.3, 2.0, 6.0, 18.0, 54.0, math.inf]
 HEALTH_CHECK_STAGE, UNRESPONSIVE_STAGE, BUDGETED_HEDGE_STAGE = range(3)
 THROTTLED_HEDGE_STAGE = 4
@@ -57,6 +58,8 @@ class Dispatcher:
         self._next_refresh_time = self._restart_period_end = 0.0
         self._topology_tag: str | None = None
         self.mean_latency_ms = 0.0
+        # Since the last refresh.
+        self._answer_count = 0
         self.budget = RetryBudget()
         # Of the routed lookups to all nodes.
         self._outcome_counts = OutcomeCounts()
@@ -96,6 +99,7 @@ class Dispatcher:
             return response
         latency_ms = (time.monotonic() - send_time) * 1000
         self.mean_latency_ms += (latency_ms - self.mean_latency_ms) / 16
+        self._answer_count += 1
         self.budget.record_answer()
         return response
 
@@ -117,6 +121,10 @@ class Dispatcher:
         await self.transport.close()
 
     async def _refresh_topology(self) -> None:
+        idle_nodes = [node for node in self.router.serving_nodes if node.needs_keepalive()]
+        for node in idle_nodes[: 1 + self._answer_count // ANSWERS_PER_KEEPALIVE]:
+            node.start_health_check()
+        self._answer_count = 0
         # After a failure, the previous topology stays in use.
         with suppress(LakeseekError):
             request = Request(

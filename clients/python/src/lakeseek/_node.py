@@ -22,6 +22,8 @@ SLOW_START_SECONDS = 2.0
 STATE_CHECK_SECONDS = 0.25
 # Above this utilization, the duplicate of a slow lookup would make others slow.
 MAX_HEDGE_UTILIZATION = 75
+# A connection that has been idle for this long gets a health check, before it would be closed.
+KEEPALIVE_SECONDS = 30.0
 # After this long without a response, another process may have a discovered node's address.
 IDENTITY_LIFETIME_SECONDS = 5.0
 
@@ -105,6 +107,9 @@ class Node:
     def begin_slow_start(self, delay_seconds: float = 0) -> None:
         """The node gets no lookups for `delay_seconds`, and then its share gradually."""
         self._slow_start_time = max(self._slow_start_time, time.monotonic() + delay_seconds)
+
+    def needs_keepalive(self) -> bool:
+        return self.is_available and time.monotonic() - self._last_response_time > KEEPALIVE_SECONDS
 
     def has_room(self) -> bool:
         """Return whether a duplicate of a slow lookup would find spare capacity."""

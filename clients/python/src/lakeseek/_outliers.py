@@ -12,6 +12,7 @@ EJECTION_SCORE = 4.0
 TOLERATED_SHARE = 0.02
 TOLERATED_PEER_MULTIPLE = 3.0
 MIN_PEER_LOOKUP_COUNT = 10
+HISTORY_WEIGHT = 0.95
 FIRST_EJECTION_SECONDS = 4
 MAX_DOUBLING_COUNT = 3
 BUSY_UTILIZATION = 65
@@ -47,6 +48,8 @@ class OutlierDetector:
         self.score = 0.0
         # The counts of an interval that continues.
         self._own_counts = self._peer_counts = OutcomeCounts()
+        # Moving sums of the peers' counts.
+        self._lookup_sum = self._miss_sum = 0.0
 
     def record_interval(self, own_counts: OutcomeCounts, peer_counts: OutcomeCounts) -> None:
         own, peers = self._own_counts + own_counts, self._peer_counts + peer_counts
@@ -54,7 +57,12 @@ class OutlierDetector:
         if has_many_misses and peers.lookup_count < MIN_PEER_LOOKUP_COUNT:
             self._own_counts, self._peer_counts = own, peers
             return
-        peer_share = (peers.miss_count + 1) / (peers.lookup_count + 1)
+        self._lookup_sum = HISTORY_WEIGHT * self._lookup_sum + peers.lookup_count
+        self._miss_sum = HISTORY_WEIGHT * self._miss_sum + peers.miss_count
+        interval_share = peers.miss_count / max(peers.lookup_count, 1)
+        cautious_share = (peers.miss_count + 1) / (peers.lookup_count + 1)
+        lasting_share = (self._miss_sum + 1) / (self._lookup_sum + 1)
+        peer_share = max(min(lasting_share, cautious_share), interval_share)
         tolerated_share = TOLERATED_SHARE + TOLERATED_PEER_MULTIPLE * peer_share
         excess_count = own.miss_count - tolerated_share * own.lookup_count
         self.score = min(max(self.score + min(max(excess_count, -1), 1), 0), EJECTION_SCORE)

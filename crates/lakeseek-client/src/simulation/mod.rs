@@ -269,6 +269,24 @@ fn the_lookups_of_an_ejected_node_spread_over_its_zone() {
     assert!(outcome.max_load_ratio < 1.45, "{outcome:?}");
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_client_keeps_its_connections_to_other_zones_in_use() {
+    let fleet = Fleet::new(TENTH.node_count);
+    let (client, mut lookups) = (create_client(&fleet, &TENTH, 0), JoinSet::new());
+    client.discover_nodes().await.unwrap();
+    for key in 0..4_000 {
+        lookups.spawn(send_lookup(client.clone(), 0, key, Arc::default()));
+        tokio::time::sleep(Duration::from_millis(12)).await;
+    }
+    let table = client.routing_table.load();
+    assert!(
+        !table
+            .serving_nodes
+            .iter()
+            .any(|node| node.needs_keepalive())
+    );
+}
+
 /// `SCENARIOS` selects by prefixes of the names, with `|` between them. `SEED` is 1 by default.
 #[test]
 #[ignore = "takes minutes"]

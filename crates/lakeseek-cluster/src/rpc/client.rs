@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ use tokio_util::codec::FramedRead;
 
 use super::frame::{Frame, FrameCodec, FrameKind, MAX_CALLS_IN_FLIGHT, write_frames};
 use super::identity::is_rejection;
+use super::packet_loss::{LossMeter, LossSampler};
 use super::{FIRST_BULK_METHOD, Identity, Reply, Transport};
 use crate::runtime::TaskGroup;
 
@@ -46,6 +48,7 @@ pub(crate) struct TcpTransport {
     tasks: TaskGroup,
     /// Latency-sensitive connections, then bulk ones.
     connections: [Arc<ConnectionMap>; 2],
+    loss_meter: Arc<LossMeter>,
 }
 
 impl TcpTransport {
@@ -54,6 +57,7 @@ impl TcpTransport {
             identity,
             tasks,
             connections: Default::default(),
+            loss_meter: Arc::default(),
         }
     }
 
@@ -76,6 +80,11 @@ impl TcpTransport {
                     sender,
                     queue,
                     pending: Mutex::default(),
+                    // A bulk call has too many packets to compare.
+                    loss_meter: match method < FIRST_BULK_METHOD {
+                        true => self.loss_meter.clone(),
+                        false => Arc::default(),
+                    },
                 };
                 self.tasks
                     .spawn(connection.run(self.identity.clone(), connections.clone()));
@@ -85,6 +94,10 @@ impl TcpTransport {
 }
 
 impl Transport for TcpTransport {
+    fn estimate_loss_share(&self) -> f64 {
+        self.loss_meter.estimate_loss_share()
+    }
+
     fn send(
         &self,
         address: &str,
@@ -112,6 +125,7 @@ struct Connection {
     sender: mpsc::Sender<Outgoing>,
     queue: mpsc::Receiver<Outgoing>,
     pending: PendingCalls,
+    loss_meter: Arc<LossMeter>,
 }
 
 impl Connection {
@@ -143,6 +157,8 @@ impl Connection {
         };
         // After a rejection, both nodes load the current key.
         let stream = RetryPolicy::TRANSIENT.run(connect, is_rejection).await?;
+        let socket = stream.get_ref().0.as_raw_fd();
+        let sampler = LossSampler::new(&self.loss_meter, &self.address, socket);
         let (reader, writer) = tokio::io::split(stream);
         let mut call_id = 0;
         let register_call = |Outgoing {
@@ -165,7 +181,7 @@ impl Connection {
         };
         tokio::select! {
             result = write_frames(writer, &mut self.queue, register_call) => result,
-            result = read_replies(reader, &self.pending, &self.sender) => result,
+            result = read_replies(reader, &self.pending, &self.sender, sampler) => result,
         }
     }
 }
@@ -174,6 +190,7 @@ async fn read_replies(
     reader: impl AsyncRead + Unpin,
     pending: &PendingCalls,
     sender: &mpsc::Sender<Outgoing>,
+    mut sampler: LossSampler<'_>,
 ) -> io::Result<()> {
     let mut frames = FramedRead::new(reader, FrameCodec);
     let mut ticks = tokio::time::interval(TICK_INTERVAL);
@@ -183,6 +200,7 @@ async fn read_replies(
         tokio::select! {
             frame = frames.next() => {
                 deliver_reply(frame.ok_or(io::ErrorKind::UnexpectedEof)??, pending);
+                sampler.record_reply();
                 (idle_ticks, unanswered_pings) = (0, 0);
             }
             _ = ticks.tick() => {

@@ -9,6 +9,7 @@ mod client;
 mod frame;
 mod identity;
 pub mod methods;
+mod packet_loss;
 mod server;
 
 use std::sync::Arc;
@@ -82,6 +83,10 @@ pub trait Transport: Send + Sync {
         method: u8,
         request: Bytes,
     ) -> BoxFuture<'static, Result<Reply, String>>;
+
+    fn estimate_loss_share(&self) -> f64 {
+        0.0
+    }
 }
 
 /// One node's handlers, by method.
@@ -182,6 +187,11 @@ impl Rpc {
                 timeout,
             }),
         }
+    }
+
+    /// Returns the share of recent calls in which this node, and not one peer, has lost a packet.
+    pub fn estimate_loss_share(&self) -> f64 {
+        self.transport.estimate_loss_share()
     }
 
     /// Sets the handler of `method`. Each request is a task on the serving runtime, so a handler

@@ -47,6 +47,10 @@ impl UtilizationMeter {
         *self.load.lock()
     }
 
+    pub fn set_loss_share(&self, loss_share: f64) {
+        self.load.lock().loss_share = loss_share;
+    }
+
     async fn run_sampler(self: Arc<Self>, latency_target: Duration) {
         let metrics = Handle::current().metrics();
         let read_counters = || {

@@ -21,6 +21,11 @@ const DELAY_SAMPLE_WEIGHT: f64 = 0.05;
 const MAX_DELAY_SAMPLE_SHARE: f64 = 0.5;
 /// A node returns only if its `delay_share` is at most this much above its peers'.
 const TOLERATED_DELAY_SHARE: f64 = 0.03;
+/// Packet loss counts beyond this share plus this multiple of the peers'.
+const TOLERATED_LOSS_SHARE: f64 = 0.005;
+const TOLERATED_LOSS_MULTIPLE: f64 = 3.0;
+/// A lookup is late if its request or its answer is lost, and the node sees neither.
+const PACKETS_PER_LOOKUP: f64 = 2.0;
 /// A score is forgotten after this long without lookups to compare, as in an idle cluster.
 const EVIDENCE_LIFETIME: Duration = Duration::from_secs(5);
 /// An ejection that follows the end of another within this time lasts longer.
@@ -45,6 +50,8 @@ pub struct NodeLoad {
     /// How late its timers fire, as a share of the latency target. Unlike the utilization, it shows
     /// stolen time while the node is idle.
     pub delay_share: f64,
+    /// Of its calls to other nodes, those that lose a packet.
+    pub loss_share: f64,
 }
 
 impl NodeLoad {
@@ -87,6 +94,7 @@ impl PeerSummary {
         self.counts = self.counts + counts;
         self.load.utilization_percent += load.utilization_percent;
         self.load.delay_share += load.delay_share;
+        self.load.loss_share += load.loss_share;
         self.report_count += 1;
         self.healthy_count += usize::from(counts.get_miss_share() <= HEALTHY_MISS_SHARE);
     }
@@ -140,8 +148,11 @@ impl NodeEjection {
 
     /// Returns whether the interval with `own_counts` needs the peers' counts. A healthy node's
     /// intervals need none.
-    pub fn needs_peers(&self, own_counts: OutcomeCounts) -> bool {
-        own_counts.has_many_misses() || self.get_score() > 0.0 || self.is_ejected()
+    pub fn needs_peers(&self, own_counts: OutcomeCounts, own_load: NodeLoad) -> bool {
+        own_counts.has_many_misses()
+            || own_load.loss_share > TOLERATED_LOSS_SHARE
+            || self.get_score() > 0.0
+            || self.is_ejected()
     }
 
     pub fn record_interval(
@@ -151,6 +162,7 @@ impl NodeEjection {
         peers: &PeerSummary,
         now: Duration,
     ) {
+        let own_counts = add_lost_lookups(own_counts, own_load, peers);
         let has_evidence = own_counts.lookup_count > 0 && peers.counts.lookup_count > 0;
         let is_idle = !has_evidence && now > self.last_evidence_time + EVIDENCE_LIFETIME;
         if has_evidence {
@@ -213,6 +225,21 @@ impl NodeEjection {
         let has_waited = !is_busy || now >= self.last_healthy_time + BALANCING_PERIOD;
         self.recent_counts.get_miss_share() > SEVERE_MISS_SHARE
             || has_waited && has_room_for_ejection(peer_percent, peers.node_count)
+    }
+}
+
+fn add_lost_lookups(
+    counts: OutcomeCounts,
+    own_load: NodeLoad,
+    peers: &PeerSummary,
+) -> OutcomeCounts {
+    let peer_share = peers.compute_mean(peers.load.loss_share);
+    let tolerated_share = TOLERATED_LOSS_SHARE + TOLERATED_LOSS_MULTIPLE * peer_share;
+    let lost_share = PACKETS_PER_LOOKUP * (own_load.loss_share - tolerated_share).max(0.0);
+    let lost_count = (lost_share * counts.lookup_count as f64).ceil() as u64;
+    OutcomeCounts {
+        miss_count: (counts.miss_count + lost_count).min(counts.lookup_count),
+        ..counts
     }
 }
 

@@ -140,6 +140,21 @@ fn a_node_that_stalls_stays_ejected_until_it_recovers_or_is_needed() {
 }
 
 #[test]
+fn a_node_that_loses_more_packets_than_its_peers_is_ejected_until_that_ends() {
+    let mut cluster = Simulation::new(4);
+    cluster
+        .loads
+        .iter_mut()
+        .for_each(|load| load.loss_share = 0.05);
+    assert_eq!(cluster.run_seconds(9, 100, &[0; 4]), [0; 0]);
+    cluster.loads[1..].fill(NodeLoad::default());
+    assert_eq!(cluster.run_seconds(1, 100, &[0; 4]), [0]);
+    assert_eq!(cluster.run_seconds(60, 16, &[0; 4]), [0]);
+    cluster.loads[0].loss_share = 0.0;
+    assert_eq!(cluster.run_seconds(2, 100, &[0; 4]), [0; 0]);
+}
+
+#[test]
 fn at_most_a_third_of_the_nodes_stay_ejected() {
     let mut cluster = Simulation::new(6);
     assert_eq!(cluster.run_seconds(2, 100, &[0, 0, 90, 0, 0, 90]), [2, 5]);

@@ -54,6 +54,13 @@ static IS_STARTING: LazyLock<IntGauge> = LazyLock::new(|| {
     )
     .expect("the metric name is unique")
 });
+static LOSS_SHARE: LazyLock<Gauge> = LazyLock::new(|| {
+    register_gauge!(
+        "lakeseek_node_packet_loss_ratio",
+        "The share of recent calls to other nodes that needed a retransmission, without the worst peer"
+    )
+    .expect("the metric name is unique")
+});
 static SCORE: LazyLock<Gauge> = LazyLock::new(|| {
     register_gauge!(
         "lakeseek_outlier_score",
@@ -122,8 +129,11 @@ impl HealthMonitor {
             let counts = self.health.meter.finish_interval().await;
             *self.health.last_counts.lock() = counts;
             let has_forwarded = self.health.has_forwarded.swap(false, Relaxed);
+            let meter = self.api.load().utilization.clone();
+            meter.set_loss_share(self.cluster.rpc().estimate_loss_share());
+            let load = meter.get_load();
             let is_cold = self.health.is_cold();
-            let peers = if is_cold || has_forwarded || self.ejection.needs_peers(counts) {
+            let peers = if is_cold || has_forwarded || self.ejection.needs_peers(counts, load) {
                 let is_warming = *self.health.startup_phase.borrow() == StartupPhase::Warming;
                 let needs_samples = is_warming || self.ejection.is_ejected();
                 self.collect_reports(needs_samples, REPORT_WAIT).await
@@ -131,7 +141,6 @@ impl HealthMonitor {
                 (self.calls, self.pending_ids, self.peer_faults) = Default::default();
                 PeerSummary::default()
             };
-            let load = self.api.load().utilization.get_load();
             if !is_cold {
                 (self.ejection).record_interval(counts, load, &peers, start.elapsed());
             }
@@ -225,6 +234,7 @@ impl HealthMonitor {
                 .send_replace(self.peer_faults.clone());
         }
         IS_ISOLATED.set(self.cluster.is_isolated().into());
+        LOSS_SHARE.set(own_load.loss_share);
         SCORE.set(self.ejection.get_score());
         let is_ejected = self.ejection.is_ejected();
         if self.health.is_ejected.swap(is_ejected, Relaxed) == is_ejected {
@@ -233,12 +243,13 @@ impl HealthMonitor {
         IS_EJECTED.set(is_ejected.into());
         if is_ejected {
             tracing::warn!(
-                           ?own_counts,
-                           peer_counts = ?peers.counts,
-            own_percent = own_load.utilization_percent.round(),
-            peer_percent = peers.get_utilization().round(),
-                           "ejected: far more lookups are late or fail here than on the peers; forwarding them"
-                       );
+                                      ?own_counts,
+                                      peer_counts = ?peers.counts,
+            loss_share = own_load.loss_share,
+                       own_percent = own_load.utilization_percent.round(),
+                       peer_percent = peers.get_utilization().round(),
+                                      "ejected: far more lookups are late or fail here than on the peers; forwarding them"
+                                  );
             self.cluster.set_status(EJECTED_STATUS_KEY, Bytes::new());
             self.health.ejection_started.notify_waiters();
         } else {

@@ -1,16 +1,15 @@
-//! Measures the network's share of the latency that a client sees, which hedging must leave free.
+//! What the kernel knows about a TCP connection. Other systems than Linux report zero.
 
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
-/// Returns the kernel's estimate, which for a new connection is the time of its handshake.
 #[cfg(target_os = "linux")]
-pub fn read_round_trip_time(stream: &impl AsRawFd) -> Duration {
+fn read_tcp_info(stream: &impl AsRawFd) -> libc::tcp_info {
     let mut info = std::mem::MaybeUninit::<libc::tcp_info>::zeroed();
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: the kernel writes at most `length` bytes. The struct holds only integers, so it is
     // also valid if the call fails and leaves it zeroed.
-    let info = unsafe {
+    unsafe {
         libc::getsockopt(
             stream.as_raw_fd(),
             libc::IPPROTO_TCP,
@@ -19,13 +18,29 @@ pub fn read_round_trip_time(stream: &impl AsRawFd) -> Duration {
             &mut length,
         );
         info.assume_init()
-    };
-    Duration::from_micros(info.tcpi_rtt.into())
+    }
+}
+
+/// Returns the kernel's estimate, which for a new connection is the time of its handshake.
+#[cfg(target_os = "linux")]
+pub fn read_round_trip_time(stream: &impl AsRawFd) -> Duration {
+    Duration::from_micros(read_tcp_info(stream).tcpi_rtt.into())
+}
+
+/// Returns the segments that this end has sent again.
+#[cfg(target_os = "linux")]
+pub fn read_retransmission_count(stream: &impl AsRawFd) -> u32 {
+    read_tcp_info(stream).tcpi_total_retrans
 }
 
 #[cfg(not(target_os = "linux"))]
 pub fn read_round_trip_time(_: &impl AsRawFd) -> Duration {
     Duration::ZERO
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn read_retransmission_count(_: &impl AsRawFd) -> u32 {
+    0
 }
 
 #[cfg(all(test, target_os = "linux"))]
