@@ -198,5 +198,6 @@ export interface ClusterStatus {
   nodes: NodeInfo[];
   lost_nodes: { id: number; url: string; lost_at: string }[];
   ejected_node_ids: number[];
+  starting_node_ids: number[];
   indexes: IndexStatus[];
 }

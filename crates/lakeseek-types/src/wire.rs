@@ -486,6 +486,10 @@ pub struct ClusterStatus {
     #[serde(default)]
     #[schema(value_type = Vec<u64>)]
     pub ejected_node_ids: Vec<NodeId>,
+    /// Those of `nodes` that load or warm up beside peers with traffic, and fail `/ready` until then.
+    #[serde(default)]
+    #[schema(value_type = Vec<u64>)]
+    pub starting_node_ids: Vec<NodeId>,
     pub indexes: Vec<IndexStatus>,
 }
 

@@ -131,6 +131,7 @@ class ClusterStatus(TypedDict):
     nodes: list[NodeInfo]
     lost_nodes: list[LostNode]
     ejected_node_ids: list[int]
+    starting_node_ids: list[int]
     indexes: list[IndexStatus]
 
 

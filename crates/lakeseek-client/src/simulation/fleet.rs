@@ -247,8 +247,11 @@ impl Fleet {
             let busy_time = node.machine.get_busy_time(time);
             let delay_ms = node.machine.run_work(time, 0.01) - time;
             let busy_share = (busy_time - node.last_busy_time) / 100.0;
-            node.load
-                .record_sample(busy_share, delay_ms / LATENCY_TARGET_MS);
+            node.load.record_sample(
+                busy_share,
+                busy_share * node.machine.stolen_share,
+                delay_ms / LATENCY_TARGET_MS,
+            );
             node.last_busy_time = busy_time;
         }
     }

@@ -20,7 +20,7 @@ use lakeseek_types::wire::{
 };
 
 use super::Api;
-use super::health::{StartupPhase, list_ejected_nodes};
+use super::health::{StartupPhase, list_unready_nodes};
 use crate::auth::Caller;
 use crate::indexes::ServedIndex;
 
@@ -237,10 +237,10 @@ pub(super) async fn describe_cluster(api: &Api, caller: &Caller) -> ClusterStatu
             .filter(|(name, _)| caller.can_inspect_index(name))
             .map(|(name, index)| describe_index(api, caller, name, &index.service)),
     );
-    let (indexes, lost_members, ejected_node_ids) = tokio::join!(
+    let (indexes, lost_members, [ejected_node_ids, starting_node_ids]) = tokio::join!(
         indexes,
         cluster.list_lost_members(),
-        list_ejected_nodes(cluster)
+        list_unready_nodes(cluster)
     );
     let nodes = cluster.subscribe_members().borrow().to_vec();
     let lost_nodes = lost_members
@@ -255,6 +255,7 @@ pub(super) async fn describe_cluster(api: &Api, caller: &Caller) -> ClusterStatu
     ClusterStatus {
         lost_nodes: lost_nodes.collect(),
         ejected_node_ids,
+        starting_node_ids,
         node_id: cluster.node().id,
         leader_id: cluster.get_leader().map(|leader| leader.node.id),
         nodes,

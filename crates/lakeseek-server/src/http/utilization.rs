@@ -70,12 +70,14 @@ impl UtilizationMeter {
             let (end, end_busy_time, end_times) = previous;
             let thread_share =
                 (end_busy_time.saturating_sub(start_busy_time)).div_duration_f64(end - start);
-            let machine_share = (end_times.zip(start_times))
+            let (machine_share, stolen_share) = (end_times.zip(start_times))
                 .and_then(|(end_times, start_times)| end_times.compute_load_since(&start_times))
-                .map_or(0.0, |load| load.get_foreground_share());
+                .map_or((0.0, 0.0), |load| {
+                    (load.get_foreground_share(), load.stolen_share)
+                });
             let delay_share = (end - due_time).div_duration_f64(latency_target);
             let load = &mut *self.load.lock();
-            load.record_sample(thread_share.max(machine_share), delay_share);
+            load.record_sample(thread_share.max(machine_share), stolen_share, delay_share);
             let percent = load.compute_reported_percent();
             self.percent.store(percent, Ordering::Relaxed);
             UTILIZATION.set(percent.into());

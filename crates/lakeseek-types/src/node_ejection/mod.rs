@@ -19,6 +19,10 @@ const LOAD_SAMPLE_WEIGHT: f64 = 0.1;
 /// Averages over about 2 s, in which one pause counts for little.
 const DELAY_SAMPLE_WEIGHT: f64 = 0.05;
 const MAX_DELAY_SAMPLE_SHARE: f64 = 0.5;
+const USUAL_STOLEN_SHARE: f64 = 0.08;
+const STEAL_PENALTY_PERCENT: f64 = 120.0;
+/// Less busy time says little about the stolen share.
+const MIN_BUSY_PERCENT: f64 = 20.0;
 /// A node returns only if its `delay_share` is at most this much above its peers'.
 const TOLERATED_DELAY_SHARE: f64 = 0.03;
 /// Packet loss counts beyond this share plus this multiple of the peers'.
@@ -47,8 +51,10 @@ const OVERLOAD_UTILIZATION: f64 = 88.0;
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct NodeLoad {
     pub utilization_percent: f64,
+    /// The part of that which a hypervisor has taken.
+    pub stolen_percent: f64,
     /// How late its timers fire, as a share of the latency target. Unlike the utilization, it shows
-    /// stolen time while the node is idle.
+    /// stalls while the node is idle.
     pub delay_share: f64,
     /// Of its calls to other nodes, those that lose a packet.
     pub loss_share: f64,
@@ -56,18 +62,20 @@ pub struct NodeLoad {
 
 impl NodeLoad {
     /// Call it after each [`LOAD_SAMPLE_INTERVAL`].
-    pub fn record_sample(&mut self, busy_share: f64, delay_share: f64) {
+    pub fn record_sample(&mut self, busy_share: f64, stolen_share: f64, delay_share: f64) {
         let percent = 100.0 * busy_share.min(1.0);
         self.utilization_percent += LOAD_SAMPLE_WEIGHT * (percent - self.utilization_percent);
+        self.stolen_percent += DELAY_SAMPLE_WEIGHT * (100.0 * stolen_share - self.stolen_percent);
         let delay_share = delay_share.min(MAX_DELAY_SAMPLE_SHARE);
         self.delay_share += DELAY_SAMPLE_WEIGHT * (delay_share - self.delay_share);
     }
 
-    /// Returns what clients balance. A node that stalls misses more at the same utilization, so its
-    /// delay counts too.
+    /// Returns what clients balance. A node that stalls misses more at the same utilization, so stolen
+    /// time counts again, as a share of the busy time.
     pub fn compute_reported_percent(&self) -> u16 {
-        let percent = self.utilization_percent + 100.0 * self.delay_share;
-        percent.min(100.0).round() as u16
+        let stolen_share = self.stolen_percent / self.utilization_percent.max(MIN_BUSY_PERCENT);
+        let penalty = STEAL_PENALTY_PERCENT * (stolen_share - USUAL_STOLEN_SHARE).max(0.0);
+        (self.utilization_percent + penalty).min(100.0).round() as u16
     }
 }
 

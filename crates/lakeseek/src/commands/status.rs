@@ -57,6 +57,7 @@ fn write_nodes(output: &mut impl Write, status: &ClusterStatus) -> io::Result<()
                 ("serve", node.roles.serve),
                 ("index", node.roles.index),
                 ("leader", status.leader_id == Some(node.id)),
+                ("starting", status.starting_node_ids.contains(&node.id)),
                 ("ejected", status.ejected_node_ids.contains(&node.id)),
             ];
             let role_names: Vec<_> = roles

@@ -32,6 +32,8 @@ pub(super) use self::startup::StartupPhase;
 const MAX_PEER_COUNT: usize = 8;
 /// The copies of lookups that one report can have.
 const MAX_SAMPLE_COUNT: usize = 6;
+/// Heartbeats carry this key to the leader until `StartupPhase::Finished`.
+const STARTING_STATUS_KEY: &str = "starting";
 const LIST_EJECTED_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Why a peer should get no forwarded lookups.
@@ -156,10 +158,10 @@ pub(super) fn select_peers<'a>(members: &'a [NodeInfo], node: &NodeInfo) -> Vec<
     other_zones.chain(own_zone).take(MAX_PEER_COUNT).collect()
 }
 
-/// Returns the ejected nodes as far as the leader knows, or none if it does not reply.
-pub(super) async fn list_ejected_nodes(cluster: &Cluster) -> Vec<NodeId> {
+/// Returns the ejected and the starting nodes as far as the leader knows, or none if it does not reply.
+pub(super) async fn list_unready_nodes(cluster: &Cluster) -> [Vec<NodeId>; 2] {
     let Some(leader) = cluster.get_leader() else {
-        return Vec::new();
+        return Default::default();
     };
     let address = &leader.node.rpc_address;
     let call = (cluster.rpc()).call_typed(address, LIST_EJECTED_METHOD, &(), LIST_EJECTED_TIMEOUT);

@@ -19,7 +19,9 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, timeout_at};
 
-use super::{HealthReport, NodeHealth, PeerFault, Samples, StartupPhase, select_peers};
+use super::{
+    HealthReport, NodeHealth, PeerFault, STARTING_STATUS_KEY, Samples, StartupPhase, select_peers,
+};
 use crate::http::SharedApi;
 use crate::http::forwarding::run_sample_lookup;
 use crate::http::status::check_indexes;
@@ -95,8 +97,8 @@ pub fn start_health_monitor(api: &SharedApi) {
         ))
     });
     rpc.register_typed(LIST_EJECTED_METHOD, move |()| {
-        let statuses = cluster.get_statuses(EJECTED_STATUS_KEY);
-        ready(Ok(Vec::from_iter(statuses.iter().map(|(id, _)| *id))))
+        let list_ids = |key| Vec::from_iter(cluster.get_statuses(key).iter().map(|(id, _)| *id));
+        ready(Ok([EJECTED_STATUS_KEY, STARTING_STATUS_KEY].map(list_ids)))
     });
     IS_EJECTED.set(0);
     IS_ISOLATED.set(0);
@@ -161,6 +163,10 @@ impl HealthMonitor {
             self.health.is_cold.store(is_cold, Relaxed);
             self.health.startup_phase.send_replace(next_phase);
             IS_STARTING.set((next_phase != StartupPhase::Finished).into());
+            match next_phase {
+                StartupPhase::Finished => self.cluster.remove_status(STARTING_STATUS_KEY),
+                _ => self.cluster.set_status(STARTING_STATUS_KEY, Bytes::new()),
+            }
         }
     }
 

@@ -125,6 +125,9 @@ function renderNodes(status) {
   for (const { url } of ejectedNodes) {
     notices.push(`${url} is ejected: far more of its lookups are late or fail than its peers'.`);
   }
+  for (const { url } of status.nodes.filter(({ id }) => status.starting_node_ids?.includes(id))) {
+    notices.push(`${url} is starting: it loads its shards, warms up or waits for its clients.`);
+  }
   for (const { url, lost_at: lostAt } of status.lost_nodes) {
     notices.push(`Lost ${url} at ${new Date(lostAt).toLocaleString()}.`);
   }
