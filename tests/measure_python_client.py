@@ -1,6 +1,6 @@
 """Measure the Python client during a fault plan of `lakeseek bench main`, beside its own load.
 
-The arguments are the benchmark's command, without --tls. It must have --listeners and --fault-plan.
+The arguments are the benchmark's command, which must have --tls, --listeners and --fault-plan.
 The output is the benchmark's JSON report, with `python_timely_percent` and `python_refused_percent`
 for the first fault, from 2 s after its start.
 """
@@ -15,6 +15,7 @@ import subprocess
 import sys
 import threading
 import time
+import tomllib
 from pathlib import Path
 
 import lakeseek
@@ -46,8 +47,16 @@ def find_nodes(process):
         for process_id in path.read_text().split():
             arguments = Path(f"/proc/{process_id}/cmdline").read_text().split("\0")
             if "serve" in arguments:
-                urls[process_id] = f"http://{arguments[arguments.index('--listen') + 1]}"
+                urls[process_id] = f"https://{arguments[arguments.index('--listen') + 1]}"
     return urls
+
+
+def read_credentials(process_id):
+    """Return the client's options, from the files that the benchmark has written for its nodes."""
+    arguments = Path(f"/proc/{process_id}/cmdline").read_text().split("\0")
+    config = tomllib.loads(Path(arguments[arguments.index("--config") + 1]).read_text())
+    certificate = next(it for it in config["tls"].values() if it.endswith(".crt"))
+    return {"ca_file": certificate, "token": Path(certificate).with_name("token").read_text()}
 
 
 def join_network(process_id):
@@ -58,7 +67,7 @@ def join_network(process_id):
             assert ctypes.CDLL(None).setns(file.fileno(), 0) == 0, f"cannot join {path}"
 
 
-async def send_lookups(process, urls, listener_count):
+async def send_lookups(process, urls, options, listener_count):
     """Return each lookup's scheduled time and latency, which is None after a refusal."""
     outcomes, send_time = [], time.monotonic()
 
@@ -72,7 +81,7 @@ async def send_lookups(process, urls, listener_count):
         outcomes.append((send_time, time.monotonic() - send_time))
         assert set(rows.table["listener_id"].unique().to_pylist()) <= {key}
 
-    async with lakeseek.AsyncClient(urls) as client, asyncio.TaskGroup() as tasks:
+    async with lakeseek.AsyncClient(urls, **options) as client, asyncio.TaskGroup() as tasks:
         while process.poll() is None:
             send_time += random.expovariate(LOOKUPS_PER_SECOND)
             await asyncio.sleep(send_time - time.monotonic())
@@ -100,8 +109,11 @@ def main():
     is_loaded.wait()
     urls = find_nodes(process)
     join_network(next(iter(urls)))
+    options = read_credentials(next(iter(urls)))
+    # The last CPU is one of the load generator's.
+    os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
     listener_count = int(command[command.index("--listeners") + 1])
-    outcomes = asyncio.run(send_lookups(process, list(urls.values()), listener_count))
+    outcomes = asyncio.run(send_lookups(process, list(urls.values()), options, listener_count))
     reader.join()
     report = json.loads(report_lines[-1])
     step = report["fault_steps"][0]

@@ -244,6 +244,9 @@ impl Membership {
             is_first_election = false;
             self.is_isolated.store(false, Ordering::Relaxed);
             self.run_term(term).await;
+            if !self.leave_requested.is_cancelled() && self.are_members_silent().await {
+                self.check_isolation().await;
+            }
         }
         self.left.cancel();
     }

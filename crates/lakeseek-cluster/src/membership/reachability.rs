@@ -10,12 +10,14 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use lakeseek_types::NodeInfo;
 
 use super::{MEMBERS_PATH, MembersRecord, Membership};
 use crate::FormatLevel;
-use crate::rpc::CHECK_ADDRESS_METHOD;
+use crate::rpc::{CHECK_ADDRESS_METHOD, RpcError};
 use crate::store::Stored;
 
 /// A larger cluster is represented by evenly spaced members.
@@ -72,7 +74,28 @@ impl Membership {
         2 * votes.iter().filter(|prefers_node| **prefers_node).count() > votes.len()
     }
 
-    /// Call it while heartbeats fail to a coordinator that renews its term. A node counts as isolated
+    /// Returns whether no other member answers a ping. A coordinator that has been replaced then need
+    /// not wait for its heartbeats to fail.
+    pub(super) async fn are_members_silent(&self) -> bool {
+        let members = self.context.members.borrow().clone();
+        let others = members
+            .iter()
+            .filter(|member| member.id != self.context.node.id);
+        let pings = others.take(MAX_ASKED_MEMBER_COUNT).map(|member| {
+            let (rpc, address) = (&self.context.rpc, &member.rpc_address);
+            rpc.call_typed::<_, bool>(address, CHECK_ADDRESS_METHOD, &None::<String>, PING_TIMEOUT)
+        });
+        let mut pings = FuturesUnordered::from_iter(pings);
+        while let Some(result) = pings.next().await {
+            // An earlier release rejects the call.
+            if matches!(result, Ok(_) | Err(RpcError::Rejected { .. })) {
+                return false;
+            }
+        }
+        true
+    }
+
+    /// Call it while this node cannot reach a coordinator that is alive. A node counts as isolated
     /// only if most of the members that it knows are still listed, so few nodes can be.
     pub(super) async fn check_isolation(&self) {
         let stored = self

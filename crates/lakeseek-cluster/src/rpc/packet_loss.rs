@@ -13,7 +13,7 @@ use tokio::time::Instant;
 /// The least time between two system calls for one connection.
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(40);
 /// The estimate covers about this many calls, and at most about this much time.
-const WINDOW_CALL_COUNT: f64 = 400.0;
+const WINDOW_CALL_COUNT: f64 = 300.0;
 const WINDOW_DURATION: Duration = Duration::from_secs(10);
 /// Few calls are weak evidence, so this many retransmissions do not count.
 const IGNORED_LOSS_COUNT: f64 = 2.0;
@@ -124,7 +124,7 @@ mod tests {
         assert_eq!(meter.estimate_loss_share(), 0.0);
         assert_eq!(run_intervals(&meter, 50, [0, 10, 0]).await, 0.0);
         let share = run_intervals(&meter, 50, [1, 1, 1]).await;
-        assert!((0.04..0.05).contains(&share), "{share}");
+        assert!((0.035..0.05).contains(&share), "{share}");
         assert_eq!(run_intervals(&meter, 20, [0, 0, 0]).await, 0.0);
     }
 }

@@ -33,7 +33,7 @@ async fn replace_cut_off_leader(simulation: &Simulation, leader: NodeIndex) {
     let delay = simulation.wait_until("new leader", 5, has_other_leader);
     println!("new leader: {:?}", delay.await);
     let is_isolated = |simulation: &Simulation| list_isolated_nodes(simulation) == [leader];
-    let delay = simulation.wait_until("isolation", 6, is_isolated);
+    let delay = simulation.wait_until("isolation", 2, is_isolated);
     println!("isolated: {:?}", delay.await);
     simulation.wait_for_publication(20).await;
     sleep(Duration::from_secs(20)).await;

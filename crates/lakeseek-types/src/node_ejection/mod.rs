@@ -28,8 +28,9 @@ const TOLERATED_DELAY_SHARE: f64 = 0.03;
 /// Packet loss counts beyond this share plus this multiple of the peers'.
 const TOLERATED_LOSS_SHARE: f64 = 0.005;
 const TOLERATED_LOSS_MULTIPLE: f64 = 3.0;
-/// A lookup is late if its request or its answer is lost, and the node sees neither.
-const PACKETS_PER_LOOKUP: f64 = 2.0;
+/// A lookup is late if its request or its answer is lost, and the node sees neither. Of the actual
+/// loss, `loss_share` has about two thirds.
+const MISSES_PER_LOSS: f64 = 3.0;
 /// A score is forgotten after this long without lookups to compare, as in an idle cluster.
 const EVIDENCE_LIFETIME: Duration = Duration::from_secs(5);
 /// An ejection that follows the end of another within this time lasts longer.
@@ -243,7 +244,7 @@ fn add_lost_lookups(
 ) -> OutcomeCounts {
     let peer_share = peers.compute_mean(peers.load.loss_share);
     let tolerated_share = TOLERATED_LOSS_SHARE + TOLERATED_LOSS_MULTIPLE * peer_share;
-    let lost_share = PACKETS_PER_LOOKUP * (own_load.loss_share - tolerated_share).max(0.0);
+    let lost_share = MISSES_PER_LOSS * (own_load.loss_share - tolerated_share).max(0.0);
     let lost_count = (lost_share * counts.lookup_count as f64).ceil() as u64;
     OutcomeCounts {
         miss_count: (counts.miss_count + lost_count).min(counts.lookup_count),
