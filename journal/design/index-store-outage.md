@@ -22,6 +22,23 @@ So the [frozen-guest witness](frozen-guests.md) is no obstacle, as I had expecte
 
 At best, the extension would cover 60% of the outages on such a table, under a weaker guarantee. It is not built.
 
+## A majority does not help
+
+[Voters](voters.md) remove the obstacle of publications: a majority could extend a lease for 10 s, if every publisher had to reach it or wait that long. The obstacle of restores remains, for any rule by which members confirm each other. Take two histories.
+
+1. The store is down for 7 s. The members confirm each other, and must answer.
+2. Only those members are cut off from it. The store is restored to a backup from before they joined. Its only node starts again with its disk of that time, or the backup has no head of this index. That node publishes an erasure, and serves it.
+
+The members have the same inputs in both. So the node of the second history must not publish within 7 s. But its inputs are those of an ordinary restart or first start, which today publish in 2-3 s. There are three ways out, and each costs more than it gains.
+
+| Way | Cost |
+|---|---|
+| Every start without a majority of the last members waits 10 s | Each restart of a small cluster on a changed table refuses lookups for 8 s more. Backups from before this rule stay unsafe |
+| A lease of 9 s | The same for backups. Every commit becomes readable 7 s later, and so does every replacement of an expired file |
+| Assume that no restore happens while running nodes are cut off from the store | It weakens P2 and P4. A restore is most likely just then |
+
+So the extension is still not built.
+
 ## What a node does instead
 
 After three unanswered polls, a lookup waits for its confirmation first, without a permit and without a read. If it gets one, it runs on spare capacity. After 16 polls, or 8 s, lookups are refused at once. Polls are counted, because a paused process would take the elapsed time for an outage. One lookup at a time still waits, so that an idle node refuses none after the store has returned; an existing test found that.

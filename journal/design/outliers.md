@@ -50,7 +50,7 @@ It renewed its term in the store, and expired everyone. Letting it resign when m
 
 ## The wait for a pending version
 
-The largest cost of a frozen zone was not in the clients. If the leader had a version pending, every lookup in the cluster waited until another node activated it: 0.2 s that the protocol needs, 0.2 s more, and 0.2 s for each rank of the first live node. One run lost 0.65 s of all traffic that way, which is 1.1% of a minute. The second delay is gone, and a rank costs 30 ms. A leader that shuts down first activates its version; before, that cost 0.2 s.
+The largest cost of a frozen zone was not in the clients. If the leader had a version pending, every lookup in the cluster waited until another node activated it: 0.2 s that the protocol needs, 0.2 s more, and 0.2 s for each rank of the first live node. One run lost 0.65 s of all traffic that way, which is 1.1% of a minute. The second delay is gone, and a rank costs 30 ms. A leader that shuts down first activates its version; before, that cost 0.2 s. [Voters](voters.md) later removed the wait.
 
 ## Measured
 

@@ -29,7 +29,7 @@ pub use cluster::{Cluster, Environment};
 pub use context::Leader;
 pub use error::ClusterError;
 pub use head::{
-    Freshness, HeadRecord, HeadState, HeadWatcher, IndexProgress, Publisher, UNKNOWN_LAG_MS,
+    Freshness, HeadRecord, HeadState, HeadWatcher, IndexProgress, Phase, Publisher, UNKNOWN_LAG_MS,
     VersionChoice, protocol, quorum, read_head, start_check, succession,
 };
 pub use lakeseek_runtime::BootTime;

@@ -36,6 +36,9 @@ const MAX_BACKLOG_WAIT: Duration = Duration::from_millis(500);
 const SHEDDING_PERIOD: Duration = Duration::from_millis(300);
 /// For this long, a backlog of one limit restarts it. Clients lift their windows meanwhile.
 const QUICK_SHEDDING_PERIOD: Duration = Duration::from_millis(1_500);
+/// During a stall, clients queue the lookups that their connections cannot take. That backlog is no
+/// overload, and ends within the default timeout, so nothing is shed for this long after a stall.
+const CATCH_UP_PERIOD: Duration = Duration::from_secs(5);
 /// The averages are over about this many lookups.
 const MEAN_LOOKUP_COUNT: f64 = 64.0;
 
@@ -68,6 +71,7 @@ struct State {
     shedding_since: Instant,
     shedding_until: Instant,
     quick_shedding_until: Instant,
+    catching_up_until: Instant,
 }
 
 /// What the load controller has observed.
@@ -114,6 +118,7 @@ impl Admission {
                 shedding_since: Instant::now(),
                 shedding_until: Instant::now(),
                 quick_shedding_until: Instant::now(),
+                catching_up_until: Instant::now(),
             }),
             thread_count: thread_count as u32,
             latency_target,
@@ -155,7 +160,11 @@ impl Admission {
     /// Admits a lookup that has waited for something else, once the node has capacity to spare.
     pub async fn admit_late_lookup(self: &Arc<Self>, flow: Flow) -> Permit {
         let (sender, receiver) = oneshot::channel();
-        self.state.lock().late_waiters.push_back((flow, sender));
+        {
+            let mut state = self.state.lock();
+            state.late_waiters.push_back((flow, sender));
+            state.catching_up_until = Instant::now() + CATCH_UP_PERIOD;
+        }
         self.admit_waiters();
         receiver.await.expect("a late waiter is never shed")
     }
@@ -233,10 +242,10 @@ impl Admission {
         if now >= state.shedding_until {
             state.shedding_since = now.checked_sub(self.latency_target / 2).unwrap_or(now);
         }
-        if now < state.shedding_until
+        let is_overloaded = now < state.shedding_until
             || backlog_cost > limit.saturating_mul(backlog_factor)
-            || max_wait > Some(2 * MAX_BACKLOG_WAIT)
-        {
+            || max_wait > Some(2 * MAX_BACKLOG_WAIT);
+        if is_overloaded && now >= state.catching_up_until {
             let (shedding_since, mut shed_count) = (state.shedding_since, 0);
             state.waiters.remove_waiters(|waiters| {
                 let late_count =
@@ -445,6 +454,23 @@ mod tests {
         drop(permit);
         assert!(!admission.apply_limit(LIMIT, Pressure::None));
         assert_eq!(admission.take_costs().0, 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_backlog_of_a_stall_is_not_shed_until_its_timeouts_have_passed() {
+        let (admission, _permit) = fill_node().await;
+        let late_lookup = admission.admit_late_lookup(Flow::default());
+        assert!(late_lookup.now_or_never().is_none());
+        for (idle_time, is_shed) in [(Duration::ZERO, false), (CATCH_UP_PERIOD, true)] {
+            advance(idle_time).await;
+            let lookups = start_lookups(&admission, 11).await;
+            advance(Duration::from_millis(20)).await;
+            admission.apply_limit(LIMIT, Pressure::None);
+            for lookup in lookups {
+                let refusal = lookup.now_or_never().and_then(Result::err);
+                assert_eq!(refusal.is_some_and(|error| error.is_shedding), is_shed);
+            }
+        }
     }
 
     #[tokio::test(start_paused = true)]

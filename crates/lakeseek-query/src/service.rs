@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use chrono::DateTime;
 use futures::FutureExt;
-use lakeseek_cluster::{BootTime, VersionChoice};
+use lakeseek_cluster::{BootTime, Phase, VersionChoice};
 use lakeseek_metadata::{ConfiguredDefinition, VersionState};
 use lakeseek_types::Version;
 use lakeseek_types::wire::{ACCESS_REVOKED, READ_RESTRICTED, SnapshotInfo};
@@ -29,13 +29,8 @@ impl IndexService {
         let engine = &self.engine;
         let admission = &engine.fetcher.admission;
         let mut is_late = false;
-        if self.head.is_held() {
-            Box::pin(self.wait_for_start_check(query)).await?;
-        } else if self.head.is_store_silent()
-            && !matches!(self.head.choose_version(), VersionChoice::Leased(_))
-        {
-            // It takes no capacity and reads no data while it is likely to be refused.
-            Box::pin(confirm_version(self, query)).await?;
+        if self.head.get_phase() != Phase::Serving {
+            Box::pin(self.wait_until_serving(query)).await?;
             is_late = query.arrival.elapsed() > engine.settings.reader.latency_target;
         }
         let mut min_version = query.request.min_version;
@@ -171,6 +166,15 @@ impl IndexService {
             stale_reason,
             lag_ms: freshness.lag_ms,
             joined_snapshots: Vec::new(),
+        }
+    }
+
+    /// A lookup takes no capacity and reads no data while it is likely to be refused.
+    async fn wait_until_serving(&self, query: &Query) -> Result<Version> {
+        match self.head.choose_version() {
+            VersionChoice::Leased(version) => Ok(version),
+            _ if self.head.is_held() => self.wait_for_start_check(query).await,
+            _ => confirm_version(self, query).await,
         }
     }
 

@@ -85,7 +85,7 @@ pub(crate) async fn execute_at_active_version<T: Clone + Send + Sync>(
         let fallback = Box::pin(execute_at(service, query, version, options, find_cached));
         result = fallback.await.or(result);
     }
-    result.map_err(|error| add_blocked_reason(service, version, error))
+    result.map_err(|error| explain_missing_file(service, query, version, error))
 }
 
 /// Such a refusal holds at any version, so it waits for no confirmation.
@@ -114,6 +114,7 @@ async fn wait_for_replacement(
     let mut heads = service.head.subscribe();
     let is_replaced = |head: &Option<HeadState>| head.and_then(|it| it.active) > Some(version);
     let wait = async {
+        let _unpaced = service.versions.storage.get_pacer().suspend_pacing();
         while timeout(REPLACEMENT_CHECK_INTERVAL, heads.wait_for(is_replaced))
             .await
             .is_err()
@@ -129,9 +130,10 @@ async fn wait_for_replacement(
     resumption.await.ok()?.ok().filter(|newer| *newer > version)
 }
 
-/// A table deletes the files of a snapshot that a blocked index still serves.
-fn add_blocked_reason(
+/// A table can delete the files of a snapshot that a blocked or slow index still serves.
+fn explain_missing_file(
     service: &IndexService,
+    query: &Query,
     version: Version,
     mut error: LookupError,
 ) -> LookupError {
@@ -141,6 +143,9 @@ fn add_blocked_reason(
         error.message += &format!(
             "; the index is stale ({reason}), so its snapshot may have expired; see `lakeseek status`"
         );
+    } else if error.is_data_file_missing() && Instant::now() >= query.deadline {
+        error.message +=
+            "; its snapshot may have expired, and no later one was indexed within timeout_ms";
     }
     error
 }

@@ -55,6 +55,7 @@ pub struct TransferPacer {
     /// Since the last sample.
     transferred_bytes: AtomicU64,
     waiting_flow_count: AtomicUsize,
+    suspension_count: AtomicUsize,
     base_load_percent: watch::Sender<Option<u8>>,
 }
 
@@ -87,6 +88,12 @@ impl TransferPacer {
             is_changed
         });
         state.spare_bytes_per_second
+    }
+
+    /// Removes the limit until the result is dropped, for a lookup that waits for the transfers.
+    pub fn suspend_pacing(&self) -> impl Send + use<'_> {
+        self.suspension_count.fetch_add(1, Relaxed);
+        CountGuard(&self.suspension_count)
     }
 
     /// The value is the machine's foreground load without transfers, or `None` while they have no limit.
@@ -151,10 +158,10 @@ pub struct TransferFlow {
     next_turn: tokio::sync::Mutex<Instant>,
 }
 
-/// Counts a flow as waiting until it is dropped.
-struct WaitingFlow<'a>(&'a AtomicUsize);
+/// Decrements a count when it is dropped.
+struct CountGuard<'a>(&'a AtomicUsize);
 
-impl Drop for WaitingFlow<'_> {
+impl Drop for CountGuard<'_> {
     fn drop(&mut self) {
         self.0.fetch_sub(1, Relaxed);
     }
@@ -167,6 +174,7 @@ impl TransferFlow {
 
     /// Returns the bytes per second, or `None` without a limit.
     pub(crate) fn compute_rate(&self) -> Option<f64> {
+        (self.pacer.suspension_count.load(Relaxed) == 0).then_some(())?;
         let spare_rate = self.pacer.state.lock().spare_bytes_per_second?;
         let flow_count = self.pacer.waiting_flow_count.load(Relaxed).max(1);
         let overrun = self.duration.map_or(0.0, |duration| {
@@ -196,7 +204,7 @@ impl TransferFlow {
         if self.compute_rate().is_some() {
             let mut next_turn = self.next_turn.lock().await;
             self.pacer.waiting_flow_count.fetch_add(1, Relaxed);
-            let _waiting = WaitingFlow(&self.pacer.waiting_flow_count);
+            let _waiting = CountGuard(&self.pacer.waiting_flow_count);
             if *next_turn > Instant::now() {
                 sleep_until(*next_turn).await;
             }
@@ -248,6 +256,16 @@ mod tests {
             core_count: 2.0,
             foreground_share,
         })
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_running_flow_has_no_limit_while_pacing_is_suspended() {
+        let pacer = Arc::<TransferPacer>::default();
+        pacer.record_load(build_load(0.9));
+        let (flow, suspension) = (pacer.create_flow(), pacer.suspend_pacing());
+        assert!(measure_seconds(&flow, 10_000_000).await < 0.001);
+        drop(suspension);
+        assert!(measure_seconds(&flow, 10_000_000).await > 4.0);
     }
 
     /// Returns the seconds that `flow` takes for `byte_count` bytes.

@@ -6,7 +6,6 @@
 //! version that the node has just read is pending again. After a regression,
 //! the objects are from a backup too.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -15,9 +14,10 @@ use lakeseek_types::{BodyError, StoredFormat, decode_named_fields};
 use prometheus::{IntCounterVec, register_int_counter_vec};
 use serde::{Deserialize, Serialize};
 
-use super::protocol::{Activator, Head, LEASE_PERIOD, Observation};
+use super::protocol::{Activator, Head, Observation};
 use super::quorum::{MAX_VOTER_COUNT, Voter};
 use super::start_check::is_regression;
+use super::state::StoreEvent;
 use super::watcher::{HeadState, HeadTracker};
 use crate::store::{IndexStore, Record, Stored};
 use crate::{BootTime, ClusterError, Store};
@@ -129,22 +129,20 @@ impl HeadTracker {
         let known = self.list_known_heads();
         let started_at = self.context.now();
         let result = self.context.store.read_record(&self.path).await;
-        *self.read_error.lock() = result.as_ref().err().cloned();
-        if result.is_ok() {
-            self.unanswered_poll_count.store(0, Relaxed);
-        }
         let outcome = match result {
             Ok(Stored::Valid(HeadRecord { head, voters }, _)) if !is_regression(&head, &known) => {
+                self.record_event(&StoreEvent::Read { head, started_at });
                 self.record_read(head, voters, started_at);
-                *self.last_read.lock() = Some((head, started_at));
                 "valid"
             }
             Ok(_) => {
+                self.record_event(&StoreEvent::Answered);
                 self.repair_requested.notify_one();
                 "invalid"
             }
             Err(error) => {
                 tracing::debug!(%error, "head read failed");
+                self.record_event(&StoreEvent::ReadFailed(error));
                 "error"
             }
         };
@@ -155,18 +153,12 @@ impl HeadTracker {
     }
 
     fn record_read(&self, head: Head, voters: Vec<Voter>, started_at: BootTime) {
-        let view = self.get_view();
-        if view.is_some_and(|view| view.is_activation_lost_in(&head)) {
+        let Some(observation) = self.get_state().interpret_read(head, started_at) else {
             return self.reject_head(head);
-        }
-        let has_write_failed = *self.unwritable_head.lock() == Some(head);
-        let activated = view.and_then(|view| {
-            Observation::from_activating_read(&view, head, started_at, has_write_failed)
-        });
-        let observation = activated.unwrap_or_else(|| Observation::from_read(head, started_at));
+        };
         self.merge_observation(observation, Some(started_at));
         self.record_voters(head, voters);
-        self.reads.send_replace(started_at);
+        self.record_read_for_votes(started_at);
     }
 
     pub async fn run_repairs(self: Arc<Self>) {
@@ -187,7 +179,9 @@ impl HeadTracker {
             let known = self.list_known_heads();
             let started_at = self.context.now();
             let first_read = self.context.store.read_record(&self.path).await?;
-            let (final_head, recent_head) = (self.get_final_head(), self.get_recent_head());
+            let (state, now) = (self.get_state(), self.context.now());
+            let (final_head, recent_head) = (state.get_final_head(now), state.get_recent_head(now));
+            drop(state);
             let verification = self.context.store.verify_record(&self.path, first_read);
             let ((record, etag), is_first_read) = verification.await?;
             let (stored, voters) = record
@@ -246,23 +240,6 @@ impl HeadTracker {
         ))
     }
 
-    /// Returns the known head if its active version is the last, should it have been lost by now.
-    fn get_final_head(&self) -> Option<Head> {
-        let checked = self.get_checked_view()?;
-        let observation = checked.view.observation;
-        let is_final = checked.held_since.is_none() && observation.is_final_at(self.context.now());
-        is_final.then_some(observation.head)
-    }
-
-    /// Returns the head that this node read too recently for a whole publication to have followed.
-    fn get_recent_head(&self) -> Option<Head> {
-        let (head, started_at) = (*self.last_read.lock())?;
-        // A held head may be a backup. Every node holds a first version, so there the nodes that know
-        // a later one must reject the replacement.
-        let may_be_backup = self.is_held() && head.active.is_some();
-        (!may_be_backup && self.context.now() <= started_at + LEASE_PERIOD).then_some(head)
-    }
-
     /// Returns the new ETag, or `None` on a conflict.
     pub async fn write_head(
         &self,
@@ -277,8 +254,12 @@ impl HeadTracker {
             .write_record(&self.path, &record, expected);
         let etag = write
             .await
-            .inspect_err(|_| *self.unwritable_head.lock() = known)?;
+            .inspect_err(|_| self.record_event(&StoreEvent::WriteFailed(known)))?;
         if etag.is_some() {
+            let undecided = self.get_undecided_head();
+            if undecided.is_some_and(|head| head.pending == record.head.active) {
+                self.count_failed_vote();
+            }
             self.record_observation(Observation::from_write(record.head, started_at));
             self.record_voters(record.head, record.voters);
         }
@@ -293,7 +274,7 @@ impl HeadTracker {
         activator: Activator,
         extra_delay: Duration,
     ) -> bool {
-        let (mut heads, mut states) = (self.stored_head.subscribe(), self.state.subscribe());
+        let (mut heads, mut states) = (self.stored_head.subscribe(), self.versions.subscribe());
         loop {
             let view = self.get_view().filter(|view| view.observation.head == head);
             let Some(activation_time) = view.and_then(|view| view.activation_time(activator))

@@ -10,19 +10,22 @@
 //! In a cluster, about one node in eight makes these reads, and each other node asks two of those.
 
 use std::future::poll_fn;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 use std::task::Poll;
 use std::time::Duration;
 
 use lakeseek_storage::StoreActivity;
+use parking_lot::Mutex;
 use prometheus::{Histogram, register_histogram};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio::time::{sleep, timeout};
 
 use super::protocol::{LEASE_PERIOD, Observation};
 use super::relay::{CONFIRMATION_TIMEOUT, Condition};
 use super::start_check::{ClockProof, Confirmation};
+use super::state::Phase;
 use super::watcher::HeadTracker;
 use crate::topology::count_readers;
 use crate::{BootTime, ClusterError, FormatLevel};
@@ -45,6 +48,8 @@ const MAX_REQUEST_INTERVAL: Duration = Duration::from_millis(10);
 /// Without new requests, reads repeat after this delay, which doubles up to the maximum.
 const FIRST_HEDGE_DELAY: Duration = Duration::from_millis(8);
 const MAX_HEDGE_DELAY: Duration = Duration::from_millis(250);
+/// Is added to the interval after a failed read, so that a throttled prefix admits other requests.
+const FAILED_READ_DELAY: Duration = Duration::from_millis(30);
 /// A node whose relays have left its calls unanswered for this long also reads the store itself.
 const FALLBACK_DELAY: Duration = Duration::from_millis(50);
 /// All nodes together start at most one such read per this interval: 2,000 a second.
@@ -61,6 +66,38 @@ static CONFIRMATION_SECONDS: LazyLock<Histogram> = LazyLock::new(|| {
     .expect("the metric name is unique")
 });
 
+/// The requests that wait for a confirmation, of this node and of its peers.
+#[derive(Default)]
+pub(super) struct WaitingRequests {
+    /// Signals every accepted observation and verdict. Its receivers are the waiting requests.
+    pub observations: watch::Sender<()>,
+    /// The latest arrival time that has needed a confirmation.
+    pub latest_arrival: watch::Sender<BootTime>,
+    /// The arrival of each waiting request that a range read may confirm.
+    witness_waiters: Mutex<Vec<(BootTime, oneshot::Sender<()>)>>,
+    /// The latest arrival of a peer's call that needs a read.
+    latest_call_arrival: Mutex<BootTime>,
+    /// Of the confirmations that were sent to relays since one last succeeded.
+    first_unanswered_call_at: Mutex<Option<BootTime>>,
+    /// Held by the one request that waits during an outage.
+    outage_trial: tokio::sync::Mutex<()>,
+    has_lookups: AtomicBool,
+}
+
+impl WaitingRequests {
+    pub fn record_lookup(&self) {
+        // A write by every lookup would move the cache line between the cores.
+        if !self.has_lookups.load(Relaxed) {
+            self.has_lookups.store(true, Relaxed);
+        }
+    }
+
+    /// Returns whether a lookup has arrived since the last call.
+    pub fn take_has_lookups(&self) -> bool {
+        self.has_lookups.swap(false, Relaxed)
+    }
+}
+
 impl HeadTracker {
     /// Waits for an observation with which a request that arrived at `arrival` may be answered.
     pub async fn confirm_version(&self, arrival: BootTime) -> Observation {
@@ -71,17 +108,20 @@ impl HeadTracker {
     /// Like [`Self::confirm_version`], and fails while the index store is unavailable. One request at a
     /// time first waits for two more polls, so that none is refused on an idle node after the outage.
     pub async fn try_confirm_version(&self, arrival: BootTime) -> Result<(), ClusterError> {
-        let count_polls = || self.unanswered_poll_count.load(Relaxed);
-        let trial = self
-            .is_store_silent()
-            .then(|| self.outage_trial.try_acquire().ok());
+        let count_polls = || self.get_state().count_unanswered_polls();
+        let trial = matches!(
+            self.get_phase(),
+            Phase::StoreSilent | Phase::StoreUnavailable
+        )
+        .then(|| self.requests.outage_trial.try_lock().ok());
         let min_poll_count = match trial {
             Some(Some(_)) => count_polls() + 2,
             _ => 0,
         };
         let find_result = || match self.get_confirmed_observation(arrival) {
             Some(_) => Some(Ok(())),
-            None => (self.is_store_unavailable() && count_polls() >= min_poll_count)
+            None => (self.get_phase() == Phase::StoreUnavailable
+                && count_polls() >= min_poll_count)
                 .then(|| Err(self.build_unavailable_error())),
         };
         self.wait_for_confirmation(arrival, find_result).await
@@ -103,7 +143,7 @@ impl HeadTracker {
     /// Like [`Self::confirm_version`], and only a read of the head counts as the witness.
     pub async fn wait_for_read(&self, arrival: BootTime) {
         {
-            let mut latest = self.latest_call_arrival.lock();
+            let mut latest = self.requests.latest_call_arrival.lock();
             *latest = arrival.max(*latest);
         }
         let find_observation = || {
@@ -119,13 +159,14 @@ impl HeadTracker {
         arrival: BootTime,
         find_result: impl Fn() -> Option<T>,
     ) -> T {
-        let mut observations = self.observations.subscribe();
-        self.latest_arrival
+        let mut observations = self.requests.observations.subscribe();
+        self.requests
+            .latest_arrival
             .send_modify(|latest| *latest = arrival.max(*latest));
         loop {
             // Registered before the check, so that no witness falls between the two.
             let (sender, witness) = oneshot::channel();
-            self.witness_waiters.lock().push((arrival, sender));
+            self.requests.witness_waiters.lock().push((arrival, sender));
             // The task is also polled when its own range read, which may be the witness, has ended.
             let recheck = poll_fn(|_| find_result().map_or(Poll::Pending, Poll::Ready));
             tokio::select! {
@@ -140,9 +181,12 @@ impl HeadTracker {
     /// Wakes only the requests that have a witness by now, because a range read notifies nobody.
     fn wake_confirmed_requests(&self) {
         // Dropping a sender wakes its receiver.
-        self.witness_waiters.lock().retain(|(arrival, sender)| {
-            !sender.is_closed() && self.get_confirmed_observation(*arrival).is_none()
-        });
+        self.requests
+            .witness_waiters
+            .lock()
+            .retain(|(arrival, sender)| {
+                !sender.is_closed() && self.get_confirmed_observation(*arrival).is_none()
+            });
     }
 
     pub fn get_covering_observation(&self, arrival: BootTime) -> Option<Observation> {
@@ -164,12 +208,12 @@ impl HeadTracker {
     }
 
     pub fn has_waiting_requests(&self) -> bool {
-        self.observations.receiver_count() > 0
+        self.requests.observations.receiver_count() > 0
     }
 
     /// Returns whether a waiting request depends on a round of calls to the voters.
     pub fn needs_votes(&self) -> bool {
-        let arrival = *self.latest_arrival.borrow();
+        let arrival = *self.requests.latest_arrival.borrow();
         self.get_checked_view().is_some_and(|checked| {
             let expects_lease = checked.view.observation.covers(arrival)
                 && self.expects_dates(&[checked.get_lease()]);
@@ -188,11 +232,11 @@ impl HeadTracker {
     }
 
     fn has_unread_calls(&self) -> bool {
-        !self.has_read_since(*self.latest_call_arrival.lock())
+        !self.has_read_since(*self.requests.latest_call_arrival.lock())
     }
 
     fn has_unconfirmed_requests(&self) -> bool {
-        let latest_arrival = *self.latest_arrival.borrow();
+        let latest_arrival = *self.requests.latest_arrival.borrow();
         self.has_waiting_requests()
             && (self.has_unread_calls() || self.get_confirmed_observation(latest_arrival).is_none())
     }
@@ -223,7 +267,7 @@ impl HeadTracker {
     }
 
     fn needs_read(&self) -> bool {
-        let arrival = *self.latest_arrival.borrow();
+        let arrival = *self.requests.latest_arrival.borrow();
         let is_needless = self.get_checked_view().is_some_and(|checked| {
             let can_vote =
                 checked.view.observation.awaits_votes() && arrival <= checked.get_voting_limit();
@@ -240,7 +284,7 @@ impl HeadTracker {
     }
 
     pub async fn run_confirmations(self: Arc<Self>) {
-        let mut arrivals = self.latest_arrival.subscribe();
+        let mut arrivals = self.requests.latest_arrival.subscribe();
         // Requests may have arrived before this task started.
         arrivals.mark_changed();
         let mut attempt = 0;
@@ -277,18 +321,21 @@ impl HeadTracker {
                         self.wait_for_reply(started_at).await;
                     }
                 }
+                if self.get_state().get_read_error().is_some() {
+                    sleep(FAILED_READ_DELAY).await;
+                }
                 if timeout(hedge_delay, arrivals.changed()).await.is_ok() {
                     hedge_delay = FIRST_HEDGE_DELAY;
                 } else {
                     hedge_delay = MAX_HEDGE_DELAY.min(hedge_delay * 2);
                 }
             }
-            self.witness_waiters.lock().clear();
+            self.requests.witness_waiters.lock().clear();
         }
     }
 
     async fn wait_for_reply(&self, started_at: BootTime) {
-        let mut observations = self.observations.subscribe();
+        let mut observations = self.requests.observations.subscribe();
         let reply = async {
             while !self.has_read_since(started_at) {
                 let _ = observations.changed().await;
@@ -300,7 +347,10 @@ impl HeadTracker {
 
     fn start_relay_confirmation(self: &Arc<Self>, relay: String) {
         let (tracker, sent_at) = (self.clone(), self.context.now());
-        self.first_unanswered_call_at.lock().get_or_insert(sent_at);
+        self.requests
+            .first_unanswered_call_at
+            .lock()
+            .get_or_insert(sent_at);
         self.context.tasks.spawn(async move {
             let condition =
                 match tracker.context.trusts_clocks() && tracker.get_undecided_head().is_none() {
@@ -313,13 +363,16 @@ impl HeadTracker {
             if reply.is_some_and(|observation| {
                 observation.covers(sent_at) || observation.awaits_votes()
             }) {
-                *tracker.first_unanswered_call_at.lock() = None;
+                *tracker.requests.first_unanswered_call_at.lock() = None;
             }
         });
     }
 
     fn fall_back_if_due(self: &Arc<Self>, member_count: u32, next_fallback_at: &mut BootTime) {
-        let (now, unanswered_since) = (self.context.now(), *self.first_unanswered_call_at.lock());
+        let (now, unanswered_since) = (
+            self.context.now(),
+            *self.requests.first_unanswered_call_at.lock(),
+        );
         if unanswered_since
             .is_some_and(|time| now >= (time + FALLBACK_DELAY).max(*next_fallback_at))
         {

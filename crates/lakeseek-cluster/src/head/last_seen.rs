@@ -174,7 +174,7 @@ impl HeadTracker {
 
     /// Replaces the record on `disk` whenever the listed versions or the served record change.
     pub async fn store_last_seen(self: Arc<Self>, disk: Arc<dyn Store>) {
-        let (mut states, mut records) = (self.state.subscribe(), self.last_seen.subscribe());
+        let (mut states, mut records) = (self.versions.subscribe(), self.last_seen.subscribe());
         loop {
             if let Err(error) = self.write_last_seen(&disk).await {
                 tracing::warn!(%error, "cannot write the last-seen record; retrying");

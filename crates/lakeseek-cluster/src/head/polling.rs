@@ -3,13 +3,13 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::time::sleep;
 
 use super::protocol::{Activator, Head, LEASE_PERIOD};
 use super::relay::{Condition, LONG_POLL_DURATION};
+use super::state::{Phase, StoreEvent};
 use super::watcher::HeadTracker;
 use crate::{BootTime, ClusterError};
 
@@ -36,16 +36,16 @@ impl HeadTracker {
             self.count_unleased_time(self.context.now());
             let has_read = self.read_for_lookups();
             if self.poll_relay(poll_count).await {
-                self.unanswered_poll_count.store(0, Relaxed);
+                self.record_event(&StoreEvent::Answered);
             } else {
-                self.unanswered_poll_count.fetch_add(1, Relaxed);
+                self.record_event(&StoreEvent::PollStarted);
                 if !has_read {
                     self.start_store_read();
                 }
             }
-            if self.is_store_unavailable() {
+            if self.get_phase() == Phase::StoreUnavailable {
                 // Refuses the lookups that wait.
-                self.observations.send_replace(());
+                self.requests.observations.send_replace(());
             }
             tokio::select! {
                 biased;
@@ -62,8 +62,8 @@ impl HeadTracker {
         let has_dates = !self.context.trusts_clocks()
             && self.context.store.get_activity().is_some()
             && self.context.members.borrow().len() <= MAX_READING_MEMBER_COUNT;
-        let is_needed = self.has_lookups.swap(false, Relaxed)
-            && (has_dates || self.get_undecided_head().is_some());
+        let is_needed =
+            self.requests.take_has_lookups() && (has_dates || self.get_undecided_head().is_some());
         if is_needed {
             self.start_store_read();
         }

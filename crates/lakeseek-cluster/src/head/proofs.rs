@@ -203,11 +203,19 @@ impl HeadTracker {
             .chain(self.local_proofs.lock().clone())
             .collect();
         let last_seen = self.last_seen.borrow().heads.clone();
-        self.update_view(|known| {
+        let has_passed = self.update_view(|known| {
             proofs
                 .iter()
                 .find_map(|proof| known?.apply_proof(proof, &last_seen))
         });
+        if has_passed && !is_start {
+            let duration = self.context.now().duration_since(held_since);
+            tracing::info!(
+                index = self.index,
+                ?duration,
+                "the hold after a gap has ended"
+            );
+        }
     }
 
     /// Returns the addresses of a few consecutive members, and of this node's relay or the leader,

@@ -1,6 +1,6 @@
 //! Activation by a majority of voters, as pure state machines that the model checker shares.
 //!
-//! A proposal lists three or five *voters*. Each one *accepts* the pending version at most once, and
+//! A proposal lists one, three or five *voters*. Each one *accepts* the pending version at most once, and
 //! only after a read has returned that proposal when all leases on its predecessor had ended. The
 //! version is active once a majority has accepted it. A majority that has not, in replies to calls
 //! that followed a request, *retains* the predecessor for that request. Any two majorities
@@ -11,9 +11,19 @@ use serde::{Deserialize, Serialize};
 use crate::BootTime;
 
 pub const MAX_VOTER_COUNT: usize = 5;
-pub const MIN_VOTER_COUNT: usize = 3;
 /// A node that lags can still ask about the previous proposals.
 const MAX_BALLOT_COUNT: usize = 4;
+
+/// Returns how many of `enrolled_count` processes become voters. One or two could not lose any, which
+/// matters unless the proposer is the only member.
+pub fn count_voters(enrolled_count: usize, member_count: usize) -> usize {
+    match enrolled_count {
+        MAX_VOTER_COUNT.. => MAX_VOTER_COUNT,
+        3.. => 3,
+        1 if member_count == 1 => 1,
+        _ => 0,
+    }
+}
 
 /// One process, in one proposal.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -9,12 +9,14 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use prometheus::{IntCounterVec, register_int_counter_vec};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::protocol::{Head, Observation, RelayedObservation};
-use super::quorum::{MAX_VOTER_COUNT, MIN_VOTER_COUNT, Tally, Verdict, Vote, Voter};
+use super::quorum::{Ballots, Tally, Verdict, Vote, Voter, count_voters};
 use super::relay::CONFIRMATION_TIMEOUT;
 use super::watcher::{HeadTracker, HeadWatcher};
 use crate::rpc::VOTE_METHOD;
@@ -37,6 +39,15 @@ static VOTE_ROUNDS: LazyLock<IntCounterVec> = LazyLock::new(|| {
     register_int_counter_vec!(
         "lakeseek_head_vote_rounds_total",
         "Rounds of calls to the voters of a pending version, or to their collectors",
+        &["index"]
+    )
+    .expect("the metric name is unique")
+});
+
+static FAILED_VOTES: LazyLock<IntCounterVec> = LazyLock::new(|| {
+    register_int_counter_vec!(
+        "lakeseek_head_failed_votes_total",
+        "Pending versions that this node activated after a delay, because most voters were silent",
         &["index"]
     )
     .expect("the metric name is unique")
@@ -70,10 +81,20 @@ pub(crate) enum VoteReply {
 
 /// The last proposal whose voters this node has read or written.
 #[derive(Clone)]
-pub(super) struct Poll {
+struct Poll {
     head: Head,
     voters: Arc<[Voter]>,
     tally: Tally,
+}
+
+#[derive(Default)]
+pub(super) struct Votes {
+    ballots: Mutex<Ballots>,
+    poll: watch::Sender<Option<Poll>>,
+    /// The latest arrival of a peer's call that needs votes.
+    latest_collection: watch::Sender<BootTime>,
+    /// The start of the read of this node that has ended last.
+    reads: watch::Sender<BootTime>,
 }
 
 impl HeadWatcher {
@@ -86,14 +107,14 @@ impl HeadWatcher {
         }
         match request.question {
             Question::Enroll { ballot_id } => {
-                self.0.ballots.lock().add_ballot(ballot_id);
+                self.0.votes.ballots.lock().add_ballot(ballot_id);
                 Ok(VoteReply::Vote(Vote::Retain))
             }
             Question::Vote {
                 ballot_id,
                 requested,
             } => {
-                let vote = self.0.ballots.lock().cast_vote(ballot_id, requested);
+                let vote = self.0.votes.ballots.lock().cast_vote(ballot_id, requested);
                 vote.map(VoteReply::Vote)
                     .ok_or_else(|| "this process does not have the ballot".into())
             }
@@ -108,7 +129,9 @@ impl HeadTracker {
     /// Returns the voters for the next proposal, or none if too few members reply.
     pub async fn enroll_voters(&self) -> Vec<Voter> {
         let (context, members) = (&self.context, self.context.members.borrow().clone());
-        if members.len() < MIN_VOTER_COUNT || context.get_format_level() < FormatLevel::V0_4 {
+        if count_voters(members.len(), members.len()) == 0
+            || context.get_format_level() < FormatLevel::V0_4
+        {
             return Vec::new();
         }
         // The first members are relays and collectors.
@@ -125,9 +148,7 @@ impl HeadTracker {
         let mut enrolled: Vec<_> = replies.collect().await;
         // This node replies first, although it is the busiest.
         enrolled.sort_by_key(|(member, _)| member.id == context.node.id);
-        let voter_count = [MAX_VOTER_COUNT, MIN_VOTER_COUNT]
-            .into_iter()
-            .find(|count| *count <= enrolled.len());
+        let voter_count = count_voters(enrolled.len(), members.len());
         let selected = interleave_zones(enrolled.iter().map(|(member, _)| *member));
         let find_voter = |id| {
             let (member, ballot_id) = enrolled.iter().find(|(member, _)| member.id == id)?;
@@ -136,7 +157,7 @@ impl HeadTracker {
                 ballot_id: *ballot_id,
             })
         };
-        let selected = selected.into_iter().take(voter_count.unwrap_or(0));
+        let selected = selected.into_iter().take(voter_count);
         selected
             .filter_map(|member| find_voter(member.id))
             .collect()
@@ -154,12 +175,26 @@ impl HeadTracker {
         reply.await.ok()
     }
 
+    /// Call it after [`Self::record_voters`].
+    pub fn record_read_for_votes(&self, started_at: BootTime) {
+        self.votes.reads.send_replace(started_at);
+    }
+
+    /// Counts an activation that is written without a known majority.
+    pub fn count_failed_vote(&self) {
+        tracing::warn!(
+            index = self.index,
+            "most voters of the pending version did not reply, so lookups have waited for its activation"
+        );
+        FAILED_VOTES.with_label_values(&[&self.index]).inc();
+    }
+
     /// Call it after `head` has been merged into the view.
     pub fn record_voters(&self, head: Head, voters: Vec<Voter>) {
         if voters.is_empty() || self.get_head() != Some(head) {
             return;
         }
-        self.poll.send_if_modified(|poll| {
+        self.votes.poll.send_if_modified(|poll| {
             let is_new = poll.as_ref().is_none_or(|poll| poll.head != head);
             if is_new {
                 *poll = Some(Poll {
@@ -179,7 +214,11 @@ impl HeadTracker {
     }
 
     fn find_poll(&self, head: &Head) -> Option<Poll> {
-        self.poll.borrow().clone().filter(|poll| poll.head == *head)
+        self.votes
+            .poll
+            .borrow()
+            .clone()
+            .filter(|poll| poll.head == *head)
     }
 
     fn is_retained_since(&self, head: &Head, time: BootTime) -> bool {
@@ -191,8 +230,9 @@ impl HeadTracker {
 
     async fn collect_votes(&self, head: Head) -> VoteReply {
         let arrival = self.context.now();
-        let (mut polls, mut states) = (self.poll.subscribe(), self.state.subscribe());
-        self.latest_collection
+        let (mut polls, mut states) = (self.votes.poll.subscribe(), self.versions.subscribe());
+        self.votes
+            .latest_collection
             .send_modify(|latest| *latest = arrival.max(*latest));
         loop {
             if let Some(known) = self.get_view().map(|view| view.observation)
@@ -245,7 +285,7 @@ impl HeadTracker {
 
     fn record_vote(&self, head: Head, voter_index: usize, vote: Vote, sent_at: BootTime) {
         let mut new_verdict = None;
-        self.poll.send_if_modified(|poll| {
+        self.votes.poll.send_if_modified(|poll| {
             if let Some(Poll { tally, .. }) = poll.as_mut().filter(|poll| poll.head == head) {
                 let previous = tally.compute_verdict();
                 tally.record_vote(voter_index, vote, sent_at);
@@ -263,7 +303,7 @@ impl HeadTracker {
             self.progress.record_activation(pending.version);
         }
         self.update_view(|known| known?.apply_verdict(&head, verdict));
-        self.observations.send_replace(());
+        self.requests.observations.send_replace(());
     }
 
     fn start_collection(self: &Arc<Self>, head: Head, address: String) {
@@ -286,8 +326,8 @@ impl HeadTracker {
 
     /// Gets verdicts for the requests of this node, and for the calls that it has as a collector.
     pub async fn run_rounds(self: Arc<Self>) {
-        let mut arrivals = self.latest_arrival.subscribe();
-        let mut collections = self.latest_collection.subscribe();
+        let mut arrivals = self.requests.latest_arrival.subscribe();
+        let mut collections = self.votes.latest_collection.subscribe();
         let mut heads = self.stored_head.subscribe();
         loop {
             let _ = heads
@@ -316,7 +356,7 @@ impl HeadTracker {
                 } else if has_callers || collectors.is_empty() {
                     if !self.start_round(head) {
                         self.start_store_read();
-                        let mut polls = self.poll.subscribe();
+                        let mut polls = self.votes.poll.subscribe();
                         let _ = timeout(FIRST_RETRY_DELAY, polls.changed()).await;
                         continue;
                     }
@@ -364,7 +404,7 @@ impl HeadTracker {
     async fn request_acceptance(self: &Arc<Self>, head: Head) {
         let is_proposer = self.succession.lock().is_own_publisher(head.publisher_id);
         let Some(view) = self.get_view() else { return };
-        if !is_proposer && !self.ballots.lock().has_open_ballot() {
+        if !is_proposer && !self.votes.ballots.lock().has_open_ballot() {
             return;
         }
         self.sleep_until(view.get_acceptance_time()).await;
@@ -377,7 +417,7 @@ impl HeadTracker {
             if may_accept() && self.start_round(head) {
                 sleep(delay).await;
             } else {
-                let (started_at, mut reads) = (self.context.now(), self.reads.subscribe());
+                let (started_at, mut reads) = (self.context.now(), self.votes.reads.subscribe());
                 self.start_store_read();
                 let _ = timeout(delay, reads.wait_for(|time| *time >= started_at)).await;
             }

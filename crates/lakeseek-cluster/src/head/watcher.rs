@@ -1,24 +1,25 @@
 //! One node's view of one head, and the questions that lookups ask of it.
 
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use arc_swap::{ArcSwap, ArcSwapOption};
+use arc_swap::{ArcSwap, Guard};
 use lakeseek_types::{FileId, Version};
 use parking_lot::Mutex;
 use prometheus::{Counter, CounterVec, IntGaugeVec, register_counter_vec, register_int_gauge_vec};
-use tokio::sync::{Notify, Semaphore, oneshot, watch};
+use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 
 use super::access::build_head_path;
+use super::confirmation::WaitingRequests;
 use super::last_seen::LastSeen;
 use super::progress::{Freshness, IndexProgress, ProgressHistory, UNKNOWN_LAG_MS};
 use super::protocol::{Head, HeadView, Observation};
-use super::quorum::Ballots;
-use super::start_check::{CheckedView, MAX_UNCONFIRMED_TIME, Proof, is_regression};
+use super::start_check::{CheckedView, Proof, is_regression};
+use super::state::{Phase, StoreEvent, TrackerState};
 use super::succession::Succession;
-use super::voting::Poll;
+use super::voting::Votes;
 use crate::context::Context;
 use crate::{BootTime, ClusterError, FormatLevel};
 
@@ -28,11 +29,6 @@ const HOLD_WAIT_PERIOD: Duration = Duration::from_secs(30);
 
 /// A confirmation rarely takes longer. If the lease ends sooner, it may give the pending version.
 const CONFIRMATION_ALLOWANCE: Duration = Duration::from_millis(80);
-
-/// Polls are counted, and not timed, because a paused process starts none. These take 1.5 s.
-const SILENT_POLL_COUNT: u32 = 3;
-/// These take 8 s. Lookups wait through a shorter outage, after which most can still be answered.
-const UNAVAILABLE_POLL_COUNT: u32 = 16;
 
 static IS_HELD: LazyLock<IntGaugeVec> = LazyLock::new(|| {
     register_int_gauge_vec!(
@@ -116,7 +112,7 @@ pub(super) struct HeadTracker {
     pub context: Arc<Context>,
     pub index: String,
     pub path: String,
-    view: ArcSwapOption<CheckedView>,
+    state: ArcSwap<TrackerState>,
     /// What the disk and peers have reported. A new view must descend from all of its heads.
     pub last_seen: watch::Sender<LastSeen>,
     pub disk_loaded: CancellationToken,
@@ -127,41 +123,15 @@ pub(super) struct HeadTracker {
     pub was_reported: bool,
     pub succession: Mutex<Succession>,
     discontinuity_count: AtomicU64,
-    /// The last valid head that this node read, and the start of that read.
-    pub last_read: Mutex<Option<(Head, BootTime)>>,
-    /// The known head at the start of the last write that failed.
-    pub unwritable_head: Mutex<Option<Head>>,
-    /// Why the last read of the head failed.
-    pub read_error: Mutex<Option<ClusterError>>,
     pub check_requested: Notify,
     is_held: watch::Sender<bool>,
     is_suspended: watch::Sender<bool>,
     pub progress: Arc<ProgressHistory>,
-    pub state: watch::Sender<Option<HeadState>>,
-    /// Unlike `state`, it changes only with writes.
+    pub versions: watch::Sender<Option<HeadState>>,
+    /// Unlike `versions`, it changes only with writes.
     pub stored_head: watch::Sender<Option<Head>>,
-    /// Signals every accepted observation. Its receivers are the waiting confirmations.
-    pub observations: watch::Sender<()>,
-    /// The arrival of each waiting request that a range read may confirm.
-    pub witness_waiters: Mutex<Vec<(BootTime, oneshot::Sender<()>)>>,
-    /// The latest arrival time that has needed a confirmation.
-    pub latest_arrival: watch::Sender<BootTime>,
-    /// The latest arrival of a peer's call that needs a read.
-    pub latest_call_arrival: Mutex<BootTime>,
-    /// The latest arrival of a peer's call that needs votes.
-    pub latest_collection: watch::Sender<BootTime>,
-    pub ballots: Mutex<Ballots>,
-    pub poll: watch::Sender<Option<Poll>>,
-    /// The start of the read of this node that has ended last.
-    pub reads: watch::Sender<BootTime>,
-    /// Whether a lookup has arrived since the last poll.
-    pub has_lookups: AtomicBool,
-    /// Of the confirmations that were sent to relays since one last succeeded.
-    pub first_unanswered_call_at: Mutex<Option<BootTime>>,
-    /// The polls that have started since the index store or a relay last answered one.
-    pub unanswered_poll_count: AtomicU32,
-    /// Held by the one request that waits during an outage.
-    pub outage_trial: Semaphore,
+    pub requests: WaitingRequests,
+    pub votes: Votes,
     pub repair_requested: Notify,
     unleased_seconds: Counter,
     unleased_time_counted_until: ArcSwap<BootTime>,
@@ -176,33 +146,20 @@ impl HeadWatcher {
             context,
             index: index.to_owned(),
             path: build_head_path(index),
-            view: ArcSwapOption::empty(),
+            state: ArcSwap::default(),
             last_seen: watch::Sender::default(),
             disk_loaded: CancellationToken::new(),
             local_proofs: Mutex::default(),
             was_reported,
             succession: Mutex::default(),
             discontinuity_count: AtomicU64::default(),
-            last_read: Mutex::default(),
-            unwritable_head: Mutex::default(),
-            read_error: Mutex::default(),
             check_requested: Notify::new(),
             is_held: watch::Sender::new(true),
             is_suspended: watch::Sender::new(false),
-            state: watch::Sender::default(),
+            versions: watch::Sender::default(),
             stored_head: watch::Sender::default(),
-            observations: watch::Sender::default(),
-            witness_waiters: Mutex::default(),
-            latest_arrival: watch::Sender::default(),
-            latest_call_arrival: Mutex::default(),
-            latest_collection: watch::Sender::default(),
-            ballots: Mutex::default(),
-            poll: watch::Sender::default(),
-            reads: watch::Sender::default(),
-            has_lookups: AtomicBool::default(),
-            first_unanswered_call_at: Mutex::default(),
-            unanswered_poll_count: AtomicU32::default(),
-            outage_trial: Semaphore::new(1),
+            requests: WaitingRequests::default(),
+            votes: Votes::default(),
             repair_requested: Notify::new(),
             unleased_seconds: UNLEASED_SECONDS.with_label_values(&[index]),
             unleased_time_counted_until: ArcSwap::default(),
@@ -222,9 +179,7 @@ impl HeadWatcher {
         let Some(checked) = self.0.get_checked_view() else {
             return VersionChoice::Unknown;
         };
-        if !self.0.has_lookups.load(Ordering::Relaxed) {
-            self.0.has_lookups.store(true, Ordering::Relaxed);
-        }
+        self.0.requests.record_lookup();
         let now = self.0.context.now();
         let choice = if self.0.context.trusts_clocks() {
             checked.get_servable_version(now).map(VersionChoice::Leased)
@@ -280,28 +235,16 @@ impl HeadWatcher {
     /// Returns the refusal of an index whose head cannot be read, or that is held and has a version
     /// to answer with.
     pub fn get_hold_error(&self) -> Option<ClusterError> {
-        let now = self.0.context.now();
-        let is_unconfirmed = match self.0.get_checked_view() {
-            Some(checked) => {
-                checked.is_in_gap(now)
-                    && self
-                        .0
-                        .last_read
-                        .lock()
-                        .is_none_or(|(_, started_at)| now > started_at + MAX_UNCONFIRMED_TIME)
-            }
-            None => now > self.0.started_at + MAX_UNCONFIRMED_TIME,
-        };
-        match is_unconfirmed {
+        let state = self.0.get_state();
+        match state.is_unconfirmed(self.0.started_at, self.0.context.now()) {
             true => Some(self.0.build_unavailable_error()),
             false => self.0.get_held_view().map(|_| self.build_held_error()),
         }
     }
 
-    /// Returns whether the index store has left several polls unanswered, so that a lookup is unlikely
-    /// to be confirmed and should read no data before it is. Lock-free.
-    pub fn is_store_silent(&self) -> bool {
-        self.0.is_store_silent()
+    /// Lock-free.
+    pub fn get_phase(&self) -> Phase {
+        self.0.get_phase()
     }
 
     fn build_held_error(&self) -> ClusterError {
@@ -383,7 +326,7 @@ impl HeadWatcher {
     }
 
     pub fn subscribe(&self) -> watch::Receiver<Option<HeadState>> {
-        self.0.state.subscribe()
+        self.0.versions.subscribe()
     }
 
     /// Returns the lag of an answer at `version`.
@@ -459,8 +402,12 @@ impl HeadTracker {
         });
     }
 
+    pub fn get_state(&self) -> Guard<Arc<TrackerState>> {
+        self.state.load()
+    }
+
     pub fn get_checked_view(&self) -> Option<CheckedView> {
-        self.view.load().as_deref().copied()
+        self.get_state().checked
     }
 
     pub fn get_view(&self) -> Option<HeadView> {
@@ -468,22 +415,19 @@ impl HeadTracker {
     }
 
     pub fn is_held(&self) -> bool {
-        self.get_checked_view()
-            .is_none_or(|checked| checked.held_since.is_some())
+        self.get_state().is_held()
     }
 
-    pub fn is_store_silent(&self) -> bool {
-        self.unanswered_poll_count.load(Ordering::Relaxed) >= SILENT_POLL_COUNT
+    pub fn get_phase(&self) -> Phase {
+        self.get_state().decide_phase(|| self.context.now())
     }
 
-    pub fn is_store_unavailable(&self) -> bool {
-        let is_in_gap = |checked: CheckedView| checked.is_in_gap(self.context.now());
-        self.unanswered_poll_count.load(Ordering::Relaxed) >= UNAVAILABLE_POLL_COUNT
-            && self.get_checked_view().is_none_or(is_in_gap)
+    pub fn record_event(&self, event: &StoreEvent) {
+        self.state.rcu(|state| state.apply_event(event));
     }
 
     pub fn build_unavailable_error(&self) -> ClusterError {
-        let cause = match self.read_error.lock().clone() {
+        let cause = match self.get_state().get_read_error().cloned() {
             Some(error @ ClusterError::Incompatible { .. }) => return error,
             Some(error) => error.to_string(),
             None => "the index store does not answer".into(),
@@ -522,7 +466,7 @@ impl HeadTracker {
             }
             Some(merged)
         });
-        self.observations.send_replace(());
+        self.requests.observations.send_replace(());
         is_accepted
     }
 
@@ -532,12 +476,12 @@ impl HeadTracker {
         compute_next: impl Fn(Option<&CheckedView>) -> Option<CheckedView>,
     ) -> bool {
         let mut is_replaced = false;
-        self.view.rcu(|known| {
-            let next = compute_next(known.as_deref());
+        self.state.rcu(|state| {
+            let next = compute_next(state.checked.as_ref());
             is_replaced = next.is_some();
-            next.map(Arc::new).or_else(|| known.clone())
+            next.map_or_else(|| state.clone(), |next| state.replace_view(next).into())
         });
-        let is_state_changed = self.state.send_if_modified(|state| {
+        let is_state_changed = self.versions.send_if_modified(|state| {
             let latest = self.get_view().map(|view| view.observation.into());
             std::mem::replace(state, latest) != latest
         });

@@ -4,7 +4,7 @@ use std::hash::Hasher;
 use std::time::Duration;
 
 use futures::FutureExt;
-use lakeseek_cluster::{BootTime, ClusterError};
+use lakeseek_cluster::{BootTime, ClusterError, Phase};
 use lakeseek_test_support::determinism::check_seeds;
 use lakeseek_types::Roles;
 use tokio::time::{sleep, timeout};
@@ -148,7 +148,8 @@ fn an_outage_refuses_lookups_at_once_and_stops_the_confirmations() {
             sleep(Duration::from_millis(1)).await;
             trial = confirm().boxed();
         }
-        assert!(head.is_store_silent() && confirm().now_or_never().unwrap().is_err());
+        assert_eq!(head.get_phase(), Phase::StoreUnavailable);
+        assert!(confirm().now_or_never().unwrap().is_err());
         assert!(
             timeout(Duration::from_secs(2), trial)
                 .await
@@ -162,7 +163,8 @@ fn an_outage_refuses_lookups_at_once_and_stops_the_confirmations() {
         let traffic = std::mem::take(&mut *simulation.world.traffic.lock());
         assert!(traffic.head_reads_by_second.values().all(|it| *it < 60));
         conditions.lock().nodes_without_store.clear();
-        let has_recovered = |_: &Simulation| !head.is_store_silent();
+        let has_recovered =
+            |_: &Simulation| matches!(head.get_phase(), Phase::Held | Phase::Serving);
         simulation.wait_until("reply", 1, has_recovered).await;
     });
 }

@@ -127,6 +127,14 @@ fn versions_increase_across_a_restore_long_after_a_leader_had_a_fast_clock() {
 fn node_that_was_paused_through_a_restore_repeats_the_check() {
     run_scenario(async |simulation, _| {
         simulation.set_node_state(SERVING_NODE, ProcessState::Paused);
+        // The reply to a long poll could show it a later head, so that it rejects the backup.
+        let links = (0..SERVING_NODE).map(|node| (node, SERVING_NODE));
+        simulation
+            .world
+            .conditions
+            .lock()
+            .blocked_links
+            .extend(links);
         lose_served_versions(simulation).await;
         simulation.add_nodes(1, SERVE_ONLY);
         simulation.set_node_state(SERVING_NODE, ProcessState::Running);
