@@ -28,8 +28,8 @@ use crate::probe_memory::ProbeMemory;
 use crate::remote::{MAX_HEDGE_DELAY, RoundTripEstimate, probe_replicas};
 use crate::remote_cache::RemoteProbeCache;
 use crate::repair::{BlockReport, request_version_restore};
+use crate::replica_latencies::ReplicaLatencies;
 use crate::service::NodeResources;
-use crate::silent_replicas::SilentReplicas;
 
 /// How long a local probe may wait for the disk before a replica is asked as well. It allows for two
 /// rounds of reads from a network volume.
@@ -51,7 +51,7 @@ pub struct Prober {
     pub(crate) preload: PreloadChannel,
     pub(crate) round_trip: RoundTripEstimate,
     pub(crate) replica_hedges: HedgeBudget,
-    pub(crate) silent_replicas: SilentReplicas,
+    pub(crate) replica_latencies: ReplicaLatencies,
     disk_hedges: HedgeBudget,
     store_hedges: HedgeBudget,
     started_at: Instant,
@@ -78,7 +78,7 @@ impl Prober {
             preload: PreloadChannel::default(),
             round_trip: RoundTripEstimate::default(),
             replica_hedges: HedgeBudget::new(),
-            silent_replicas: SilentReplicas::default(),
+            replica_latencies: ReplicaLatencies::default(),
             disk_hedges: HedgeBudget::new(),
             store_hedges: HedgeBudget::new(),
             started_at: Instant::now(),

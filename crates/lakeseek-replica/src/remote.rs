@@ -162,8 +162,10 @@ pub(crate) async fn probe_replicas(
     replicas.rotate_left(rotation);
     replicas.sort_by_cached_key(|index| {
         let replica = &placement.members[*index];
-        let is_silent = prober.silent_replicas.is_silent(replica.id);
-        (is_silent, replica.zone != cluster.node().zone)
+        let is_in_other_zone = replica.zone != cluster.node().zone;
+        prober
+            .replica_latencies
+            .compute_rank(replica.id, is_in_other_zone)
     });
 
     let request = ProbeRequest {
@@ -217,9 +219,7 @@ async fn call_replica(
         false => CALL_TIMEOUT,
     };
     let context = &prober.resources.context;
-    if !is_large {
-        prober.silent_replicas.record_call(replica.id);
-    }
+    let timed_call = (!is_large).then(|| prober.replica_latencies.start_call(replica.id));
     let response = context
         .cluster
         .rpc()
@@ -227,8 +227,9 @@ async fn call_replica(
         .await
         .inspect_err(|error| tracing::debug!(%error, "a replica did not answer a probe"))
         .ok()?;
-    prober.silent_replicas.record_answer(replica.id);
-    if !is_large {
+    if let Some(mut call) = timed_call {
+        call.is_answered = true;
+        drop(call);
         prober.round_trip.record_sample(start.elapsed());
         return decode_response(&response);
     }
