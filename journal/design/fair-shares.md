@@ -22,6 +22,8 @@ I had assumed that the backfill's share of the CPU was the cause, and planned to
 
 A fresh huge page takes 10 ms on this virtual machine ([measured earlier](decode-scheduling.md#page-faults)), and no priority interrupts that. The emulator had the same faults in second 4, which had 1,981 late. So the heap's growth is the likely cause here, and backfills are not paced. Second 7 had 452 late without either, while other jobs used the generator's cores. Machines that keep their memory may show another cause.
 
+A later measurement, with 100,000 listeners on an idle machine, met the target in three runs of three: 99.1, 99.7 and 99.3% for the batches, and 99.4, 99.7 and 99.6% for the backfill. Nothing was changed for these plans, and the build before the [changes to hedging](hedging-on-busy-machines.md) had 99.5-99.7% in two runs. Its third had 84 and 90%, while the hypervisor took a third of the time. So the misses above were probably the machine's.
+
 ## Expired files
 
 A lookup that finds its file gone now waits for a later version. It gives up its permit meanwhile, and resumes on spare capacity. A file that is really lost must not make every lookup wait for its timeout. So a node remembers when it first missed each file, and refuses at once after a later catalog read has left the version unchanged. It also does if indexing is blocked or 30 s behind.

@@ -137,6 +137,8 @@ store's usual responses have ended, which costs about 0.02 requests. The tables 
 - Answers do not count towards the price while the node is saturated, and saturation suspends early
   hedges by the store's slow share (`overload.md`).
 
+[Hedging on busy machines](hedging-on-busy-machines.md) adds the hedges' own CPU time.
+
 ## The client's round trips
 
 Schedules concentrate their duplicates' arrivals just before the deadline, so each millisecond that a node

@@ -97,6 +97,14 @@ When shedding began, the whole backlog was refused, including lookups that had w
 shed, and the older backlog is answered. The number of answers is the same. On 12 two-core nodes, the p99
 of refusals was 100 ms at 1,650/s each and 48 ms at 3,300/s.
 
+## A network queue that others cause
+
+On real machines, late lookups waited 33 ms for admission while a third of the CPU was idle. A scan's burst delayed the network probe, so the limit fell to its minimum. That cannot shorten a queue of the scan's bytes.
+
+The network's delay now counts only if the demand exceeds 1.4 times that of the last calm seconds, or the queue has stood for a third of the last 10 s. A real overload of the link that builds up slowly is therefore answered up to 4 s later.
+
+Measured once, on one node at 1,200/s of `main`, behind a link of 2 Gbit/s on which another program kept a queue of 12 ms for three times 1.5 s: 2,248 refusals before, and 178 after. 15% of the lookups were late in both, by the link's own delay. That first version let each burst lower the usual demand; the fix has only a unit test.
+
 ## A node that returns
 
 After a pause, a node got more than its share at once: its reported utilization was lower than that of

@@ -14,7 +14,7 @@ At 96% of the unhedged demand, 31% of the lookups were refused, with a p99 of 2.
 
 I first gave a control to every directory with eight throttled responses. The benchmark has a few dozen directories under one limit, so each control saw too few responses to react. Comparing a directory with the others cut the throttled GETs of a run from 21,900 to 8,000 (measured).
 
-## The control
+## The first control
 
 Simulated (`throttling/simulation.rs`): 4 nodes, 4,800 lookups/s of two reads, 30 s at 96%. The ideal is 4%, less the second of rate that the store has saved up.
 
@@ -40,7 +40,7 @@ An integral control has a worse failure. If another job causes the throttling, r
 
 At 0.2%, all hedges remain. A limit on one key range of many sparse directories is not found, unless it throttles 30% of the bucket's requests. Its lookups then fail after their retries.
 
-## Result
+## Its result
 
 Measured with `bench main --nodes 3 --rate 2400 --fault-plan store-throttling`, for 20 s, on a shared machine, one run each.
 
@@ -54,4 +54,35 @@ Measured with `bench main --nodes 3 --rate 2400 --fault-plan store-throttling`, 
 
 In the second and third, clients dropped a third of those lookups themselves, because they narrowed their window for the whole node. That also hit other prefixes, so they no longer do. The fourth run then showed a cycle of 5 s: refusals overshot, the store saved up rate, the silence looked like the end of the limit, and hedges used the savings. The last step of the control is against that. Indexing reads use the same limit, and are not controlled.
 
-**The targets of 6%, and of 60 ms for every refusal, are missed.** Refusals still come in waves of about 5 s, of up to 20%, with seconds of none between them. Over 1% of the refusals are slow, probably those of lookups that use up their retries at the start of a wave. The simulation has neither slow responses nor indexing reads, and shows 4%.
+**It missed the targets of 6%, and of 60 ms for every refusal.** Refusals still came in waves of about 5 s, of up to 20%, with seconds of none between them. Over 1% of the refusals are slow, probably those of lookups that use up their retries at the start of a wave. The simulation has neither slow responses nor indexing reads, and shows 4%.
+
+## One refusal for each retry
+
+A trace showed the waves' cause. Refusals began at 30% throttled, wound up to 25%, and took 2 s to fall. The store saved up that rate and went silent, so the control fell below zero and started over.
+
+The control is now a conservation rule: **each throttled response refuses one new read**, so the node sends exactly its demand, and refuses exactly the shortfall. Every 500 ms it also admits only 2% more than the store accepted, which saves most retries. A throttled request is not retried while its duplicate is pending.
+
+| Simulated, 30 s | Refused | In the worst second | After their retries |
+|---|---|---|---|
+| 96%, on 4 and on 48 nodes | 4.6; 4.1% | 8.8; 11.2% | 0 |
+| 10%, on 48 nodes | 89.4% | 95.5% | 0.6%, from 12% |
+| 110% | 0.4%, from 0.2% | 2.9% | 0 |
+| 50% at any rate | 59%, from 56% | 88% | 1.2% |
+| 1-20% at any rate, after a second of 100% | Until 11-14 s | | 1.0% |
+
+The test has its original bounds again, or tighter ones, and ten throttled responses in a row suspend hedges at once, as in 0.3.2.
+
+| What failed | Fix |
+|---|---|
+| Owing reads from the first response. At 110%, the hedges in flight had 0.9% refused | None is owed for 100 ms |
+| Admitting everything after periods without effect. At 10%, noise looked like that, and 10-25% failed late | The share rises by what it fell, and a *higher* throttled share counts as an effect too |
+| Rising only while nothing is throttled. A background of 1% kept 58% refused after an outage | The rise grows with the cube of the time for which the throttled share is flat |
+
+That alone still refused 5.4, 7.3 and 6.8% on an idle machine, against 7.2, 8.4 and 6.6% before, with a p99 of 131-144 ms for the refusals (measured, 16 s of throttling). I looked for exhausted retries, but the nodes' counters showed that every refusal preceded its reads. **The clients were the cause.** Without the nodes' hedges, 2% of lookups are slow. The clients repeated those on another node after 110 ms, which added 2% to the demand, and a refusal of the copy ended the lookup. They now wait 18 delays while the store throttles.
+
+| Measured, shared machine, `main --nodes 3 --rate 2400` | Refused | p99 of refusals | Timely |
+|---|---|---|---|
+| 40 s of throttling, three runs | 5.5, 4.9, 5.4% | 23, 28, 25 ms | 89, 90, 88% |
+| 16 s, two runs | 6.0, 3.7% | 46, 37 ms | 83, 91% |
+
+Both targets are met, the second at the 99th percentile. The rest above 4% is probably indexing, whose reads take 0.8% of the limit, and the error of the limit itself, which comes from a sample of the demand. The price is that those slow lookups take 200-1,000 ms.
