@@ -1,8 +1,10 @@
 //! Turns one data file into entries, in one pass over its bytes.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
+use arrow::compute::take_arrays;
 use arrow::error::ArrowError;
 use bytes::Bytes;
 use lakeseek_index::SegmentBuilder;
@@ -17,7 +19,7 @@ use tokio::task::yield_now;
 
 use super::clustering::KeyOrderSample;
 use super::fingerprint::ContentHasher;
-use super::grouping::RowGrouper;
+use super::grouping::{RowGrouper, find_key_runs};
 use super::key_shard::widen_shard;
 use super::run_buffer::BufferedRowGroup;
 use super::run_sorter::RunSorter;
@@ -297,7 +299,10 @@ impl FileIndexer<'_> {
         }
         let part_count = self.sink.context.definition.key.part_count();
         let (key_arrays, other_arrays) = batch.columns().split_at(part_count);
-        let distinct_keys = drop_repeated_key(key_arrays);
+        let describe = |error: ArrowError| TaskError::in_file(path, error);
+        let key_runs = find_key_runs(key_arrays).map_err(describe)?;
+        let distinct_keys =
+            drop_repeated_keys(key_arrays, key_runs.as_deref()).map_err(describe)?;
         if let Some(sample) = &mut self.key_order {
             sample
                 .add_keys(&distinct_keys)
@@ -311,23 +316,33 @@ impl FileIndexer<'_> {
             order_values.add_values(&other_arrays[0]);
         }
         self.grouper
-            .add_batch(sorter, &batch)
+            .add_batch(sorter, &batch, key_runs)
             .map_err(|error| TaskError::in_file(path, error))?;
         Ok(key_arrays.into())
     }
 }
 
-/// Returns only the first of `keys` if all are equal, as in most row groups of a long history.
-fn drop_repeated_key(keys: &[ArrayRef]) -> PerKeyPart<ArrayRef> {
+/// Returns only the first row of each of `key_runs`, if that removes most rows. Without those, does
+/// so if all keys are equal, as in most row groups of a long history.
+fn drop_repeated_keys(
+    keys: &[ArrayRef],
+    key_runs: Option<&[Range<usize>]>,
+) -> Result<PerKeyPart<ArrayRef>, ArrowError> {
     let has_one_key = |columns: KeyColumns| {
         columns
             .get(0)
             .is_some_and(|key| columns.contains_only(&key))
     };
-    match keys[0].len() > 1 && KeyColumns::new(keys).is_ok_and(has_one_key) {
-        true => keys.iter().map(|part| part.slice(0, 1)).collect(),
-        false => keys.into(),
-    }
+    Ok(match key_runs {
+        Some(runs) if 2 * runs.len() < keys[0].len() => {
+            let starts = UInt32Array::from_iter_values(runs.iter().map(|run| run.start as u32));
+            take_arrays(keys, &starts, None)?.into()
+        }
+        None if keys[0].len() > 1 && KeyColumns::new(keys).is_ok_and(has_one_key) => {
+            keys.iter().map(|part| part.slice(0, 1)).collect()
+        }
+        _ => keys.into(),
+    })
 }
 
 /// Returns whether `keys` are in each of 64 shards. No proven bucket of such a file excludes a shard,

@@ -9,8 +9,11 @@
 use std::iter::Peekable;
 use std::ops::Range;
 
+use anyhow::Context;
 use arrow::array::{Array, ArrayRef, Int64Array, RecordBatch};
 use arrow::compute::partition;
+use arrow::datatypes::DataType;
+use arrow::error::ArrowError;
 use lakeseek_types::{Entry, KeyColumn, KeyColumns, OrderBounds, Sums, read_order_values};
 use roaring::RoaringTreemap;
 
@@ -20,6 +23,19 @@ use super::run_sorter::{MAX_RUN_ROW_COUNT, Run, RunSorter, SortedPartition};
 const MIN_SPLIT_ROW_COUNT: u64 = 256;
 /// The approximate memory of one column's sum.
 const SUM_BYTES: usize = 56;
+
+/// Returns the ranges of equal keys. Returns `None` for one integer column without nulls, whose
+/// values are cheaper to compare in each pass.
+pub(super) fn find_key_runs(keys: &[ArrayRef]) -> Result<Option<Vec<Range<usize>>>, ArrowError> {
+    let is_integer = matches!(
+        keys[0].data_type(),
+        DataType::Int32 | DataType::Int64 | DataType::Date32
+    );
+    match keys.len() == 1 && is_integer && keys[0].null_count() == 0 {
+        true => Ok(None),
+        false => Ok(Some(partition(keys)?.ranges())),
+    }
+}
 
 /// Splits the batches of one file into runs, in file order.
 pub(super) struct RowGrouper<'a> {
@@ -59,7 +75,13 @@ impl<'a> RowGrouper<'a> {
     }
 
     /// Adds the runs of `batch`, which holds the key columns, the order column if any, and the sum columns.
-    pub fn add_batch(&mut self, sorter: &mut RunSorter, batch: &RecordBatch) -> anyhow::Result<()> {
+    /// `key_runs` is the result of [`find_key_runs`].
+    pub fn add_batch(
+        &mut self,
+        sorter: &mut RunSorter,
+        batch: &RecordBatch,
+        key_runs: Option<Vec<Range<usize>>>,
+    ) -> anyhow::Result<()> {
         let (key_arrays, other_arrays) = batch.columns().split_at(self.key_part_count);
         let keys = KeyColumns::new(key_arrays)?;
         let order_values = self
@@ -69,8 +91,8 @@ impl<'a> RowGrouper<'a> {
         let sum_columns = &other_arrays[usize::from(self.has_order_column)..];
         self.sum_column_count = sum_columns.len();
         let columns = (order_values.as_ref(), sum_columns);
-        match keys.parts() {
-            [KeyColumn::Integer(keys)] if keys.null_count() == 0 => {
+        match (keys.parts(), key_runs) {
+            ([KeyColumn::Integer(keys)], None) => {
                 let mut start = 0;
                 for run in keys.values().chunk_by(i64::eq) {
                     self.add_rows(
@@ -82,9 +104,9 @@ impl<'a> RowGrouper<'a> {
                     start += run.len();
                 }
             }
-            _ => {
+            (_, key_runs) => {
                 let mut buffer = Vec::new();
-                for rows in partition(key_arrays)?.ranges() {
+                for rows in key_runs.context("the key runs are missing")? {
                     if let Some(key) = keys.encode_key(rows.start, &mut buffer) {
                         self.add_rows(sorter, key, rows, columns)?;
                     }
@@ -287,7 +309,9 @@ mod tests {
                 ("order", values.clone()),
                 ("sum", values),
             ]);
-            grouper.add_batch(&mut sorter, &batch.unwrap()).unwrap();
+            let batch = batch.unwrap();
+            let key_runs = find_key_runs(&batch.columns()[..1]).unwrap();
+            grouper.add_batch(&mut sorter, &batch, key_runs).unwrap();
         }
         let mut entry = Entry::new(
             0,
