@@ -6,6 +6,7 @@ from typing import Any
 
 import pyarrow as pa
 import pyarrow.compute as pc
+import pyarrow.parquet as pq
 import pytest
 from harness.answers import list_paged_values
 from harness.cluster import Cluster, wait_until_blocked
@@ -22,6 +23,7 @@ from harness.composite_keys import (
 )
 from harness.delta_lake import DeltaLake, wait_for_version
 from harness.lake import Lake
+from harness.optimizer import OptimizedLake
 from harness.processes import run_command
 from harness.table_files import add_field_ids, commit_files, write_file, write_object
 from pyiceberg.manifest import DataFile, DataFileContent
@@ -138,6 +140,37 @@ def test_equality_deletes_on_all_or_some_parts(
                 assert_keys_are_served(cluster.nodes[0], rows, key_columns, index, selection)
 
 
+def test_equality_deletes_match_duckdb(optimized_lake: OptimizedLake, start_cluster: Any) -> None:
+    key_columns, rows = ["tenant_id", "signup_day"], generate_plays(1)
+    table = optimized_lake.create_table(schema=TENANT_SCHEMA)
+    table.append(rows)
+    cluster = start_cluster(build_config(optimized_lake, history={"key_columns": key_columns}))
+    for seed, columns in enumerate([key_columns[::-1], ["tenant_id"], ["signup_day"]]):
+        deletes = write_deletes(table, generate_plays(seed, 1, TENANTS), columns)
+        added = write_file(table, add_field_ids(table, generate_plays(seed, 100)))
+        commit_files(table, [deletes, added])
+        cluster.wait_for_snapshot(table)
+        expected = optimized_lake.read_with_duckdb().cast(TENANT_SCHEMA)
+        assert len(expected) < len(rows) + 100
+        assert_keys_are_served(cluster.nodes[0], rows := expected, key_columns)
+
+
+def test_a_member_in_an_import_and_as_a_partition_value(
+    tmp_path: Path, local_lake: Lake, start_cluster: Any
+) -> None:
+    table, rows = local_lake.create_table(schema=TENANT_SCHEMA), generate_plays(1)
+    pq.write_table(rows, tmp_path / "import.parquet")
+    table.add_files([str(tmp_path / "import.parquet")])
+    table.update_spec().add_field("user.id", "identity", "user_id").commit()
+    added = generate_plays(2)
+    commit_files(
+        table, [write_file(table, add_field_ids(table, added).drop_columns("user"), (1, (4,)))]
+    )
+    users = pa.array([{"id": 4}] * len(added), TENANT_SCHEMA.field("user").type)
+    expected = pa.concat_tables([rows, added.set_column(1, "user", users)])
+    assert_keys_are_served(start_cluster(build_config(local_lake)).nodes[0], expected)
+
+
 def test_delta_lake_table_partitioned_by_a_part(tmp_path: Path, start_cluster: Any) -> None:
     lake = DeltaLake(tmp_path)
     lake.write_rows(generate_plays(1, tenants=[None, "a", "ab", "a b"]), partition_by="tenant_id")
@@ -149,8 +182,12 @@ def test_delta_lake_table_partitioned_by_a_part(tmp_path: Path, start_cluster: A
     assert_indexes_are_served(cluster, pa.Table.from_pylist(lake.read_rows(), TENANT_SCHEMA))
 
 
-def test_large_row_groups_pages_and_summaries(local_lake: Lake, start_cluster: Any) -> None:
-    """Such row groups are read by page, and without the columns that the key implies."""
+@pytest.mark.parametrize("row_group_size", [40_000, 100])
+def test_long_histories_pages_and_summaries(
+    local_lake: Lake, start_cluster: Any, row_group_size: int
+) -> None:
+    """A large row group is read by page, without the columns that the key implies. Small ones form
+    runs."""
     table, rows = local_lake.create_table(schema=TENANT_SCHEMA), generate_plays(1, 40_000)
     user_ids = pc.struct_field(rows["user"], "id")
     order = pc.sort_indices(
@@ -158,6 +195,7 @@ def test_large_row_groups_pages_and_summaries(local_lake: Lake, start_cluster: A
         [("tenant", "ascending"), ("user", "ascending")],
     )
     options = {"data_page_size": 8_192, "use_dictionary": False, "compression": "none"}
+    options["row_group_size"] = row_group_size
     file = write_file(table, add_field_ids(table, rows.take(order)), writer_options=options)
     commit_files(table, [file])
     [node] = start_cluster(build_config(local_lake, history={"sum_columns": ["ms_played"]})).nodes

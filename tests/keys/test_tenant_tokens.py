@@ -5,9 +5,10 @@ from typing import Any
 
 import pytest
 from harness.composite_keys import TENANT_SCHEMA, build_config, generate_plays
+from harness.emulator import Emulator
 from harness.issuer import Issuer
 from harness.lake import Lake
-from harness.processes import run_command
+from harness.processes import run_command, wait_until
 
 INDEX = "/v1/indexes/history"
 USER_CLAIMS = {"tenant_id": "org", "user.id": "sub"}
@@ -61,6 +62,29 @@ def test_no_token_reads_another_tenant(
         status = node.send_get(INDEX, token=issuer.create_token(**claims)).json()
         assert (status["key_columns"], status["file_count"]) == (list(USER_CLAIMS), 0)
     assert send_lookups(["ab", 1], org="ab", sub=None) == {403}
+
+
+def test_a_forwarded_lookup_keeps_its_claims(
+    lake: Lake, emulator: Emulator, start_cluster: Any, issuer: Issuer
+) -> None:
+    lake.create_table(schema=TENANT_SCHEMA).append(generate_plays(1))
+    section = build_section(issuer, key_claims={"tenant_id": "org"})
+    config = build_config(lake) | {"auth": {"jwt": [section]}}
+    cluster, token = start_cluster(config), issuer.create_token(org="ab")
+    # The second node cannot read the index, so it has no answer of its own.
+    emulator.add_fault(
+        {"type": "error", "status": 403}, prefix="index/store/indexes/", access_key_id="second"
+    )
+    storage = config["storage"] | {"access_key_id": "second", "secret_access_key": "dummy"}
+    cluster.config_path = cluster.directory / "second.toml"
+    cluster.write_config(config | {"storage": storage})
+    node = cluster.add_node("--roles", "serve")
+    wait_until(lambda: node.send_get(f"{INDEX}/rows", token=token, key=["ab", 1]).ok, "an answer")
+    expected = cluster.nodes[0].get_rows(["ab", 1], token=token)["rows"]
+    assert node.get_rows(["ab", 1], token=token)["rows"] == expected != []
+    assert node.send_get(f"{INDEX}/rows", token=token, key=["a", 1]).status_code == 403
+    body = {"keys": [["ab", 1], ["a", 1]]}
+    assert node.send_request("POST", f"{INDEX}/rows:batch", token, json=body).status_code == 403
 
 
 @pytest.mark.parametrize(

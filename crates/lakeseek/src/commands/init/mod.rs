@@ -138,7 +138,8 @@ pub async fn run(mut arguments: Arguments) -> anyhow::Result<()> {
         true => println!("\nRunning nodes reload the file. Then:"),
         false => println!("\nNext:\n  lakeseek serve --config {path}"),
     }
-    println!("  lakeseek get {} KEY", index.name);
+    let placeholders = " KEY".repeat(index.key_columns.len());
+    println!("  lakeseek get {}{placeholders}", index.name);
     Ok(())
 }
 
