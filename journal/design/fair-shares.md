@@ -35,6 +35,15 @@ A lookup that finds its file gone now waits for a later version. It gives up its
 
 **The target of no refusal is missed.** Indexing the whole table and publishing it took about 6 s, which exceeds the timeout of 5 s. The waiting lookups also hold the one client's 256 connections to each node, so most refusals are `overloaded`, and lookups that need no expired file wait too. Asking the leader to poll at once would save half a second on average, and was not built.
 
+[Paced scans](background-transfers.md) then made that worse: they protected lookups that were waiting for them. A waiting lookup now lifts its node's pacing, and the backlog that follows is [not shed](index-store-outage.md#the-backlog-after-an-outage). The two were measured together, in one run each of debug builds on a shared machine, with `--listeners 30000 --rate 600`.
+
+| Build | Until the new version was served | Refused |
+|---|---|---|
+| With paced scans | 9.5 s | 39% |
+| With both changes | 5.4 s | 3.7%, all in the first second |
+
+What is refused is the time by which the poll, the scan and the 2.1 s of the publication exceed the timeout. No setting bounds that: these three cores take 17 s to scan the default table of `main`, and a lookup cannot be answered from files that no version has indexed. A table must keep its old files for longer than its largest rewrite takes to index.
+
 ## The share of late lookups
 
 `late_percent` is the constraint of the [miss price](hedging.md).

@@ -53,6 +53,23 @@ Measured with `bench main --nodes 3 --rate 2400 --fault-plan index-store-outage`
 
 A lookup that waits can still be answered if the outage is short, so the early refusal was dropped.
 
+### The backlog after an outage
+
+With `--rate 2400`, one run refused 60% of those 10 s, and also in the 3 s after the store had returned. A client has 256 connections to a node, so most waiting lookups are in its queue. They reach the node as a burst of new ones, which it shed. Now nothing is shed for 5 s after a stall.
+
+| Refused, of the 10 s | Before | After |
+|---|---|---|
+| 600 lookups/s | 4.7% | 8.0% |
+| 1,100 lookups/s | 11.4, 22.5% | 14.8, 13.0% |
+
+These are single alternating runs of debug builds with `--listeners 30000`, on a shared machine. **They show no gain beyond the noise.** The run that refused 22.5% is the only one with refusals after the outage, and no optimized build was measured at 2,400/s.
+
+What is left is the timeout. Leases last 0.8-1.8 s into the outage, and the hold after it took 48-140 ms. So the lookups of about the next second wait over 5 s, which is 5-15% of the 10 s (computed). A caller whose `timeout_ms` is 8,000 outlasts that wait.
+
+From 9.5 s into an outage, 184 of 200 lookups on three nodes were refused within 60 ms, with a median of 6 ms (measured). The others were the one lookup at a time that waits.
+
+The store's client repeats a failed read five times, so confirmations multiplied the requests to a throttled prefix. They now pause for 30 ms after a failure. With [voters](voters.md), a cluster on S3 rarely makes them.
+
 ## Reads of the head
 
 A `Date` cannot confirm the last second before an activation, in which each of up to 32 nodes read the head 100 times. On 24 nodes, whose share of a prefix's limit is 550 a second, those reads were throttled, and every publication made half of a second's lookups late (measured). Now one node in eight reads for the others. The witness is the same, a read that starts after the call, so the model is too.

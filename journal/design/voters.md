@@ -65,10 +65,13 @@ Simulated (`tests/simulation/voters.rs`): three zones, 500 lookups/s a node, rou
 | 240 | The leader's zone freezes | 262, 0 | 8.84, 0.13 | 1,878, 797 |
 | 240 | Messages of a sixth of the nodes take up to 100 ms | 189, 89 | 4.54, 1.24 | 3,176, 1,279 |
 
-The last row includes the slow nodes' own lookups. Without them, none is late at 24 or 48 nodes. Index GETs for each lookup are 0.014-0.018, and calls 0.2-0.3, at 6 to 96 nodes.
+The last row includes the slow nodes' own lookups. Without them, none is late, and the wait is 0.15 ms. Index GETs for each lookup are 0.014-0.018, and calls 0.2-0.3, at 6 to 96 nodes.
+
+On 15 real machines under commits, the confirmation's part of a late lookup fell from 6.6 to 1.2 ms (measured, one run each, and the second build had other changes too).
 
 ## Cost
 
+- A voter that shuts down first casts its vote, which takes up to 2 s. Otherwise two quick restarts could remove two of three voters.
 - If most voters fail within the 2 s of a publication, lookups wait up to 4.3 s (simulated), where the leader's failure cost 0.25 s. With two zones, one of them has the majority.
 - A node that reaches the store but no peer waits for 1.4 s of each publication, or 2.1 s without `Date` headers, and formerly up to 0.7 s (computed).
 - Two nodes have no voters, because either's failure would cost that wait. They, and a cluster with a node of release 0.3.2, keep the earlier rules, so that code stays.

@@ -31,7 +31,8 @@ def local_table(local_lake: Lake) -> Table:
 
 def replace_directory(directory: Path, backup: Path) -> None:
     shutil.rmtree(directory)
-    shutil.copytree(backup, directory)
+    # A paused writer would commit the empty copy of its staged file, whose name has a `#`.
+    shutil.copytree(backup, directory, ignore=shutil.ignore_patterns("*#*"))
 
 
 def assert_index_is_held(node: Node) -> None:

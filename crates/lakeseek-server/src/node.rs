@@ -141,6 +141,7 @@ async fn serve_until_signal(
             tracing::warn!("cannot announce the departure; peers will detect it");
         }
         drain.wait_for_callers(context.config.drain_delay).await;
+        let _ = tokio::time::timeout(LEAVE_TIMEOUT, wait_for_votes(&api)).await;
     };
     serve_connections(listener, tls, api.clone(), leave_on_signal).await;
     stop_tracing().await;
@@ -160,8 +161,14 @@ async fn serve_until_signal(
     Ok(())
 }
 
-/// Another node may activate a pending version only later than its publisher, and every lookup in the
-/// cluster would wait for that.
+async fn wait_for_votes(api: &SharedApi) {
+    for index in api.load_full().indexes.values() {
+        index.service.head.wait_for_own_vote().await;
+    }
+}
+
+/// Another node may activate a pending version only later than its publisher. If it has no voters,
+/// every lookup in the cluster would wait for that.
 async fn wait_for_activations(api: &SharedApi) {
     for index in api.load_full().indexes.values() {
         let mut heads = index.service.head.subscribe();

@@ -98,6 +98,15 @@ pub(super) struct Votes {
 }
 
 impl HeadWatcher {
+    /// Waits until no pending version needs this process's vote. A restart loses that vote, and a
+    /// rolling one could otherwise remove a majority.
+    pub async fn wait_for_own_vote(&self) {
+        let mut versions = self.subscribe();
+        if self.0.get_undecided_head().is_some() && self.0.votes.ballots.lock().has_open_ballot() {
+            let _ = versions.changed().await;
+        }
+    }
+
     pub(crate) async fn answer_vote_request(
         &self,
         request: VoteRequest,

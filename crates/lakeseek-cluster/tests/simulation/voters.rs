@@ -8,7 +8,7 @@ use tokio::time::sleep;
 
 use crate::activation::wait_for_proposal;
 use crate::executor::ProcessState;
-use crate::nodes::Simulation;
+use crate::nodes::{INDEX, Simulation};
 use crate::world::NodeIndex;
 
 const ZONE_COUNT: usize = 3;
@@ -144,6 +144,29 @@ fn proposal_is_activated_without_a_majority_of_its_voters() {
     let longest_wait = (0..12).map(lose_majority_of_voters).max().unwrap();
     println!("lookups wait for up to {longest_wait:?}");
     assert!(longest_wait < Duration::from_secs(5));
+}
+
+#[test]
+fn voters_that_stop_in_turn_first_cast_their_votes() {
+    for seed in 0..6 {
+        Simulation::run(seed, async |simulation| {
+            simulation.workload.choose_witnesses(seed);
+            simulation.add_nodes(4, Roles::ALL);
+            simulation.wait_until_stable().await;
+            wait_for_proposal(simulation).await;
+            for node in 0..3 {
+                let head = simulation.get_cluster(node).open_head(INDEX);
+                sleep(Duration::from_millis(500)).await;
+                head.wait_for_own_vote().await;
+                simulation.kill_node(node);
+            }
+            sleep(Duration::from_secs(5)).await;
+            let lookups = &simulation.world.auditor.lock().lookups;
+            let longest_wait = lookups.confirmation_latencies.iter().max().unwrap();
+            assert_eq!(lookups.refusal_count, 0);
+            assert!(*longest_wait < Duration::from_secs(1), "{longest_wait:?}");
+        });
+    }
 }
 
 #[test]
