@@ -17,6 +17,7 @@ mod error;
 mod leader;
 mod ledger;
 mod node;
+mod position_copies;
 mod sort_columns;
 mod status;
 mod step;

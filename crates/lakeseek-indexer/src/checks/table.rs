@@ -13,8 +13,8 @@ use super::{CheckError, retry_check};
 use crate::config::IndexConfig;
 use crate::definition::{check_index_location, describe_overlap, resolve_definition};
 use crate::error::IndexingError;
+use crate::leader::included::{check_budget, exclude_oversized_columns, list_sample_tasks};
 use crate::sort_columns::StoredColumns;
-use crate::step::included::{check_budget, exclude_oversized_columns, list_sample_tasks};
 
 pub struct TableCheck {
     pub index: IndexConfig,

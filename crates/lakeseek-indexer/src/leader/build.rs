@@ -20,20 +20,22 @@ use crate::config::RollbackPolicy;
 use crate::error::Result;
 use crate::leader::backfill::choose_bucket_view;
 use crate::leader::build_state::BuildState;
-use crate::leader::publication::IndexWriter;
-use crate::leader::reindexing::{ReindexingPlanner, ReindexingProgress};
-use crate::leader::table_poll::TablePoll;
-use crate::step::covering::CoveringPlan;
-use crate::step::failures::RetrySchedule;
-use crate::step::included::{
+use crate::leader::failures::RetrySchedule;
+use crate::leader::included::{
     check_budget, list_sample_tasks, plan_removal_scans, sample_value_share,
 };
-use crate::step::purging::{PurgePlan, PurgeSchedule, compute_delete_timeout};
+use crate::leader::publication::IndexWriter;
+use crate::leader::purging::{PurgeSchedule, compute_delete_timeout};
+use crate::leader::reindexing::ReindexingPlanner;
+use crate::leader::table_poll::TablePoll;
 use crate::step::withholding::{WithholdingPlan, WithholdingPlanner};
-use crate::step::{StepCounters, StepOutput, StepPlan, has_all_deltas, run_step};
+use crate::step::{
+    ReindexingProgress, StepCounters, StepOutput, StepPlan, has_all_deltas, run_step,
+};
 use crate::tasks::batch::{
     BuildBase, DeleteBase, TaskContext, estimate_cost_bytes, split_into_batches, sum_added_bytes,
 };
+use crate::tasks::covering::CoveringPlan;
 use crate::tasks::schedule::Urgency;
 
 const MAX_OUTDATED_STEP_FAILURES: u32 = 16;
@@ -198,7 +200,12 @@ impl Build {
             let copies = writer.position_copies.clone();
             let (reader, tracker) = (writer.table_reader.clone(), self.tracker.clone());
             let step = copies
-                .copy_deletes(reader, tracker, plan.clone())
+                .copy_deletes(
+                    reader,
+                    tracker,
+                    plan.tracker_change.clone(),
+                    !plan.retried_tasks.is_empty(),
+                )
                 .then(|()| step);
             RunningStep {
                 task: AbortOnDropHandle::new(tokio::spawn(step)),
@@ -481,7 +488,7 @@ impl Build {
         let (version, _) = writer.allocate_version(0).await?;
         let change = self.tracker.build_empty_change();
         let plan = self.assemble_plan(writer, poll, change, &Retries::default(), version)?;
-        let purge = Some(PurgePlan::new(&self.state));
+        let purge = Some(self.state.plan_purge());
         self.adopt_plan(writer, StepPlan { purge, ..plan }).await
     }
 

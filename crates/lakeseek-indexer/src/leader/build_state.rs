@@ -19,10 +19,10 @@ use crate::IndexConfig;
 use crate::error::Result;
 use crate::leader::publication::IndexWriter;
 use crate::status::get_unix_time_ms;
-use crate::step::covering::compute_budget_bytes;
-use crate::step::failures::TaskFailure;
 use crate::step::{StepOutput, StepPlan};
 use crate::tasks::batch::sum_added_bytes;
+use crate::tasks::covering::compute_budget_bytes;
+use crate::tasks::failure::TaskFailure;
 
 /// The changes since the parent version.
 #[derive(Clone, Serialize, Deserialize)]

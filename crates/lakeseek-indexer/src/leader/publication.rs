@@ -22,9 +22,9 @@ use crate::config::MAX_SHARD_COUNT;
 use crate::error::Result;
 use crate::leader::build_state::BuildState;
 use crate::leader::tracker_store::{TrackerCopies, TrackerStore};
+use crate::position_copies::PositionCopies;
 use crate::status::{get_unix_time_ms, report_loading_replicas};
 use crate::step::StepPlan;
-use crate::step::position_copies::PositionCopies;
 use crate::tasks::dispatch::Dispatcher;
 use crate::{IndexHandle, IndexerContext};
 

@@ -22,6 +22,7 @@ use crate::leader::build::Build;
 use crate::leader::build_state::BuildState;
 use crate::leader::garbage::{self, GarbageCollector};
 use crate::leader::held_repair::repair_held_index;
+use crate::leader::included::exclude_oversized_columns;
 use crate::leader::publication::IndexWriter;
 use crate::leader::source_comparison::SourceComparison;
 use crate::leader::table_poll::{TableCheck, TablePoll, TablePoller};
@@ -32,8 +33,7 @@ use crate::leader::verification::{
 use crate::ledger::LedgerSession;
 use crate::sort_columns::SortColumnResolver;
 use crate::status::{StatusReport, report_failed_sessions};
-use crate::step::covering::compute_budget_bytes;
-use crate::step::included::exclude_oversized_columns;
+use crate::tasks::covering::compute_budget_bytes;
 use crate::tasks::dispatch::Dispatcher;
 use crate::{IndexHandle, IndexerContext};
 

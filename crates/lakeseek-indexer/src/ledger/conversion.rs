@@ -25,8 +25,8 @@ use super::{IndexLedger, LedgerLink};
 use crate::error::Result;
 use crate::leader::build_state::BuildState;
 use crate::leader::tracker_store::TrackerStore;
+use crate::position_copies::PositionCopies;
 use crate::status::get_unix_time_ms;
-use crate::step::position_copies::PositionCopies;
 
 /// An index whose newest version, if it has one, is of a release up to 0.3.2.
 struct EarlierIndex {

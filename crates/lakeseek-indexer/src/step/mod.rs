@@ -4,12 +4,8 @@
 //! of the leader. Each stored state is complete in itself, so a late write by a deposed leader can
 //! lose progress but cannot list a record twice.
 
-pub(crate) mod covering;
 pub(crate) mod delta_copy;
-pub(crate) mod failures;
-pub(crate) mod included;
 pub(crate) mod partitioning;
-pub(crate) mod position_copies;
 pub(crate) mod purging;
 pub(crate) mod withholding;
 
@@ -25,8 +21,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use lakeseek_cluster::BootTime;
 use lakeseek_index::{Segment, SegmentRef, combine_segments};
 use lakeseek_metadata::{
-    CoveredFiles, FileIdSet, GenerationPaths, LedgerPosition, SnapshotRef, StoredFormat,
-    read_intact_object, v1, write_object,
+    Audit, CoveredFiles, FileIdSet, GenerationPaths, LedgerPosition, SnapshotRef, StoredFormat,
+    UnreadableFile, read_intact_object, v1, write_object,
 };
 use lakeseek_source::{FileExtent, FileTask, TaskId};
 use lakeseek_storage::Storage;
@@ -39,12 +35,8 @@ use tokio::time::Instant;
 
 use crate::Thresholds;
 use crate::error::{Result, TaskError};
-use crate::leader::reindexing::ReindexingProgress;
 use crate::step::delta_copy::DeltaCopy;
-use crate::step::failures::TaskFailure;
-use crate::step::partitioning::{
-    MergeGroup, MergeRequest, estimate_merge_workload, plan_merge_round,
-};
+use crate::step::partitioning::{MergeGroup, plan_merge_round};
 use crate::step::purging::PurgePlan;
 use crate::step::withholding::WithholdingPlan;
 use crate::tasks::batch::{
@@ -52,8 +44,9 @@ use crate::tasks::batch::{
     TaskContext, estimate_transfer_bytes, sum_added_bytes,
 };
 use crate::tasks::dispatch::Dispatcher;
+use crate::tasks::failure::TaskFailure;
+use crate::tasks::merge::{MergeRequest, estimate_merge_workload};
 use crate::tasks::schedule::{Schedule, Urgency};
-use crate::worker::store_delta;
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_INLINE_BYTES: usize = 8 << 20;
@@ -116,6 +109,19 @@ pub(crate) struct StepPlan {
     /// The last delta that this leader has combined from inline segments. A small commit has no other.
     #[serde(skip)]
     pub delta_copy: Mutex<Option<DeltaCopy>>,
+}
+
+/// What a step adds to `BuildState::reindexing`.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) enum ReindexingProgress {
+    #[default]
+    None,
+    Audit(Audit),
+    Repair {
+        next_file_id: FileId,
+        #[serde(default)]
+        unreadable_files: Vec<UnreadableFile>,
+    },
 }
 
 /// The stored results of some batches.
@@ -477,7 +483,11 @@ impl StepRun {
             let key_bytes = Segment::from_bytes(segment.0.clone())?.measure_largest_key_block();
             self.has_large_key |= key_bytes > MAX_COMBINED_KEY_BYTES;
             let bytes = segment.0.clone();
-            let delta = store_delta(&self.storage, &self.plan.context, segment).await?;
+            let delta = self
+                .plan
+                .context
+                .store_delta(&self.storage, segment)
+                .await?;
             self.output.deltas.push(delta.clone());
             *self.plan.delta_copy.lock() = Some(DeltaCopy { delta, bytes });
             self.inline_segments.clear();

@@ -8,16 +8,11 @@
 
 use std::collections::BTreeMap;
 
-use lakeseek_cluster::rpc::methods::MERGE_DELTAS_METHOD;
 use lakeseek_index::SegmentRef;
-use lakeseek_metadata::{GenerationPaths, SMALL_SEGMENT_BYTES};
-use lakeseek_types::{Shard, Version};
-use serde::{Deserialize, Serialize};
+use lakeseek_metadata::SMALL_SEGMENT_BYTES;
+use lakeseek_types::Shard;
 
 use crate::config::MAX_SHARD_COUNT;
-use crate::tasks::batch::TASK_OVERHEAD_BYTES;
-use crate::tasks::dispatch::WorkerRequest;
-use crate::tasks::schedule::Workload;
 
 /// Up to this many deltas of one range of shards are left for the replicas to merge.
 const MAX_UNMERGED_DELTA_COUNT: usize = 8;
@@ -28,53 +23,6 @@ const MIN_SLICE_BYTES: u64 = 256 << 10;
 /// Bounds the memory and the open files of one merge.
 const MAX_INPUT_COUNT: usize = 256;
 const MAX_OUTPUT_COUNT: u64 = 256;
-/// A merge downloads and uploads each byte.
-const TRANSFERS_PER_BYTE: u64 = 2;
-
-/// Asks a worker to store the records that `inputs` hold for `shard` as one delta.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct MergeRequest {
-    pub paths: GenerationPaths,
-    /// Names the output.
-    pub version: Version,
-    pub inputs: Vec<SegmentRef>,
-    pub shard: Shard,
-    /// Whether to move inline rows to value objects.
-    pub writes_values: bool,
-}
-
-impl WorkerRequest for MergeRequest {
-    const METHOD: u8 = MERGE_DELTAS_METHOD;
-    /// `None` if there is no such record.
-    type Output = Option<SegmentRef>;
-
-    /// Merging a byte takes about as long as indexing two bytes of Parquet.
-    fn estimate_cost_bytes(&self) -> u64 {
-        TASK_OVERHEAD_BYTES * self.inputs.len() as u64 + self.estimate_transfer_bytes()
-    }
-
-    fn estimate_transfer_bytes(&self) -> u64 {
-        let estimate_input = |input: &SegmentRef| {
-            let info = &input.info;
-            let slice_bytes = info.estimate_slice_bytes(self.shard);
-            let share = slice_bytes as f64 / info.size_bytes.max(1) as f64;
-            let value_bytes = (info.value_bytes as f64 * share) as u64;
-            TRANSFERS_PER_BYTE * (slice_bytes + value_bytes)
-        };
-        self.inputs.iter().map(estimate_input).sum()
-    }
-}
-
-/// Estimates the transfers of merges that replace all of `inputs`.
-pub(crate) fn estimate_merge_workload<'a>(
-    inputs: impl Iterator<Item = &'a SegmentRef>,
-) -> Workload {
-    let sizes = inputs.map(|input| input.info.size_bytes + input.info.value_bytes);
-    Workload {
-        total_bytes: TRANSFERS_PER_BYTE * sizes.sum::<u64>(),
-        max_request_bytes: 0,
-    }
-}
 
 /// Deltas to replace by one for each of `shards`, which are disjoint and hold all their keys.
 pub(crate) struct MergeGroup {
@@ -149,6 +97,7 @@ mod tests {
     use std::collections::HashSet;
 
     use lakeseek_index::SegmentInfo;
+    use lakeseek_metadata::GenerationPaths;
 
     use super::*;
 

@@ -14,14 +14,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::IndexerContext;
 use crate::status::get_unix_time_ms;
+use crate::tasks::batch::WithheldKeys;
 
 /// Leaves time to index the files again, to merge the shards, and to collect garbage.
 const DEADLINE_DIVISOR: u32 = 4;
 /// Bounds the groups of all records together, because every node reads them at every commit.
 const MAX_GROUP_COUNT: usize = 4096;
-
-/// By data file, the bounds of the keys whose rows are not indexed.
-pub(crate) type WithheldKeys = HashMap<FileId, Vec<FileExtent>>;
 
 /// What one step withholds.
 #[derive(Default, Serialize, Deserialize)]

@@ -6,17 +6,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use lakeseek_cluster::rpc::methods::RUN_BATCH_METHOD;
-use lakeseek_index::SegmentRef;
+use lakeseek_index::{SegmentInfo, SegmentRef};
 use lakeseek_metadata::{CoveredFiles, FileIdSet, GenerationPaths, IndexDefinition};
-use lakeseek_source::{FileFingerprint, FileScan, FileTask, TableSchema, ValueRange};
+use lakeseek_source::{FileExtent, FileFingerprint, FileScan, FileTask, TableSchema, ValueRange};
+use lakeseek_storage::{Storage, StorageError};
 use lakeseek_types::{FileId, Shard, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::step::covering::CoveringPlan;
-use crate::step::failures::TaskFailure;
-use crate::step::withholding::WithheldKeys;
 use crate::tasks::context_encoding::WorkerContext;
+use crate::tasks::covering::CoveringPlan;
 use crate::tasks::dispatch::{WorkerRequest, deserialize_later_field};
+use crate::tasks::failure::TaskFailure;
 
 /// The fixed cost of a task, in bytes of Parquet that take as long to index.
 pub(crate) const TASK_OVERHEAD_BYTES: u64 = 256 << 10;
@@ -34,6 +34,8 @@ const MIN_FINAL_BATCH_COST_BYTES: u64 = 128 << 20;
 const MAX_BATCH_COST_BYTES: u64 = 1 << 30;
 
 pub(crate) type Fingerprints = BTreeMap<FileId, FileFingerprint>;
+/// By data file, the bounds of the keys whose rows are not indexed.
+pub(crate) type WithheldKeys = HashMap<FileId, Vec<FileExtent>>;
 
 /// What all tasks of a step share.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,6 +47,20 @@ pub(crate) struct TaskContext {
     pub schema: Arc<TableSchema>,
     pub definition: IndexDefinition,
     pub covering: CoveringPlan,
+}
+
+impl TaskContext {
+    /// Writes `segment` as a new delta of the step.
+    pub async fn store_delta(
+        &self,
+        storage: &Storage,
+        segment: (Bytes, SegmentInfo),
+    ) -> Result<SegmentRef, StorageError> {
+        let (bytes, info) = segment;
+        let name = GenerationPaths::generate_spread_delta_name(self.version, &info);
+        storage.put(&self.paths.object_url(&name), bytes).await?;
+        Ok(SegmentRef { name, info })
+    }
 }
 
 #[derive(Serialize, Deserialize)]

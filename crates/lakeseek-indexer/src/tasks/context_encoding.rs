@@ -16,7 +16,7 @@ use serde::de::{DeserializeOwned, Error, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::batch::TaskContext;
-use crate::step::covering::CoveringPlan;
+use crate::tasks::covering::CoveringPlan;
 
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "TaskContext")]

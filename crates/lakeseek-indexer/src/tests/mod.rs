@@ -2,6 +2,7 @@
 
 mod auditor;
 mod backfill;
+mod layers;
 mod ledger;
 mod node;
 mod recovery;

@@ -9,8 +9,8 @@ use parking_lot::Mutex;
 use roaring::RoaringTreemap;
 
 use crate::error::TaskError;
-use crate::step::failures::TaskFailure;
 use crate::tasks::batch::TaskContext;
+use crate::tasks::failure::TaskFailure;
 
 #[derive(Default)]
 pub(super) struct DeleteFailures {

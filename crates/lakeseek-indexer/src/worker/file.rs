@@ -18,6 +18,7 @@ use roaring::RoaringTreemap;
 use tokio::task::yield_now;
 
 use super::clustering::KeyOrderSample;
+use super::covering::CoveringWriter;
 use super::fingerprint::ContentHasher;
 use super::grouping::{RowGrouper, find_key_runs};
 use super::key_shard::widen_shard;
@@ -25,9 +26,8 @@ use super::run_buffer::BufferedRowGroup;
 use super::run_sorter::RunSorter;
 use super::sink::RecordSink;
 use crate::error::TaskError;
-use crate::step::covering::CoveringWriter;
-use crate::step::included::estimate_value_bytes;
 use crate::tasks::batch::{IncludedOutput, TaskContext};
+use crate::tasks::value_size::estimate_value_bytes;
 
 /// Holds 2^20 runs of short keys, a common row group. Past it, a key gets several entries in one.
 const MAX_ROW_GROUP_BYTES: usize = 41 << 20;

@@ -17,8 +17,7 @@ use lakeseek_types::Shard;
 use prometheus::{IntCounter, register_int_counter};
 use tokio::task::spawn_blocking;
 
-use crate::step::partitioning::MergeRequest;
-use crate::step::purging::PurgeFloor;
+use crate::tasks::merge::{MergeRequest, PurgeFloor};
 
 /// A merge runs one read of up to 4 MiB for each such part of its reservation.
 const RESERVED_BYTES_PER_READ: u64 = 12 << 20;

@@ -4,6 +4,7 @@
 
 mod clustering;
 mod comparison;
+mod covering;
 mod delete_failures;
 mod delete_filter;
 mod file;
@@ -49,16 +50,14 @@ use self::fingerprint::{
 };
 pub use self::single_file::SingleFileIndexer;
 use self::sink::RecordSink;
-pub(crate) use self::sink::store_delta;
 use self::stored_entries::{OpenIndexes, StoredEntries, find_open_index, is_index_outage};
 use self::withheld_rows::find_withheld_rows;
 use crate::error::TaskError;
-use crate::step::failures::TaskFailure;
-use crate::step::partitioning::MergeRequest;
-use crate::step::position_copies::PositionCopies;
-use crate::step::purging::{PurgeFloor, PurgeRequest};
+use crate::position_copies::PositionCopies;
 use crate::tasks::batch::{BatchOutput, BatchRequest, Fingerprints, estimate_cost_bytes};
 use crate::tasks::dispatch::{TimedRequest, WorkerRequest};
+use crate::tasks::failure::TaskFailure;
+use crate::tasks::merge::{MergeRequest, PurgeFloor, PurgeRequest};
 use crate::tasks::workers::{WORKER_STATUS_KEY, WorkerStatus};
 use crate::{IndexerContext, SLOT_MEMORY_BYTES, Thresholds};
 

@@ -14,8 +14,8 @@ use tokio::task::yield_now;
 use super::file::{list_scanned_field_ids, take_included_values};
 use super::sink::RecordSink;
 use crate::error::TaskError;
-use crate::step::included::estimate_value_bytes;
 use crate::tasks::batch::{IncludedOutput, TaskContext};
+use crate::tasks::value_size::estimate_value_bytes;
 
 pub(super) async fn write_removed_rows(
     file: &DataFile,

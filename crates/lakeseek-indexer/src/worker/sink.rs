@@ -10,7 +10,7 @@ use lakeseek_index::{
 use lakeseek_metadata::{CoveredFiles, FileIdSet, GenerationPaths, PageDirectories, write_object};
 use lakeseek_replica::VALUE_OBJECT_BYTES;
 use lakeseek_source::ValueRange;
-use lakeseek_storage::{Storage, StorageError};
+use lakeseek_storage::Storage;
 use lakeseek_types::{FileId, Shard};
 use parking_lot::Mutex;
 
@@ -18,24 +18,11 @@ use super::file::ScanPlan;
 use super::run_buffer::RunBuffer;
 use crate::Thresholds;
 use crate::error::TaskError;
-use crate::step::withholding::WithheldKeys;
-use crate::tasks::batch::{BatchOutput, Fingerprints, IncludedOutput, TaskContext};
+use crate::tasks::batch::{BatchOutput, Fingerprints, IncludedOutput, TaskContext, WithheldKeys};
 
 const MAX_INLINE_SEGMENT_BYTES: usize = 1 << 20;
 /// A merge holds all inline rows of a key, so those of a larger key go to value objects at once.
 const MAX_INLINE_KEY_BYTES: usize = 512 << 10;
-
-/// Writes `segment` as a new delta of the step.
-pub async fn store_delta(
-    storage: &Storage,
-    context: &TaskContext,
-    segment: (Bytes, SegmentInfo),
-) -> Result<SegmentRef, StorageError> {
-    let (bytes, info) = segment;
-    let name = GenerationPaths::generate_spread_delta_name(context.version, &info);
-    storage.put(&context.paths.object_url(&name), bytes).await?;
-    Ok(SegmentRef { name, info })
-}
 
 /// Returns `segment` without inline rows, and the value objects that are named after `name`.
 fn write_value_objects(
@@ -238,7 +225,9 @@ impl<'a> RecordSink<'a> {
     }
 
     pub async fn store_segment(&self, segment: (Bytes, SegmentInfo)) -> Result<(), TaskError> {
-        let delta = store_delta(self.storage, self.context, segment)
+        let delta = self
+            .context
+            .store_delta(self.storage, segment)
             .await
             .map_err(TaskError::transient)?;
         self.deltas.lock().push(delta);

@@ -9,10 +9,9 @@ mod local_audit;
 
 use std::ops::Range;
 
-use lakeseek_metadata::{Audit, MissingWork, RepairPass, UnreadableFile};
+use lakeseek_metadata::{MissingWork, RepairPass, UnreadableFile};
 use lakeseek_source::{DataFile, FileTracker, InspectedFile, InspectionCause, Retries, TableState};
 use lakeseek_types::FileId;
-use serde::{Deserialize, Serialize};
 
 use self::inspection::{FileInspector, MAX_INSPECTED_FILE_COUNT, build_inspection, list_first_ids};
 pub(crate) use self::local_audit::run_local_audit;
@@ -20,20 +19,8 @@ use crate::error::Result;
 use crate::leader::build_state::BuildState;
 use crate::leader::publication::IndexWriter;
 use crate::status::get_unix_time_ms;
+use crate::step::ReindexingProgress;
 use crate::tasks::batch::{TASK_OVERHEAD_BYTES, estimate_scan_cost_bytes};
-
-/// What a step adds to [`BuildState::reindexing`].
-#[derive(Default, Serialize, Deserialize)]
-pub(crate) enum ReindexingProgress {
-    #[default]
-    None,
-    Audit(Audit),
-    Repair {
-        next_file_id: FileId,
-        #[serde(default)]
-        unreadable_files: Vec<UnreadableFile>,
-    },
-}
 
 impl ReindexingProgress {
     pub fn apply_to(&self, state: &mut BuildState) {

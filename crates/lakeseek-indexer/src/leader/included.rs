@@ -6,8 +6,8 @@ use futures::future::join_all;
 use lakeseek_metadata::{IndexDefinition, VersionManifest};
 use lakeseek_parquet::{FileScanner, StorageSource};
 use lakeseek_source::{
-    DataFile, DiffOptions, FileTask, FileTracker, SchemaError, TableChange, TableError,
-    TableReader, TableSchema, TableState,
+    DataFile, DiffOptions, FileTask, FileTracker, TableChange, TableError, TableReader,
+    TableSchema, TableState,
 };
 use lakeseek_storage::Storage;
 
@@ -16,40 +16,14 @@ use crate::error::{IndexingError, Result};
 use crate::leader::build_state::BuildState;
 use crate::leader::publication::IndexWriter;
 use crate::tasks::batch::sum_added_bytes;
+use crate::tasks::value_size::estimate_value_bytes;
 
-/// What a row's file id and position take in a block.
-const ROW_OVERHEAD_BYTES: u64 = 4;
 /// The size of included values is estimated from a sample of this many files.
 const MAX_LISTED_FILE_COUNT: usize = 10_000;
 const SAMPLED_FILE_COUNT: u64 = 16;
 /// If a step removes more than the table's files divided by this, scanning them costs more than
 /// rewriting every value object.
 const MAX_REMOVED_SHARE_DIVISOR: u64 = 2;
-
-/// Estimates the size of a file's rows in value objects from its footer.
-pub(crate) fn estimate_value_bytes(
-    scanner: &FileScanner,
-    schema: &TableSchema,
-    definition: &IndexDefinition,
-) -> Result<u64, SchemaError> {
-    let field_ids = definition
-        .order_field_id
-        .into_iter()
-        .chain(definition.iter_included_ids());
-    let projection = schema.plan_projection(&scanner.arrow_schema(), &Vec::from_iter(field_ids))?;
-    let leaf_ranges = scanner.file_schema().list_leaf_ranges();
-    let mut size_bytes = 0_u64;
-    for group in scanner.row_groups() {
-        let columns = projection.source_columns().iter();
-        let chunks = columns.flat_map(|column| &group.chunks[leaf_ranges[*column].clone()]);
-        let overhead_bytes = (group.rows.end - group.rows.start).saturating_mul(ROW_OVERHEAD_BYTES);
-        size_bytes = chunks.map(|chunk| chunk.end - chunk.start).fold(
-            size_bytes.saturating_add(overhead_bytes),
-            u64::saturating_add,
-        );
-    }
-    Ok(size_bytes)
-}
 
 /// Fails if a sample of the files of `tasks` shows that the included values exceed their budget.
 pub(crate) async fn check_budget(

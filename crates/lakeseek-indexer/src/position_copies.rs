@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use lakeseek_metadata::{FileIdSet, IndexPaths, StoredFormat, read_intact_object, write_object};
@@ -22,7 +23,6 @@ use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::error::{IndexingError, Result};
-use crate::step::StepPlan;
 
 /// An object ends with the delete at which it reaches this size.
 const TARGET_OBJECT_BYTES: usize = 128 << 10;
@@ -84,18 +84,20 @@ impl PositionCopies {
         }
     }
 
-    /// Copies the readable deletes that `plan` applies to the files of `tracker`. A failure must not
+    /// Copies the readable deletes that the encoded `change` adds to `tracker`, or all
+    /// missing ones if `has_retries`. A failure must not
     /// delay their indexing, so it is only logged, and the next synchronization repeats the copy.
     pub async fn copy_deletes(
         self: Arc<Self>,
         reader: TableReader,
         tracker: FileTracker,
-        plan: Arc<StepPlan>,
+        change: Bytes,
+        has_retries: bool,
     ) {
         let copy = async {
             let mut next = tracker.clone();
-            next.apply(&TrackerChange::decode(&plan.tracker_change)?)?;
-            if plan.retried_tasks.is_empty() {
+            next.apply(&TrackerChange::decode(&change)?)?;
+            if !has_retries {
                 next = next.select_new_manifests(&tracker);
             }
             self.write_missing_copies(&reader, &next).await

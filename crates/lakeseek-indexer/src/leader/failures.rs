@@ -6,20 +6,17 @@
 //! reports as missing or denied must keep failing for a while, with the table's manifests readable.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::sync::Arc;
 use std::time::Duration;
 
-use lakeseek_metadata::{FileIdSet, MissingWork, UnreadableFile, v1};
+use lakeseek_metadata::{FileIdSet, MissingWork, UnreadableFile};
 use lakeseek_source::{FileExtent, FileTask, FileTracker, Retries, TaskId};
-use lakeseek_types::BodyError;
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::error::TaskError;
 use crate::leader::build_state::BuildState;
 use crate::step::StepPlan;
 use crate::step::withholding::{collect_unresolved_ids, remove_finished_records};
+use crate::tasks::failure::TaskFailure;
 
 const CONFIRMATION_DELAY_MS: u64 = 30_000;
 /// Lets versions be published even if every commit adds another unreadable file.
@@ -28,74 +25,6 @@ const MIN_RETRY_DELAY: Duration = Duration::from_secs(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(300);
 /// Bounds the version manifest, which every node reads at every commit.
 const MAX_UNREADABLE_FILE_COUNT: usize = 10_000;
-
-/// A task that failed because of the file at `path`.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct TaskFailure {
-    pub task: FileTask,
-    pub path: Arc<str>,
-    pub message: String,
-    pub may_be_transient: bool,
-}
-
-impl TaskFailure {
-    /// Returns `error` unless a file of the table caused it. The leader needs no deletes of `task`.
-    pub fn from_error(mut task: FileTask, error: TaskError) -> Result<Self, TaskError> {
-        let Some(path) = error.blocking_file else {
-            return Err(error);
-        };
-        for deletes in task.get_delete_lists_mut() {
-            *deletes = Vec::new();
-        }
-        Ok(Self {
-            task,
-            path: path.into(),
-            message: error.message,
-            may_be_transient: error.may_be_transient,
-        })
-    }
-
-    /// Returns the tasks whose data file was missing, from an object of format version 1.
-    pub fn from_deferred_tasks<Frozen: Serialize + DeserializeOwned>(
-        version: u8,
-        body: &[u8],
-    ) -> Result<Vec<Self>, BodyError> {
-        #[derive(Default, Deserialize)]
-        struct Stored {
-            deferred_tasks: Vec<FileTask>,
-        }
-        let stored: Option<Stored> = v1::upgrade_body::<Frozen, _>(version, body).transpose()?;
-        let convert = |task: FileTask| Self {
-            path: task.path().clone(),
-            message: format!("{} does not exist", task.path()),
-            may_be_transient: true,
-            task,
-        };
-        Ok(stored
-            .unwrap_or_default()
-            .deferred_tasks
-            .into_iter()
-            .map(convert)
-            .collect())
-    }
-
-    fn describe_missing_work(&self, extent: FileExtent) -> MissingWork {
-        match &self.task {
-            &FileTask::IndexFile { file_id, .. } | &FileTask::ScanRemovedFile { file_id, .. } => {
-                MissingWork::Rows { file_id, extent }
-            }
-            &FileTask::ResolveDeletes { file_id, .. } => MissingWork::RowDeletes { file_id },
-            FileTask::LoadKeyDeletes {
-                file,
-                file_id_limit,
-            } => MissingWork::KeyDeletes {
-                file: file.clone(),
-                file_id_limit: *file_id_limit,
-                extent,
-            },
-        }
-    }
-}
 
 impl BuildState {
     /// Updates the unreadable files after the step `plan`, which resulted in `tracker`.
