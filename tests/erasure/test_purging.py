@@ -397,7 +397,6 @@ def test_appends_do_not_interrupt_a_batch_that_outlasts_the_purge_deadline(
     wait_until(is_ready_after_append, "the end of the build")
 
 
-@mark_known_issue("each purge of a build discards its running batches")
 def test_a_build_with_a_slow_file_ends_despite_continuous_deletes(lake, emulator, start_cluster):
     table, node = start_slow_build(lake, emulator, start_cluster, delay_ms=12_000)
 
@@ -406,8 +405,7 @@ def test_a_build_with_a_slow_file_ends_despite_continuous_deletes(lake, emulator
         time.sleep(0.5)
         return node.is_ready()
 
-    with expect_known_issue():
-        wait_until(is_ready_after_delete, "the end of the build", 45)
+    wait_until(is_ready_after_delete, "the end of the build", 200)
 
 
 def test_a_resumed_build_ends_although_commits_arrive_faster_than_its_batches(

@@ -1,9 +1,11 @@
 //! Keeps each index in step with its table.
 //!
-//! The leader runs one `session` per index. Once the `ledger` has passed a snapshot, it turns the diff into a `step`, whose tasks
-//! run in batches on the `worker` of every node with the index role. A `build` accumulates steps
-//! until they add up to a whole snapshot, and is then published as a version. Everything written
-//! before that is unreferenced, so a crash at any point leaves only garbage.
+//! The `leader` runs one session per index. Once the `ledger` has passed a snapshot, it turns the diff
+//! into a `step`, whose `tasks` run in batches on the `worker` of every node with the index role. A
+//! build accumulates steps until they add up to a whole snapshot, and is then published as a version.
+//! Everything written before that is unreferenced, so a crash at any point leaves only garbage.
+//!
+//! Imports follow the work: `leader` uses `step`, which uses `tasks`, and `worker` uses only `tasks`.
 
 // Proving that the future of a simulated lookup is `Send` walks the whole probe path.
 #![cfg_attr(test, recursion_limit = "256")]

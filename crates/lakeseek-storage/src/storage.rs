@@ -138,8 +138,8 @@ impl Storage {
 
     /// Returns a handle for objects that have no checksum of their own.
     ///
-    /// Where the transport has no integrity check (an `http://` endpoint), `get`, `get_range`,
-    /// `get_tagged` and `download_file` read twice, and again until two results are equal.
+    /// Where the transport has no integrity check (an `http://` endpoint), `get`, `get_range` and
+    /// `get_tagged` read twice, and again until two results are equal.
     pub fn with_verified_reads(&self) -> Self {
         Self {
             compares_reads: true,

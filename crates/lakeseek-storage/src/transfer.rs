@@ -1,8 +1,7 @@
-//! Copies between local files and objects, in parts.
+//! Uploads local files, in parts.
 
 use std::path::Path;
 
-use futures::{StreamExt, TryStreamExt, stream};
 use object_store::buffered::BufWriter;
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 
@@ -60,26 +59,6 @@ impl Storage {
             .shutdown()
             .await
             .map_err(|error| StorageError::unavailable(url, error))
-    }
-
-    /// Downloads an immutable object to `destination_path` and returns its size. The file is not
-    /// synced, and is incomplete after an error.
-    pub async fn download_file(&self, url: &str, destination_path: &Path) -> Result<u64> {
-        let mut file = tokio::fs::File::create(destination_path)
-            .await
-            .map_err(|error| {
-                StorageError::unavailable(&destination_path.to_string_lossy(), error)
-            })?;
-        let convert_error = |error| StorageError::unavailable(url, error);
-        let size = self.get_size(url).await?;
-        let mut parts = stream::iter((0..size).step_by(TRANSFER_PART_BYTES))
-            .map(|start| self.get_range(url, start..size.min(start + TRANSFER_PART_BYTES as u64)))
-            .buffered(TRANSFER_CONCURRENCY);
-        while let Some(part) = parts.try_next().await? {
-            file.write_all(&part).await.map_err(convert_error)?;
-        }
-        file.flush().await.map_err(convert_error)?;
-        Ok(size)
     }
 }
 

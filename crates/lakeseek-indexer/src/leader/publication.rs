@@ -165,6 +165,14 @@ impl IndexWriter {
         head.record_catalog_read(version, started_at);
     }
 
+    /// Returns how long the oldest commit that the active version lacks may have waited.
+    pub fn get_lag(&self) -> Duration {
+        self.context
+            .cluster
+            .open_head(&self.index.config.name)
+            .estimate_lag()
+    }
+
     pub async fn check_fence(&mut self) -> Result<()> {
         Ok(self.publisher.check_fence().await?)
     }

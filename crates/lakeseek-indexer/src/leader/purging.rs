@@ -4,6 +4,10 @@
 //! The next one records the table's deletes and ends early too. If a delete takes too long, its data
 //! files are removed instead, and indexed again later. A step without tasks then merges all deltas
 //! into new ones, after which every older object of the build is garbage.
+//!
+//! A file that takes longer than the interval between purges would never be indexed. So a build that
+//! completes no batch pins one poll of the table for a while, and the served generation pauses. The
+//! deadline of a delete starts only when a version shows it, so the later deletes need no purge yet.
 
 use std::time::Duration;
 
@@ -26,6 +30,14 @@ const MIN_DELETE_TIMEOUT: Duration = Duration::from_secs(5);
 const BATCH_COST_RATIO: u64 = 16;
 /// With it, every batch has one task.
 const MAX_BATCH_COST_DIVISOR: u64 = 4096;
+
+/// Commits wait for a pin and for the step after it, and must still be served within 3 minutes.
+const MAX_PAUSING_PIN_DURATION: Duration = Duration::from_secs(60);
+
+/// Returns the time over which a worker may spread a batch, which must end between two purges.
+pub(crate) fn compute_max_request_duration(purge_deadline: Duration) -> Duration {
+    purge_deadline / PURGES_PER_DEADLINE / 4
+}
 
 /// Returns how long a purge waits for the deletes of an interrupted step.
 pub(crate) fn compute_delete_timeout(purge_deadline: Duration) -> Duration {
@@ -85,6 +97,17 @@ impl BuildState {
     }
 }
 
+/// Whether a build stays at one snapshot, so that no purge interrupts a slow file.
+enum Pin {
+    None,
+    /// No batch was completed in the last interval, and batches cannot shrink further.
+    Due,
+    Active {
+        poll: Box<TablePoll>,
+        ends_at: Instant,
+    },
+}
+
 /// The timers of one build.
 pub(crate) struct PurgeSchedule {
     /// `None` in a resumed build that this leader has not purged.
@@ -99,6 +122,11 @@ pub(crate) struct PurgeSchedule {
     is_behind: bool,
     /// As in `split_into_batches`. A purge discards the running batches, so they must end between two.
     pub batch_cost_divisor: u64,
+    /// Whether the last interrupted step had the table's snapshot of that time, and so all its deletes.
+    pub has_latest_deletes: bool,
+    pin: Pin,
+    /// The pins since a file was last indexed.
+    pin_count: u32,
 }
 
 impl PurgeSchedule {
@@ -111,6 +139,9 @@ impl PurgeSchedule {
             remaining_file_count: u64::MAX,
             is_behind: false,
             batch_cost_divisor: 1,
+            has_latest_deletes: false,
+            pin: Pin::None,
+            pin_count: 0,
         }
     }
 
@@ -121,7 +152,56 @@ impl PurgeSchedule {
             1
         };
         let interval = purge_deadline / PURGES_PER_DEADLINE * factor;
-        self.purged_at.is_none_or(|time| time.elapsed() >= interval)
+        // A pinned build is purged of all that a version can have shown, before it starts a slow file.
+        self.get_pinned_poll().is_some()
+            || self.purged_at.is_none_or(|time| time.elapsed() >= interval)
+    }
+
+    /// Returns the poll that the build follows in place of later ones. No other build may be published.
+    pub fn get_pinned_poll(&self) -> Option<&TablePoll> {
+        match &self.pin {
+            Pin::Active { poll, .. } => Some(poll),
+            Pin::None | Pin::Due => None,
+        }
+    }
+
+    /// Starts or ends a pin. `latest_poll` must not precede the snapshot of any version. Returns the
+    /// duration of a pin that starts, which is short if it `pauses_commits` of a served generation.
+    pub fn update_pin(
+        &mut self,
+        latest_poll: &TablePoll,
+        purge_deadline: Duration,
+        pauses_commits: bool,
+    ) -> Option<Duration> {
+        match &self.pin {
+            Pin::None => {}
+            Pin::Due => {
+                let duration = match pauses_commits {
+                    true => MAX_PAUSING_PIN_DURATION,
+                    false => {
+                        purge_deadline.max(MAX_PAUSING_PIN_DURATION) * (1 << self.pin_count.min(8))
+                    }
+                };
+                let (poll, ends_at) = (Box::new(latest_poll.clone()), Instant::now() + duration);
+                (self.pin, self.pin_count) = (Pin::Active { poll, ends_at }, self.pin_count + 1);
+                return Some(duration);
+            }
+            Pin::Active { poll, ends_at } => {
+                if Instant::now() >= *ends_at
+                    || poll.table.schema != latest_poll.table.schema
+                    || !latest_poll
+                        .passage
+                        .continues_position(poll.passage.position)
+                {
+                    self.end_pin();
+                }
+            }
+        }
+        None
+    }
+
+    pub fn end_pin(&mut self) {
+        self.pin = Pin::None;
     }
 
     /// Returns whether a failing build must be given up, because it cannot be purged in time.
@@ -136,7 +216,7 @@ impl PurgeSchedule {
 
     pub fn record_indexed_files(&mut self) {
         (self.has_indexed_files, self.progressed_at) = (true, Instant::now());
-        self.earlier_idle_time = Duration::ZERO;
+        (self.earlier_idle_time, self.pin_count) = (Duration::ZERO, 0);
     }
 
     pub fn record_purge(&mut self, remaining_file_count: u64) {
@@ -144,6 +224,10 @@ impl PurgeSchedule {
             true => self.batch_cost_divisor.div_ceil(2),
             false => (self.batch_cost_divisor * BATCH_COST_RATIO).min(MAX_BATCH_COST_DIVISOR),
         };
+        if self.batch_cost_divisor == MAX_BATCH_COST_DIVISOR && matches!(self.pin, Pin::None) {
+            self.pin = Pin::Due;
+        }
+        self.has_latest_deletes = false;
         self.is_behind |= remaining_file_count >= self.remaining_file_count;
         self.remaining_file_count = remaining_file_count;
         (self.has_indexed_files, self.progressed_at) = (false, Instant::now());

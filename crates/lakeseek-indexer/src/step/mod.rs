@@ -387,7 +387,12 @@ impl StepRun {
         let (context, dispatcher) = (&plan.context, &dispatcher);
         let workload = estimate_merge_workload(purge.inputs.iter());
         // A purge must end within `purge_deadline`, whatever its size.
-        let schedule = &dispatcher.plan_schedule(workload, Urgency::Commit);
+        let schedule = &dispatcher.plan_schedule(
+            workload,
+            Urgency::Commit {
+                lag: Duration::ZERO,
+            },
+        );
         let merge_shard = |(number, shard)| async move {
             let request = purge.build_request(context, shard);
             Ok::<_, TaskError>((number, dispatcher.run_request(&request, schedule).await?))

@@ -159,9 +159,9 @@ impl Dispatcher {
         let mut failure_count = 0;
         schedule.record_start(cost_bytes);
         loop {
-            // The step waits for a repetition, so it gets only the remaining time, or else half.
-            let duration = full_duration.saturating_sub(started_at.elapsed());
-            let duration = duration.max(full_duration / 2);
+            // The step waits only for a straggler's repetition. Failures can be those of a whole zone,
+            // whose work must not reach the other nodes in a burst.
+            let duration = full_duration / if running_nodes.is_empty() { 1 } else { 2 };
             if let Some(assignment) = self.assign_worker(cost_bytes, &tried_nodes, &running_nodes) {
                 tried_nodes.push(assignment.node.id);
                 running_nodes.push(assignment.node.id);

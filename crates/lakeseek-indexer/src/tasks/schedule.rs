@@ -17,16 +17,20 @@ const REFERENCE_DURATION: Duration = Duration::from_secs(11);
 const DURATION_EXPONENT: f64 = 0.75;
 /// A commit can wait for two steps, and must still be served within 3 minutes.
 const MAX_DURATION: Duration = Duration::from_secs(60);
+/// After an outage or a change of leader, scans end at this lag, which leaves time to publish.
+const MAX_LAG: Duration = Duration::from_secs(160);
+/// Faster scans would make most lookups late, and could no longer keep the commits fresh.
+const OVERDUE_DURATION: Duration = Duration::from_secs(20);
 /// Between these base loads of the cluster, durations grow to twice their length.
-const BUSY_SHARES: [f64; 2] = [0.65, 0.85];
+const BUSY_SHARES: [f64; 2] = [0.7, 0.9];
 /// A straggler has run for this multiple of its expected duration, plus the margin.
 const STRAGGLER_FACTOR: f64 = 1.25;
 const STRAGGLER_MARGIN: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Urgency {
-    /// Freshness depends on the step.
-    Commit,
+    /// Freshness depends on the step. Its oldest commit has waited for at most `lag`.
+    Commit { lag: Duration },
     /// No commit waits for the step, so only spare CPU time raises its rate above the reference.
     /// A request must still end between two purges.
     Backfill { max_request_duration: Duration },
@@ -77,7 +81,11 @@ impl Schedule {
         let duration = unit.mul_f64(size_ratio.powf(DURATION_EXPONENT));
         Self {
             duration: match urgency {
-                Urgency::Commit => duration.min(MAX_DURATION),
+                Urgency::Commit { lag } => duration.min(
+                    MAX_LAG
+                        .saturating_sub(lag)
+                        .clamp(OVERDUE_DURATION, MAX_DURATION),
+                ),
                 Urgency::Backfill { .. } => duration.max(unit.mul_f64(size_ratio)),
             },
             slot_bytes: (total_bytes / capacity.slot_count as f64).max(1.0),
@@ -91,7 +99,7 @@ impl Schedule {
         let slot_share = (byte_count as f64 / self.slot_bytes).min(1.0);
         let duration = self.duration.mul_f64(slot_share);
         match self.urgency {
-            Urgency::Commit => duration,
+            Urgency::Commit { .. } => duration,
             Urgency::Backfill {
                 max_request_duration,
             } => duration.min(max_request_duration),
@@ -128,9 +136,15 @@ mod tests {
     use super::*;
 
     const FILE_BYTES: u64 = 450_000_000;
+    const COMMIT: Urgency = build_commit(0);
     const BACKFILL: Urgency = Urgency::Backfill {
         max_request_duration: Duration::from_secs(20),
     };
+
+    const fn build_commit(lag_seconds: u64) -> Urgency {
+        let lag = Duration::from_secs(lag_seconds);
+        Urgency::Commit { lag }
+    }
 
     fn build_schedule(node_bytes: u64, base_load_share: f64, urgency: Urgency) -> Schedule {
         let workload = Workload {
@@ -148,17 +162,19 @@ mod tests {
     #[test]
     fn durations_follow_the_backlog_and_the_load() {
         for (node_bytes, base_load_share, urgency, expected_seconds) in [
-            (3_000_000, 0.5, Urgency::Commit, 0.3),
-            (FILE_BYTES, 0.5, Urgency::Commit, 11.0),
-            (FILE_BYTES, 0.9, Urgency::Commit, 22.0),
-            (100 * FILE_BYTES, 0.9, Urgency::Commit, 60.0),
+            (3_000_000, 0.5, COMMIT, 0.3),
+            (FILE_BYTES, 0.5, COMMIT, 11.0),
+            (FILE_BYTES, 0.9, COMMIT, 22.0),
+            (100 * FILE_BYTES, 0.9, COMMIT, 60.0),
+            (100 * FILE_BYTES, 0.9, build_commit(130), 30.0),
+            (100 * FILE_BYTES, 0.9, build_commit(1_000), 20.0),
             (100 * FILE_BYTES, 0.5, BACKFILL, 1_100.0),
         ] {
             let duration = build_schedule(node_bytes, base_load_share, urgency).duration;
             assert!((duration.as_secs_f64() - expected_seconds).abs() < 0.1);
         }
         // Each slot runs 20 files in turn.
-        let schedule = build_schedule(100 * FILE_BYTES, 0.5, Urgency::Commit);
+        let schedule = build_schedule(100 * FILE_BYTES, 0.5, COMMIT);
         assert_eq!(schedule.compute_duration(FILE_BYTES).as_secs(), 3);
         let schedule = build_schedule(100 * FILE_BYTES, 0.5, BACKFILL);
         assert_eq!(schedule.compute_duration(FILE_BYTES).as_secs(), 20);
@@ -170,7 +186,7 @@ mod tests {
             let mut step_seconds = 150.0;
             for _ in 0..8 {
                 let node_bytes = FILE_BYTES.max((node_bytes_per_second * step_seconds) as u64);
-                let schedule = build_schedule(node_bytes, 0.5, Urgency::Commit);
+                let schedule = build_schedule(node_bytes, 0.5, COMMIT);
                 step_seconds = 4.0 + schedule.duration.as_secs_f64();
             }
             assert!(step_seconds <= max_step_seconds, "{step_seconds}");
@@ -179,7 +195,7 @@ mod tests {
 
     #[test]
     fn a_straggler_is_slower_than_its_peers_and_its_own_pace() {
-        let schedule = build_schedule(FILE_BYTES, 0.5, Urgency::Commit);
+        let schedule = build_schedule(FILE_BYTES, 0.5, COMMIT);
         let is_straggler = |cost_bytes, min_seconds, seconds| {
             let [min_duration, elapsed] = [min_seconds, seconds].map(Duration::from_secs);
             schedule.is_straggler(cost_bytes, min_duration, elapsed)

@@ -9,5 +9,6 @@ mod recovery;
 mod repair;
 mod replay;
 mod simulation;
+mod slow_files;
 mod table;
 mod table_changes;

@@ -76,7 +76,7 @@ impl TestNode {
         });
         let context = Arc::new(IndexerContext {
             index_store: config.index_store.clone(),
-            purge_deadline: Duration::from_secs(16),
+            purge_deadline: config.purge_deadline.unwrap_or(Duration::from_secs(16)),
             run_options: Default::default(),
             memory: memory.with_consumer(Consumer::Indexing),
             thresholds: crate::Thresholds {
@@ -191,6 +191,10 @@ impl TestNode {
             (answer.snapshot.version, snapshot_id),
             keys.into_iter().zip(times).collect(),
         ))
+    }
+
+    pub fn get_active_state(&self) -> Option<Arc<VersionState>> {
+        self.service.versions.subscribe().borrow().active.clone()
     }
 
     pub async fn wait_for_state(

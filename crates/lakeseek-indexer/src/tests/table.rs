@@ -70,6 +70,7 @@ pub struct TestConfig {
     pub catalogs: BTreeMap<String, CatalogConfig>,
     pub indexes: Vec<IndexConfig>,
     pub reindexed_bytes_per_slot: Option<u64>,
+    pub purge_deadline: Option<Duration>,
 }
 
 impl TestConfig {

@@ -79,22 +79,12 @@ async fn check_objects(storage: &Storage, root_url: &str) {
 
 async fn check_file_transfer(storage: &Storage, root_url: &str) {
     let (directory, url) = (TempDir::new().unwrap(), join_url(root_url, "large"));
-    let (source_path, destination_path) = (
-        directory.path().join("source"),
-        directory.path().join("destination"),
-    );
+    let source_path = directory.path().join("source");
     for length in [0, 17 << 20] {
         let content = generate_content(length);
         std::fs::write(&source_path, &content).unwrap();
         storage.upload_file(&url, &source_path).await.unwrap();
-        assert_eq!(
-            storage
-                .download_file(&url, &destination_path)
-                .await
-                .unwrap(),
-            length as u64
-        );
-        assert!(std::fs::read(&destination_path).unwrap() == content);
+        assert!(storage.get(&url).await.unwrap() == content);
     }
 }
 

@@ -1,0 +1,94 @@
+//! The task of a step, and how a purge ends it early.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::FutureExt;
+use lakeseek_source::FileTracker;
+use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::error::Result;
+use crate::leader::build_state::BuildState;
+use crate::leader::publication::IndexWriter;
+use crate::leader::purging::{compute_delete_timeout, compute_max_request_duration};
+use crate::step::{StepCounters, StepOutput, StepPlan, run_step};
+use crate::tasks::schedule::Urgency;
+
+pub(super) struct RunningStep {
+    pub task: AbortOnDropHandle<Result<StepOutput>>,
+    pub counters: Arc<StepCounters>,
+    pub started_at: Instant,
+    /// The value of `counters.indexed_bytes` at the last `take_progress`.
+    recorded_bytes: u64,
+    interrupted_at: Option<Instant>,
+}
+
+impl RunningStep {
+    /// `state` and `tracker` are those before `plan`.
+    pub fn start(
+        writer: &IndexWriter,
+        state: &BuildState,
+        tracker: &FileTracker,
+        plan: &Arc<StepPlan>,
+    ) -> Self {
+        let (context, counters) = (&writer.context, Arc::<StepCounters>::default());
+        let urgency = match state.parent.is_none() || state.bucket_view.is_some() {
+            true => Urgency::Backfill {
+                max_request_duration: compute_max_request_duration(context.purge_deadline),
+            },
+            false => Urgency::Commit {
+                lag: writer.get_lag(),
+            },
+        };
+        let copy = writer.position_copies.clone().copy_deletes(
+            writer.table_reader.clone(),
+            tracker.clone(),
+            plan.tracker_change.clone(),
+            !plan.retried_tasks.is_empty(),
+        );
+        let step = run_step(
+            plan.clone(),
+            writer.dispatcher.clone(),
+            writer.storage.clone(),
+            counters.clone(),
+            context.thresholds,
+            urgency,
+        );
+        Self {
+            task: AbortOnDropHandle::new(tokio::spawn(copy.then(|()| step))),
+            counters,
+            started_at: Instant::now(),
+            recorded_bytes: 0,
+            interrupted_at: None,
+        }
+    }
+
+    pub fn is_interrupted(&self) -> bool {
+        self.interrupted_at.is_some()
+    }
+
+    /// Makes the step end once only new files remain.
+    pub fn interrupt(&mut self) {
+        self.counters.is_interrupted.store(true, Ordering::Relaxed);
+        self.interrupted_at = Some(Instant::now());
+    }
+
+    /// Makes an interrupted step end without its deletes, once a purge cannot wait for them.
+    pub fn check_delete_timeout(&self, purge_deadline: Duration) {
+        let timeout = compute_delete_timeout(purge_deadline);
+        if self
+            .interrupted_at
+            .is_some_and(|time| time.elapsed() >= timeout)
+        {
+            self.counters.is_overdue.store(true, Ordering::Relaxed);
+        }
+    }
+
+    /// Returns whether the step has indexed a file since the previous call.
+    pub fn take_progress(&mut self) -> bool {
+        let indexed_bytes = self.counters.indexed_bytes.load(Ordering::Relaxed);
+        std::mem::replace(&mut self.recorded_bytes, indexed_bytes) < indexed_bytes
+    }
+}
