@@ -15,3 +15,24 @@
 A second review of the code found no smaller fix. A batch belongs to one `StepPlan`: its objects are named by that plan's version, and a purge makes every earlier version's objects garbage, and gives the pending files to a new plan. Keeping a batch alive across a purge therefore needs both an output that a later step can adopt, and the later deletes before the worker stores anything. Waiting longer for the file would only move the failure from the build to the deadline.
 
 **Cost.** The data files of a delete that outlasts the wait are indexed twice. The leader computes a diff for a new snapshot during a long step, and smaller batches take more steps.
+
+## A pinned snapshot (0.4.0)
+
+That review missed when the deadline starts: once a version shows the delete. A slow file in an ordinary commit holds back all later deletes, and breaks no deadline. A build can do the same.
+
+| Option | Verdict |
+|---|---|
+| Adopt the output of an interrupted batch | Its file id and its deletes are outdated. The leader would have to rewrite the segment, and could do so only for deletes on the key |
+| Tasks that resume inside a file | Complete for large files, but a new kind of task, and no help if one read is slow |
+| Publish without the file, and index it as a commit | A rebuild would replace a complete generation by one that refuses keys |
+| **Pin one poll, and pause the served generation** | Chosen. To the existing code the table is then quiet |
+
+A build pins the latest poll once its batches have one file each and none was completed. It applies and purges the deletes up to that poll, and then scans without interruption. A first build's pin lasts for `purge_deadline`, at least a minute, and doubles while no file is completed. Beside a served generation it lasts for a minute, because commits must stay fresh. **So a rebuild still cannot end** if a file takes a minute longer than half of the deadline; that needs resumable tasks.
+
+Checking the deadline in the new tests led to another fault. A step that had deletes of its own was followed directly by the purge, so the deletes committed during it waited for two intervals, which can be the whole deadline. A purge now follows a step with the table's current snapshot.
+
+**Tests.** `tests/slow_files.rs` in the indexer, on simulated time.
+
+## The sample of included values
+
+The estimate for `max_included_percent` read up to 16 footers inside the leader's loop, so a hanging read stopped the served generation. So did the estimate after a dropped column. Both now run as tasks that the loop awaits for a second at a time. The first costs a second diff of the build's first step. The test is `commits_are_served_while_the_sample_of_a_rebuild_hangs`.

@@ -21,8 +21,9 @@ const MAX_DURATION: Duration = Duration::from_secs(60);
 const MAX_LAG: Duration = Duration::from_secs(160);
 /// Faster scans would make most lookups late, and could no longer keep the commits fresh.
 const OVERDUE_DURATION: Duration = Duration::from_secs(20);
-/// Between these base loads of the cluster, durations grow to twice their length.
-const BUSY_SHARES: [f64; 2] = [0.7, 0.9];
+/// Between these base loads of the cluster, as when a zone is lost, durations grow by `MAX_STRETCH`.
+const BUSY_SHARES: [f64; 2] = [0.68, 0.83];
+const MAX_STRETCH: f64 = 4.0;
 /// A straggler has run for this multiple of its expected duration, plus the margin.
 const STRAGGLER_FACTOR: f64 = 1.25;
 const STRAGGLER_MARGIN: Duration = Duration::from_secs(2);
@@ -77,7 +78,7 @@ impl Schedule {
         let size_ratio = node_bytes.max(workload.max_request_bytes as f64) / REFERENCE_BYTES;
         let [low_share, high_share] = BUSY_SHARES;
         let excess = (capacity.base_load_share - low_share) / (high_share - low_share);
-        let unit = REFERENCE_DURATION.mul_f64(1.0 + excess.clamp(0.0, 1.0));
+        let unit = REFERENCE_DURATION.mul_f64(MAX_STRETCH.powf(excess.clamp(0.0, 1.0)));
         let duration = unit.mul_f64(size_ratio.powf(DURATION_EXPONENT));
         Self {
             duration: match urgency {
@@ -164,7 +165,7 @@ mod tests {
         for (node_bytes, base_load_share, urgency, expected_seconds) in [
             (3_000_000, 0.5, COMMIT, 0.3),
             (FILE_BYTES, 0.5, COMMIT, 11.0),
-            (FILE_BYTES, 0.9, COMMIT, 22.0),
+            (FILE_BYTES, 0.9, COMMIT, 44.0),
             (100 * FILE_BYTES, 0.9, COMMIT, 60.0),
             (100 * FILE_BYTES, 0.9, build_commit(130), 30.0),
             (100 * FILE_BYTES, 0.9, build_commit(1_000), 20.0),
