@@ -46,3 +46,32 @@ Most late lookups were in a few seconds at the start and the end, with a p99 of 
 Pacing halved a node's rate after each second with more late lookups than it has without a scan, down to 25 MB/s per core. It gained nothing here, where the network is nearly free, so it was removed. It may help on machines like those above. The commit is `f5ee674d`.
 
 Indexing files before their commit was not built. It would not shorten the scan, and the target holds without it.
+
+## 240 nodes, and a change of leader
+
+**With many nodes.** The indexer's simulation ran real nodes on simulated time, with a commit every 16 s of three small files for each four nodes. It has no cost for CPU time or bytes. One run of eight commits each (simulated):
+
+| Nodes, shards | Commit to active version: median, maximum | Calls to the leader | Calls in all | Reads of the head | Writes of cluster objects |
+|---|---|---:|---:|---:|---:|
+| 24, 512 | 3.4, 4.4 s | 33/s | 57/s | 49/s | 1.3/s |
+| 240, 4,096 | 3.8, 4.6 s | 64/s | 813/s | 67/s | 1.3/s |
+
+So dispatch, publication and membership need no change. Choosing a worker visits all of them, which is 50,000 comparisons for a step (computed).
+
+**With many files.** 12 processes followed the 9 PB table, with 20.5 million files and 8,192 shards. **A temporary change left the base segments nearly empty, and made workers sleep and return 100 kB of made-up entries for each file**, so every answer was wrong, and the 60 slots could not keep up. One run, at a load average of 90 (measured):
+
+| After the leader was killed | |
+|---|---|
+| The next term began | After 4.4 s |
+| It resumed the stored step | About 16 s later |
+| Checkpoints that it read | 599 MB for the tracker, 462 MB for the ledger |
+| CPU time of the load, in a separate start | 8.9 s. 63% was in the kernel, mostly for new pages |
+| Its memory, beside that of other nodes | 2.6 GB; 0.6 GB |
+| Its CPU time over the others', in the next two minutes with two collections | 13 s, the load included |
+
+The load is the only part that matters. On a two-core machine that is 2.5 times slower and 85% busy, low-priority threads would need about 70 s for it (extrapolated). A commit that just missed the interrupted step would then wait 13 s for that step, 13 s for the takeover, 70 s for the load, up to 48 s for the resumed step and 64 s for its own: over 180 s. Two changes follow, neither of which was measured at this size:
+
+- A checkpoint is decoded during its download. It used to pass through a temporary file, which took 1.1 GB of a nearly full disk and a third of the new pages, and evicted the index from the page cache.
+- Scans end by 160 s of lag, and take at least 20 s. In the case above the commit is then served after about 170 s (computed).
+
+That leaves little slack. A node with only the `index` role would load in about 25 s, but the election does not prefer one. A standby leader would need 2 GB on a second node.

@@ -49,7 +49,7 @@ def lose_shards(local_lake, start_cluster, tmp_path, shard_pattern):
 def test_a_lost_shard_refuses_only_its_own_keys(local_lake, start_cluster, tmp_path):
     keys, send_lookup = lose_shards(local_lake, start_cluster, tmp_path, "[13]")
     for key in sorted(set(keys))[:12]:
-        if hash_key({"type": "long"}, str(key)) % 2 == 0:
+        if hash_key([{"type": "long"}], str(key)) % 2 == 0:
             response = wait_until(lambda key=key: send_lookup(key), "an answer of an intact shard")
             assert len(response.json()["rows"]) == keys.count(key)
         else:
@@ -59,7 +59,7 @@ def test_a_lost_shard_refuses_only_its_own_keys(local_lake, start_cluster, tmp_p
 def test_three_lost_shards_refuse_only_their_own_keys(local_lake, start_cluster, tmp_path):
     keys, send_lookup = lose_shards(local_lake, start_cluster, tmp_path, "[123]")
     for key in set(keys):
-        if hash_key({"type": "long"}, str(key)) % 4 == 0:
+        if hash_key([{"type": "long"}], str(key)) % 4 == 0:
             response = wait_until(lambda key=key: send_lookup(key), "an answer of the intact shard")
             assert len(response.json()["rows"]) == keys.count(key)
 
