@@ -51,6 +51,26 @@ def test_an_iceberg_commit_is_awaited_and_stays_satisfied(lake, start_cluster):
     assert json.loads(output)["snapshot_id"] == snapshot_id
 
 
+def test_a_commit_that_is_rolled_back_before_it_is_indexed_is_refused(lake, start_cluster):
+    table = lake.create_table()
+    table.append(generate_history(1))
+    cluster = start_cluster(lake.build_config())
+    indexer, node = cluster.nodes[0], cluster.add_node("--roles", "serve")
+    cluster.wait_until_ready()
+    indexer.stop()
+    first_id = table.current_snapshot().snapshot_id
+    table.append(generate_history(2, row_count=300))
+    parameters = {"key": 7, "min_snapshot_id": table.current_snapshot().snapshot_id}
+    assert node.send_get(ROWS_PATH, **parameters, timeout_ms=2_000).status_code == 503
+
+    table.manage_snapshots().rollback_to_snapshot(first_id).commit()
+    table.append(generate_history(3, row_count=300))
+    indexer.start()
+    cluster.wait_for_snapshot(table, node=node)
+    response = node.send_get(ROWS_PATH, **parameters, timeout_ms=TIMEOUT_MS)
+    assert (response.status_code, "rolled back" in response.text) == (400, True), response.text
+
+
 def test_a_delta_version_is_awaited_until_the_timeout(tmp_path, start_cluster):
     lake = DeltaLake(tmp_path)
     lake.write_rows(generate_history(1))

@@ -36,12 +36,34 @@ impl Lineage {
             ages: ids.chain(oldest_parent).zip(0..).collect(),
         }
     }
+}
 
-    fn find_served_age(&self, served: &VersionManifest) -> Option<usize> {
-        let snapshot = served
-            .snapshot
-            .filter(|_| served.table_uuid == self.table_uuid)?;
-        self.ages.get(&snapshot.id).copied()
+/// The snapshots of `lineage` that are known to reflect one commit.
+struct Descendants {
+    lineage: Arc<Lineage>,
+    max_age: usize,
+}
+
+impl Descendants {
+    /// A history that lacks `snapshot_id` may have lost it in a rollback. It has only expired if that
+    /// history has one of its `earlier` descendants.
+    fn find(lineage: Arc<Lineage>, snapshot_id: i64, earlier: Option<&Self>) -> Option<Self> {
+        let max_age = lineage.ages.get(&snapshot_id).copied().or_else(|| {
+            let (earlier, ages) = (earlier?, lineage.ages.iter());
+            let shared = ages.filter(|(id, _)| earlier.includes_snapshot(**id) == Some(true));
+            shared.map(|(_, age)| *age).max()
+        })?;
+        Some(Self { lineage, max_age })
+    }
+
+    /// Returns `None` if `lineage` lacks `snapshot_id`.
+    fn includes_snapshot(&self, snapshot_id: i64) -> Option<bool> {
+        Some(*self.lineage.ages.get(&snapshot_id)? <= self.max_age)
+    }
+
+    fn includes_version(&self, manifest: &VersionManifest) -> Option<bool> {
+        let is_same_table = manifest.table_uuid == self.lineage.table_uuid;
+        self.includes_snapshot(manifest.snapshot.filter(|_| is_same_table)?.id)
     }
 }
 
@@ -74,13 +96,11 @@ impl SnapshotWaiter {
         versions: &VersionLog,
         snapshot_id: i64,
     ) -> Result<Version> {
-        let (mut listed, mut was_committed) = (versions.subscribe(), false);
+        let (mut listed, mut known) = (versions.subscribe(), None);
         loop {
             let active = listed.borrow_and_update().active.clone();
             if let Some(served) = active.as_ref().map(|state| &state.manifest)
-                && self
-                    .is_reflected(served, snapshot_id, &mut was_committed)
-                    .await?
+                && self.is_reflected(served, snapshot_id, &mut known).await?
             {
                 return Ok(served.version);
             }
@@ -91,42 +111,33 @@ impl SnapshotWaiter {
         }
     }
 
-    /// `was_committed` is whether any load for this request has shown `snapshot_id`.
+    /// `known` carries what the loads for this request have shown of `snapshot_id`.
     async fn is_reflected(
         &self,
         served: &VersionManifest,
         snapshot_id: i64,
-        was_committed: &mut bool,
+        known: &mut Option<Descendants>,
     ) -> Result<bool> {
         let served_id = served.snapshot.map(|snapshot| snapshot.id);
         if served_id == Some(snapshot_id) || self.source.has_ordered_snapshot_ids() {
             return Ok(served_id >= Some(snapshot_id));
         }
-        let has_both = |lineage: &Arc<Lineage>| {
-            lineage.ages.contains_key(&snapshot_id) && lineage.find_served_age(served).is_some()
-        };
-        let known = self.lineage.lock().clone();
-        *was_committed |= known
-            .as_ref()
-            .is_some_and(|it| it.ages.contains_key(&snapshot_id));
-        let lineage = match known.filter(has_both) {
-            Some(lineage) => lineage,
-            None => self.load_lineage().await?,
-        };
-        let (served_age, age) = (
-            lineage.find_served_age(served),
-            lineage.ages.get(&snapshot_id),
-        );
-        *was_committed |= age.is_some();
-        if !*was_committed {
+        let cached = self.lineage.lock().clone();
+        if let Some(found) =
+            cached.and_then(|it| Descendants::find(it, snapshot_id, known.as_ref()))
+            && let Some(is_reflected) = known.insert(found).includes_version(served)
+        {
+            return Ok(is_reflected);
+        }
+        let lineage = self.load_lineage().await?;
+        let Some(found) = Descendants::find(lineage.clone(), snapshot_id, known.as_ref()) else {
             return Err(ErrorCode::BadRequest.with_message(format_args!(
                 "min_snapshot_id is {snapshot_id}, which the history of {:?} lacks: it is wrong, \
-                 belongs to another branch, or has expired",
+                 belongs to another branch, was rolled back, or has expired",
                 lineage.reference
             )));
-        }
-        // A snapshot that has expired precedes all that are left.
-        Ok(served_age.is_some_and(|served_age| age.is_none_or(|age| served_age <= *age)))
+        };
+        Ok(known.insert(found).includes_version(served) == Some(true))
     }
 
     /// Returns the result of a load that starts after this call.
@@ -153,5 +164,33 @@ impl SnapshotWaiter {
             *self.lineage.lock() = Some(lineage.clone());
         }
         load.result.insert(result).clone()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// `ids` starts with the newest snapshot.
+    fn build_lineage(ids: &[i64]) -> Arc<Lineage> {
+        Arc::new(Lineage {
+            table_uuid: String::new(),
+            reference: String::new(),
+            ages: ids.iter().copied().zip(0..).collect(),
+        })
+    }
+
+    #[test]
+    fn a_commit_that_leaves_the_history_counts_only_through_a_known_descendant() {
+        let first = Descendants::find(build_lineage(&[30, 20, 10]), 20, None).unwrap();
+        let results = [30, 20, 10, 5].map(|id| first.includes_snapshot(id));
+        assert_eq!(results, [Some(true), Some(true), Some(false), None]);
+
+        let after_expiry = Descendants::find(build_lineage(&[40, 30]), 20, Some(&first)).unwrap();
+        assert_eq!(after_expiry.includes_snapshot(40), Some(true));
+        // A rollback to 10, and one whose target has expired too.
+        for ids in [&[40, 10][..], &[50, 40]] {
+            assert!(Descendants::find(build_lineage(ids), 20, Some(&first)).is_none());
+        }
     }
 }
