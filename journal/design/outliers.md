@@ -81,12 +81,27 @@ A node restarts in 2 s, and the next follows at once. Clients saw its return up 
 
 I expected the first change to be the fix. Alone it gained nothing, because the returning node was not in the client's topology yet. Noise is large here: a run without any change had 99.2% at 2,600 lookups/s.
 
-## What stands in the way
+[restarts.md](restarts.md) has the cause and the fix. [load-balancing.md](load-balancing.md) replaced the rules for utilization and for changes of members.
 
-| Miss | Evidence | Next step |
-|---|---|---|
-| Slow CPU | The node answers 80 sample lookups a second in time, returns after 4 s and then 8 s, and each return costs a load balancer 3 s at 75% | Compare its busy time for each lookup with the peers', before it returns |
-| Packet loss | No node ejected itself: the loss is between it and its clients. Python, at 144 lookups/s, tolerates 15% misses because its peers' counts are small | Count retransmissions from `TCP_INFO`. I did not, because one lossy client could then eject its node. Let clients pool their peers over longer |
-| A cut-off leader | Its remote probes are late until it is isolated and removed, 6 s after the cut | Detect isolation when it loses its term |
-| Rolling restart | Two of four nodes are briefly out of use, and the others are 55% busy before | Make `/ready` wait until clients have returned |
-| The zone's worst minute | Freezing cost 0.02 s of all traffic in one run, but 0.5 and 1.0 s in the second after it in the others, probably with a version pending. The slow node cost 0.13 s. The restart of two nodes cost 0.3-0.7 s, before the changes above; its cause was not isolated | Find which lookups wait for the head when its readers freeze or restart |
+## Faults that copies of lookups do not show
+
+**Slow CPU.** The node answered 80 copies a second in time, and returned after 4 and 8 s. Busy time for each lookup does not show it, because a stopped process is not busy. The lateness of its timers does, even when it is idle, and that also holds a machine with much steal. It returns only within 1.8 ms of its peers'.
+
+**Packet loss.** The node cannot see that a request or an answer was lost.
+
+| Evidence | Why not |
+|---|---|
+| Retransmissions to clients | One client with a bad network could eject its node, and an ejected node has no clients |
+| Late pings | On a shared connection, the next packet repairs a loss in milliseconds |
+| The host's TCP counters | They do not say which peer is at fault |
+| Retransmissions to other nodes, without the worst one (chosen) | It needs calls. A node that has every shard and no late lookups makes almost none |
+
+The Python client tolerated 15% misses, because it added one miss to its peers' 20 lookups. It now uses their last 4 s too, if that gives a lower share.
+
+**A cut-off leader.** It now checks its isolation when it loses its term, 0.6-1.1 s after the takeover (simulated), in place of 2.2 s (measured once). The takeover itself takes 3 s. Failing `/ready` as soon as all peers are silent would be faster, but the last live node would do the same.
+
+**Remote probes.** On 15 machines, late lookups spent 15 ms in their probe. A substitute asked the replica in its zone first, which is the node that the client had just avoided. It now ranks replicas by their recent latency. The gain is not measured.
+
+## Measured again
+
+RESULTS
