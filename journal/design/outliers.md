@@ -96,6 +96,8 @@ I expected the first change to be the fix. Alone it gained nothing, because the 
 | The host's TCP counters | They do not say which peer is at fault |
 | Retransmissions to other nodes, without the worst one (chosen) | It needs calls. A node that has every shard and no late lookups makes almost none |
 
+Four nodes at 60% then had "no room" for an ejection, because I took a third more lookups to need a third more CPU. A further lookup costs about two thirds of the mean: 370 us when saturated, against 550 us at 900/s (measured on different days).
+
 The Python client tolerated 15% misses, because it added one miss to its peers' 20 lookups. It now uses their last 4 s too, if that gives a lower share.
 
 **A cut-off leader.** It now checks its isolation when it loses its term, 0.6-1.1 s after the takeover (simulated), in place of 2.2 s (measured once). The takeover itself takes 3 s. Failing `/ready` as soon as all peers are silent would be faster, but the last live node would do the same.
@@ -104,4 +106,4 @@ The Python client tolerated 15% misses, because it added one miss to its peers' 
 
 ## Measured again
 
-RESULTS
+`tests/measure_faults.py` runs the table.

@@ -12,6 +12,7 @@ const MAX_DOUBLING_COUNT = 3;
 const BUSY_UTILIZATION = 65;
 const BUSY_UTILIZATION_GAP = 5;
 const MAX_PEER_UTILIZATION = 80;
+const MARGINAL_COST_RATIO = 0.65;
 // crates/lakeseek-client/src/ejection.rs explains these.
 export const LATE_DELAY_RATIO = 1.2;
 const PEER_SAMPLE_SHARE = 0.25;
@@ -76,7 +77,8 @@ export function isBusierThanPeers(ownPercent: number, peerPercent: number): bool
 }
 
 export function hasRoomForEjection(peerPercent: number, nodeCount: number): boolean {
-  return peerPercent * nodeCount <= MAX_PEER_UTILIZATION * (nodeCount - 1);
+  const peerCount = nodeCount - 1;
+  return peerPercent * (peerCount + MARGINAL_COST_RATIO) <= MAX_PEER_UTILIZATION * peerCount;
 }
 
 export function computeMaxEjectedCount(nodeCount: number): number {

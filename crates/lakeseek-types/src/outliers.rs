@@ -27,6 +27,8 @@ const BUSY_UTILIZATION: f64 = 65.0;
 const BUSY_UTILIZATION_GAP: f64 = 5.0;
 /// An ejection may raise the peers' utilization to this.
 const MAX_PEER_UTILIZATION: f64 = 80.0;
+/// The cost of a further lookup as a share of the mean, which includes indexing and wake-ups.
+const MARGINAL_COST_RATIO: f64 = 0.65;
 
 /// A miss is a lookup that was late or failed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,7 +142,8 @@ pub fn is_busier_than_peers(own_percent: f64, peer_percent: f64) -> bool {
 
 /// Returns whether the others of `node_count` nodes, at `peer_percent`, can take one node's lookups.
 pub fn has_room_for_ejection(peer_percent: f64, node_count: usize) -> bool {
-    peer_percent * node_count as f64 <= MAX_PEER_UTILIZATION * (node_count as f64 - 1.0)
+    let peer_count = node_count as f64 - 1.0;
+    peer_percent * (peer_count + MARGINAL_COST_RATIO) <= MAX_PEER_UTILIZATION * peer_count
 }
 
 /// Returns how many of `node_count` nodes may be ejected: a third, so that it covers a zone.

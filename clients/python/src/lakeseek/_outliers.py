@@ -18,6 +18,7 @@ MAX_DOUBLING_COUNT = 3
 BUSY_UTILIZATION = 65
 BUSY_UTILIZATION_GAP = 5
 MAX_PEER_UTILIZATION = 80
+MARGINAL_COST_RATIO = 0.65
 # crates/lakeseek-client/src/ejection.rs explains these.
 LATE_DELAY_RATIO = 1.2
 PEER_SAMPLE_SHARE = 0.25
@@ -81,7 +82,8 @@ def is_busier_than_peers(own_percent: float, peer_percent: float) -> bool:
 
 
 def has_room_for_ejection(peer_percent: float, node_count: int) -> bool:
-    return peer_percent * node_count <= MAX_PEER_UTILIZATION * (node_count - 1)
+    peer_count = node_count - 1
+    return peer_percent * (peer_count + MARGINAL_COST_RATIO) <= MAX_PEER_UTILIZATION * peer_count
 
 
 def compute_max_ejected_count(node_count: int) -> int:

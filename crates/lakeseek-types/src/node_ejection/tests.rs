@@ -118,7 +118,7 @@ fn a_slower_node_leaves_if_nothing_relieves_it_and_at_once_if_most_lookups_miss(
 
 #[test]
 fn peers_without_room_take_only_the_lookups_of_a_node_that_misses_most() {
-    for (percent, miss_count, expected_count) in [(55.0, 20, 1), (65.0, 20, 0), (65.0, 90, 1)] {
+    for (percent, miss_count, expected_count) in [(55.0, 20, 1), (70.0, 20, 0), (70.0, 90, 1)] {
         let mut cluster = Simulation::new(4);
         cluster.set_utilizations(&[percent; 4]);
         let ejected = cluster.run_seconds(5, 100, &[miss_count, 0, 0, 0]);
