@@ -52,12 +52,12 @@ Run 2 looked like a cost of the join. Run 3 gave both kinds the same noise and s
 | Resident rows | 793 MiB: 83 bytes for 68 of text |
 | Process, with `max_memory` of 3 GiB | 1.6 GiB, of which the allocator keeps free memory up to half the limit; 2.5 GiB at the peak of a rewrite |
 | First load; rewrite | 15 to 17 s; 16 to 30 s |
-| An upsert of 1,000 rows | 55 to 114 ms, once 438 ms. Two store round trips are 60 ms of it |
+| An upsert of 1,000 rows | 55 to 114 ms, once 438 ms. Two store round trips take about 55 ms of that (computed) |
 | CPU time of a lookup | 610-930 µs with ids, 1,070-1,550 µs with names |
 
 The probe is about a fifth of that profile, 0.7 µs a row. Its limit is five dependent cache misses: page, bucket, tags, offset and row. Each pass takes one for all keys, so that they overlap. Its gain was not measured alone. The rest of the difference is the larger answer. At that rate, a chunk of an aggregate would stall a serving thread for 3 ms, so joins of over 1,875 rows run in the background.
 
-In the load's profile, the largest part is inserting positions into bitmaps in hash order. It runs on one thread.
+In a profile of the load's scan of the index, the largest part is inserting positions into bitmaps in hash order. It runs on one thread.
 
 ## Left open
 
