@@ -160,7 +160,8 @@ impl PurgeSchedule {
     /// Returns the poll that the build follows in place of later ones. No other build may be published.
     pub fn get_pinned_poll(&self) -> Option<&TablePoll> {
         match &self.pin {
-            Pin::Active { poll, .. } => Some(poll),
+            // A build that fails before `update_pin` must not pause the served generation for longer.
+            Pin::Active { poll, ends_at } => (Instant::now() < *ends_at).then_some(poll),
             Pin::None | Pin::Due => None,
         }
     }
