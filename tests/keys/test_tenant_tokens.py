@@ -123,3 +123,22 @@ def test_a_wider_section_must_not_accept_the_tokens_of_users(
     config = build_config(local_lake) | {"auth": {"jwt": sections}}
     result = run_command("check", "--config", start_cluster(config, 0).config_path, check=False)
     assert result.returncode != 0 and "its own audience or required_scope" in result.stderr
+
+
+def test_a_tenant_joins_only_an_index_that_is_declared_as_shared(
+    local_lake: Lake, start_cluster: Any, issuer: Issuer
+) -> None:
+    local_lake.create_table(schema=TENANT_SCHEMA).append(generate_plays(1))
+    join = {"name": "track", "column": "track_id", "index": "tracks"}
+    config = build_config(
+        local_lake, history={"joins": [join]}, tracks={"key_columns": ["track_id"]}
+    )
+
+    def run_check(**settings: Any) -> Any:
+        section = build_section(issuer, key_claims={"tenant_id": "org"}, **settings)
+        path = start_cluster(config | {"auth": {"jwt": [section]}}, 0).config_path
+        return run_command("check", "--config", path, check=False)
+
+    for result in (run_check(), run_check(shared_indexes=["history"])):
+        assert result.returncode != 0 and 'any row of index "tracks"' in result.stderr
+    assert run_check(shared_indexes=["tracks"]).returncode == 0

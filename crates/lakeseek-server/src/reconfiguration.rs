@@ -9,7 +9,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use tokio::signal::unix::Signal;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
@@ -25,6 +25,13 @@ use crate::{Config, NodeOptions};
 const RELOAD_SOURCE: &str = "config";
 /// A file can precede the secret or the table that it names.
 const RETRY_INTERVAL: Duration = Duration::from_secs(15);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Trigger {
+    Signal,
+    FileChange,
+    Retry,
+}
 
 pub(crate) struct Reconfiguration {
     pub config_path: PathBuf,
@@ -42,22 +49,23 @@ impl Reconfiguration {
             let retry_at = last_failure
                 .as_ref()
                 .map(|(_, time)| *time + RETRY_INTERVAL);
-            let (text, is_retry) = tokio::select! {
-                Some(()) = signals.recv() => (self.read_file().await, false),
+            let (text, trigger) = tokio::select! {
+                Some(()) = signals.recv() => (self.read_file().await, Trigger::Signal),
                 text = self.wait_for_change(&last_text, retry_at) => {
-                    let is_retry = text == last_text;
-                    (Ok(text), is_retry)
+                    let trigger = if text == last_text { Trigger::Retry } else { Trigger::FileChange };
+                    (Ok(text), trigger)
                 }
             };
             let result = match text {
                 Ok(text) => {
                     last_text = text;
-                    self.reload_config(&last_text).await
+                    self.reload_config(&last_text, trigger).await
                 }
                 Err(error) => Err(error),
             };
             set_reload_failing(RELOAD_SOURCE, result.is_err());
             let error = result.err().map(|error| format!("{error:#}"));
+            let is_retry = trigger == Trigger::Retry;
             match &error {
                 None => tracing::info!("reloaded the configuration"),
                 Some(error) if is_retry && last_failure.is_some_and(|(it, _)| it == *error) => {}
@@ -97,15 +105,15 @@ impl Reconfiguration {
     }
 
     /// Also fails if it has applied all but the settings of some indexes.
-    async fn reload_config(&mut self, text: &str) -> anyhow::Result<()> {
-        let result = self.apply_config(text).await;
+    async fn reload_config(&mut self, text: &str, trigger: Trigger) -> anyhow::Result<()> {
+        let result = self.apply_config(text, trigger).await;
         let failures = result.context("keeping the previous one")?;
         ensure!(failures.is_empty(), "{}", failures.join("; "));
         Ok(())
     }
 
     /// Returns why each index that keeps its previous settings does so.
-    async fn apply_config(&mut self, text: &str) -> anyhow::Result<Vec<String>> {
+    async fn apply_config(&mut self, text: &str, trigger: Trigger) -> anyhow::Result<Vec<String>> {
         let previous = self.api.load_full();
         let context = &previous.context;
         let mut config = Config::parse_file(text, &self.config_path)?;
@@ -113,6 +121,14 @@ impl Reconfiguration {
             config.index_store == context.config.index_store,
             "index_store has changed, which needs a restart"
         );
+        if trigger != Trigger::Signal
+            && let Some(restriction) = config.find_omitted_restriction(&previous.config)
+        {
+            bail!(
+                "the file omits {restriction}, as a partly written one would; if that is intended, \
+                 send SIGHUP"
+            );
+        }
         let fixed_keys = config.list_changed_fixed_keys(&context.config);
         config.tls.clone_from(&context.config.tls);
         config.storage.clone_from(&context.config.storage);

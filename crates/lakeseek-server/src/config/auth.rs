@@ -100,6 +100,9 @@ pub struct JwtConfig {
     /// For keys of several columns: by key column, the claim that holds its only permitted value.
     /// The columns must lead the key. The caller may choose any value of the later ones.
     pub key_claims: Option<Arc<BTreeMap<String, String>>>,
+    /// The joined indexes whose rows every token with `key_claims` may read. No claim limits a join.
+    #[serde(default)]
+    pub shared_indexes: Vec<String>,
     /// Allows every key. It is explicit, so that omitting `key_claim` grants nothing.
     #[serde(default)]
     pub all_keys: bool,
@@ -251,12 +254,36 @@ impl JwtConfig {
             self.key_claim.is_some() || self.key_columns.is_empty(),
             "key_columns needs key_claim"
         );
+        ensure!(
+            self.key_claims.is_some() || self.shared_indexes.is_empty(),
+            "shared_indexes needs key_claims"
+        );
         let listed = Vec::from_iter(indexes.iter().filter(|it| self.indexes.contains(&it.name)));
         match &self.key_claims {
-            Some(claims_by_column) => check_key_claims(claims_by_column, &listed),
+            Some(claims_by_column) => {
+                check_key_claims(claims_by_column, &listed)?;
+                self.check_shared_indexes(&listed)
+            }
             None if self.all_keys => Ok(()),
             None => self.check_key_columns(&listed),
         }
+    }
+
+    /// A join matches one column, so in a table of several tenants it would find another one's row.
+    fn check_shared_indexes(&self, listed: &[&IndexConfig]) -> anyhow::Result<()> {
+        for index in listed {
+            for join in &index.joins {
+                ensure!(
+                    self.shared_indexes.contains(&join.index),
+                    "key_claims does not limit join {:?} of index {:?}, so a token could read any \
+                     row of index {:?}; if all tenants share that table, list it in shared_indexes",
+                    join.name,
+                    index.name,
+                    join.index
+                );
+            }
+        }
+        Ok(())
     }
 
     /// In an index on a column with another meaning, the claim would select other people's rows.
@@ -315,6 +342,18 @@ impl JwtConfig {
                  that does; give it its own audience or required_scope"
             ),
             _ => Ok(()),
+        }
+    }
+
+    /// Names a restriction of `previous` that this section, for the same tokens, omits.
+    pub(super) fn find_omitted_restriction(&self, previous: &Self) -> Option<&'static str> {
+        let count_claims = |section: &Self| section.iter_key_claims().count();
+        if (&self.issuer, &self.audience) != (&previous.issuer, &previous.audience) {
+            None
+        } else if self.required_scope.is_none() && previous.required_scope.is_some() {
+            Some("required_scope")
+        } else {
+            (count_claims(self) < count_claims(previous)).then_some("a key claim")
         }
     }
 

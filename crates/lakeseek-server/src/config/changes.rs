@@ -37,6 +37,26 @@ impl Config {
         keys.cloned().collect()
     }
 
+    /// Names a restriction of access that `running` has, and that a valid prefix of its file can lack.
+    pub(crate) fn find_omitted_restriction(&self, running: &Self) -> Option<String> {
+        if running.auth.is_enabled() && !self.auth.is_enabled() {
+            return Some("all tokens and JWT issuers".into());
+        }
+        for (new, old) in self.auth.jwt.iter().zip(&running.auth.jwt) {
+            if let Some(setting) = new.find_omitted_restriction(old) {
+                return Some(format!("{setting} of JWT issuer {:?}", new.issuer));
+            }
+        }
+        self.indexes.iter().find_map(|index| {
+            let old_index = running.indexes.iter().find(|it| it.name == index.name)?;
+            let mut old_joins = old_index.joins.iter().filter(|it| it.columns.is_some());
+            let join = old_joins.find(|old| {
+                (index.joins.iter()).any(|new| new.name == old.name && new.columns.is_none())
+            })?;
+            Some(format!("columns of join {:?}", join.name))
+        })
+    }
+
     pub(crate) fn get_text(&self) -> &str {
         &self.document.1
     }
