@@ -110,11 +110,14 @@ def test_lookups_leave_the_zone_only_after_a_failure_or_if_the_zone_is_busy(clus
     assert len(hot_key_nodes) > 1
     assert hot_key_nodes <= LOCAL_NODES
 
-    cluster.lookups.clear()
-    refusal = build_refusal(503, "storage_unavailable")
+    # The outlier rule ignores cached responses. Some first attempts go to a substitute of node 4.
+    refusal = build_refusal(503, "storage_unavailable", {"lakeseek-cache": "hit"})
     cluster.answer_lookup = lambda lookup: refusal if lookup is cluster.lookups[0] else None
-    client.call_method("get_rows", "history", -1)
-    assert cluster.lookups[1].node_index not in LOCAL_NODES
+    for key in itertools.islice(COLD_KEYS, 40):
+        cluster.lookups.clear()
+        client.call_method("get_rows", "history", key)
+        assert cluster.lookups[1].node_index not in LOCAL_NODES
+    cluster.answer_lookup = lambda _: None
 
     for node_index in LOCAL_NODES:
         cluster.nodes[node_index].headers = {"lakeseek-utilization": "95"}

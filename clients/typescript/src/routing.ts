@@ -116,10 +116,12 @@ export class Router {
     };
     const [[localNode, ...otherLocalNodes], localFallback] = this.#listCandidates(route, true);
     const [otherNodes, fallback = localFallback] = this.#listCandidates(route, false);
-    // The second attempt leaves the zone, which may have failed as a whole.
     const ownNodes = localNode ? [localNode, ...otherNodes, ...otherLocalNodes] : otherNodes;
     const firstNode = selectCandidate(this.#listFirstCandidates(routing.replicas, route, ownNodes));
     const nodes = firstNode ? [...new Set([firstNode, ...ownNodes])] : ownNodes;
+    // The second attempt leaves the zone, which may have failed as a whole.
+    const position = nodes.findIndex((node) => !node.isLocal);
+    if (position > 1) nodes.splice(1, 0, ...nodes.splice(position, 1));
     // A shard has one fallback node, so that no other loads it from the index store.
     return fallback ? [...nodes, fallback] : nodes;
   }

@@ -194,13 +194,16 @@ impl RoutingTable {
         let (mut local_nodes, local_fallback) = self.list_candidates(&route, true);
         let (mut nodes, fallback) = self.list_candidates(&route, false);
         if !local_nodes.is_empty() {
-            // The second attempt leaves the zone, which may have failed as a whole.
             nodes.insert(0, local_nodes.remove(0));
             nodes.extend(local_nodes);
         }
         if let Some(node) = self.select_first_node(routing, &route, &nodes) {
             nodes.retain(|other| !Arc::ptr_eq(other, &node));
             nodes.insert(0, node);
+        }
+        // The second attempt leaves the zone, which may have failed as a whole.
+        if let Some(index @ 2..) = nodes.iter().position(|node| !node.is_local()) {
+            nodes.swap(1, index);
         }
         // A shard has one fallback node, so that no other loads it from the index store.
         nodes.extend(fallback.or(local_fallback).cloned());

@@ -114,11 +114,13 @@ class Router:
         local_nodes, local_fallback = self._list_candidates(*route, is_local=True)
         nodes, fallback = self._list_candidates(*route, is_local=False)
         if local_nodes:
-            # The second attempt leaves the zone, which may have failed as a whole.
             nodes = local_nodes[:1] + nodes + local_nodes[1:]
         if candidates := self._list_first_candidates(routing["replicas"], shard, offset, nodes):
             first_node = select_candidate(candidates)
             nodes = [first_node, *(node for node in nodes if node is not first_node)]
+        # The second attempt leaves the zone, which may have failed as a whole.
+        if (position := next((at for at, it in enumerate(nodes) if not it.is_local), 0)) > 1:
+            nodes.insert(1, nodes.pop(position))
         # A shard has one fallback node, so that no other loads it from the index store.
         return nodes + (fallback or local_fallback)
 
