@@ -143,3 +143,7 @@ The limit on these machines is bytes. At 500 lookups/s a node moves 160 kB for e
 | Compressed answers | Under 21 kB | CPU time |
 
 Apart from bytes, a sixth of these machines lose a quarter to two thirds of their time to the hypervisor. The next run should replace such machines among the emulators and generators, which are not under test.
+
+## The question for run 5
+
+Paced scans, routing by the machines' CPU time and voters cut the nodes' own lateness on 15 nodes from 9.8% to 1.8% ([cost-on-separate-machines.md](cost-on-separate-machines.md)), but stalled generators hid what clients would see. With the fastest of the machines as emulators and generators, does the tenth hold its gates, and what happens in `zone-outage`, which no smaller cluster has zones large enough for?
