@@ -7,6 +7,7 @@ writes this page.
 ## Design
 
 - [Access control](design/access-control.md)
+- [Background transfers beside lookups](design/background-transfers.md)
 - [Benchmark design](design/benchmark-design.md)
 - [Vended credentials and start-up checks](design/catalog-credentials.md)
 - [Trusting a catalog's replies](design/catalog-verification.md)
@@ -15,6 +16,7 @@ writes this page.
 - [The cluster record](design/cluster-record.md)
 - [Writing small row groups quickly](design/clustered-writer.md)
 - [Catalog clients and snapshot commits](design/commits.md)
+- [Keys of several columns](design/composite-keys.md)
 - [Connections to the store after a stall](design/connection-pool.md)
 - [The cost of the reference customer](design/cost-model.md)
 - [Holding the rows of fresh small files in the index](design/covering-rows.md)
@@ -22,22 +24,26 @@ writes this page.
 - [Date functions, time zones and further aggregates](design/date-functions.md)
 - [Which lookup runs next, and what stalls it](design/decode-scheduling.md)
 - [Delta Lake](design/delta-lake.md)
+- [The emulator's partitions at 100 peers](design/emulator-partitions.md)
 - [A cheap range GET in the emulator](design/emulator.md)
 - [Other indexes, other callers, and expired files](design/fair-shares.md)
 - [A bound on the indexing lag of each fault](design/fault-lag-bounds.md)
 - [Fault plans](design/fault-plans.md)
 - [Filters and aggregates](design/filters.md)
 - [A witness for a guest whose clocks miss a freeze](design/frozen-guests.md)
+- [Hedging on busy machines](design/hedging-on-busy-machines.md)
 - [Hedging](design/hedging.md)
 - [Checking the promises on real processes](design/history-checker.md)
 - [Included columns](design/included-columns.md)
 - [Which index a node may answer from](design/index-identity.md)
 - [Lookups without the index store](design/index-store-outage.md)
 - [Indexing: steps, resumption and rebuilds](design/indexing.md)
+- [Joins to a resident index](design/joins.md)
 - [Predicting a table's lookup cost from a sample](design/layout-advisor.md)
 - [Converting the served records of 0.3.2 to a ledger](design/ledger-conversion.md)
 - [Storing the ledger, and running it in the leader](design/ledger-storage.md)
 - [The ledger's check](design/ledger.md)
+- [Load balancing on unequal machines](design/load-balancing.md)
 - [Publish only versions that replicas have loaded](design/loaded-versions.md)
 - [The lookup path](design/lookup-path.md)
 - [Membership, election and RPC](design/membership-and-rpc.md)
@@ -60,6 +66,7 @@ writes this page.
 - [Files that every engine reads](design/reader-compatibility.md)
 - [Reloading the configuration](design/reloading.md)
 - [Repairing index objects](design/repair.md)
+- [Restarts and failover without late lookups](design/restarts.md)
 - [One rollback rule](design/rollback-rule.md)
 - [Upgrading one node at a time](design/rolling-upgrades.md)
 - [Runs: the index of long histories](design/run-encoding.md)
@@ -76,11 +83,14 @@ writes this page.
 - [The clustered writer's default layout](design/table-layout.md)
 - [Not harming the table](design/table-safety.md)
 - [A store that throttles](design/throttling.md)
+- [OpenTelemetry spans](design/tracing.md)
 - [Unreadable and irregular files](design/unreadable-files.md)
 - [Upkeep: merging a table under continuous appends](design/upkeep.md)
 - [Verifying exactness through a running cluster](design/verification.md)
 - [Version publication: shrinking the confirmation window](design/version-publication.md)
 - [The virtual table](design/virtual-table.md)
+- [Voters: a publication for which no lookup waits](design/voters.md)
+- [A watched file, and indexes that fail alone](design/watched-configuration.md)
 - [Keeping P2 and P4 when evidence is lost](design/watermark.md)
 - [`write` infers nothing](design/write-infers-nothing.md)
 
@@ -90,15 +100,18 @@ writes this page.
 - [Benchmark results against the targets](measurements/benchmark-results.md)
 - [What the fixes since 0.2.0 cost in speed](measurements/cost-of-fixes.md)
 - [What the ledger and the confirmation of lookups cost](measurements/cost-of-the-ledger.md)
+- [What a lookup costs on separate machines](measurements/cost-on-separate-machines.md)
 - [Measurements of 0.1.0](measurements/earlier-measurements.md)
 - [The cost of the load generator and the emulator](measurements/harness-cost.md)
 - [Scaling the index: placement, disk probes, live sets and backfills](measurements/index-scale.md)
+- [The size of an index, for `advise`](measurements/index-size.md)
 - [One hour of ingest](measurements/ingest.md)
 - [The leader at 9 PB, and commits of 10 TB](measurements/leader-and-large-commits.md)
 - [Twice the lookups for each core: where the time goes, and why the target is missed](measurements/lookup-cpu.md)
 - [Running on many machines](measurements/many-machines.md)
 - [Thousands of shards, added nodes and splits](measurements/many-shards.md)
 - [Ordinary use causes no hold](measurements/ordinary-use.md)
+- [`ravel` on one machine: scanned tables, both variants, and an hour](measurements/ravel-on-one-machine.md)
 - [Release 0.3.2 on `ravel`, at 2 TB](measurements/ravel.md)
 - [Serving CPU, a cold index and TLS](measurements/serving-cpu.md)
 - [Where the time goes on separate machines](measurements/where-the-time-goes.md)
@@ -124,6 +137,7 @@ writes this page.
 - [Clients dropped parameters, and accepted a short batch](bugs/clients-drop-parameters.md)
 - [Clients failed although a healthy node was reachable](bugs/clients-miss-healthy-nodes.md)
 - [Clients refused needlessly, or added load](bugs/clients-refuse-needlessly.md)
+- [Six mismatches with the cloud services](bugs/cloud-service-mismatches.md)
 - [The collection of a table's last index forgot its deletes](bugs/collection-forgets-deletes.md)
 - [A later commit stored a purged key again](bugs/commit-stores-purged-key.md)
 - [A commit through `path_mappings` named files that other engines could not find](bugs/commit-through-path-mapping.md)
@@ -141,6 +155,7 @@ writes this page.
 - [An index on a Delta Lake table followed a reused column id](bugs/delta-lake-index-follows-a-reused-column-id.md)
 - [A Delta Lake log that lacked a commit was served as fresh](bugs/delta-lake-missing-commit-is-not-reported.md)
 - [`rollback_policy = "follow"` missed a replaced Delta Lake commit](bugs/delta-lake-replaced-commit-is-not-followed.md)
+- [A Delta Lake table id hid removed files from the ledger](bugs/delta-lake-table-id-hides-files.md)
 - [A denied deletion of the damage report stopped indexing](bugs/denied-deletion-of-damage-report.md)
 - [Denied manifests of an earlier snapshot blocked indexing](bugs/denied-history-blocks-indexing.md)
 - [A new leader applied no delete while listings were denied](bugs/denied-listing-stops-new-leader.md)
@@ -196,6 +211,7 @@ writes this page.
 - [Indexing of included values exceeded `max_memory`](bugs/indexing-exceeds-max-memory.md)
 - [Parameters of a JDBC URI were ignored, and logged](bugs/jdbc-parameters-ignored.md)
 - [A job committed files that had been deleted](bugs/job-commits-deleted-files.md)
+- [A tenant's token read another tenant's row through a join](bugs/join-reads-another-tenant.md)
 - [A key claim followed a change of `key_column`](bugs/key-claim-follows-key-column.md)
 - [A key of another type selected another key](bugs/key-of-another-type.md)
 - [`verify` reported misread keys as erased](bugs/keys-file-misread.md)
@@ -226,6 +242,7 @@ writes this page.
 - [A merge ended a cursor at an unchanged version](bugs/merge-ends-cursor-of-small-entry.md)
 - [A merge of one key exceeded `max_memory`](bugs/merge-of-one-key-exceeds-max-memory.md)
 - [Merging duplicate position deletes causes a hold (open)](bugs/merged-duplicates-cause-hold.md)
+- [`min_snapshot_id` accepted a commit that was rolled back](bugs/min-snapshot-accepts-rollback.md)
 - [A configuration mismatch hid the hold for an earlier table](bugs/mismatch-hides-hold.md)
 - [A missing bucket counted as a deleted object](bugs/missing-bucket-counts-as-deleted.md)
 - [A mistyped file's bounds excluded its own keys](bugs/mistyped-bounds-exclude-keys.md)
@@ -246,6 +263,7 @@ writes this page.
 - [A changed partition type blocked indexing or restored rows](bugs/partition-type-change.md)
 - [A partitioned node served a restored backup](bugs/partitioned-node-serves-backup.md)
 - [A partly overwritten data file was served behind an unreadable delete](bugs/partly-overwritten-file-is-served.md)
+- [A partly written configuration file turned authentication off](bugs/partly-written-file-grants-access.md)
 - [Errors showed paths, partition values and passwords](bugs/paths-and-passwords-in-errors.md)
 - [A leader that was paused inside a local write was never replaced](bugs/paused-leader-keeps-local-lock.md)
 - [Replicas deleted a generation whose first version was pending](bugs/pending-generation-is-collected.md)
