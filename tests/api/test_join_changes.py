@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pyarrow as pa
 import pytest
-from harness.delta_lake import DeltaLake, wait_for_version
+from harness.delta_lake import DeltaLake, start_sail, wait_for_version
 from harness.erasure import verify_key
 from harness.joins import (
     ROWS,
@@ -281,3 +281,33 @@ def test_delta_lake_tables_join_by_integers_of_different_widths(tmp_path, start_
     assert_titles(answer, map_titles(pa.Table.from_pylist(tracks.read_rows())))
     renamed = node.get_rows(1, columns="track.artist,track.title", filter="track.id = 45")["rows"]
     assert all(row == {"track.artist": "Artist 8", "track.title": "Artist 8"} for row in renamed)
+
+
+def test_deletion_vectors_remove_joined_rows(tmp_path, start_cluster):
+    history, tracks = DeltaLake(tmp_path), DeltaLake(tmp_path / "other")
+    history.write_rows(generate_plays())
+    with start_sail(tmp_path) as sail:
+        sail.run_statement(
+            f"""CREATE TABLE tracks (track_id STRING, title STRING, number BIGINT)
+            USING delta LOCATION '{tracks.directory}' TBLPROPERTIES (
+                'delta.enableDeletionVectors' = 'true', 'delta.columnMapping.mode' = 'name')"""
+        )
+        insert = "INSERT INTO tracks SELECT concat('track-', id), concat('{}', id), id FROM range"
+        sail.run_statement(f"{insert.format('Title ')}(0, {TRACK_COUNT})")
+        sail.run_statement("DELETE FROM tracks WHERE number % 5 = 0")
+        config = history.build_config(joins=[TRACK_JOIN])
+        config["indexes"].append(TRACK_INDEX | {"delta_location": tracks.location})
+        [node] = start_cluster(config).nodes
+
+        def run_and_compare(*statements):
+            for statement in statements:
+                sail.run_statement(statement)
+            wait_for_version(node, tracks.open_table().version(), "tracks")
+            expected = map_titles(sail.run_statement("SELECT * FROM tracks"))
+            assert_titles(get_titles(node), expected)
+
+        run_and_compare()
+        run_and_compare("DELETE FROM tracks WHERE number % 3 = 0")
+        # The deleted row of each of these keys is no second match.
+        run_and_compare("DELETE FROM tracks WHERE number < 100", f"{insert.format('New ')}(0, 100)")
+        assert len(list(tracks.directory.rglob("deletion_vector_*.bin"))) >= 3
