@@ -1,6 +1,8 @@
 """`min_snapshot_id` waits for a commit, on Iceberg and Delta Lake tables."""
 
 import json
+import shutil
+import signal
 
 from harness.delta_lake import DeltaLake
 from harness.lake import generate_history
@@ -83,3 +85,18 @@ def test_a_delta_version_is_awaited_until_the_timeout(tmp_path, start_cluster):
     for version in (1, 0):
         answer = node.get_rows(7, min_snapshot_id=version, timeout_ms=TIMEOUT_MS)
         assert (answer["snapshot_id"], answer["rows"]) == ("1", [])
+
+
+def test_a_delta_version_is_not_taken_for_that_of_a_replaced_table(tmp_path, start_cluster):
+    lake = DeltaLake(tmp_path)
+    for seed in range(2):
+        lake.write_rows(generate_history(seed))
+    [node] = start_cluster(lake.build_config()).nodes
+    assert node.get_rows(7, min_snapshot_id=0)["rows"]
+    # The node sees no missing table, and the old data files stay readable.
+    node.pause()
+    shutil.rmtree(lake.directory / "_delta_log")
+    lake.write_rows(generate_history(2, listener_count=7))
+    node.process.send_signal(signal.SIGCONT)
+    answer = node.get_rows(7, min_snapshot_id=0, timeout_ms=TIMEOUT_MS)
+    assert (answer["snapshot_id"], answer["rows"]) == ("0", [])

@@ -1,7 +1,7 @@
 //! Waits for a version that reflects the commit of `min_snapshot_id`.
 //!
 //! Iceberg's snapshot ids are random, so only the table's history shows whether the served snapshot
-//! follows another one. All requests of a node share its loads of the table, at most one a second.
+//! follows another one. All requests of a node share its loads of the table.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -16,6 +16,8 @@ use tokio::time::{Instant, sleep_until};
 use crate::error::{ErrorCode, Result};
 
 const MIN_LOAD_INTERVAL: Duration = Duration::from_secs(1);
+/// With ordered ids, every request needs a load, which takes only two small requests to the log.
+const MIN_LOG_LOAD_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The unexpired history of the index's branch or tag.
 struct Lineage {
@@ -119,8 +121,14 @@ impl SnapshotWaiter {
         known: &mut Option<Descendants>,
     ) -> Result<bool> {
         let served_id = served.snapshot.map(|snapshot| snapshot.id);
-        if served_id == Some(snapshot_id) || self.source.has_ordered_snapshot_ids() {
-            return Ok(served_id >= Some(snapshot_id));
+        if self.source.has_ordered_snapshot_ids() {
+            // A table that is created again repeats the ids of its predecessor.
+            return Ok(served_id >= Some(snapshot_id)
+                && self.load_lineage(MIN_LOG_LOAD_INTERVAL).await?.table_uuid
+                    == served.table_uuid);
+        }
+        if served_id == Some(snapshot_id) {
+            return Ok(true);
         }
         let cached = self.lineage.lock().clone();
         if let Some(found) =
@@ -129,7 +137,7 @@ impl SnapshotWaiter {
         {
             return Ok(is_reflected);
         }
-        let lineage = self.load_lineage().await?;
+        let lineage = self.load_lineage(MIN_LOAD_INTERVAL).await?;
         let Some(found) = Descendants::find(lineage.clone(), snapshot_id, known.as_ref()) else {
             return Err(ErrorCode::BadRequest.with_message(format_args!(
                 "min_snapshot_id is {snapshot_id}, which the history of {:?} lacks: it is wrong, \
@@ -141,14 +149,14 @@ impl SnapshotWaiter {
     }
 
     /// Returns the result of a load that starts after this call.
-    async fn load_lineage(&self) -> Result<Arc<Lineage>> {
+    async fn load_lineage(&self, min_interval: Duration) -> Result<Arc<Lineage>> {
         let called_at = Instant::now();
         let mut last_load = self.last_load.lock().await;
         if let Some(Load { started_at, result }) = &*last_load {
             if let Some(result) = result.as_ref().filter(|_| *started_at >= called_at) {
                 return result.clone();
             }
-            sleep_until(*started_at + MIN_LOAD_INTERVAL).await;
+            sleep_until(*started_at + min_interval).await;
         }
         let load = last_load.insert(Load {
             started_at: Instant::now(),
