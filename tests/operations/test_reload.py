@@ -278,7 +278,7 @@ def test_bad_file_changes_nothing(local_lake: Lake, start_cluster: StartCluster)
 
 
 def test_node_is_ready_although_its_disk_takes_no_segment(
-    local_lake: Lake, start_cluster: StartCluster
+    local_lake: Lake, start_cluster: StartCluster, tmp_path: Path
 ) -> None:
     table = local_lake.create_table()
     table.append(generate_history(1))
@@ -286,6 +286,8 @@ def test_node_is_ready_although_its_disk_takes_no_segment(
     [node] = cluster.nodes
     segments = cluster.directory / "node-0/segments"
     wait_until(lambda: list(segments.rglob("*.seg")), "a cached segment")
+    # A merge caches its segment before it commits. A shard without a manifest loads into memory.
+    wait_until(lambda: len(list(tmp_path.glob("index/**/shards/*/manifest"))) == 4, "merged shards")
     node.stop()
     segments.rename(segments.with_name("previous"))
     segments.touch()
