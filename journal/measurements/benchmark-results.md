@@ -175,3 +175,104 @@ One serving core on loopback, three alternating runs of each build on an otherwi
 
 The medians differ by 1 to 2.5%. The first run of `df3adf7` had a p99 of 71 ms in `main` and 260 ms in `yearly`; its
 other runs had about 57 ms. The cause was not established.
+
+## The tables of 0.2.0, as docs/performance.md had them
+
+### Separate machines
+
+Each row is one run on two-core nodes, with live changes. Faults affect about a tenth of the nodes, and a pause lasts 22 s. `main` and `one-read` have 8 KiB row groups, and `monthly` 32 KiB. No lookup was refused.
+
+| Scenario | Nodes | Lookups/s | Seconds | Faults | p99 ms | p99.9 ms | Worst second's p99, ms | GETs per lookup |
+|---|---|---|---|---|---|---|---|---|
+| `main` | 160 | 120,000 | 300 | Kill with the leader, then pause | 53 | 82 | 133 | 3.8 |
+| `one-read` | 115 | 120,000 | 300 | The same | 51 | 81 | 96 | 1.3 |
+| `main` | 15 | 11,250 | 45 | Pause | 53 | 77 | 68 | 3.9 |
+| `main` | 12 | 10,800 | 12 | | 49 | 76 | 52 | 3.8 |
+| `main` | 12 | 13,200 | 12 | | **61** | 79 | 65 | 3.9 |
+| `monthly` | 15 | 2,250 | 40 | Kill with the leader | 59 | 81 | 73 | 14 |
+
+The first two rows have 1,000,000 listeners, and the others 200,000. The worst second of 160 nodes came as the paused ones returned; the next worst had 97 ms. A lookup of `main` took 0.5 ms of CPU time. Traffic passed through a tunnel on the nodes' own cores, which with the kernel took twice as much. Settings were the defaults, except `cache_size = "1MiB"`.
+
+The 120,000 lookups/s needed 84 three-core emulator replicas, 2 indexers and 64 four-core generators. The project's [script](../../docs/benchmarking.md#separate-machines) sets up the same run:
+
+```sh
+scripts/cluster_benchmark.py run hosts --resolver-file /etc/hosts \
+  --workload 'main --row-group-size 8KiB' --rate 120000 --seconds 300 --kill-at 90 --pause-at 190
+```
+
+With `hot-key`, 12 nodes served 10,800 lookups/s for 300 s at a p99 of 47 ms. The busiest had 1.3 times the mean.
+
+### One core
+
+One node on one core serves, indexes and merges, over loopback. Each row has three runs of 300 s, each on another eight-core machine. Tables have 200,000 listeners and about 2 GB unless stated.
+
+```sh
+lakeseek bench main --nodes 1 --rate 2000 --warmup 15s
+lakeseek bench monthly --nodes 1 --rate 250 --warmup 15s --listeners 200000 --files-per-hour 8000
+```
+
+| Scenario | Lookups/s | p99 ms, each run | CPU µs | GETs | KB read | Index, % of table |
+|---|---|---|---|---|---|---|
+| `main`, 1,000,000 listeners | 2,000 | 57, 57, 57 | 313-336 | 3.1 | 54 | 1.1 |
+| | 2,400 | 57, 57, **63** | 299-367 | 3.2 | 55 | |
+| `main --tls` | 1,400 | 58, **61, 121** | 398-604 | 3.3 | 56 | 1.1 |
+| `one-read` | 3,200 | 42, 42, 42 | 202-223 | 1.0 | 26 | 1.3 |
+| `long-history`, 100 listeners | 2,800 | 42, 42, 44 | 235-239 | 1.3 | 44 | 0.1 |
+| `yearly` | 600 | 57, 58, 58 | 834-929 | 15 | 177 | 2.3 |
+| `fanout-30` | 180 | 57, 57, **171** | 3,010-3,190 | 60 | 490 | 6.6 |
+| `monthly` | 250 | 49, 54, 55 | 2,060-2,560 | 14 | 1,600 | 4.9 |
+| | 320 | 51, 52, **83** | 1,840-2,070 | 14 | 1,580 | |
+| `monthly --row-group-size 32KiB` | 350 | 56, 56, 57 | 1,430-1,480 | 14 | 465 | 5.7 |
+| `stock-window` | 70 | 54, 55, 55 | 4,420-5,180 | 13 | 3,260 | 2.1 |
+| | 100 | **68, 77, 114** | 4,940-5,600 | 13 | 3,320 | |
+| With `--full-history-percent 1`, which the p99 includes | 70 | **72, 73, 75** | 4,950-5,590 | 14 | 3,420 | |
+| `stock` | 10 | **223, 234, 269** | 43,000-45,000 | 138 | 19,700 | 2.1 |
+| `unsorted`, 100,000 listeners, 4 GB | 2,000 | 47, 55, 56 | 224-335 | 1.2 | 14 | 0.4 |
+| `main --profile lognormal` | 1,600 | 56, 56, 56 | 288-338 | 2.4 | 41 | |
+| `main --profile correlated` | 1,600 | 57, 57, 57 | 318-385 | 3.2 | 55 | |
+| `main --profile cold-s3` | 1,600 | **206, 207, 207** | 307-320 | 2.1 | 35 | |
+| `cold-index`, one run | 700 | 57 | 983 | 3.7 | 63 | |
+| | 1,500 | **69** | 602 | 3.5 | 60 | |
+
+Runs in bold exceed 60 ms. Two refused lookups: 0.07% in `fanout-30`, and 0.01% in `cold-index`, which makes 0.9-1.0 disk reads per lookup. Most of those rows keep the core over 55% busy, so [plan](../../docs/sizing.md) for half of a core. Commits were readable within about 10 s at p99. The included columns of `unsorted` are in the index store, which the last column omits.
+
+These are single runs of an hour:
+
+| Scenario | Lookups/s | p99 ms | Minutes within 60 ms | Refused | GETs; in the last minute |
+|---|---|---|---|---|---|
+| `ingest` | 1,400 | 58 | 59 | 0.06% | 3.8; 4.5 |
+| `ingest --optimize-interval 2m` | 1,400 | **65** | 54 | 0.4% | 3.4; 3.6 |
+| `one-read --optimize-interval 10m` | 2,000 | 47 | 59 | 0 | 1.2; 1.1 |
+| `hourly`, 100,000 listeners | 100 | 49 | 58 | 0 | 20; 20 |
+
+`optimize` merged a partition of 2.9 GB in 239 s with one process, and in 35 s with eight, each on a core and within 28 MB of disk: `python tests/measure_sharded_merge.py --max-group-size 20MB`.
+
+### Overload
+
+Cells give lookups per second and node. The two-core rows are single runs of 10 s on 12 separate machines. The one-core rows are three runs of `lakeseek bench --overload --duration 20s`, from 2,000/s for `main` and 250/s for `monthly`.
+
+| Scenario | Offered | Within 60 ms | p99 of refusals, ms |
+|---|---|---|---|
+| `main`, two cores | 1,650 | 1,000 | 100 |
+| | 3,300 | 1,300 | 48 |
+| `main`, one core | 4,000 | 3,350-3,790 | 27, 27, 29 |
+| | 6,000 | 3,630-4,250 | 26, 296, 484 |
+| | 20,000 | 3,560-4,290 | 24, 24, 936 |
+| `monthly`, one core | 750 | 570-610 | 29, 29, 30 |
+| | 2,500 | 590-710 | 26, 26, 26 |
+
+The one-core nodes recovered within a second. After all of six two-core nodes restarted under 1,100 lookups/s each, answers were timely again within 5 s, or 8 s with empty disks. Killing a third of them caused no refusal.
+
+### Peers
+
+Each engine had one core, the same 200,000 listeners, emulator and traffic, and no live changes. It ran once, for 60 s at about half of its capacity. Cells give lookups per CPU-second, and p99.
+
+| Engine | `main` | `yearly` | `monthly` | `stock` |
+|---|---|---|---|---|
+| lakeseek | 2,416; 57 ms | 895; 57 ms | 441; 45 ms | 23; 201 ms |
+| arrow-rs 58, footers and page indexes cached | 657; 680 ms | 266; 922 ms | 105; 920 ms | 5.5; 1,340 ms |
+| The same, hedged | 721; 61 ms | 263; 90 ms | 115; 167 ms | 5.0; 1,590 ms |
+| Lance 15, B-tree and packed struct | 112; 194 ms | 89; 238 ms | 39; 866 ms | 71; 264 ms |
+| DuckDB 1.5, footers cached | 9.4; 463 ms | 6.2; 821 ms | 4.4; 1,300 ms | Timed out at 1 lookup/s |
+
+Where peers win: without hedging they send fewer GETs (8.7 against 15.3 on `yearly`). Lance reads its own copy of the table, so it reads the fewest bytes, and on `stock` it is 3 times cheaper in CPU and has a lower median. Lance and DuckDB ran behind a small Python server, whose CPU time counts. The p99 of slow engines rests on few lookups.

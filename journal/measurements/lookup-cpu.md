@@ -2,6 +2,8 @@
 
 The target was 2,800 lookups/s of `main --tls` on one core, from 1,400. At 85% utilization, that allows 300 µs. **It is missed.** A core now holds about 1,900/s, because stalls cost less. The CPU time of a lookup is level with 0.3.2: the gains here only repay what the witness, the connection reserve and forwarding add.
 
+[A second round](#a-second-round) made `ravel` a quarter cheaper than in 0.3.2 and `long-history` 7%, and left `main` level. It has the current profile and figures; the sections before it describe the first.
+
 All figures are measured on AMD EPYC virtual machines, unless labelled. No answer was wrong. "Idle" is an otherwise unused 32-core machine with release builds, eight scenarios side by side and runs of about 25 s. "Busy" is a shared machine with builds without link-time optimization. A *pair* is two nodes on one core at once, with `latency_target = "80ms"`, so that both send the same GETs. Pairs resolve about 1.5%.
 
 ## CPU time
@@ -125,3 +127,80 @@ Measured on an idle machine with 32 cores: release builds of 0.3.2 and `e32ccab8
 | `monthly --tls`, 32 KiB, 250/s | 63-91; 56 | 153-213; 67-69 | 1,798-1,969; **1,890-1,980** | 14.3-14.7; 14.1-14.5 |
 
 Offered 8,000/s, two cores answered 5,440-5,750 and 5,310-5,960. So the tails are shorter under TLS, and only `long-history` is cheaper. `monthly` took more CPU time in each of the three pairs.
+
+## A second round
+
+It started from `ravel` as it is deployed: two cores at 500 lookups/s, with `row_groups_per_range = 2`. **Twice the rate is still missed.**
+
+### Wake-ups
+
+At that rate, a node's serving threads took 720 µs for a lookup with two workers, 577 with one, and 746 on one core at 250/s (busy, one run each). So a thread for each core would gain nothing: each would be as cold. A preloaded library counted system calls, and sampled the stacks of wake-ups.
+
+| For each lookup | Before | After |
+|---|--:|--:|
+| Wake-ups of the other worker, by futex and eventfd | 1.36 | 0.93, 0.99 |
+| Of those, because the connection's task woke itself | 0.60 | 0 |
+| Because a woken worker found a task, and then woke the first again | 0.52 | 0.47-0.68 |
+| Sleeps | 2.9-3.0 | 2.5-2.6 |
+
+hyper passes a request's body through a channel inside one task. Tokio takes that wake-up for a yield, and calls another worker. `absorb_self_wakes` polls again instead. Its gain in CPU time was within the noise of single runs (680-700 µs, against 720-823). The rest starts from batches of ready sockets and of confirmations, and is Tokio's design.
+
+**Wrong guess:** that one serving thread would then be best on two cores. On 15 separate machines, `TOKIO_WORKER_THREADS=1` had 7.6% late lookups and refusals, against 1.8% (one run each). It also leaves one background worker, so the cause is not isolated. Blocking a surplus worker in Tokio's park hook was rejected by reading: it still counts as searching, so a task from another thread would wake nobody.
+
+### Changes
+
+| Change | Its own effect | Kept |
+|---|---|---|
+| The order column of one row group excludes the others of its range, whose headers are parsed once; a limit narrows the rows before the other columns are decoded | -6.2%, +0.6% and -6.5% of `ravel` in busy pairs, with the previous change. GETs differed by -0.14, +0.17 and -0.25, at about 25 µs each, so about 4% remain. zstd fell from 58 of 462 µs to 40 of 392, in builds with and without link-time optimization | Yes |
+| A page with a filter is read in growing rounds | The first 10 matches among 100,000 rows: 10.6-11.6 ms of CPU time to 1.2-1.5. For a key of 21 MB, 0.25 MB are read (computed). A rare match costs up to two more round trips | Yes |
+| A miss in a small file table reads 64 KiB of it | Misses fell from over 20 to at most 3 in a test of 2,000 files. **Not measured on a disk.** On separate machines, 55-75% of the probes still wait, as they must for their key block | Yes |
+| JSON timestamps and member names in fixed blocks | 100,000 rows of two columns: 18.5-21.2 ms to 13.0-14.8. For all columns, within the noise | Yes |
+| Adjacent equal group keys skip the hash table; no allocation for a repeated distinct value; a sort without null checks | Within the noise | Yes |
+| A new list of hot functions | It covers 81% of the program's samples in `ravel`, and the old one 77%. Not timed | Yes |
+| Profile-guided optimization, by the removed `scripts/build-with-profile` | **No result.** The instrumented program took over 1,600 CPU-seconds to link, and then rustc 1.95 crashed in LLVM's `AsmPrinter` while it linked with the profile. A first attempt on 32 cores had not ended after 1,000 s | No |
+
+| Not built | Why |
+|---|---|
+| Compressed or dictionary-encoded answers | A fit over three roles of separate machines gave 75 µs a packet and only 1.2 µs a kB, not 7. LZ4 would save about 15 µs for 25 (estimated), and an answer is already one packet there |
+| Skipping the key column of a run | About 3 µs (estimated), for the last check that no row has another key |
+| An HTTP server of our own; decoding without arrays | hyper and the server have 27 µs, and Arrow 8 |
+
+### Profile and roofline
+
+A release build, on one busy core at 1,500/s with 1.1 GETs. Samples are grouped by symbol.
+
+| µs per lookup of `ravel` | | Can code remove it? |
+|---|--:|---|
+| Kernel | 114 | No. Part of it is the peers' input on loopback |
+| zstd | 40 | Only by a larger table |
+| Cipher, hashes and checksums | 20 | No |
+| **Floor** | **174** | |
+| Parquet and Arrow | 27 | A third (estimated) |
+| hyper and the server | 27 | Half (estimated) |
+| rustls, copies and the allocator | 29 | A tenth |
+| Tokio and clocks | 22 | |
+| Query; probe; range client | 19; 12; 13 | |
+| Standard library, other crates and unnamed code | 69 | |
+| **Total** | **392** | |
+
+The target of 4,000/s allows 210 µs at 85% utilization, of which the floor takes 174. Profiles of `monthly` and `stock-window` without link-time optimization have the same form: the kernel, zstd and the cipher are 43% and 61%, and no other part has 6%, apart from library code. In `monthly`, a third of zstd's time builds the entropy tables of pages of which a few rows are read.
+
+### Against 0.3.2
+
+`docs/performance.md` has most of the table, from `scripts/measure_one_core.py`. With all 32 cores in use, 0.3.2 took 10-15% more CPU time than in the earlier runs. These rows are not there:
+
+| | 0.3.2 | Now | Target |
+|---|---|---|---|
+| `main` at 2,400/s, late or refused | 21-26% | 10-18% | 1% at 2,800 |
+| `main` offered 6,000/s, answers | 2,595, 2,561, 2,182 | 2,436, 2,519, 2,506 | 4,500 |
+| `main` at 2,000/s, late in the 3 s around each of 12 pauses | 633-2,576 | 335-1,967 | 130 |
+| `one-read` at 3,200/s, late or refused | 7-23% | 5-19% | 1% at 4,500 |
+| `stock-window` at 100/s, late; Delta Lake | 9-12% | 6-13%; 3-11% | 1% |
+
+`monthly` at 350/s took 8-12% more CPU time than 0.3.2 in each pair of runs, with 0.7-1.2 more GETs and a fifth of the late lookups.
+
+The time limit of those runs cut off `ravel`, so it has three busy pairs of release builds, at 700/s each with one row group in a range. 0.3.2 took 588, 599 and 571 µs, and this build 433, 445 and 429: **a quarter less**, probably most of it from the runs of the index. **But its p99 was 355, 278 and 3,120 ms, against 63-69.** A single node has no voters, and `ravel` gives it 23 head reads a second. An earlier build sent 0.35-0.55 for each lookup there, so throttling is the likely cause.
+
+### Other interfaces
+
+`tests/benchmarks/features.py` found one large gap, the filter above. What remains, for 100,000 rows: a join takes 0.3-0.5 µs a row, an aggregate 0.2-0.4, JSON 0.2-0.3 more than Arrow, and `lakeseek get` 5-6 µs. Python's dictionaries and JavaScript's `JSON.parse` take 3 µs a row. `write` and `optimize` take 3 µs a row, with no function above a sixth of it. `summary` takes 4 ms on a store without latency, because a lookup without reads waits for a witness.
