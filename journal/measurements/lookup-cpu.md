@@ -157,7 +157,7 @@ hyper passes a request's body through a channel inside one task. Tokio takes tha
 | JSON timestamps and member names in fixed blocks | 100,000 rows of two columns: 18.5-21.2 ms to 13.0-14.8. For all columns, within the noise | Yes |
 | Adjacent equal group keys skip the hash table; no allocation for a repeated distinct value; a sort without null checks | Within the noise | Yes |
 | A new list of hot functions | It covers 81% of the program's samples in `ravel`, and the old one 77%. Not timed | Yes |
-| Profile-guided optimization, by the removed `scripts/build-with-profile` | **No result.** The instrumented program took over 1,600 CPU-seconds to link, and then rustc 1.95 crashed in LLVM's `AsmPrinter` while it linked with the profile. A first attempt on 32 cores had not ended after 1,000 s | No |
+| Profile-guided optimization, by `scripts/build-with-profile` of `03708cf8` | **No result.** The instrumented program took over 1,600 CPU-seconds to link, and then rustc 1.95 crashed in LLVM's `AsmPrinter` while it linked with the profile. A first attempt on 32 cores had not ended after 1,000 s | No |
 
 | Not built | Why |
 |---|---|
