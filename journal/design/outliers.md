@@ -106,4 +106,24 @@ The Python client tolerated 15% misses, because it added one miss to its peers' 
 
 ## Measured again
 
-`tests/measure_faults.py` runs the table.
+Three runs of `tests/measure_faults.py` at `c9781554`, over TLS, with faults of 14-20 s. Cells are the percentage within 60 ms from 2 s after the fault began. No answer was wrong.
+
+**The rate was too high for the machine.** With four runs side by side on 32 virtual CPUs, 4,400 lookups/s kept the nodes 68% busy, where the first table had 55%. Three nodes are then near saturation, and even seconds before the fault had up to 77% late, for a cause that was not isolated.
+
+| Fault, at 4,400/s | Rust | Python | Round-robin |
+|---|---|---|---|
+| Store path 4 times slower | 92.7-99.4 | 90.7-98.8 | 93.1-99.4 |
+| Data reads fail | 91.2-99.4 | 89.5-98.6 | Not run |
+| Slow disk | 93.8-99.5 | 92.5-98.9 | Not run |
+| CPU 10 times slower | 97.9-99.5 | 96.5-98.8 | 86.8-97.1, with 2% refused; removed after 2.9 s |
+| Rolling restart; none refused | 94.7-98.8 | 92.3-97.2 | 93.9-97.9 |
+
+`main --tls --nodes 6 --zones 3 --fault-plan zone-outage` at 4,600/s for 60 s had **99.31, 99.43 and 99.48%** in its worst minute, with no refusal. The nodes were 49-52% busy on average. The freeze made 2-4% of one second late, and the slow store path 10-12% of one.
+
+That machine has no `nft`. These are single runs at 3,600/s on a shared one, whose stalls make the totals useless, so they give the late share of each second:
+
+| Fault, round-robin | Until `/ready` has removed the node | Afterwards |
+|---|---|---|
+| 5% packet loss | 2.5%, for 4.9 s. With the nodes 70% busy, it is not ejected, and that lasts | 0.4% |
+| The leader is cut off one way | 24% for 2 s, and 6% until 5.9 s | 0.4% |
+
