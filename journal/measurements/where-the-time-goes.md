@@ -147,3 +147,7 @@ Apart from bytes, a sixth of these machines lose a quarter to two thirds of thei
 ## The question for run 5
 
 Paced scans, routing by the machines' CPU time and voters cut the nodes' own lateness on 15 nodes from 9.8% to 1.8% ([cost-on-separate-machines.md](cost-on-separate-machines.md)), but stalled generators hid what clients would see. With the fastest of the machines as emulators and generators, does the tenth hold its gates, and what happens in `zone-outage`, which no smaller cluster has zones large enough for?
+
+## The question for run 6
+
+The question of run 4 is still open, and synthesis now repeats failed shards. Only the full size shows whether one leader publishes 5 GB/s for 20 million files in time, how long its successor takes, and whether the head, the member list and the clients' connections hold with 240 nodes. The tenth still misses its gates, so this run is for those causes and for the table, not for the gates.
