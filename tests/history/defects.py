@@ -18,7 +18,7 @@ PATCHES = [
     (
         "no_lease_check",
         "crates/lakeseek-query/src/service.rs",
-        "} else if self.head.is_store_silent()",
+        "if self.head.get_phase() != Phase::Serving",
         " && !SELECTED",
     ),
     (
