@@ -118,6 +118,14 @@ Three runs of `tests/measure_faults.py` at `c9781554`, over TLS, with faults of 
 | CPU 10 times slower | 97.9-99.5 | 96.5-98.8 | 86.8-97.1, with 2% refused; removed after 2.9 s |
 | Rolling restart; none refused | 94.7-98.8 | 92.3-97.2 | 93.9-97.9 |
 
+| At 3,200/s, about 52% busy | Rust | Python | Round-robin |
+|---|---|---|---|
+| CPU 10 times slower | 99.49, 99.60, 99.64 | 97.8, 98.6, 99.0 | 96.7, 97.1, 94.3, with 0.8-2.4% refused, counted from before its removal at 2.9 s |
+| Rolling restart; none refused | 96.99, 99.63, 99.65 | 94.6, 98.1, 98.6 | 98.86, 99.43, 99.50 |
+| Its worst second | 61, 99.4, 99.3 | | 83, 94.9, 95.5 |
+
+In the first of those runs, the virtual CPUs waited 20 s for their host, against 1 s in the others. The Python client shares a CPU with the load generator and reads whole histories of uniform keys; its rate without a fault was not measured.
+
 `main --tls --nodes 6 --zones 3 --fault-plan zone-outage` at 4,600/s for 60 s had **99.31, 99.43 and 99.48%** in its worst minute, with no refusal. The nodes were 49-52% busy on average. The freeze made 2-4% of one second late, and the slow store path 10-12% of one.
 
 That machine has no `nft`. These are single runs at 3,600/s on a shared one, whose stalls make the totals useless, so they give the late share of each second:
