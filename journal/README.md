@@ -242,6 +242,7 @@ writes this page.
 - [A merge ended a cursor at an unchanged version](bugs/merge-ends-cursor-of-small-entry.md)
 - [A merge of one key exceeded `max_memory`](bugs/merge-of-one-key-exceeds-max-memory.md)
 - [Merging duplicate position deletes causes a hold (open)](bugs/merged-duplicates-cause-hold.md)
+- [`min_snapshot_id` accepted a version of a replaced Delta Lake table](bugs/min-snapshot-accepts-replaced-table.md)
 - [`min_snapshot_id` accepted a commit that was rolled back](bugs/min-snapshot-accepts-rollback.md)
 - [A configuration mismatch hid the hold for an earlier table](bugs/mismatch-hides-hold.md)
 - [A missing bucket counted as a deleted object](bugs/missing-bucket-counts-as-deleted.md)
