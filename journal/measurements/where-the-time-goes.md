@@ -1,5 +1,7 @@
 # Where the time goes on separate machines
 
+The table for the full size is in [run 6](#run-6-9-pb-at-120000-lookupss).
+
 ## The question for run 1
 
 On one machine with 32 cores, `ravel` at 500 lookups/s for each node leaves two-core nodes 22% busy ([ravel.md](ravel.md)). Loopback hides the cost of the network, which was 60% of the busy time of such machines for `main` ([many-machines.md](many-machines.md)), and at most 9 nodes fit. So one machine cannot answer this: with 24 nodes, TLS and three zones, is a node's time taken by the process, by the network or by waiting, and does the rest of the cluster have room for a lost zone's traffic? The smallest cluster for it is the tenth: 24 two-core nodes, and enough emulators and generators to stay out of the result.
@@ -131,9 +133,11 @@ What did work, in each attempt: the table of 20,548,216 files was created in abo
 - Use at least 100 emulators with 24 GB each, or join an upload's parts without a copy.
 - Starting 381 machines takes 4 minutes, and planning 1.5 more on one of them. That is 80 core-hours before the first shard.
 
-## What stands in the way
+## What seemed to stand in the way after run 4
 
-The limit on these machines is bytes. At 500 lookups/s a node moves 160 kB for each: 96 of data reads, 42 of indexing and 21 of answer. At 7 us for each kB, the tunnel takes 28% of two cores, and the process as much again (run 3). With one zone lost that is 85% (computed), where the tail has long collapsed. In the order of their bytes:
+The cost for each kB below was a [wrong guess](cost-on-separate-machines.md): most of it is for each packet.
+
+The limit on these machines seemed to be bytes. At 500 lookups/s a node moves 160 kB for each: 96 of data reads, 42 of indexing and 21 of answer. At 7 us for each kB, the tunnel takes 28% of two cores, and the process as much again (run 3). With one zone lost that is 85% (computed), where the tail has long collapsed. In the order of their bytes:
 
 | Change | Saves for each lookup | Cost |
 |---|---|---|
@@ -148,6 +152,73 @@ Apart from bytes, a sixth of these machines lose a quarter to two thirds of thei
 
 Paced scans, routing by the machines' CPU time and voters cut the nodes' own lateness on 15 nodes from 9.8% to 1.8% ([cost-on-separate-machines.md](cost-on-separate-machines.md)), but stalled generators hid what clients would see. With the fastest of the machines as emulators and generators, does the tenth hold its gates, and what happens in `zone-outage`, which no smaller cluster has zones large enough for?
 
+## Run 5: the tenth again
+
+Measured in one run each, with a release build of `5ddff7b4` on the nodes and generators. Of 64 two-core machines, a probe of 10 s made the fastest 28 emulators and generators, and the next 24 nodes. The slowest 12 were released. It took 43 core-hours. None of 7.9 million answers was wrong; the values of a tenth were checked. **The tenth still misses its gates.**
+
+| Offered | Seconds | Within 60 ms, worst minute | Answered | p50, p99 | GETs; for the index store | Bytes across zones | Freshness: median, maximum |
+|---|---:|---:|---:|---|---|---:|---|
+| 6,000/s | 60 | **98.9%** | 100% | 33, 61 ms | 2.35; 0.067 | 2.5% | 24, 39 s |
+| 12,000/s | 120 | **90.6%**; 68.9% in run 3 | 100% | 37, 108 ms | 1.96; 0.027 | 2.9% | 25, 38 s |
+| 12,000/s with `zone-outage` | 480 | **65.3%**; 36.9% in run 3 | **99.988%** | 44, 220 ms | 1.57; 0.065 | | **54**, 111 s |
+
+Within the outage, 70% were timely with the zone frozen, 76% while it loaded, 76% with the slow store path, and 90% in the rolling restart. The empty nodes were ready after 264 s at the median, and the last after 345 s. Of the 716 refusals, 713 came with the slow store path, while the zone was still loading.
+
+At 12,000/s, four nodes lost 32-61% of their time to the hypervisor, and got almost no lookups. The median node therefore served 578 a second, 22% of the probes were remote, and hedges fell to 0.75 for each read for lack of CPU time.
+
+**Wrong guess:** that a probe would find the slow machines. It saw at most 14% of steal, and 0-4% on those four. The steal came with the load, perhaps from the run's own machines on the same hosts.
+
 ## The question for run 6
 
 The question of run 4 is still open, and synthesis now repeats failed shards. Only the full size shows whether one leader publishes 5 GB/s for 20 million files in time, how long its successor takes, and whether the head, the member list and the clients' connections hold with 240 nodes. The tenth still misses its gates, so this run is for those causes and for the table, not for the gates.
+
+## Run 6: 9 PB at 120,000 lookups/s
+
+Measured in **one run of 90 s without faults**, with the build of run 5, over TLS and in three zones. The table has 20.5 million files and 430 million keys. Its base index of 1.5 TB was **synthesized**, with two row groups in a range, and the real indexer produced the same entries for a random 20,555 files. The nodes scanned all live commits. Machines x cores: 240 x 2 nodes, 1 x 8 and 150 x 2 emulators, 90 x 2 generators, none of them selected. Their network is a tunnel on their own cores, and their speeds differ up to twofold.
+
+None of 12.0 million answers was wrong. Every row count and snapshot was checked, and the values of a tenth. **The gates for latency, refusals and median freshness are missed.**
+
+| Answers/s | Within 60 ms; in the worst minute | Answered | GETs; for the index store | Bytes across zones | Largest process |
+|---:|---|---:|---|---:|---:|
+| 119,873 | **82.1%; 80.6%** | **99.94%** | 1.69; 0.025 | 4.8% | 2.8 GB |
+
+| | Half | 90% | Last | Limit, and how it is counted |
+|---|---:|---:|---:|---|
+| Emulators started | 36 s | 45 s | 52 s | |
+| Index synthesized | | | 117 s | 109 s: 72,763 CPU-seconds on 668 cores. 16 slow tasks were repeated |
+| Nodes ready, with about 18.6 GB each | 140 s | 163 s | 187 s | 115 s: 4.5 TB from 150 emulators at 260 MB/s (computed) |
+| A commit readable | **37 s** | | 58 s | 6 s, with unpaced scans (computed) |
+| A lookup | 42 ms | | **493 ms** for the slowest 1% | 27 and 42 ms, as in run 1 |
+| A node's lookups each second | 535 | 701 | 918 | 500 |
+| A node's lookups over 60 ms, by its own clock | 6.3% | 15% | 99.7% | |
+| A node's time computing in the process | 27% | 29% | 32% | 1,025 us for each lookup at the median, against a floor of 190 us on a faster machine |
+| Sending and receiving, in the kernel and the tunnel | 34% | 38% | 41% | 1,270 us for 11 packets. One GET and one answer need 4 |
+| Taken by the hypervisor | 10% | 29% | 71% | |
+| Waiting for the disk | 0.1% | 0.3% | 27% | 60% of the probes read the disk |
+| Idle, waiting for the store and for requests | 28% | 31% | 35% | |
+
+| Mean ms in the node | Admission | Probe | Data read | Confirmation | Decode queue | Decoding, encoding, forwarding |
+|---|---:|---:|---:|---:|---:|---:|
+| The 92.6% that were timely there | 0.0 | 2.6 | 30.5 | 2.0 | 0.1 | 0.4 |
+| The 7.4% that were late there | 7.8 | 17.5 | **59.2** | 1.7 | 4.0 | 2.4 |
+
+The clients saw 17.9% late. The rest is on the way to and from the nodes, and in the generators, which sent 7% of the lookups over 2 ms late. The 23 generators that sent 99% on time still saw 13.7% late.
+
+**Why the last were last: slower machines, and then more work.** The four nodes with the most late lookups lost 47-71% of their time to the hypervisor, and got 7 to 101 lookups a second. The others took over, which made 22% of the probes remote. With 28% idle, they sent 0.5 hedges for each read where an idle node sends 1. The slowest 0.1% took 9 s: a few generators that lost 24-41% of their time fell up to 8 s behind. All refusals came in the first 21 s, and 92% of them from one such generator.
+
+**What the full size added:** a slow start, in which 60% of the first second's lookups were late and two members expired. One leader kept up with the commits, no GET was throttled, and a lookup waited no longer for its confirmation than on 15 nodes. The time outside the process rose from 1,100 us at the tenth to 1,270, and the median steal from 6% to 10%.
+
+**The leader's failover at this size is still unmeasured.** I had planned a second run with a frozen zone, with options that the driver refuses, and had not tried them beforehand. So the machines idled for 4.5 minutes. That was 73 of the run's 321 core-hours. Print every phase's plan before starting the machines.
+
+## What stands in the way
+
+The machines were busy, so each needs less to do. A lookup takes 2,300 us of a node, its share of indexing included. That is 57% of two cores at 500 lookups/s, and 86% with a zone lost, before 10% of steal (computed from run 6). Run 5 came near 99% with its median node 47% idle. So the gate needs about 1,200 us with a zone lost, which is less than the time outside the process alone.
+
+| Change | Saves for each lookup, computed | Cost |
+|---|---:|---|
+| A network that does not run on the node's cores | Up to 1,270 us | Other machines |
+| Scans on other machines than the lookups | About 400 us | Fewer of the 240 machines serve |
+| No remote probes: move a slow node's ranges, not only its lookups | About 130 us | 18 GB to load for each slow node, and disk space that these machines lack |
+| One row group in a range | 140 us | 32 GB of disk on each node |
+
+The last three together give about 1,600 us. On these machines, 99% with a zone lost would therefore take about 460 nodes today, and 320 with those changes. That extrapolation is optimistic, because a lookup costs more at a lower rate.
