@@ -199,7 +199,7 @@ The target of 4,000/s allows 210 µs at 85% utilization, of which the floor take
 
 `monthly` at 350/s took 8-12% more CPU time than 0.3.2 in each pair of runs, with 0.7-1.2 more GETs and a fifth of the late lookups.
 
-The time limit of those runs cut off `ravel`, so it has three busy pairs of release builds, at 700/s each with one row group in a range. 0.3.2 took 588, 599 and 571 µs, and this build 433, 445 and 429: **a quarter less**, probably most of it from the runs of the index. **But its p99 was 355, 278 and 3,120 ms, against 63-69.** A single node has no voters, and `ravel` gives it 23 head reads a second. An earlier build sent 0.35-0.55 for each lookup there, so throttling is the likely cause.
+The time limit of those runs cut off `ravel`, so it has three busy pairs of release builds, at 700/s each with one row group in a range. 0.3.2 took 588, 599 and 571 µs, and this build 433, 445 and 429: **a quarter less**, probably most of it from the runs of the index. **But its p99 was 355, 278 and 3,120 ms, against 63-69.** [Throttled reads of the head](../bugs/retried-head-reads.md) explain the first two, and expired files probably the third.
 
 ### Other interfaces
 

@@ -26,6 +26,11 @@ pub trait Store: Send + Sync {
     /// Returns the object and its ETag. The read must not share an earlier request.
     async fn read(&self, path: &str) -> Result<Option<(Bytes, ETag)>, String>;
 
+    /// Like [`Self::read`], but returns the first error, for a caller with its own retries.
+    async fn read_without_retries(&self, path: &str) -> Result<Option<(Bytes, ETag)>, String> {
+        self.read(path).await
+    }
+
     /// Writes if the object has the ETag `expected`, or is absent when that is `None`. Returns
     /// the new ETag, or `None` on a conflict. After an error,
     /// the write may have happened or may still happen.
@@ -60,14 +65,15 @@ impl Store for IndexStore {
     }
 
     async fn read(&self, path: &str) -> Result<Option<(Bytes, ETag)>, String> {
-        let result = self
-            .storage
-            .get_tagged(&join_url(&self.root_url, path))
-            .await;
-        result.map_err(|error| match error {
-            StorageError::Rejected { .. } => error.to_string(),
-            _ => format!("it does not answer: {error}"),
-        })
+        let url = join_url(&self.root_url, path);
+        let result = self.storage.get_tagged(&url).await;
+        result.map_err(describe_read_error)
+    }
+
+    async fn read_without_retries(&self, path: &str) -> Result<Option<(Bytes, ETag)>, String> {
+        let url = join_url(&self.root_url, path);
+        let result = self.storage.get_tagged_without_retries(&url).await;
+        result.map_err(describe_read_error)
     }
 
     async fn write_if(
@@ -86,6 +92,13 @@ impl Store for IndexStore {
             Ok(PutOutcome::Conflict) => Ok(None),
             Err(error) => Err(error.to_string()),
         }
+    }
+}
+
+fn describe_read_error(error: StorageError) -> String {
+    match error {
+        StorageError::Rejected { .. } => error.to_string(),
+        _ => format!("it does not answer: {error}"),
     }
 }
 
@@ -123,13 +136,14 @@ impl dyn Store {
         &self,
         path: &str,
     ) -> Result<Stored<T>, ClusterError> {
-        let Some((bytes, etag)) = run_request(path, self.read(path)).await? else {
-            return Ok(Stored::Missing);
-        };
-        match decode_record(path, &bytes).map_err(|cause| ClusterError::Incompatible { cause })? {
-            Some(record) => Ok(Stored::Valid(record, etag)),
-            None => Ok(Stored::Corrupt(bytes, etag)),
-        }
+        receive_record(path, self.read(path)).await
+    }
+
+    pub(crate) async fn read_record_without_retries<T: Record>(
+        &self,
+        path: &str,
+    ) -> Result<Stored<T>, ClusterError> {
+        receive_record(path, self.read_without_retries(path)).await
     }
 
     /// Reads a record that the caller replaces if it is missing or corrupt.
@@ -176,6 +190,19 @@ impl dyn Store {
         expected: Option<ETag>,
     ) -> Result<Option<ETag>, ClusterError> {
         run_request(path, self.write_if(path, encode_record(record), expected)).await
+    }
+}
+
+async fn receive_record<T: Record>(
+    path: &str,
+    read: impl Future<Output = Result<Option<(Bytes, ETag)>, String>>,
+) -> Result<Stored<T>, ClusterError> {
+    let Some((bytes, etag)) = run_request(path, read).await? else {
+        return Ok(Stored::Missing);
+    };
+    match decode_record(path, &bytes).map_err(|cause| ClusterError::Incompatible { cause })? {
+        Some(record) => Ok(Stored::Valid(record, etag)),
+        None => Ok(Stored::Corrupt(bytes, etag)),
     }
 }
 

@@ -401,7 +401,14 @@ impl Storage {
 
     /// Returns the object with the tag that [`Storage::put_if`] takes, or `None` if it is absent.
     pub async fn get_tagged(&self, url: &str) -> Result<Option<(Bytes, ETag)>> {
-        self.compare_reads(url, || self.get_tagged_once(url)).await
+        self.compare_reads(url, || self.get_tagged_once(url, Retries::Enabled))
+            .await
+    }
+
+    /// Like [`Storage::get_tagged`], but returns the first error, for a caller with its own retries.
+    pub async fn get_tagged_without_retries(&self, url: &str) -> Result<Option<(Bytes, ETag)>> {
+        self.compare_reads(url, || self.get_tagged_once(url, Retries::Disabled))
+            .await
     }
 
     /// Reads the object once, or returns `None` if its tag is `etag`. Local files have no tag here,
@@ -425,8 +432,8 @@ impl Storage {
         Ok(Some((receive_body(url, response).await?, etag)))
     }
 
-    async fn get_tagged_once(&self, url: &str) -> Result<Option<(Bytes, ETag)>> {
-        let (store, path) = self.resolve_store(url, Retries::Enabled)?;
+    async fn get_tagged_once(&self, url: &str, retries: Retries) -> Result<Option<(Bytes, ETag)>> {
+        let (store, path) = self.resolve_store(url, retries)?;
         let _permit = self.acquire_read_permit().await;
         let response =
             match retry_if_stalled(0, || store.get_opts(&path, self.build_get_options())).await {

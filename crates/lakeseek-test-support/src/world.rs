@@ -27,6 +27,9 @@ use crate::executor::{Executor, ProcessId, ProcessState};
 pub const INDEX_STORE: &str = "s3://index";
 pub const HEAD_PATH: &str = "indexes/history/head";
 const CONNECTION_REFUSED: &str = "connection refused";
+const THROTTLED: &str = "status 503: SlowDown";
+/// The storage client's retries of a throttled read.
+const READ_RETRY_DELAYS_MS: [u64; 5] = [100, 150, 200, 250, 300];
 const START_UNIX_TIME: Duration = Duration::from_secs(1_800_000_000);
 /// No write to the store takes effect later than this after its start.
 const MAX_WRITE_DELAY: Duration = Duration::from_secs(6);
@@ -51,6 +54,8 @@ pub struct Conditions {
     pub store_delay: Duration,
     /// What the store asks of its clients. It is not enforced.
     pub min_read_interval: Duration,
+    /// A read of the head is throttled if the store admitted another one this recently.
+    pub head_admission_interval: Duration,
     /// Requests fail for the URLs that start with one of these.
     pub failing_prefixes: Vec<String>,
     /// Requests for the URLs that start with one of these take that much longer.
@@ -81,6 +86,7 @@ pub struct World {
     pub random: Mutex<StdRng>,
     /// The index store.
     pub objects: Mutex<Objects>,
+    next_head_admission: Mutex<Instant>,
     pub(crate) table_objects: Mutex<Objects>,
     pub(crate) write_times: Mutex<BTreeMap<String, DateTime<Utc>>>,
     pub disks: Mutex<BTreeMap<NodeId, Arc<Disk>>>,
@@ -99,6 +105,7 @@ impl World {
             started_at: Instant::now(),
             random: Mutex::new(StdRng::seed_from_u64(seed)),
             objects: Mutex::default(),
+            next_head_admission: Mutex::new(Instant::now()),
             table_objects: Mutex::default(),
             write_times: Mutex::default(),
             disks: Mutex::default(),
@@ -122,6 +129,16 @@ impl World {
                 .run(seed, std::future::pending::<()>()),
         );
         world
+    }
+
+    /// Returns whether a read of the head that arrives now is within the rate limit.
+    fn admit_head_read(&self) -> bool {
+        let (now, mut next_admission) = (Instant::now(), self.next_head_admission.lock());
+        let is_admitted = now >= *next_admission;
+        if is_admitted {
+            *next_admission = now + self.conditions.lock().head_admission_interval;
+        }
+        is_admitted
     }
 
     pub fn get_disk(&self, id: NodeId) -> Arc<Disk> {
@@ -461,6 +478,16 @@ impl Store for Process {
     }
 
     async fn read(&self, path: &str) -> Result<Option<(Bytes, ETag)>, String> {
+        for delay_ms in READ_RETRY_DELAYS_MS {
+            match self.read_without_retries(path).await {
+                Err(error) if error == THROTTLED => sleep(Duration::from_millis(delay_ms)).await,
+                result => return result,
+            }
+        }
+        self.read_without_retries(path).await
+    }
+
+    async fn read_without_retries(&self, path: &str) -> Result<Option<(Bytes, ETag)>, String> {
         let world = &self.world;
         *world
             .traffic
@@ -479,6 +506,10 @@ impl Store for Process {
         }
         let (before, after) = world.sample_store_delays();
         sleep(before).await;
+        if path == HEAD_PATH && !world.admit_head_read() {
+            sleep(after).await;
+            return Err(THROTTLED.into());
+        }
         let is_request_lost = {
             let conditions = world.conditions.lock();
             conditions.loses_read_requests && conditions.nodes_without_store.contains(&self.node)

@@ -124,12 +124,31 @@ impl HeadTracker {
         });
     }
 
+    /// Like [`Self::start_store_read`], for waiting requests, whose next read is the retry. A retry by
+    /// the storage client would confirm only the requests that preceded its first attempt.
+    pub fn start_confirmation_read(self: &Arc<Self>) {
+        let tracker = self.clone();
+        self.context.tasks.spawn(async move {
+            let store = &tracker.context.store;
+            let read = store.read_record_without_retries(&tracker.path);
+            tracker.run_read(read).await;
+        });
+    }
+
     /// Returns whether the stored head is valid. Requests a repair if it is not.
     pub async fn read_store(&self) -> bool {
+        self.run_read(self.context.store.read_record(&self.path))
+            .await
+    }
+
+    /// `read` must send no request before it is polled, because it counts as started then.
+    async fn run_read(
+        &self,
+        read: impl Future<Output = Result<Stored<HeadRecord>, ClusterError>>,
+    ) -> bool {
         let known = self.list_known_heads();
         let started_at = self.context.now();
-        let result = self.context.store.read_record(&self.path).await;
-        let outcome = match result {
+        let outcome = match read.await {
             Ok(Stored::Valid(HeadRecord { head, voters }, _)) if !is_regression(&head, &known) => {
                 self.record_event(&StoreEvent::Read { head, started_at });
                 self.record_read(head, voters, started_at);

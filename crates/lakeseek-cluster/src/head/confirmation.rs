@@ -312,7 +312,7 @@ impl HeadTracker {
                     sleep(MIN_CALL_INTERVAL.max(CLUSTER_CALL_INTERVAL * member_count as u32)).await;
                 } else {
                     let started_at = self.context.now();
-                    self.start_store_read();
+                    self.start_confirmation_read();
                     let reader_count = reader_count.min(member_count) as u32;
                     let read_interval =
                         CLUSTER_READ_INTERVAL.max(self.context.store.get_min_read_interval());
@@ -378,7 +378,7 @@ impl HeadTracker {
         {
             let interval = CLUSTER_FALLBACK_INTERVAL * member_count;
             *next_fallback_at = now + interval.max(CONTINUOUS_READ_INTERVAL);
-            self.start_store_read();
+            self.start_confirmation_read();
         }
     }
 }

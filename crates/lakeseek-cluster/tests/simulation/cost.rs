@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 use crate::executor::ProcessState;
 use crate::nodes::{INDEX, Simulation};
 use crate::restores::{interrupt_store, set_catalog_outage};
-use crate::world::Traffic;
+use crate::world::{HEAD_PATH, Traffic};
 
 /// Runs for `duration_s`, checks the confirmation targets, and returns that period's traffic.
 async fn measure_period(simulation: &Simulation, name: &str, duration_s: u64) -> Traffic {
@@ -194,6 +194,32 @@ fn continuous_confirmations_stay_within_the_read_rate_of_the_store() {
             let traffic = simulation.world.traffic.lock();
             let peak_rate = traffic.head_reads_by_second.values().max().unwrap();
             assert!(expected_rates.contains(peak_rate), "{peak_rate} reads/s");
+        });
+    }
+}
+
+#[test]
+fn throttled_confirmation_reads_are_not_multiplied_by_retries() {
+    const PERIOD_S: u64 = 10;
+    for seed in 0..4 {
+        Simulation::run(seed, async |simulation| {
+            // No lookup reads data, so each needs a read of the head.
+            simulation.workload.batch_interval_ms = 2;
+            simulation.add_nodes(1, Roles::ALL);
+            simulation.wait_until_stable().await;
+            // One node's share of a prefix's 5,500 reads a second, among 240.
+            simulation.world.conditions.lock().head_admission_interval =
+                Duration::from_secs(1) / 23;
+            simulation.world.auditor.lock().lookups = Default::default();
+            *simulation.world.traffic.lock() = Default::default();
+            sleep(Duration::from_secs(PERIOD_S)).await;
+
+            let read_rate = simulation.world.traffic.lock().read_counts[HEAD_PATH] / PERIOD_S;
+            let lookups = &simulation.world.auditor.lock().lookups;
+            let p99 = lookups.compute_confirmation_p99();
+            println!("{read_rate} head GET/s, confirmation p99 {p99:?}");
+            assert_eq!(lookups.refusal_count, 0);
+            assert!(read_rate < 100, "{read_rate} reads/s");
         });
     }
 }
