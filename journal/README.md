@@ -300,6 +300,7 @@ writes this page.
 - [A restored backup ended a hold for files](bugs/restore-ends-hold.md)
 - [A restore lowers `version` with correct clocks (open)](bugs/restore-lowers-version.md)
 - [A resumed node does not replace a lost manifest (open)](bugs/resumed-node-refuses-lost-manifest.md)
+- [Retries multiplied the throttled reads of the head](bugs/retried-head-reads.md)
 - [An index that returned during a hold made nodes unready](bugs/returning-index-fails-readiness.md)
 - [A returning index served its old version after one failed read](bugs/returning-index-passes-after-error.md)
 - [Starting nodes refuse a current index after a restore (open)](bugs/returning-index-refused-after-restore.md)
