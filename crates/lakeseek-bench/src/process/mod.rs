@@ -12,10 +12,11 @@ mod platform;
 
 use std::fs::File;
 use std::io;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::Mutex;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -132,11 +133,20 @@ pub fn read_own_usage() -> Result<ResourceUsage> {
 
 /// Returns `count` distinct loopback addresses whose ports were free during the call. They are
 /// below the ephemeral range, where a node that starts earlier could take another node's port.
+/// Until this process ends, no call in any process returns them again.
 pub fn find_free_addresses(count: usize) -> io::Result<Vec<SocketAddr>> {
-    let listeners: Vec<TcpListener> = (0..100 * count)
-        .flat_map(|_| TcpListener::bind((Ipv4Addr::LOCALHOST, rand::random_range(12_000..32_000))))
-        .take(count)
-        .collect();
+    // The UDP port with the same number is the lock, because it leaves the TCP port free.
+    static RESERVATIONS: Mutex<Vec<UdpSocket>> = Mutex::new(Vec::new());
+    let reserve_port = |_| {
+        let address = (Ipv4Addr::LOCALHOST, rand::random_range(12_000..32_000));
+        io::Result::Ok((UdpSocket::bind(address)?, TcpListener::bind(address)?))
+    };
+    let (reservations, listeners): (Vec<_>, Vec<_>) =
+        (0..100 * count).flat_map(reserve_port).take(count).unzip();
+    RESERVATIONS
+        .lock()
+        .expect("no holder panics")
+        .extend(reservations);
     if listeners.len() < count {
         return Err(io::Error::other(format!(
             "cannot find {count} free loopback ports"
@@ -148,6 +158,16 @@ pub fn find_free_addresses(count: usize) -> io::Result<Vec<SocketAddr>> {
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_unused_address_is_not_returned_again() {
+        // Without reservations, 500 random ports of 20,000 are distinct in 0.2% of the runs.
+        let addresses = (0..500).flat_map(|_| find_free_addresses(1).unwrap());
+        assert_eq!(
+            addresses.collect::<std::collections::HashSet<_>>().len(),
+            500
+        );
+    }
 
     #[test]
     fn child_is_pinned_and_killed_on_drop() {
