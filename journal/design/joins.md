@@ -45,7 +45,18 @@ A rollback hold serves stale rows to direct lookups, but refuses the join. It ke
 | During upserts, runs 1 to 3 | 63, 80, 54 ms | 46 ms in run 3 |
 | During a rewrite, runs 1 to 3 | 64, 82, 56 ms | 52 ms in run 3 |
 
-Run 2 looked like a cost of the join. Run 3 gave both kinds the same noise and showed none, and at most 0.33% were late by the node's clock. No run had a refusal or a wrong name. No quiet machine was free.
+Run 2 looked like a cost of the join. Run 3 gave both kinds the same noise and showed none, and at most 0.33% were late by the node's clock. No run had a refusal or a wrong name.
+
+A release build of `2e44342d` then ran three times with `--seconds 8`, alone on a 32-core virtual machine whose host was busy in the second run. No lookup was refused, and no name was wrong.
+
+| Release build, runs 1 to 3 | With names | With ids |
+|---|---|---|
+| p99 without commits, four phases each | 42-45, 42-54, 42-43 ms | 42-58, 42-55, 42-58 ms |
+| p99 during upserts | 43, 45, 47 ms | 48, 45, 43 ms |
+| p99 during a rewrite, run 1 | 58 ms | 49 ms |
+| CPU time of a lookup | 825, 925, 819 µs | 474, 702, 636 µs |
+
+In run 1, the first load and the rewrite took 10 s each, and an upsert 61 to 84 ms. **Runs 2 and 3 reached a timeout of 150 s in the rewrite phase**, and have no figure for it. Run 1 had about as long in total, so the timeout was probably too short. The costs below are of the build without LTO.
 
 | Cost | Figure |
 |---|---|

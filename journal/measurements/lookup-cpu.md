@@ -117,16 +117,16 @@ Offered 5,000/s, a node answered 2,766 and 2,541, and the target is 4,500. On th
 
 ## The five scenarios side by side
 
-Measured on an idle machine with 32 cores: release builds of 0.3.2 and `e32ccab8`, alternately, three runs of 50 s each, with every answer checked. Each cell has 0.3.2, then `e32ccab8`.
+Measured on a virtual machine with 32 cores: release builds of 0.3.2 and `2e44342d`, alternately, three runs of 50 s each. No answer was wrong. Each cell has the runs of 0.3.2, then those of `2e44342d`. **The host was noisy:** the virtual CPUs waited for it for 0.4, 303 and 63 s, and for 3, 289 and 11 s. So the second pair mostly measures the host, and the third favors the new build.
 
-| Scenario, on one core | p99 ms | p99.9 ms | CPU us for each lookup | GETs |
+| Scenario, on one core | CPU µs for each lookup | p99 ms | p99.9 ms | GETs |
 |---|---|---|---|---|
-| `main --tls`, 1,400/s | 58-61; 57 | 74-162; 64-69 | 451-479; 447-459 | 3.20-3.25; 3.18-3.38 |
-| `main`, 2,000/s | 57-58; 57 | 63-78; 63-65 | 326-353; 341-351 | 3.01-3.06; 3.05-3.07 |
-| `long-history --tls`, 2,000/s | 58-67; 43-51 | 77-93; 65-66 | 371-394; 338-365 | 1.34-1.40; 1.25-1.37 |
-| `monthly --tls`, 32 KiB, 250/s | 63-91; 56 | 153-213; 67-69 | 1,798-1,969; **1,890-1,980** | 14.3-14.7; 14.1-14.5 |
+| `main --tls`, 1,400/s | 443, 572, 541; 485, 580, 507 | 607, refusals, 63; 57, refusals, 57 | 842, refusals, 123; 64, refusals, 64 | 3.2, 3.0, 3.5; 3.2, 2.7, 3.2 |
+| `main`, 2,000/s | 332, 415, 384; 379, 429, 391 | 58, refusals, 59; 57, refusals, 57 | 556, refusals, 90; 64, refusals, 64 | 3.2, 2.8, 3.1; 3.1, 2.2, 3.2 |
+| `long-history --tls`, 2,000/s | 361, 455, 424; 404, 443, 406 | 59, refusals, 72; **538**, refusals, 52 | 85, refusals, 127; **refusals**, refusals, 74 | 1.3, 1.3, 1.5; 1.4, 1.1, 1.4 |
+| `monthly --tls`, 32 KiB, 250/s | 1,782, 2,388, 2,234; 2,080, 2,591, 2,150 | 110, 225, 80; 54, 79, 54 | 236, 468, 160; 71, 135, 71 | 14.6, 13.9, 14.9; 14.3, 14.3, 14.2 |
 
-Offered 8,000/s, two cores answered 5,440-5,750 and 5,310-5,960. So the tails are shorter under TLS, and only `long-history` is cheaper. `monthly` took more CPU time in each of the three pairs.
+Offered 8,000/s, two cores answered 6,054, 3,416 and 4,682, against 5,196, 3,488 and 4,920 now. **These runs show no gain in CPU time.** The medians of `main --tls` are 541 and 507 µs, inside the range of 0.3.2, and in the quietest pair the new build took 9-17% more in every scenario. The tails are shorter, except in the first run of `long-history`, which refused 485 lookups for an unknown reason. On a quieter machine, the earlier `e32ccab8` took 447-459 µs for `main --tls`, against 451-479.
 
 ## A second round
 
