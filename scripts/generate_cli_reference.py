@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Write docs/cli.md from the help text of a built lakeseek binary."""
+"""Write docs/using/cli.md from the help text of a built lakeseek binary."""
 
 import argparse
 import re
@@ -28,7 +28,7 @@ def generate_sections(binary: Path, subcommands: list[str]) -> Iterator[str]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", type=Path, default=REPOSITORY / "target/debug/lakeseek")
-    parser.add_argument("--output", type=Path, default=REPOSITORY / "docs/cli.md")
+    parser.add_argument("--output", type=Path, default=REPOSITORY / "docs/using/cli.md")
     arguments = parser.parse_args()
     sections = generate_sections(arguments.binary.resolve(), [])
     arguments.output.write_text("\n".join([HEADER, *sections]))

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Run the one-core scenarios of docs/performance.md at fixed rates, side by side, and print them.
+"""Run the one-core scenarios of docs/operating/performance.md side by side, at fixed rates.
 
 Each scenario takes four of the process's CPUs. To compare two builds, alternate between them:
 

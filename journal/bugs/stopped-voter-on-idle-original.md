@@ -25,4 +25,4 @@ The vote is one boolean again, and `is_behind` with its two flags is gone. Two t
 1. The address names one catalog, whose table is idle, or gets commits a, b and c.
 2. The address names a copy with exactly that state on every running node, while the original, which no node reads, commits a delete.
 
-Every byte that any node reads is equal in both. The same holds if the only node on the original has stopped before it was asked. `docs/guarantees.md` states this as an assumption. The ledger still keeps a copy from undoing a delete that was indexed, because the copy lacks that commit (`test_copy_at_the_same_address_never_undoes_an_indexed_delete`).
+Every byte that any node reads is equal in both. The same holds if the only node on the original has stopped before it was asked. `docs/using/guarantees.md` states this as an assumption. The ledger still keeps a copy from undoing a delete that was indexed, because the copy lacks that commit (`test_copy_at_the_same_address_never_undoes_an_indexed_delete`).

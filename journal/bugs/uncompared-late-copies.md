@@ -10,7 +10,7 @@
 | An earlier drop of the file was accepted, and the file was committed again | `has_later_acceptance` covers the path even after a later version has served the delete again | `test_an_acceptance_does_not_cover_a_second_drop_of_the_delete_file` |
 | Release 0.3.1 led after the rebuild | It drops `uncompared_versions` from the index store and from its disk | `test_a_late_copy_is_compared_after_a_leader_of_release_0_3_1` |
 
-**Fix.** None. The README and `docs/indexing.md` describe the cases.
+**Fix.** None. The README and `docs/internals/indexing.md` describe the cases.
 
 - First case: comparing all late files was tried for `acceptance-and-late-files.md`, and made nodes refuse right after an acceptance. Not tried: recording in the acceptance whether the dry run had the served files, which needs a new stored field.
 - Second case: `served` does not know which delete files a version has. Not tried: having the leader remove a path from the acceptances once it is live again, in a way that older copies do not restore.

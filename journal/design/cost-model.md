@@ -1,6 +1,6 @@
 # The cost of the reference customer
 
-The arithmetic behind the totals in `docs/sizing.md`. Everything here is extrapolated.
+The arithmetic behind the totals in `docs/operating/sizing.md`. Everything here is extrapolated.
 
 ## Example: Ravel
 
@@ -35,7 +35,7 @@ that point is about 15 TB. A key-value store also answers faster.
 ### By layout
 
 **Extrapolated.** Ravel appends 3.1 TB a day. Lookups cost what those of `monthly` (32 KiB row groups),
-`main` and `one-read` did on two-core machines with 0.2.0, and [`optimize`](../../docs/optimize.md#keeping-up-with-appends) rewrites 7 MB/s per core.
+`main` and `one-read` did on two-core machines with 0.2.0, and [`optimize`](../../docs/using/optimize.md#keeping-up-with-appends) rewrites 7 MB/s per core.
 
 | At 120,000 lookups a second | Shared | Serving | One read |
 |---|---:|---:|---:|
@@ -55,7 +55,7 @@ One read rewrites 5% of the table a day, in place of Ravel's own compaction, and
 
 ## Included columns
 
-Ravel's table left unsorted, with [three included columns](../../docs/included-columns.md) at 24 bytes a row. Every
+Ravel's table left unsorted, with [three included columns](../../docs/using/included-columns.md) at 24 bytes a row. Every
 key has two runs, merges write 70% of the values a day at 30 MB/s per core, and indexers scan 540,000 rows
 a second per core. The key-value copy holds only these columns.
 

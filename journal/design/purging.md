@@ -20,7 +20,7 @@ Half the deadline leaves the other half for two collection passes. The price is 
 
 ## Four more cases, and one invariant
 
-An outside search of the stored bytes found values after four deadlines. The invariant is now stated once, in `docs/erasure.md`, and the history checker tests it: it scans the index store every 3 s, with zstd frames expanded, while the writer deletes rows and drops a column.
+An outside search of the stored bytes found values after four deadlines. The invariant is now stated once, in `docs/operating/erasure.md`, and the history checker tests it: it scans the index store every 3 s, with zstd frames expanded, while the writer deletes rows and drops a column.
 
 | Case | Cause | Rejected | Chosen |
 |---|---|---|---|

@@ -2,7 +2,7 @@
 
 All figures are measured unless labelled scaled. Two series ran on a 32-core machine that ran nothing else, five benchmarks at a time, with one node on one core. No answer was wrong.
 
-- **Quiet series:** commit `1be8e3a`, runs of 60 s, no CPU time withheld by the host. `docs/performance.md` has its rows.
+- **Quiet series:** commit `1be8e3a`, runs of 60 s, no CPU time withheld by the host. `docs/operating/performance.md` has its rows.
 - **Busy series:** commit `55c6ee8`, single runs of 40 s. The host withheld 0.2% to 6% of the CPU time.
 
 The targets ask for three runs of 300 s on 1,000,000 listeners. These runs are shorter, and all but `main` use smaller tables, so **none formally meets a target.** Rates were chosen, not searched for, so a rate that held is a lower bound.
@@ -47,7 +47,7 @@ After a run of `unsorted`, the index store held 119 bytes per row, against 140 i
 
 ## Earlier results
 
-All figures are measured, on one 32-core AMD EPYC virtual machine, over loopback, with the emulator's `brief` profile unless stated. Every answer of `lakeseek bench` was checked, and none was wrong. A refusal counts as 5 s. [Benchmarking](../../docs/benchmarking.md) has the method, and [Many machines](../../docs/scale.md) the results on a network.
+All figures are measured, on one 32-core AMD EPYC virtual machine, over loopback, with the emulator's `brief` profile unless stated. Every answer of `lakeseek bench` was checked, and none was wrong. A refusal counts as 5 s. [Benchmarking](../../docs/operating/benchmarking.md) has the method, and [Many machines](many-machines.md) the results on a network.
 
 Figures are from commit `88ce2be`, and from one run each, unless stated. Up to five benchmarks ran at once on separate cores. The machine's speed varies with their load and its host's: one build has taken between 214 and 340 µs of CPU per lookup.
 
@@ -68,7 +68,7 @@ lakeseek bench yearly --nodes 1 --rate 800 --json
 | `fanout-30`, 220/s | 1,000,000 | **60.8**, **98.8** | 0, 0.02 | 2,617, 2,845 | 59.1 | 486 | 23.64 |
 | `stock`, 15/s | 200,000 | 1,920 | 0 | 48,880 | 130 | 24,360 | 52.98 |
 
-**These rates are at the edge of one such core, and the runs in bold missed 60 ms.** Their misses come in bursts: the first run of `main` had most of them in its first 70 s. [Sizing](../../docs/sizing.md) plans for half of a core.
+**These rates are at the edge of one such core, and the runs in bold missed 60 ms.** Their misses come in bursts: the first run of `main` had most of them in its first 70 s. [Sizing](../../docs/operating/sizing.md) plans for half of a core.
 
 In `main`, commits were readable within 8.3 s at p99, a probe touched at most 5 segments, the index was 1.3% of the table, and the backfill ran at 416 to 461 MB/s per core.
 
@@ -80,7 +80,7 @@ The chart and the next three sections use `--listeners 200000 --files-per-hour 8
 
 ### Overload
 
-`lakeseek bench overload --rate 2500 --duration 60s`. A saturated node [stops hedging](../../docs/storage.md#hedging) small lookups, so it answers more of them than at the rate that holds the p99.
+`lakeseek bench overload --rate 2500 --duration 60s`. A saturated node [stops hedging](../../docs/operating/storage.md#hedging) small lookups, so it answers more of them than at the rate that holds the p99.
 
 | Offered | Answered within 60 ms | GETs per answer | Peak RSS |
 |---|---|---|---|
@@ -144,7 +144,7 @@ From `benchmarks.breadth`: 300 rows of five columns in one PyIceberg row group, 
 | A batch of 20 keys | 43.6 | 60.2 | 2,674 |
 | 100,000 rows | 72.5 | 184 | 12,074 |
 
-## The builds behind docs/performance.md
+## The builds behind docs/operating/performance.md
 
 | Rows | Build |
 |---|---|
@@ -176,7 +176,7 @@ One serving core on loopback, three alternating runs of each build on an otherwi
 The medians differ by 1 to 2.5%. The first run of `df3adf7` had a p99 of 71 ms in `main` and 260 ms in `yearly`; its
 other runs had about 57 ms. The cause was not established.
 
-## The tables of 0.2.0, as docs/performance.md had them
+## The tables of 0.2.0, as docs/operating/performance.md had them
 
 ### Separate machines
 
@@ -193,7 +193,7 @@ Each row is one run on two-core nodes, with live changes. Faults affect about a 
 
 The first two rows have 1,000,000 listeners, and the others 200,000. The worst second of 160 nodes came as the paused ones returned; the next worst had 97 ms. A lookup of `main` took 0.5 ms of CPU time. Traffic passed through a tunnel on the nodes' own cores, which with the kernel took twice as much. Settings were the defaults, except `cache_size = "1MiB"`.
 
-The 120,000 lookups/s needed 84 three-core emulator replicas, 2 indexers and 64 four-core generators. The project's [script](../../docs/benchmarking.md#separate-machines) sets up the same run:
+The 120,000 lookups/s needed 84 three-core emulator replicas, 2 indexers and 64 four-core generators. The project's [script](../../docs/operating/benchmarking.md#separate-machines) sets up the same run:
 
 ```sh
 scripts/cluster_benchmark.py run hosts --resolver-file /etc/hosts \
@@ -234,7 +234,7 @@ lakeseek bench monthly --nodes 1 --rate 250 --warmup 15s --listeners 200000 --fi
 | `cold-index`, one run | 700 | 57 | 983 | 3.7 | 63 | |
 | | 1,500 | **69** | 602 | 3.5 | 60 | |
 
-Runs in bold exceed 60 ms. Two refused lookups: 0.07% in `fanout-30`, and 0.01% in `cold-index`, which makes 0.9-1.0 disk reads per lookup. Most of those rows keep the core over 55% busy, so [plan](../../docs/sizing.md) for half of a core. Commits were readable within about 10 s at p99. The included columns of `unsorted` are in the index store, which the last column omits.
+Runs in bold exceed 60 ms. Two refused lookups: 0.07% in `fanout-30`, and 0.01% in `cold-index`, which makes 0.9-1.0 disk reads per lookup. Most of those rows keep the core over 55% busy, so [plan](../../docs/operating/sizing.md) for half of a core. Commits were readable within about 10 s at p99. The included columns of `unsorted` are in the index store, which the last column omits.
 
 These are single runs of an hour:
 

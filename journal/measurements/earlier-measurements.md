@@ -165,7 +165,7 @@ Measured on 365 daily files of 40,000 rows, with uniform `long` keys and microse
 
 ## One core, on `ddbfdf7`
 
-All figures are measured over loopback on a 32-core AMD EPYC virtual machine, with five benchmarks at a time on separate cores. One node on one core serves, indexes and merges. The emulated store answers in 15-40 ms, and 1% of its requests take 200-1,000 ms. Every answer was checked, and none was wrong. A refusal counts as 5 s. [Benchmarking](../../docs/benchmarking.md) describes the scenarios.
+All figures are measured over loopback on a 32-core AMD EPYC virtual machine, with five benchmarks at a time on separate cores. One node on one core serves, indexes and merges. The emulated store answers in 15-40 ms, and 1% of its requests take 200-1,000 ms. Every answer was checked, and none was wrong. A refusal counts as 5 s. [Benchmarking](../../docs/operating/benchmarking.md) describes the scenarios.
 
 ### Scenarios
 
@@ -192,7 +192,7 @@ Runs in bold missed 60 ms. Only the slow `--tls` run refused lookups, 0.3% of th
 
 In single runs of 40 s at higher rates, `main` held 58.7 ms at 2,000/s and refused 0.3% at 2,400/s. `monthly` had 73 ms at 260/s, and `stock-window` 68 ms at 150/s.
 
-**Leave spare CPU.** On a busy host, which withheld up to 6% of the machine's CPU time, `main` refused 0.1% to 5% of 2,000 lookups/s. [Sizing](../../docs/sizing.md) plans for half of a core. These single runs of 40 s are from that host:
+**Leave spare CPU.** On a busy host, which withheld up to 6% of the machine's CPU time, `main` refused 0.1% to 5% of 2,000 lookups/s. [Sizing](../../docs/operating/sizing.md) plans for half of a core. These single runs of 40 s are from that host:
 
 | Scenario | Lookups/s | p99 ms | CPU µs | GETs | KB read |
 |---|---|---|---|---|---|
@@ -220,9 +220,9 @@ Refusals took up to 1 s at p99, and recovery less than a second. On the busy hos
 
 ## Many machines
 
-These are [benchmarks](../../docs/benchmarking.md) on separate virtual machines, with two cores per serving node,
+These are [benchmarks](../../docs/operating/benchmarking.md) on separate virtual machines, with two cores per serving node,
 1,000,000 listeners and live changes. Each row is measured, in one run. Every answer was checked, and
-none was wrong. [Index scale](../../docs/index-scale.md) covers keys and files.
+none was wrong. [Index scale](../../docs/operating/index-scale.md) covers keys and files.
 
 The machines have AMD EPYC processors whose speeds differ by up to a factor of 2, and 4 GiB per core.
 Their traffic passes through a tunnel on their own cores, so a serving machine spends about two thirds

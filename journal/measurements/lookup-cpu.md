@@ -187,7 +187,7 @@ The target of 4,000/s allows 210 µs at 85% utilization, of which the floor take
 
 ### Against 0.3.2
 
-`docs/performance.md` has most of the table, from `scripts/measure_one_core.py`. With all 32 cores in use, 0.3.2 took 10-15% more CPU time than in the earlier runs. These rows are not there:
+`docs/operating/performance.md` has most of the table, from `scripts/measure_one_core.py`. With all 32 cores in use, 0.3.2 took 10-15% more CPU time than in the earlier runs. These rows are not there:
 
 | | 0.3.2 | Now | Target |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # Running on many machines
 
-The current results are in `docs/performance.md`. All figures here are measured, once, unless labelled.
+The current results are in `docs/operating/performance.md`. All figures here are measured, once, unless labelled.
 
 ## One store on many emulators
 
@@ -113,7 +113,7 @@ nodes, while the machine's 32 cores were 42% busy. The next section has the figu
 
 The `main` benchmark on separate virtual machines, with one core per serving node. The table has
 1,000,000 listeners (10.5 GB, in 8 KiB row groups) and its full live changes. Each figure is measured,
-in one run. Every recorded answer was checked, and none was wrong. [Index scale](../../docs/index-scale.md)
+in one run. Every recorded answer was checked, and none was wrong. [Index scale](../../docs/operating/index-scale.md)
 covers keys and files.
 
 | Target | Result |
@@ -293,7 +293,7 @@ time is the likely limit (estimated). Smaller row groups were not tried.
 
 ## 120,000 lookups a second on 160 and 115 nodes
 
-`docs/performance.md` has the figures, which are of `cfebc3c`. The hosts were driven by a variant of
+`docs/operating/performance.md` has the figures, which are of `cfebc3c`. The hosts were driven by a variant of
 `scripts/cluster_benchmark.py` with the same roles and commands.
 
 - With `main`, 0.79% of 36 million lookups were late, and 0.58% with `one-read`. The nodes saw 0.47% and

@@ -108,7 +108,7 @@ A late lookup spends 47 ms before its admission, 47 in its read, 22 in forwardin
 
 **Lateness comes in waves,** from 6% to 50% and back within 10 to 20 s. That is about the period of the indexing steps, each of which scans 5 GB as fast as it can. The link is a guess. Paced scans exist as `f5ee674d`, and gained nothing on loopback. My two attempts to compare them here gave no figures: the `timeout` around my restart command also ended the nodes.
 
-**The outage's figures are worse than the plan's.** The driver restarted three of the eight empty nodes while their old processes still held the port, so those stayed dead. That is fixed. The other five were ready after 255 s. Five minutes after the freeze they were given the ranges of the dead three, and **filled their disks**. A node now [checks its free space](../../docs/cluster.md#placement) first.
+**The outage's figures are worse than the plan's.** The driver restarted three of the eight empty nodes while their old processes still held the port, so those stayed dead. That is fixed. The other five were ready after 255 s. Five minutes after the freeze they were given the ranges of the dead three, and **filled their disks**. A node now [checks its free space](../../docs/internals/cluster.md#placement) first.
 
 ## The question for run 4
 

@@ -20,7 +20,7 @@ CREDENTIAL_FILES = ("tls.crt", "tls.key", "jwks.json", "token")
 STARTUP_PHASES = ["configure", "generate", "primary", "replicas", "writer", "synthesize"]
 # These run only if --phase names them.
 OPTIONAL_PHASES = ("probe", "reconfigure")
-# The limits of `ravel`, as in docs/benchmarking.md.
+# The limits of `ravel`, as in docs/operating/benchmarking.md.
 GETS_PER_SECOND_PER_PREFIX = 5_500
 INDEX_PREFIX_COUNT = 16
 # Those of the prefixes that have the primary's objects.

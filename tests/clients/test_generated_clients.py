@@ -12,7 +12,7 @@ from harness.composite_keys import build_config
 from harness.lake import generate_history
 from harness.processes import REPOSITORY, run_tool
 
-MANUAL = (REPOSITORY / "docs/clients.md").read_text()
+MANUAL = (REPOSITORY / "docs/using/clients.md").read_text()
 # It also holds the Jackson classes that a generated client needs.
 GENERATOR_JAR = str(files("openapi_generator_cli") / "openapi-generator.jar")
 ANNOTATIONS_JAR = Path("/usr/share/java/geronimo-annotation-1.3-spec.jar")

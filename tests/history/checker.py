@@ -1,4 +1,4 @@
-"""Checks a recorded history against the promises of docs/guarantees.md and the commit log."""
+"""Checks a recorded history against the promises of docs/using/guarantees.md and the commit log."""
 
 import argparse
 import json

@@ -50,7 +50,11 @@ def test_probes_and_metrics_follow_the_runs(optimized_lake: OptimizedLake) -> No
         wait_until(lambda: send_get(ready_path).ok, "a successful run")
         assert get_sample(SUCCESS_METRIC) >= cleared_at
         assert get_sample("lakeseek_optimize_files_total", "removed") == 1
-        paths = ["deploy/monitoring/alerts.yaml", "docs/optimize.md", "docs/operations.md"]
+        paths = [
+            "deploy/monitoring/alerts.yaml",
+            "docs/using/optimize.md",
+            "docs/operating/operations.md",
+        ]
         documented = "".join((REPOSITORY / path).read_text() for path in paths)
         exported = re.findall(r"^\w+", send_get("/metrics").text, re.M)
         assert set(re.findall(r"lakeseek_optimize_\w+", documented)) <= set(exported)

@@ -21,11 +21,8 @@ from pyiceberg.catalog.sql import SqlCatalog
 
 DEFAULT_URL = "http://127.0.0.1:7480"
 TUTORIAL = REPOSITORY / "docs/tutorial.md"
-PAGES = [
-    path
-    for pattern in ("*.md", "docs/*.md", "clients/*/README.md", "crates/*/README.md", "tests/*.md")
-    for path in sorted(REPOSITORY.glob(pattern))
-]
+PAGE_PATTERNS = ("*.md", "docs/**/*.md", "clients/*/README.md", "crates/*/README.md", "tests/*.md")
+PAGES = [path for pattern in PAGE_PATTERNS for path in sorted(REPOSITORY.glob(pattern))]
 
 
 def list_blocks(languages):
@@ -196,4 +193,4 @@ def test_relative_links_resolve():
 def test_cli_reference_is_current(tmp_path):
     script, output = REPOSITORY / "scripts/generate_cli_reference.py", tmp_path / "cli.md"
     subprocess.run([sys.executable, script, "--binary", BINARY, "--output", output], check=True)
-    assert (REPOSITORY / "docs/cli.md").read_text() == output.read_text(), f"run {script}"
+    assert (REPOSITORY / "docs/using/cli.md").read_text() == output.read_text(), f"run {script}"

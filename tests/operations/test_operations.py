@@ -18,7 +18,8 @@ from harness.processes import REPOSITORY, wait_until
 MONITORING_DIRECTORY = REPOSITORY / "deploy/monitoring"
 RULES = yaml.safe_load((MONITORING_DIRECTORY / "alerts.yaml").read_text())["groups"][0]["rules"]
 DASHBOARD = (MONITORING_DIRECTORY / "dashboard.json").read_text()
-RUNBOOK = (REPOSITORY / "docs/operations.md").read_text()
+RUNBOOK_PATH = "docs/operating/operations.md"
+RUNBOOK = (REPOSITORY / RUNBOOK_PATH).read_text()
 
 
 def get_samples(node):
@@ -73,7 +74,7 @@ def test_every_metric_in_rules_dashboard_and_runbook_exists(start_cluster, emula
 def test_every_alert_has_a_runbook_entry():
     assert [rule["alert"] for rule in RULES] == re.findall(r"^### (Lakeseek\w+)$", RUNBOOK, re.M)
     for rule in RULES:
-        assert rule["annotations"]["runbook"] == f"docs/operations.md#{rule['alert'].lower()}"
+        assert rule["annotations"]["runbook"] == f"{RUNBOOK_PATH}#{rule['alert'].lower()}"
 
 
 @pytest.mark.skipif(not shutil.which("promtool"), reason="promtool is not on PATH")

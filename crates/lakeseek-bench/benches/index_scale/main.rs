@@ -1,5 +1,5 @@
 //! Measures one axis of index size at a time, on real node processes that read local files.
-//! `docs/index-scale.md` describes the scenarios.
+//! `docs/operating/index-scale.md` describes the scenarios.
 
 mod avro;
 mod cluster;

@@ -17,7 +17,7 @@ pub enum OtherFormat {
     Hudi,
     #[error(
         "it holds plain Parquet files; register them in an Iceberg table with add_files, which \
-         copies no data (see docs/iceberg.md)"
+         copies no data (see docs/using/iceberg.md)"
     )]
     Parquet,
     #[error("lakeseek reads only Iceberg tables with Parquet data files")]

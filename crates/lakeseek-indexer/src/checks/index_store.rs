@@ -32,7 +32,7 @@ async fn check_conditional_writes(
     if let Ok(Ok(Some(setting))) = timeout(RETENTION_TIMEOUT, storage.read_retention(&url)).await {
         tracing::warn!(
             "the bucket of index_store has {setting}, so it keeps deleted index data and a copy of \
-             cluster/leader for every second; see \"Deleted objects\" in docs/storage.md"
+             cluster/leader for every second; see \"Deleted objects\" in docs/operating/storage.md"
         );
     }
     if let Err(error) = storage.delete(&url).await {
