@@ -58,6 +58,7 @@ class Fleet:
         self.by_role = {role: [host for host in self.hosts if host.role == role] for role in ROLES}
         self.primary = self.by_role["primary"][0]
         self.stores = self.by_role["primary"] + self.by_role["replica"]
+        self.first_leader = (self.by_role["index"] or self.by_role["serve"])[0]
         self.scheme = "https" if options.credentials else "http"
         self.is_virtual = options.workload[0] == "ravel"
         self.bench_command = shlex.join([options.binary, "bench", *options.workload, "--part"])

@@ -44,7 +44,7 @@ class Plan:
             "synthesize": (ALL_ROLES, startup.build_synthesis),
             "reconfigure": (NODE_ROLES, self.build_reconfiguration),
             "index": (ALL_ROLES, self.build_leader_start),
-            "serve": (("serve",), self.build_node_start),
+            "serve": (NODE_ROLES, self.build_node_start),
             "measure": (ROLES, self.build_measurement),
             "finish": (ROLES, self.build_finish),
             "stop": (ALL_ROLES, self.build_stop),
@@ -122,24 +122,21 @@ class Plan:
         return [f"sed '/ {STORE_NAME}$/d' {path} >resolver", f"cat resolver >{path}"]
 
     def build_leader_start(self, host: Host) -> list[str]:
-        """Without index hosts, the first serve host starts early, so that it leads."""
-        url = self.fleet.get_node_url(host)
+        """One indexer starts early, so that the leader is in the zone that an outage freezes."""
         # A slow worker may not have noticed the end.
         lines = ["stop_job synthesis"] if self.options.synthesize_index else []
-        if host.role == "index":
-            lines += [self.fleet.format_node_start(host), f"wait_for_text node {url}/health ''"]
-        elif host.role == "serve" and self.is_first_leader(host):
-            wait = f"wait_for_text node {url}/metrics '^lakeseek_cluster_is_leader 1'"
+        if host == self.fleet.first_leader:
+            url = f"{self.fleet.get_node_url(host)}/metrics"
+            wait = f"wait_for_text node {url} '^lakeseek_cluster_is_leader 1'"
             lines += [self.fleet.format_node_start(host), wait]
         return lines
 
-    def is_first_leader(self, host: Host) -> bool:
-        return host.index == 0 and not self.fleet.by_role["index"]
-
     def build_node_start(self, host: Host) -> list[str]:
-        start = [] if self.is_first_leader(host) else [self.fleet.format_node_start(host)]
-        url = f"{self.fleet.get_node_url(host)}/ready"
-        return [*start, f"time_phase node_ready wait_for_text node {url} ''"]
+        start = [] if host == self.fleet.first_leader else [self.fleet.format_node_start(host)]
+        url = self.fleet.get_node_url(host)
+        if host.role == "index":
+            return [*start, f"wait_for_text node {url}/health ''"]
+        return [*start, f"time_phase node_ready wait_for_text node {url}/ready ''"]
 
     def format_rate_limits(self) -> str:
         """The primary limits the reads of the head and its other objects. Otherwise each emulator
