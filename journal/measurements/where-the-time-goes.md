@@ -222,3 +222,7 @@ The machines were busy, so each needs less to do. A lookup takes 2,300 us of a n
 | One row group in a range | 140 us | 32 GB of disk on each node |
 
 The last three together give about 1,600 us. On these machines, 99% with a zone lost would therefore take about 460 nodes today, and 320 with those changes. That extrapolation is optimistic, because a lookup costs more at a lower rate.
+
+## The question for run 7
+
+In every run so far the serving nodes also scanned the commits. That takes about 400 us of each lookup's 2,300, and its pacing is why the median freshness misses 30 s. Three of the tenth's 24 machines could index alone, one in each zone, without pacing. The other 21 would then get 571 lookups/s each. Does that hold the gates, without faults and in `zone-outage`? On one machine a scan costs almost nothing, because loopback has no cost for each packet. A smaller cluster would need as many indexers, one for each zone, so it would not show their share of the machines.
