@@ -7,6 +7,7 @@ writes this page.
 ## Design
 
 - [Access control](design/access-control.md)
+- [Assumptions that no check can replace](design/assumptions.md)
 - [Background transfers beside lookups](design/background-transfers.md)
 - [Benchmark design](design/benchmark-design.md)
 - [Vended credentials and start-up checks](design/catalog-credentials.md)
@@ -335,6 +336,7 @@ writes this page.
 - [A summary omitted rows after the order column was dropped](bugs/summary-after-dropped-order-column.md)
 - [`summary` read all included values](bugs/summary-reads-all-included-values.md)
 - [A copy of the table passed as the index's source](bugs/table-copy-passes-as-source.md)
+- [Tables that releases before 0.3.2 may have damaged](bugs/tables-damaged-by-earlier-releases.md)
 - [A TCP check of the RPC port prolonged a store outage](bugs/tcp-check-holds-index.md)
 - [A test took new rows of an erased key for returned ones](bugs/test-appends-erased-key.md)
 - [A test waited for a hold that lasts 2 s](bugs/test-waits-for-transient-hold.md)

@@ -55,7 +55,7 @@ One read rewrites 5% of the table a day, in place of Ravel's own compaction, and
 
 ## Included columns
 
-Ravel's table left unsorted, with [three included columns](../../docs/using/included-columns.md) at 24 bytes a row. Every
+Ravel's table left unsorted, with [three included columns](../../docs/using/table-layout.md#included-columns) at 24 bytes a row. Every
 key has two runs, merges write 70% of the values a day at 30 MB/s per core, and indexers scan 540,000 rows
 a second per core. The key-value copy holds only these columns.
 
@@ -74,3 +74,22 @@ a second per core. The key-value copy holds only these columns.
 
 Each of the 32,768 shards lists each of the 20 million files, at about 130 bytes: 0.95% of the table in one
 copy of the segments. That share grows with the shard count. Page directories, 5 KB a file, are stored once.
+
+## From the runs of `ravel`, with 0.4.0
+
+240 two-core nodes get 500 lookups a second and 37.5 TB of the table each.
+
+That share was measured on 6 and 24 virtual machines, over TLS, with `row_groups_per_range = 2`. The base index was synthesized, and the real indexer scanned 0.1% of its files and all later commits. The totals are extrapolated.
+
+| | One node, measured | 9 PB, extrapolated |
+|---|---:|---:|
+| CPU in the process, with indexing | 1.0-1.1 ms per lookup | 130 cores |
+| CPU in the kernel and a user-space tunnel | 0.9-1.3 ms per lookup | 160 cores |
+| Network | 160-180 kB per lookup | 22 GB/s |
+| GETs | 1.9-2.0 per lookup | 240,000 a second |
+| Index on disk, with three replicas | 18 GB | 4.4 TB; 7.6 TB with the default ranges |
+| Memory | 0.8-1.2 GB | A leader of 20 million files took 2.5 GB |
+
+At $0.40 per million GETs, $0.04 per core-hour and $0.08 per GB-month of SSD, an hour at peak costs $346 for GETs, $19 for cores and $1 for disks. So the layout matters more than the machines: whole histories in three time tiers take 3.7 GETs, and in the shared layout 14. A key-value copy would cost $3,535 an hour, and answer faster.
+
+The copy costs $393 an hour for each petabyte, so at $366 the two are equal at 0.93 PB, or at 7.8 TB for each 1,000 lookups a second. The earlier 1.8 PB came from the 3.7 GETs of whole histories in three tiers, and still applies to that workload.

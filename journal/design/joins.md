@@ -74,3 +74,15 @@ In a profile of the load's scan of the index, the largest part is inserting posi
 
 - Any change to the joined rows ends a cursor. Keeping it would need the keys of all earlier pages.
 - Memory is set aside by the limit, not by the size. Resizing the shares while indexing holds reservations could stall both.
+
+## Timings of the release build
+
+`tests/measure_join.py` looks up 303 plays among 10 million tracks, each with 68 bytes of text. One node with 3 GiB takes 200 lookups/s from the emulator's 15-40 ms profile, half of them with names. These are three runs of a release build with `--seconds 8`, on a 32-core virtual machine. Only the first completed the rewrite within a timeout of 150 s, and only it gives the times of updates and of the load.
+
+| While the tracks have | p99 with names | Without | The node's update |
+|---|---:|---:|---:|
+| No commit | 42-54 ms | 42-58 ms | |
+| Upserts of 1,000 rows | 43-47 ms | 43-48 ms | 61-84 ms |
+| A rewrite of all rows | 58 ms | 49 ms | 10 s |
+
+The rows take 793 MiB, and their first load 10 s. The process peaks at 2.5 GiB during the rewrite. A join adds no data read, and about 1 µs of CPU time for each row, including its encoding. On a node with little traffic, the joined version needs its own [read of the head](../../docs/internals/cluster.md#confirming-a-lookup), beside the data reads.

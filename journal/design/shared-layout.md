@@ -153,3 +153,23 @@ the cost of a request per tiny file. With one file per month, the `scans` mode g
 | Defaults | 254 | 0.63 / 5.4 / 8.0 | 0.05 / 0.98 / 1.43 | 0.29 / 2.4 / 2.1 |
 | 112 KiB, by Spark | 268 | 0.56 / 5.2 / 7.0 | 0.09 / 1.06 / 1.95 | 1.15 / 11.8 / 12.0 |
 | 112 KiB, by `optimize` | 257 | 0.53 / 4.8 / 5.9 | 0.08 / 1.08 / 1.77 | 1.03 / 12.6 / 11.6 |
+
+## Scans with the final settings
+
+Wall time of a month's aggregate / top tracks / a full scan, relative to the unsorted table:
+
+| Row groups | Size | Spark | DuckDB | Trino 434 |
+|---|---|---|---|---|
+| 450 KiB | 0.93 | 0.9 / 1.1 / 0.7 | 1.5 / 2.8 / 4.2 | |
+| 112 KiB | 1.06 | 0.9 / 1.0 / 0.9 | 4.0 / 4.9 / 5.8 | 0.9 / 2.8 / 4.5 |
+| 112 KiB, by `optimize` | 1.01 | 0.8 / 0.9 / 0.7 | 3.6 / 5.2 / 5.6 | 0.3 / 0.7 / 0.7 |
+
+These are measured medians of up to three runs on an AMD EPYC machine; 0.7 to 1.3 is noise. Spark and DuckDB read 10 million rows from a store of 15-40 ms. Trino read 6 million, without latency. Its files and those of 450 KiB had one page per column.
+
+```sh
+PYTHONPATH=tests python -m engines.measure_shared_layout scans --listeners 10000 --engines spark duckdb trino
+```
+
+DuckDB sends GETs for each row group, so it gains from a larger `--row-group-size`. Trino plans a split for each one whose offset is in the manifest. lakeseek writes no offsets, so let `optimize` compact a table that Trino reads.
+
+While Spark alone appended, deleted and compacted for 20 minutes, one core served 50 lookups/s at a p99 of 48 ms, and 67 ms in the worst minute. Months had about 68 files, and a key 22 to 26 in all. The `lookups` mode of the command above repeats this.

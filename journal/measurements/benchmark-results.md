@@ -193,7 +193,7 @@ Each row is one run on two-core nodes, with live changes. Faults affect about a 
 
 The first two rows have 1,000,000 listeners, and the others 200,000. The worst second of 160 nodes came as the paused ones returned; the next worst had 97 ms. A lookup of `main` took 0.5 ms of CPU time. Traffic passed through a tunnel on the nodes' own cores, which with the kernel took twice as much. Settings were the defaults, except `cache_size = "1MiB"`.
 
-The 120,000 lookups/s needed 84 three-core emulator replicas, 2 indexers and 64 four-core generators. The project's [script](../../docs/operating/benchmarking.md#separate-machines) sets up the same run:
+The 120,000 lookups/s needed 84 three-core emulator replicas, 2 indexers and 64 four-core generators. The project's [script](../../crates/lakeseek-bench/README.md#separate-machines) sets up the same run:
 
 ```sh
 scripts/cluster_benchmark.py run hosts --resolver-file /etc/hosts \

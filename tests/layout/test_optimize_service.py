@@ -53,7 +53,7 @@ def test_probes_and_metrics_follow_the_runs(optimized_lake: OptimizedLake) -> No
         paths = [
             "deploy/monitoring/alerts.yaml",
             "docs/using/optimize.md",
-            "docs/operating/operations.md",
+            "docs/operating/runbook.md",
         ]
         documented = "".join((REPOSITORY / path).read_text() for path in paths)
         exported = re.findall(r"^\w+", send_get("/metrics").text, re.M)

@@ -21,7 +21,7 @@ from pyiceberg.catalog.sql import SqlCatalog
 
 DEFAULT_URL = "http://127.0.0.1:7480"
 TUTORIAL = REPOSITORY / "docs/tutorial.md"
-PAGE_PATTERNS = ("*.md", "docs/**/*.md", "clients/*/README.md", "crates/*/README.md", "tests/*.md")
+PAGE_PATTERNS = ("*.md", "*/README.md", "docs/**/*.md", "clients/*/README.md", "crates/*/README.md")
 PAGES = [path for pattern in PAGE_PATTERNS for path in sorted(REPOSITORY.glob(pattern))]
 
 
@@ -182,8 +182,8 @@ def list_anchors(path):
 
 def test_relative_links_resolve():
     broken_links = []
-    for path in PAGES:
-        for name, anchor in re.findall(r"\]\(([\w./-]*)(?:#([\w-]+))?\)", path.read_text()):
+    for path in [*PAGES, *sorted(REPOSITORY.glob("journal/*/*.md"))]:
+        for name, anchor in re.findall(r"\]\(([^\s:#)]*)(?:#([^\s)]+))?\)", path.read_text()):
             target = path.parent / name if name else path
             if not target.exists() or (anchor and anchor not in list_anchors(target)):
                 broken_links.append(f"{path.relative_to(REPOSITORY)}: {name}#{anchor}")

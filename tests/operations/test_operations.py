@@ -18,8 +18,9 @@ from harness.processes import REPOSITORY, wait_until
 MONITORING_DIRECTORY = REPOSITORY / "deploy/monitoring"
 RULES = yaml.safe_load((MONITORING_DIRECTORY / "alerts.yaml").read_text())["groups"][0]["rules"]
 DASHBOARD = (MONITORING_DIRECTORY / "dashboard.json").read_text()
-RUNBOOK_PATH = "docs/operating/operations.md"
+RUNBOOK_PATH = "docs/operating/runbook.md"
 RUNBOOK = (REPOSITORY / RUNBOOK_PATH).read_text()
+MANUAL = "".join(path.read_text() for path in REPOSITORY.glob("docs/operating/*.md"))
 
 
 def get_samples(node):
@@ -28,7 +29,7 @@ def get_samples(node):
     return {series: float(value) for series, value in pairs}
 
 
-def test_every_metric_in_rules_dashboard_and_runbook_exists(start_cluster, emulator, tmp_path):
+def test_every_metric_in_rules_dashboard_and_manual_exists(start_cluster, emulator, tmp_path):
     lake = Lake(tmp_path, emulator.url, {"type": "rest", "uri": f"{emulator.url}/_catalog"})
     table = lake.create_table(properties={"history.expire.max-snapshot-age-ms": "7200000"})
     table.append(generate_history(1))
@@ -50,7 +51,7 @@ def test_every_metric_in_rules_dashboard_and_runbook_exists(start_cluster, emula
         assert node.get_rows(7)["rows"]
         assert node.send_get("/missing").status_code == 404
 
-        expected = set(re.findall(r"\b(?:lakeseek|process)_\w+", f"{RULES}{DASHBOARD}{RUNBOOK}"))
+        expected = set(re.findall(r"\b(?:lakeseek|process)_\w+", f"{RULES}{DASHBOARD}{MANUAL}"))
         expected = {name for name in expected if not name.startswith("lakeseek_optimize_")}
         assert len(expected) > 25
         retention = 'lakeseek_snapshot_retention_seconds{index="history"}'
