@@ -16,7 +16,7 @@ Two properties of 0.3.2 make that possible. Its serving nodes derive a served re
 
 So the ledger is a set of new objects, which 0.3.2 ignores, and a manifest gains one optional field. A version without that field shows that an old leader has published. The next upgraded leader then moves the cursor to that version, as at the first conversion. Replaying from the older cursor would be sound too, but holds if commits have expired meanwhile.
 
-An old leader would lack the removals that only the ledger has seen. So until the format level rises, an upgraded leader also stores them as runs in the old format. A hold needs the same care, which I first dismissed because 0.3.2 would find the cause again. A reviewer showed that it does not after a compaction and an expiry: it published 106 erased rows, and the next conversion moved the cursor past them. Writing the hold into the served record would need that release's evidence for it. So a holding ledger stores a run with an unknown format version instead. An old leader reads every run before it publishes, and so publishes nothing, while old nodes keep answering. That costs no commit, since the hold stops them anyway. While an old process leads, its known bugs apply, as they did before the upgrade.
+An old leader would lack the removals that only the ledger has seen. So until the format level rises, an upgraded leader also stores them as runs in the old format. A hold needs the same care, which I first dismissed because 0.3.2 would find the cause again. A review showed that it does not after a compaction and an expiry: it published 106 erased rows, and the next conversion moved the cursor past them. Writing the hold into the served record would need that release's evidence for it. So a holding ledger stores a run with an unknown format version instead. An old leader reads every run before it publishes, and so publishes nothing, while old nodes keep answering. That costs no commit, since the hold stops them anyway. While an old process leads, its known bugs apply, as they did before the upgrade.
 
 Once the level has risen, the leader replaces `indexes/NAME/served` by an empty object of format version 2. A node of 0.3.2 that returns can read neither that nor the leader object, so it neither answers nor leads.
 
@@ -32,7 +32,7 @@ Once the level has risen, the leader replaces `indexes/NAME/served` by an empty 
 | A hold that a replay finds again, such as a lagging catalog | Nothing, so it can still end by itself |
 | A hold for files, an unchecked or incomplete record, or any hold without `require_proof_of_descent` | A hold that only an acceptance ends |
 
-Indexes of one table may have served different snapshots. Each converts for itself, and moves the shared cursor only forward, so their order does not matter. It starts from another index's record if that is newer and ahead. A reviewer showed why: an index that returned at the upgrade matched a table that had been rolled back to its old snapshot.
+Indexes of one table may have served different snapshots. Each converts for itself, and moves the shared cursor only forward, so their order does not matter. It starts from another index's record if that is newer and ahead. A review showed why: an index that returned at the upgrade matched a table that had been rolled back to its old snapshot.
 
 A backup from before the conversion is converted again. That gives an old cursor, whose replay checks everything since. My first version missed one case, which a ported test found: the table was rolled back to exactly the backup's snapshot, so the replay started at the last entry of the snapshot log. The conversion now holds for any later snapshot in that log which the record does not list as abandoned. The rebuild of a lost checkpoint had the same mistake. Converted ledgers have epoch 0 and a fixed id, so the disks' vetoes still apply.
 

@@ -73,7 +73,7 @@ def test_every_metric_in_rules_dashboard_and_manual_exists(start_cluster, emulat
 
 
 def test_every_alert_has_a_runbook_entry():
-    assert [rule["alert"] for rule in RULES] == re.findall(r"^### (Lakeseek\w+)$", RUNBOOK, re.M)
+    assert [rule["alert"] for rule in RULES] == re.findall(r"^## (Lakeseek\w+)$", RUNBOOK, re.M)
     for rule in RULES:
         assert rule["annotations"]["runbook"] == f"{RUNBOOK_PATH}#{rule['alert'].lower()}"
 
