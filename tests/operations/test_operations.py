@@ -20,7 +20,7 @@ RULES = yaml.safe_load((MONITORING_DIRECTORY / "alerts.yaml").read_text())["grou
 DASHBOARD = (MONITORING_DIRECTORY / "dashboard.json").read_text()
 RUNBOOK_PATH = "docs/operating/runbook.md"
 RUNBOOK = (REPOSITORY / RUNBOOK_PATH).read_text()
-MANUAL = "".join(path.read_text() for path in REPOSITORY.glob("docs/operating/*.md"))
+MANUAL = RUNBOOK + (REPOSITORY / "docs/operating/operations.md").read_text()
 
 
 def get_samples(node):
