@@ -226,3 +226,38 @@ The last three together give about 1,600 us. On these machines, 99% with a zone 
 ## The question for run 7
 
 In every run so far the serving nodes also scanned the commits. That takes about 400 us of each lookup's 2,300, and its pacing is why the median freshness misses 30 s. Three of the tenth's 24 machines could index alone, one in each zone, without pacing. The other 21 would then get 571 lookups/s each. Does that hold the gates, without faults and in `zone-outage`? On one machine a scan costs almost nothing, because loopback has no cost for each packet. A smaller cluster would need as many indexers, one for each zone, so it would not show their share of the machines.
+
+## Run 7: three machines index, and 21 serve
+
+Measured in one run of 90 s without faults, on `649acf40` without link-time optimization, with the table of run 2 and no selection of machines. It took 19 core-hours. None of 1.2 million answers was wrong or refused; the values of a tenth were checked. **Separate indexers gain nothing.**
+
+| | Within 60 ms, worst minute | p50, p99 | GETs | Bytes across zones | Freshness: median, maximum |
+|---|---:|---|---:|---:|---|
+| Run 5: all 24 index and serve | 90.6% | 37, 108 ms | 1.96 | 2.9% | 25, 38 s |
+| Run 7 | 90.1% | 39, 101 ms | 1.72 | 5.7% | 24, 38 s |
+
+The median serving node needed 1,900 us for a lookup, 950 of them in the process, but it had more lookups and was 33% idle. The indexers each received 157 to 193 MB/s and were 60% busy. Two of them would be 90% busy (computed), so `zone-outage` could only be worse, and was not run.
+
+**Wrong guess:** that pacing causes the 25 s of freshness. Three unpaced indexers are no faster than 24 paced ones.
+
+The samples of the 21 nodes, one for each 10 s with over 500 lookups, show what the lateness follows:
+
+| Time taken by the hypervisor | Samples | Lookups/s of the node | Idle | Late, by the node's clock |
+|---|---:|---:|---:|---:|
+| Under 3% | 43 | 795 | 35% | 1.3% |
+| 3-6% | 34 | 772 | 33% | 3.2% |
+| 6-10% | 27 | 706 | 31% | 5.1% |
+| 10-20% | 48 | 498 | 32% | 4.9% |
+| Over 20% | 20 | 228 | 30% | 7.0% |
+
+Routing gives all nodes the same idle time, as designed. A node that keeps its cores serves 795 lookups/s with 1.3% late, although it reads from emulators and peers that do not. A lost zone would give each of 16 nodes 750. So machines without steal might come near the gate, tunnel included. That is an inference from these samples, and no run has tested it: a quarter of them had so little steal, and a probe does not predict which.
+
+## Why 9 PB was not run with a lost zone
+
+The full size is to be run once the tenth holds its gates, and the tenth does not: 90% without faults and 65% with them. Ten minutes of `zone-outage` on 240 nodes would take about 400 core-hours, and would show the same miss for the same cause. What only that run could add is known from smaller ones, each with its own gap:
+
+| Question | Best evidence | Its gap |
+|---|---|---|
+| Does a new leader of 20 million files publish within 3 minutes? | [Its term began after 4.4 s, and it resumed the step 16 s later](leader-and-large-commits.md#240-nodes-and-a-change-of-leader) (measured) | One machine, and made-up entries. On a busy two-core node, about 170 s (computed) |
+| Do 80 empty nodes load in 15 minutes? | 240 loaded in 187 s without traffic (run 6), and 8 in 345 s under it (run 5) | Not both at once |
+| Do membership and publication hold with 240 nodes? | Run 6, and the simulation of 240 nodes | Faults only simulated |
