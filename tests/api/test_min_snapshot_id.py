@@ -4,9 +4,12 @@ import json
 import shutil
 import signal
 
+import pytest
+from harness.cluster import wait_until_blocked
 from harness.delta_lake import DeltaLake
 from harness.lake import generate_history
 from harness.processes import run_command
+from harness.rollbacks import run_accept_rollback
 
 ROWS_PATH = "/v1/indexes/history/rows"
 TIMEOUT_MS = 120_000
@@ -100,3 +103,29 @@ def test_a_delta_version_is_not_taken_for_that_of_a_replaced_table(tmp_path, sta
     node.process.send_signal(signal.SIGCONT)
     answer = node.get_rows(7, min_snapshot_id=0, timeout_ms=TIMEOUT_MS)
     assert (answer["snapshot_id"], answer["rows"]) == ("0", [])
+
+
+@pytest.mark.parametrize("new_commit_count", [1, 3])
+def test_a_delta_version_is_not_taken_for_that_of_a_restored_log(
+    new_commit_count, tmp_path, start_cluster
+):
+    """The new log ends before the served version 2, or after it."""
+    lake = DeltaLake(tmp_path)
+    for seed in range(3):
+        lake.write_rows(generate_history(seed))
+    cluster = start_cluster(lake.build_config())
+    [node] = cluster.nodes
+    assert node.get_rows(7, min_snapshot_id=1, timeout_ms=TIMEOUT_MS)["rows"]
+    node.pause()
+    for version in (1, 2):
+        (lake.directory / f"_delta_log/{version:020}.json").unlink()
+    lake.open_table().delete("listener_id = 7")
+    for seed in range(1, new_commit_count):
+        lake.write_rows(generate_history(seed, listener_count=7))
+    node.process.send_signal(signal.SIGCONT)
+    wait_until_blocked(node, "rollback")
+    response = node.send_get(ROWS_PATH, key=7, min_snapshot_id=1, timeout_ms=2_000)
+    assert response.status_code == 503, response.text[:200]
+
+    run_accept_rollback(cluster)
+    assert node.get_rows(7, min_snapshot_id=1, timeout_ms=TIMEOUT_MS)["rows"] == []

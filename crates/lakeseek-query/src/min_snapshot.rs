@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use lakeseek_metadata::{VersionLog, VersionManifest, VersionState};
+use lakeseek_metadata::{SnapshotRef, VersionLog, VersionManifest, VersionState};
 use lakeseek_source::{TableSource, TableState};
 use lakeseek_types::Version;
 use tokio::sync::Mutex;
@@ -25,6 +25,8 @@ struct Lineage {
     reference: String,
     /// By snapshot id, how many commits have followed that snapshot.
     ages: HashMap<i64, usize>,
+    /// The time of each commit, by its age. That of the oldest one's parent is unknown.
+    commit_times_ms: Vec<i64>,
 }
 
 impl Lineage {
@@ -36,7 +38,20 @@ impl Lineage {
             table_uuid: table.table_uuid.clone(),
             reference: table.reference.clone(),
             ages: ids.chain(oldest_parent).zip(0..).collect(),
+            commit_times_ms: table.iter_history().map(|it| it.timestamp_ms).collect(),
         }
+    }
+
+    /// With ordered ids, returns whether this history has or follows the snapshot of `served`. A table
+    /// that is created again, or whose log is restored, gives its id to another commit.
+    fn continues_version(&self, served: &VersionManifest) -> bool {
+        let is_continued = |snapshot: SnapshotRef| match self.ages.get(&snapshot.id) {
+            Some(age) => {
+                (self.commit_times_ms.get(*age)).is_none_or(|time| *time == snapshot.timestamp_ms)
+            }
+            None => self.ages.keys().all(|id| *id > snapshot.id),
+        };
+        served.table_uuid == self.table_uuid && served.snapshot.is_some_and(is_continued)
     }
 }
 
@@ -122,10 +137,8 @@ impl SnapshotWaiter {
     ) -> Result<bool> {
         let served_id = served.snapshot.map(|snapshot| snapshot.id);
         if self.source.has_ordered_snapshot_ids() {
-            // A table that is created again repeats the ids of its predecessor.
             return Ok(served_id >= Some(snapshot_id)
-                && self.load_lineage(MIN_LOG_LOAD_INTERVAL).await?.table_uuid
-                    == served.table_uuid);
+                && (self.load_lineage(MIN_LOG_LOAD_INTERVAL).await?).continues_version(served));
         }
         if served_id == Some(snapshot_id) {
             return Ok(true);
@@ -185,6 +198,7 @@ mod tests {
             table_uuid: String::new(),
             reference: String::new(),
             ages: ids.iter().copied().zip(0..).collect(),
+            commit_times_ms: Vec::new(),
         })
     }
 
