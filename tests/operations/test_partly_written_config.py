@@ -7,8 +7,8 @@ from typing import Any
 import pytest
 from harness.cluster import StartCluster
 from harness.issuer import Issuer
-from harness.joins import TRACK_JOIN, create_joined_tables
-from harness.lake import HISTORY_INDEX, Lake
+from harness.joins import ROWS, TRACK_JOIN, create_joined_tables
+from harness.lake import HISTORY_INDEX, Lake, generate_history
 from harness.processes import wait_until
 
 PAIRS = "/v1/indexes/pairs/rows"
@@ -60,3 +60,34 @@ def test_only_a_signal_applies_a_file_that_omits_a_restriction(
 
         node.process.send_signal(signal.SIGHUP)
         wait_until(lambda: node.send_get(PAIRS, key=[1, 6]).ok, "the reload")
+
+
+def test_a_section_is_compared_with_its_own_earlier_settings(
+    local_lake: Lake, start_cluster: StartCluster
+) -> None:
+    """An insertion or a removal moves the later sections."""
+    local_lake.create_table().append(generate_history(1))
+    with Issuer() as issuer:
+        service = issuer.build_config(all_keys=True, required_scope="service")
+        user = issuer.build_config()
+        partner = issuer.build_config(audience="partner", required_scope="read")
+        config = local_lake.build_config()
+        cluster = start_cluster(config | {"auth": {"jwt": [service, user, partner]}}, node_count=0)
+        node = cluster.add_node(environment={"LAKESEEK_WATCH_CONFIG": "true"})
+        service_token = issuer.create_token(sub="1", scope="service")
+        wait_until(lambda: node.send_get(ROWS, token=service_token, key=2).ok, "an answer")
+
+        def write_sections(*sections: dict[str, Any]) -> str:
+            """Return the node's log from the change to its result."""
+            offset = len(node.read_log())
+            cluster.write_config(config | {"auth": {"jwt": list(sections)}})
+            wait_until(lambda: " the configuration" in node.read_log()[offset:], "the reload")
+            return str(node.read_log()[offset:])
+
+        assert "reloaded" in write_sections(user, partner)
+        assert node.send_get(ROWS, token=service_token, key=2).status_code == 403
+
+        truncated = omit_setting(partner, ["required_scope"])
+        assert "omits required_scope" in write_sections(service, user, truncated)
+        unscoped_token = issuer.create_token(aud="partner")
+        assert node.send_get(ROWS, token=unscoped_token, key=7).status_code == 403

@@ -69,7 +69,7 @@ pub struct TokenConfig {
 }
 
 /// One kind of JSON Web Token.
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct JwtConfig {
     pub issuer: String,
@@ -345,12 +345,14 @@ impl JwtConfig {
         }
     }
 
-    /// Names a restriction of `previous` that this section, for the same tokens, omits.
+    pub(super) fn has_same_audience(&self, other: &Self) -> bool {
+        (&self.issuer, &self.audience) == (&other.issuer, &other.audience)
+    }
+
+    /// Names a restriction of `previous`, a section for the same tokens, that this one omits.
     pub(super) fn find_omitted_restriction(&self, previous: &Self) -> Option<&'static str> {
         let count_claims = |section: &Self| section.iter_key_claims().count();
-        if (&self.issuer, &self.audience) != (&previous.issuer, &previous.audience) {
-            None
-        } else if self.required_scope.is_none() && previous.required_scope.is_some() {
+        if self.required_scope.is_none() && previous.required_scope.is_some() {
             Some("required_scope")
         } else {
             (count_claims(self) < count_claims(previous)).then_some("a key claim")

@@ -42,8 +42,14 @@ impl Config {
         if running.auth.is_enabled() && !self.auth.is_enabled() {
             return Some("all tokens and JWT issuers".into());
         }
-        for (new, old) in self.auth.jwt.iter().zip(&running.auth.jwt) {
-            if let Some(setting) = new.find_omitted_restriction(old) {
+        // A section has no name, and an insertion or removal changes its position.
+        let (new_sections, old_sections) = (&self.auth.jwt, &running.auth.jwt);
+        let mut replaced = old_sections.iter().collect::<Vec<_>>();
+        replaced.retain(|old| !new_sections.contains(old));
+        for new in new_sections.iter().filter(|it| !old_sections.contains(it)) {
+            if let Some(index) = replaced.iter().position(|old| new.has_same_audience(old))
+                && let Some(setting) = new.find_omitted_restriction(replaced.remove(index))
+            {
                 return Some(format!("{setting} of JWT issuer {:?}", new.issuer));
             }
         }
