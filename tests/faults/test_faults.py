@@ -122,7 +122,7 @@ def test_lookups_continue_and_become_stale_without_indexers(
     assert_table_is_served([server], table)
 
 
-@pytest.mark.other_build
+@pytest.mark.defective_node
 @pytest.mark.skipif(not DEFECTIVE_NODE.exists(), reason=f"{DEFECTIVE_NODE} is not built")
 @pytest.mark.parametrize(
     ("defect", "expected_promises"),

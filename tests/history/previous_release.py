@@ -25,7 +25,7 @@ PREVIOUS_BINARY = Path(
 def needs_previous_release(test: Callable[..., None]) -> Callable[..., None]:
     reason = f"{PREVIOUS_BINARY} is not built"
     marked = pytest.mark.skipif(not PREVIOUS_BINARY.exists(), reason=reason)(test)
-    return pytest.mark.other_build(marked)
+    return pytest.mark.previous_release(marked)
 
 
 def build_previous_release() -> None:

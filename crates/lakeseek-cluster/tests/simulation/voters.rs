@@ -116,7 +116,7 @@ fn no_fault_of_a_zone_makes_lookups_wait_for_a_publication() {
 }
 
 #[test]
-#[ignore = "takes minutes; it gives the figures of the journal"]
+#[ignore = "a measurement that takes minutes, for journal/design/voters.md"]
 fn measure_faults_of_24_and_240_nodes() {
     let faults = [Fault::None, Fault::FrozenZone, Fault::SlowNodes];
     check_faults(24, 10, &faults, 1.0);
