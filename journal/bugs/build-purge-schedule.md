@@ -10,4 +10,4 @@
 
 **Cost.** Slow batches [then kept a build from ending](slow-batch-delays-build-purge.md). A rebuild is published only after a step that takes under 40 s, or during which nothing was committed.
 
-**Tests.** `test_a_hanging_rebuild_is_purged_after_each_delete`, `test_a_resumed_build_ends_although_commits_arrive_faster_than_its_batches`, `the_switchover_pause_stops_doubling`.
+**Tests.** `a_hanging_build_is_purged_after_each_delete`, `a_resumed_build_ends_although_commits_arrive_faster_than_its_batches`, `the_switchover_pause_stops_doubling`.

@@ -10,4 +10,4 @@
 
 **Cost.** Until the first commit after the upgrade, a deleted history holds even if it could hide only appends.
 
-**Tests.** `test_a_rollback_over_a_delete_that_is_labelled_append_is_held`, `test_a_hanging_rebuild_is_purged_after_each_delete`.
+**Tests.** `test_a_rollback_over_a_delete_that_is_labelled_append_is_held`, `a_hanging_build_is_purged_after_each_delete`.

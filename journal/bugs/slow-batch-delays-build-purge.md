@@ -8,7 +8,7 @@
 
 **Fix.** A purge waits an eighth of the deadline for deletes, and at least 5 s. It then drops their data files, which are indexed again. The leader interrupts a step only if a diff shows a removal. Batches shrink to a sixteenth after each interval in which none was completed, and double after any other.
 
-**Tests.** `test_a_hanging_delete_does_not_postpone_the_purge_of_a_build`, `test_appends_do_not_interrupt_a_batch_that_outlasts_the_purge_deadline`.
+**Tests.** `a_hanging_delete_does_not_postpone_the_purge_of_a_build`, `appends_do_not_interrupt_a_slow_batch`.
 
 **What stays open.** A build still cannot end while rows are removed in every half of the deadline and one data file takes longer than that. Letting that task finish would store its deleted rows late. A fix needs tasks that resume inside a file, or that apply later deletes before they store their output. `test_a_build_with_a_slow_file_ends_despite_continuous_deletes` is expected to fail.
 

@@ -18,7 +18,6 @@ from harness.purging import (
 )
 from harness.table_files import (
     commit_files,
-    expire_old_snapshots,
     write_equality_deletes,
     write_position_deletes,
 )
@@ -49,20 +48,6 @@ def test_a_held_index_purges_behind_an_unreadable_delete(tmp_path, lake, start_c
     run_command("accept-head", "history", "--url", node.url)
     wait_until(lambda: get_lookup_status(node, 8) == 200, "the accepted head")
     assert get_lookup_status(node, 7) == 422
-
-
-def test_replicas_purge_a_held_index_whose_snapshot_expired(tmp_path, lake, start_cluster):
-    """The leader cannot index an expired snapshot again, so the replicas take over after 30 s."""
-    table = create_table(lake)
-    cluster = start_cluster(build_config(lake) | {"purge_deadline": "24s"})
-    [node] = cluster.nodes
-    commit_unreadable_deletes(table, cluster, [{"key": 7}])
-    undo_last_commit(table)
-    expire_old_snapshots(table)
-    wait_until(lambda: not list_holders(b"first-of-7.", tmp_path / "s3/index"), "the purge")
-    wait_until_blocked(node, "rollback")
-    assert get_lookup_status(node, 8) == 200
-    assert get_lookup_status(node, 7) in (422, 503)
 
 
 def test_a_held_first_build_does_not_keep_erased_values(tmp_path, local_lake, start_cluster):

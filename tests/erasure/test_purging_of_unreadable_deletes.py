@@ -87,17 +87,6 @@ def test_a_purge_does_not_index_the_changed_bytes_of_a_file(tmp_path, lake, star
     wait_until(lambda: get_lookup_status(cluster.nodes[0], 7) == 200, "the file that replaces both")
 
 
-def test_further_unreadable_deletes_do_not_postpone_a_purge(tmp_path, lake, start_cluster):
-    table = create_table(lake)
-    cluster = start_cluster(build_config(lake) | {"purge_deadline": "32s"})
-
-    def is_purged_after_commit():
-        commit_unreadable_deletes(table, cluster, [{"other": 7}])
-        return not list_holders(b"first-of-7.", tmp_path / "s3/index")
-
-    wait_until(is_purged_after_commit, "the purge")
-
-
 def test_many_unreadable_deletes_refuse_no_other_key(tmp_path, lake, start_cluster):
     table = create_table(lake)
     cluster = start_cluster(build_config(lake))

@@ -5,6 +5,7 @@ mod backfill;
 mod layers;
 mod ledger;
 mod node;
+mod purging;
 mod recovery;
 mod repair;
 mod replay;

@@ -29,10 +29,6 @@ async fn create_table() -> (TestTable, String) {
     (table, path)
 }
 
-fn delay_reads(table: &TestTable, path: &str, delay: Duration) {
-    table.world.conditions.lock().slow_prefixes = vec![(path.into(), delay)];
-}
-
 /// Indexes the table, and returns the generation. No node runs afterwards.
 async fn build_first_generation(table: &TestTable) -> Version {
     let node = TestNode::start(table, 1, "serve,index").await;
@@ -99,7 +95,7 @@ async fn erase_keys_during_build(
 #[tokio::test(start_paused = true)]
 async fn a_first_build_with_a_slow_file_ends_despite_continuous_deletes() {
     let (mut table, path) = create_table().await;
-    delay_reads(&table, &path, Duration::from_secs(100));
+    table.delay_reads(&path, Duration::from_secs(100));
     let node = TestNode::start(&table, 1, "serve,index").await;
     assert!(erase_keys_during_build(&mut table, &node, 0).await);
     node.check_snapshot(&table.model).await;
@@ -110,7 +106,7 @@ async fn a_rebuild_with_a_slow_file_ends_despite_continuous_deletes() {
     let (mut table, path) = create_table().await;
     let generation = build_first_generation(&table).await;
     table.config.indexes[0].sum_columns = vec!["time".into()];
-    delay_reads(&table, &path, Duration::from_secs(16));
+    table.delay_reads(&path, Duration::from_secs(16));
     let node = TestNode::start(&table, 2, "serve,index").await;
     assert!(erase_keys_during_build(&mut table, &node, generation).await);
     node.check_snapshot(&table.model).await;
@@ -121,10 +117,10 @@ async fn a_rebuild_whose_file_outlasts_its_pins_keeps_erasures_fresh() {
     let (mut table, path) = create_table().await;
     let generation = build_first_generation(&table).await;
     table.config.indexes[0].sum_columns = vec!["time".into()];
-    delay_reads(&table, &path, Duration::from_secs(40));
+    table.delay_reads(&path, Duration::from_secs(40));
     let node = TestNode::start(&table, 2, "serve,index").await;
     assert!(!erase_keys_during_build(&mut table, &node, generation).await);
-    delay_reads(&table, &path, Duration::ZERO);
+    table.delay_reads(&path, Duration::ZERO);
     node.wait_for_state("the rebuild has ended", |state| {
         state.manifest.generation > generation
     })
@@ -138,14 +134,14 @@ async fn commits_are_served_while_the_sample_of_a_rebuild_hangs() {
     let generation = build_first_generation(&table).await;
     table.config.indexes[0].included_columns = vec!["time".into()];
     table.config.indexes[0].max_included_percent = 1_000.0;
-    delay_reads(&table, &path, HANG_DURATION);
+    table.delay_reads(&path, HANG_DURATION);
     let node = TestNode::start(&table, 2, "serve,index").await;
     sleep(FRESHNESS_LIMIT).await;
     table.append_files(1, 0..5).await;
     let state = node.check_snapshot(&table.model).await;
     assert_eq!(state.manifest.generation, generation);
 
-    delay_reads(&table, &path, Duration::ZERO);
+    table.delay_reads(&path, Duration::ZERO);
     node.wait_for_state("the included columns are stored", |state| {
         state.manifest.definition.included_columns.is_some()
     })

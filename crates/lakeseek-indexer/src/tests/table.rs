@@ -56,6 +56,10 @@ struct DeleteModel {
 }
 
 impl SnapshotModel {
+    pub fn get_last_delete_path(&self) -> &str {
+        &self.last_delete.as_ref().unwrap().path
+    }
+
     pub fn list_rows(&self, key: i64) -> Vec<Row> {
         let rows = self.rows.values().flatten().flatten().copied();
         let mut rows = Vec::from_iter(rows.filter(|row| row.0 == key));
@@ -164,6 +168,13 @@ impl TestTable {
             ledger.create(&*open_source(&self.storage)).await.is_ok()
         })
         .await;
+    }
+
+    /// Sets the delay of the nodes' requests for the URLs that start with `prefix`.
+    pub fn delay_reads(&self, prefix: &str, delay: Duration) {
+        let slow_prefixes = &mut self.world.conditions.lock().slow_prefixes;
+        slow_prefixes.retain(|(other, _)| other != prefix);
+        slow_prefixes.push((prefix.into(), delay));
     }
 
     pub fn get_data_directory(&self, node: usize) -> PathBuf {
