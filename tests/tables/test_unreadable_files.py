@@ -80,6 +80,7 @@ def wait_for_unreadable_files(cluster: Cluster, *files: DataFile) -> None:
     wait_until(lambda: list_paths() == expected, f"the unreadable files {expected}")
 
 
+@pytest.mark.long
 def test_defective_data_files_do_not_stop_later_commits(
     lake: Lake, start_cluster: StartCluster
 ) -> None:
