@@ -4,12 +4,13 @@ import contextlib
 import itertools
 import json
 import time
+from types import SimpleNamespace
 
 import pytest
-from harness.clients import NO_HEDGING, TypeScriptDriver
+from harness.clients import NO_HEDGING, PythonDriver, TypeScriptDriver
 from harness.processes import REPOSITORY, wait_until
 from harness.scripted_cluster import ScriptedCluster, build_refusal
-from lakeseek import _balancing, _outliers
+from lakeseek import _balancing, _dispatch, _node, _outliers
 
 VECTORS = json.loads((REPOSITORY / "clients/outlier-vectors.json").read_text())
 VECTORS |= json.loads((REPOSITORY / "clients/balancing-vectors.json").read_text())
@@ -145,6 +146,40 @@ def test_a_node_that_reports_its_ejection_is_avoided_until_it_stops(cluster, cre
     assert set(send_lookups(cluster, client, own_keys)[1:]) == LOCAL_NODES - {4}
     cluster.nodes[4].headers = {}
     wait_until(lambda: 4 in send_lookups(cluster, client), "a lookup for the recovered node")
+
+
+# The Rust client's keepalives are tested in its simulation.
+@pytest.mark.parametrize("create_client", [PythonDriver, TypeScriptDriver], indirect=True)
+def test_unused_nodes_get_keepalives_at_a_limited_rate(cluster, create_client, monkeypatch):
+    client = connect_client(cluster, create_client, **NO_HEDGING)
+    # Node 0 gets the requests for the topology.
+    unused_nodes = [cluster.nodes[index] for index in set(range(1, NODE_COUNT)) - LOCAL_NODES]
+    wait_until(lambda: all(it.health_check_count for it in unused_nodes), "the first checks")
+
+    def advance_clock(seconds, lookup_count):
+        if isinstance(client, TypeScriptDriver):
+            client.send_call(["advanceClock", 1_000 * seconds])
+        else:
+            read_clock = _node.time.monotonic
+            for module in _dispatch, _node:
+                clock = SimpleNamespace(monotonic=lambda: read_clock() + seconds)
+                monkeypatch.setattr(module, "time", clock)
+        send_lookups(cluster, client, list(itertools.islice(COLD_KEYS, lookup_count)))
+
+    # The refresh spends the keepalives that the earlier answers have earned.
+    advance_clock(_dispatch.TOPOLOGY_REFRESH_SECONDS, 1)
+    for node in unused_nodes:
+        node.health_check_count = 0
+    advance_clock(_node.KEEPALIVE_SECONDS, 1)
+    checked_counts = []
+
+    def has_checked_all_nodes():
+        advance_clock(_dispatch.TOPOLOGY_REFRESH_SECONDS, 2 * _dispatch.ANSWERS_PER_KEEPALIVE)
+        checked_counts.append(sum(node.health_check_count > 0 for node in unused_nodes))
+        return checked_counts[-1] == len(unused_nodes)
+
+    wait_until(has_checked_all_nodes, "a keepalive for each unused node")
+    assert len(checked_counts) >= 3, checked_counts
 
 
 def test_the_only_node_of_the_zone_is_ejected_if_its_lookups_fail(create_client):

@@ -1,5 +1,6 @@
 /** Runs one client call per JSON line on standard input, for tests/clients/test_clients.py. */
 
+import { performance } from "node:perf_hooks";
 import process from "node:process";
 import { createInterface } from "node:readline";
 
@@ -52,9 +53,16 @@ function applyOutlierRule({ cases, nodeCounts, earlierCounts }) {
   };
 }
 
+function advanceClock(durationMs) {
+  const readClock = performance.now.bind(performance);
+  performance.now = () => readClock() + durationMs;
+  return null;
+}
+
 async function runCall([method, ...parameters]) {
   try {
     if (method in RULES) return { result: RULES[method](...parameters) ?? null };
+    if (method === "advanceClock") return { result: advanceClock(...parameters) };
     if (method === "applyOutlierRule") return { result: applyOutlierRule(...parameters) };
     if (method === "getRowsConcurrently") {
       const [index, keys, options] = parameters;

@@ -128,3 +128,66 @@ fn load_certified_key(
     }
     Ok(certified_key)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicUsize;
+    use std::sync::atomic::Ordering::Relaxed;
+
+    use tokio::io::{AsyncWriteExt, duplex};
+    use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore};
+
+    use super::*;
+
+    /// Counts the handshakes that have been computed.
+    #[derive(Debug)]
+    struct CountingResolver(Arc<CertifiedKey>, AtomicUsize);
+
+    impl ResolvesServerCert for CountingResolver {
+        fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+            self.1.fetch_add(1, Relaxed);
+            Some(self.0.clone())
+        }
+    }
+
+    fn build_client_hello() -> anyhow::Result<Vec<u8>> {
+        let config = ClientConfig::builder_with_provider(build_crypto_provider())
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(RootCertStore::empty())
+            .with_no_client_auth();
+        let mut hello = Vec::new();
+        ClientConnection::new(config.into(), "localhost".try_into()?)?.write_tls(&mut hello)?;
+        Ok(hello)
+    }
+
+    #[tokio::test]
+    async fn other_tasks_run_between_handshakes_and_silent_clients_delay_none() -> anyhow::Result<()>
+    {
+        let identity = rcgen::generate_simple_self_signed(["localhost".into()])?;
+        let key = PrivateKeyDer::Pkcs8(identity.signing_key.serialize_der().into());
+        let chain = vec![identity.cert.der().clone()];
+        let certified_key = CertifiedKey::from_der(chain, key, &build_crypto_provider())?;
+        let resolver = Arc::new(CountingResolver(certified_key.into(), 0.into()));
+        let config = ServerConfig::builder_with_provider(build_crypto_provider())
+            .with_safe_default_protocol_versions()?
+            .with_no_client_auth()
+            .with_cert_resolver(resolver.clone());
+        let (tls, hello) = (TlsAcceptor::from(Arc::new(config)), build_client_hello()?);
+        let (hello_count, mut clients) = (5 * MAX_HANDSHAKE_COUNT, Vec::new());
+        // Half of the clients send nothing, and the others nothing after their hello.
+        for bytes in [&[], &hello[..]].repeat(hello_count) {
+            let ((mut client, stream), tls) = (duplex(1 << 16), tls.clone());
+            client.write_all(bytes).await?;
+            clients.push(client);
+            tokio::spawn(async move { accept_tls_stream(&tls, stream).await.is_ok() });
+        }
+        let mut computed_count = 0;
+        for _ in 0..10 * hello_count {
+            yield_now().await;
+            let earlier_count = std::mem::replace(&mut computed_count, resolver.1.load(Relaxed));
+            assert!(computed_count - earlier_count <= MAX_HANDSHAKE_COUNT);
+        }
+        assert_eq!(computed_count, hello_count);
+        Ok(())
+    }
+}
