@@ -1,11 +1,14 @@
 """Run the fault plans of `lakeseek bench main --tls` side by side, and print one line for each.
 
 A line has the percentages within 60 ms from 2 s after the fault began, in the worst second and in
-the worst minute, and the percentage refused. It needs root, and 8 CPUs for each concurrent run.
+the worst minute, and the percentage refused. `before` is the percentage before the fault, and
+`removed` that after the round-robin client has removed the node. It needs root, and 8 CPUs for each
+concurrent run.
 """
 
 import argparse
 import json
+import math
 import os
 import queue
 import subprocess
@@ -33,11 +36,15 @@ DEFAULT_JOBS = [f"{plan}:{client}" for plan in NODE_PLANS for client in ("rust",
 DEFAULT_JOBS += [f"{plan}:rust" for plan in SERVICE_PLANS]
 
 
+def compute_timely_percent(seconds):
+    return 100 - 100 * sum(it["misses"] for it in seconds) / sum(it["lookups"] for it in seconds)
+
+
 def run_job(job, cpus, arguments):
-    plan, client = job.split(":")
+    plan, client, *options = job.split(":")
     command = [arguments.binary, "bench", "main", "--tls", "--listeners", "200000", "--json"]
     command += ["--fault-plan", plan, "--client", client, "--rate", str(arguments.rate)]
-    command += ["--duration", arguments.duration, "--data-dir", arguments.data_dir]
+    command += ["--duration", arguments.duration, "--data-dir", arguments.data_dir, *options]
     command += ["--zones", "3"] if plan == "zone-outage" else []
     if client == "rust" and plan in NODE_PLANS:
         command.remove("--json")
@@ -48,17 +55,27 @@ def run_job(job, cpus, arguments):
         return f"{job} failed: {result.stderr[-200:]}"
     report = json.loads(result.stdout)
     worst_second = min(step["worst_second_timely_percent"] for step in report["fault_steps"])
+    step, removal_seconds = report["fault_steps"][0], report["removal_seconds"]
+    start_seconds, end_index = step["start_seconds"], math.ceil(step["end_seconds"])
+    removal_index = math.ceil(start_seconds + (removal_seconds or step["end_seconds"]))
+    remainder = report["seconds"][removal_index:end_index]
     figures = {
         "": report["fault_timely_percent"],
-        "python ": report.get("python_timely_percent"),
+        "before ": compute_timely_percent(report["seconds"][: int(start_seconds)]),
+        "removed ": compute_timely_percent(remainder) if remainder else None,
         "s ": worst_second,
         "min ": report["worst_minute_timely_percent"],
         "refused ": report["fault_refused_percent"] or None,
-        "removal_s ": report["removal_seconds"],
+        "removal_s ": removal_seconds,
+        "step_s ": step["end_seconds"] - start_seconds,
         "wrong ": report["wrong_answers"] or None,
         "cpu ": 100 * report["serving_utilization"],
     }
     line = " ".join(f"{name}{value:.2f}" for name, value in figures.items() if value is not None)
+    line += "".join(f" {code} {count}" for code, count in report["refusals_by_code"].items())
+    for name in ("python", "python_before_fault"):
+        if name in report:
+            line += f" {name} " + "/".join(f"{it:.2f}" for it in report[name].values())
     if arguments.seconds:
         shares = (it["misses"] / max(it["lookups"], 1) for it in report["seconds"])
         late = (f"{index}:{100 * it:.0f}" for index, it in enumerate(shares) if it > 0.015)
@@ -69,7 +86,7 @@ def run_job(job, cpus, arguments):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary")
-    parser.add_argument("jobs", nargs="*", default=DEFAULT_JOBS, metavar="PLAN:CLIENT")
+    parser.add_argument("jobs", nargs="*", default=DEFAULT_JOBS, metavar="PLAN:CLIENT[:OPTION]")
     parser.add_argument("--data-dir", required=True, help="has the base files of an earlier run")
     parser.add_argument("--rate", type=int, default=4_000)
     parser.add_argument("--duration", default="60s")

@@ -1,24 +1,29 @@
 """Measure the Python client during a fault plan of `lakeseek bench main`, beside its own load.
 
 The arguments are the benchmark's command, which must have --tls, --listeners and --fault-plan.
-The output is the benchmark's JSON report, with `python_timely_percent` and `python_refused_percent`
-for the first fault, from 2 s after its start.
+The output is the benchmark's JSON report, with `python` for the first fault, from 2 s after its
+start, and `python_before_fault`. Latency runs from the scheduled time. `timely_percent_from_call`
+omits the wait for the event loop before the call, which may be this script's or the client's.
 """
 
 import asyncio
 import ctypes
 import json
+import math
 import os
 import random
 import re
+import statistics
 import subprocess
 import sys
 import threading
 import time
 import tomllib
 from pathlib import Path
+from typing import NamedTuple
 
 import lakeseek
+import pyarrow.compute
 
 LOOKUPS_PER_SECOND = 150
 LATENCY_TARGET_SECONDS = 0.06
@@ -26,6 +31,13 @@ REACTION_SECONDS = 2
 # Those of crates/lakeseek-bench/src/model/random.rs.
 INCREMENT = 0x9E37_79B9_7F4A_7C15
 MASK = (1 << 64) - 1
+
+
+class Outcome(NamedTuple):
+    send_time: float
+    delay_seconds: float
+    # Infinite after a refusal.
+    latency_seconds: float
 
 
 def mix_bits(value):
@@ -68,25 +80,50 @@ def join_network(process_id):
 
 
 async def send_lookups(process, urls, options, listener_count):
-    """Return each lookup's scheduled time and latency, which is None after a refusal."""
-    outcomes, send_time = [], time.monotonic()
+    """Return an `Outcome` for each lookup."""
+    outcomes, loop = [], asyncio.get_running_loop()
 
-    async def send_lookup(client, send_time):
-        key = compute_listener_id(random.randrange(listener_count))
+    async def send_lookup(client, key, send_time):
+        delay_seconds = time.monotonic() - send_time
         try:
             rows = await client.get_rows("history", key)
         except lakeseek.LakeseekError:
-            outcomes.append((send_time, None))
+            outcomes.append(Outcome(send_time, delay_seconds, math.inf))
             return
-        outcomes.append((send_time, time.monotonic() - send_time))
-        assert set(rows.table["listener_id"].unique().to_pylist()) <= {key}
+        outcomes.append(Outcome(send_time, delay_seconds, time.monotonic() - send_time))
+        assert set(pyarrow.compute.unique(rows.table["listener_id"]).to_pylist()) <= {key}
 
-    async with lakeseek.AsyncClient(urls, **options) as client, asyncio.TaskGroup() as tasks:
+    def schedule_lookups(client, tasks):
+        """The event loop's own timer would add up to a millisecond to each lookup."""
+        send_time = time.monotonic()
         while process.poll() is None:
             send_time += random.expovariate(LOOKUPS_PER_SECOND)
-            await asyncio.sleep(send_time - time.monotonic())
-            tasks.create_task(send_lookup(client, send_time))
+            lookup = send_lookup(
+                client, compute_listener_id(random.randrange(listener_count)), send_time
+            )
+            time.sleep(max(send_time - time.monotonic(), 0))
+            loop.call_soon_threadsafe(tasks.create_task, lookup)
+
+    async with lakeseek.AsyncClient(urls, **options) as client, asyncio.TaskGroup() as tasks:
+        await asyncio.to_thread(schedule_lookups, client, tasks)
     return outcomes
+
+
+def summarize_outcomes(outcomes, start_time, end_time):
+    outcomes = [it for it in outcomes if start_time + REACTION_SECONDS <= it.send_time < end_time]
+
+    def compute_percent(latencies):
+        return 100 * sum(it <= LATENCY_TARGET_SECONDS for it in latencies) / len(outcomes)
+
+    delays = [it.delay_seconds for it in outcomes]
+    return {
+        "timely_percent": compute_percent(it.latency_seconds for it in outcomes),
+        "timely_percent_from_call": compute_percent(
+            it.latency_seconds - it.delay_seconds for it in outcomes
+        ),
+        "refused_percent": 100 * statistics.mean(it.latency_seconds == math.inf for it in outcomes),
+        "send_delay_p99_ms": 1e3 * statistics.quantiles(delays, n=100)[-1],
+    }
 
 
 def main():
@@ -110,18 +147,17 @@ def main():
     urls = find_nodes(process)
     join_network(next(iter(urls)))
     options = read_credentials(next(iter(urls)))
-    # The last CPU is one of the load generator's.
+    # The last CPU is one of the load generator's, whose time slices must not count as latency.
     os.sched_setaffinity(0, [max(os.sched_getaffinity(0))])
+    os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
     listener_count = int(command[command.index("--listeners") + 1])
     outcomes = asyncio.run(send_lookups(process, list(urls.values()), options, listener_count))
     reader.join()
     report = json.loads(report_lines[-1])
     step = report["fault_steps"][0]
     start, end = fault_times[0], fault_times[0] + step["end_seconds"] - step["start_seconds"]
-    latencies = [latency for time_, latency in outcomes if start + REACTION_SECONDS <= time_ < end]
-    timely_count = sum(it is not None and it <= LATENCY_TARGET_SECONDS for it in latencies)
-    report["python_timely_percent"] = 100 * timely_count / len(latencies)
-    report["python_refused_percent"] = 100 * latencies.count(None) / len(latencies)
+    report["python"] = summarize_outcomes(outcomes, start, end)
+    report["python_before_fault"] = summarize_outcomes(outcomes, outcomes[0].send_time, start)
     print(json.dumps(report))
 
 

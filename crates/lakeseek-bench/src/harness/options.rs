@@ -40,6 +40,9 @@ pub struct BenchOptions {
     /// The client that sends the lookups
     #[arg(long, value_enum, default_value = "rust")]
     pub client: ClientKind,
+    /// The timeout_ms of each lookup [default: none, so the service's 5s]
+    #[arg(long, value_name = "MILLISECONDS", value_parser = clap::value_parser!(u64).range(1..=60_000))]
+    pub timeout_ms: Option<u64>,
     /// The p99 that a rate must hold [default: 60ms; 120ms for stock; 2s with the cold-s3 profile]
     #[arg(long, value_parser = parse_duration)]
     pub p99_limit: Option<Duration>,
@@ -181,6 +184,7 @@ impl BenchOptions {
             format: self.format,
             zone_count: self.cluster.zones,
             listener_tokens: None,
+            timeout_ms: self.timeout_ms,
         }
     }
 

@@ -40,7 +40,7 @@ pub use transport::{ClientKind, TransportSpec};
 use virtual_traffic::VirtualTrafficSampler;
 
 /// Bounds the lookups that await an answer or capacity in the checker's queue, and so the
-/// generator's memory. A lookup past it counts as refused.
+/// generator's memory. A lookup past it counts as refused. A longer timeout raises it in proportion.
 const IN_FLIGHT_LIMIT: usize = 16_384;
 const GENERATOR_REFUSAL_CODE: &str = "generator_in_flight_limit";
 
@@ -93,6 +93,9 @@ impl LoadGenerator {
         digested_percent: u32,
     ) -> Result<Arc<Self>> {
         let (schedule, format) = (workload.schedule.clone(), spec.format);
+        let timeout_ratio = spec.timeout_ms.map_or(1.0, |timeout_ms| {
+            (Duration::from_millis(timeout_ms).div_duration_f64(REQUEST_TIMEOUT)).max(1.0)
+        });
         Ok(Arc::new(Self {
             transport: Transport::connect(spec).await?,
             sampler: match schedule.virtual_table.clone() {
@@ -103,7 +106,7 @@ impl LoadGenerator {
                     Sampler::Stored(TrafficSampler::new(workload.traffic, &schedule.population))
                 }
             },
-            in_flight_permits: Semaphore::new(IN_FLIGHT_LIMIT),
+            in_flight_permits: Semaphore::new((timeout_ratio * IN_FLIGHT_LIMIT as f64) as usize),
             checker: Checker::start(Oracle::new(schedule.clone()), format, digested_percent)?,
             observer: CommitObserver::default(),
             schedule,

@@ -20,6 +20,8 @@ use crate::oracle::ResponseFormat;
 const HEALTH_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A node is removed after this many failed checks in a row, and returns with the first success.
 const MAX_FAILED_CHECK_COUNT: u32 = 2;
+/// Lets the service's refusal arrive before the client gives up.
+const TIMEOUT_MARGIN: Duration = Duration::from_secs(1);
 
 struct Backend {
     url: Arc<str>,
@@ -45,9 +47,7 @@ pub fn build_http_client(config: &ClientConfig) -> Result<reqwest::Client> {
     if let Some(pem) = &config.ca_certificates_pem {
         builder = builder.tls_certs_only(reqwest::Certificate::from_pem_bundle(pem)?);
     }
-    Ok(builder
-        .timeout(REQUEST_TIMEOUT + Duration::from_secs(1))
-        .build()?)
+    Ok(builder.timeout(REQUEST_TIMEOUT + TIMEOUT_MARGIN).build()?)
 }
 
 impl RoundRobinClient {
@@ -97,6 +97,9 @@ impl RoundRobinClient {
             let mut builder = self.http_client.post(format!("{}{path}", backend.url));
             if let Some(token) = bearer_token {
                 builder = builder.bearer_auth(token);
+            }
+            if let Some(timeout_ms) = request.timeout_ms {
+                builder = builder.timeout(Duration::from_millis(timeout_ms) + TIMEOUT_MARGIN);
             }
             match builder
                 .header(ACCEPT, accepted_type)

@@ -52,6 +52,7 @@ pub struct TransportSpec {
     pub zone_count: usize,
     /// Replaces the token of `config`. Only for the round-robin client.
     pub listener_tokens: Option<ListenerTokens>,
+    pub timeout_ms: Option<u64>,
 }
 
 enum Clients {
@@ -109,20 +110,18 @@ impl Transport {
             rand::random_range(0..self.spec.zone_count),
             self.spec.format,
         );
+        let token = (self.spec.listener_tokens.as_ref()).map(|tokens| tokens.get_token(&key));
+        let token = token.transpose().map_err(|error| error.to_string())?;
+        let request = LookupRequest {
+            timeout_ms: self.spec.timeout_ms,
+            ..build_request(key, query)
+        };
         let answer = match &self.clients {
-            Clients::RustByZone(clients) => {
-                get_page(&clients[zone], &build_request(key, query), format).await?
-            }
+            Clients::RustByZone(clients) => get_page(&clients[zone], &request, format).await?,
             Clients::RoundRobin(client) => {
-                let token = self
-                    .spec
-                    .listener_tokens
-                    .as_ref()
-                    .map(|tokens| tokens.get_token(&key));
-                let token = token.transpose().map_err(|error| error.to_string())?;
                 let path = format!("/v1/indexes/{INDEX_NAME}/rows");
                 client
-                    .send_lookup(&path, &build_request(key, query), format, token.as_deref())
+                    .send_lookup(&path, &request, format, token.as_deref())
                     .await?
             }
         };
