@@ -197,6 +197,19 @@ def test_a_lookup_whose_file_has_expired_waits_for_the_next_version(
     assert answer["snapshot_id"] == str(table.metadata.current_snapshot_id) and answer["rows"]
 
 
+def test_an_expired_file_is_replaced_without_waiting_for_the_poll_interval(
+    lake: Lake, history_table: Table, start_cluster: StartCluster
+) -> None:
+    table = history_table
+    node = start_cluster(lake.build_config(poll_interval="24h")).nodes[0]
+    expired_paths = [task.file.file_path for task in table.scan().plan_files()]
+    table.delete("listener_id = 4")
+    for path in expired_paths:
+        table.io.delete(path)
+    wait_until(lambda: node.send_get("/v1/indexes/history/rows", key=3).ok, "an answer")
+    assert_table_is_served([node], table)
+
+
 def test_an_unreadable_manifest_leaves_the_last_snapshot_served(
     lake: Lake, history_table: Table, start_cluster: StartCluster
 ) -> None:

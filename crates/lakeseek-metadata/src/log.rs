@@ -97,6 +97,8 @@ pub struct VersionLog {
     format_error: ArcSwapOption<VersionError>,
     /// Tells the leader's session that a replica has written a [`DamageReport`].
     pub damage_announced: Notify,
+    /// The newest version of which a lookup on this node has found a data file missing.
+    pub version_with_missing_file: watch::Sender<Version>,
     pub gate: VersionGate,
     pub audit_findings: watch::Sender<AuditFindings>,
 }
@@ -126,6 +128,7 @@ impl VersionLog {
             last_active: ArcSwapOption::empty(),
             format_error: ArcSwapOption::empty(),
             damage_announced: Notify::new(),
+            version_with_missing_file: watch::Sender::default(),
             gate: VersionGate::default(),
             audit_findings: watch::Sender::default(),
         });
@@ -133,6 +136,16 @@ impl VersionLog {
             shutdown.run_until_cancelled_owned(log.clone().follow_head()),
         ));
         log
+    }
+
+    /// Makes this node, if it leads, poll the catalog at once for the snapshot that has replaced the
+    /// file. A file that is lost costs one poll for each `version`.
+    pub fn report_missing_data_file(&self, version: Version) {
+        self.version_with_missing_file.send_if_modified(|newest| {
+            let is_newer = version > *newest;
+            *newest = version.max(*newest);
+            is_newer
+        });
     }
 
     pub fn subscribe(&self) -> watch::Receiver<ListedVersions> {

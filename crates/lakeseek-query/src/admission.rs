@@ -39,6 +39,9 @@ const QUICK_SHEDDING_PERIOD: Duration = Duration::from_millis(1_500);
 /// During a stall, clients queue the lookups that their connections cannot take. That backlog is no
 /// overload, and ends within the default timeout, so nothing is shed for this long after a stall.
 const CATCH_UP_PERIOD: Duration = Duration::from_secs(5);
+/// A late lookup goes before all others once less than this remains of its timeout. Otherwise it would
+/// wait for the whole backlog of the clients, which is younger.
+const URGENT_REMAINING_TIME: Duration = Duration::from_secs(2);
 /// The averages are over about this many lookups.
 const MEAN_LOOKUP_COUNT: f64 = 64.0;
 
@@ -63,8 +66,9 @@ struct State {
     pressure: Pressure,
     is_saturated: bool,
     waiters: FairQueue<oneshot::Sender<Permit>>,
-    /// Lookups that are late already, oldest first. They get only spare capacity, and are never shed.
-    late_waiters: VecDeque<(Flow, oneshot::Sender<Permit>)>,
+    /// Lookups that are late already, by deadline. They get only spare capacity until
+    /// `URGENT_REMAINING_TIME`, and are never shed.
+    late_waiters: VecDeque<(Instant, Flow, oneshot::Sender<Permit>)>,
     /// When `waiters` was last empty.
     drained_at: Instant,
     /// The waiters that arrived before this are not shed.
@@ -157,12 +161,14 @@ impl Admission {
         }
     }
 
-    /// Admits a lookup that has waited for something else, once the node has capacity to spare.
-    pub async fn admit_late_lookup(self: &Arc<Self>, flow: Flow) -> Permit {
+    /// Admits a lookup that has waited for something else, once the node has capacity to spare or
+    /// `deadline` is near.
+    pub async fn admit_late_lookup(self: &Arc<Self>, flow: Flow, deadline: Instant) -> Permit {
         let (sender, receiver) = oneshot::channel();
         {
             let mut state = self.state.lock();
-            state.late_waiters.push_back((flow, sender));
+            let index = state.late_waiters.partition_point(|it| it.0 <= deadline);
+            state.late_waiters.insert(index, (deadline, flow, sender));
             state.catching_up_until = Instant::now() + CATCH_UP_PERIOD;
         }
         self.admit_waiters();
@@ -304,8 +310,13 @@ impl State {
 
     fn pop_waiter(&mut self, now: Instant) -> Option<(Flow, oneshot::Sender<Permit>)> {
         let is_overdue = |arrival| now - arrival > MAX_BACKLOG_WAIT;
-        let waiter = self.waiters.pop_waiter(&self.short_costs, is_overdue);
-        waiter.or_else(|| self.late_waiters.pop_front())
+        let is_urgent = (self.late_waiters.front())
+            .is_some_and(|(deadline, ..)| *deadline - now < URGENT_REMAINING_TIME);
+        if !is_urgent && let Some(waiter) = self.waiters.pop_waiter(&self.short_costs, is_overdue) {
+            return Some(waiter);
+        }
+        let (_, flow, sender) = self.late_waiters.pop_front()?;
+        Some((flow, sender))
     }
 
     /// `sign` is -1 to remove the charge.
@@ -323,11 +334,15 @@ impl Permit {
         matches!(*self.charge.lock(), Charge::Long(_))
     }
 
-    /// Charges nothing while `wait` runs, and then waits until the node has capacity to spare.
-    pub async fn suspend_during<T>(&self, wait: impl Future<Output = Result<T>>) -> Result<T> {
+    /// Charges nothing while `wait` runs, and then is admitted as a late lookup with `deadline`.
+    pub async fn suspend_during<T>(
+        &self,
+        deadline: Instant,
+        wait: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         self.replace_charge(Charge::Estimated(0));
         let output = wait.await?;
-        let permit = self.admission.admit_late_lookup(self.flow).await;
+        let permit = self.admission.admit_late_lookup(self.flow, deadline).await;
         std::mem::swap(&mut *self.charge.lock(), &mut *permit.charge.lock());
         Ok(output)
     }
@@ -459,7 +474,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn the_backlog_of_a_stall_is_not_shed_until_its_timeouts_have_passed() {
         let (admission, _permit) = fill_node().await;
-        let late_lookup = admission.admit_late_lookup(Flow::default());
+        let late_lookup = admission.admit_late_lookup(Flow::default(), Instant::now());
         assert!(late_lookup.now_or_never().is_none());
         for (idle_time, is_shed) in [(Duration::ZERO, false), (CATCH_UP_PERIOD, true)] {
             advance(idle_time).await;
@@ -567,7 +582,8 @@ mod tests {
     async fn a_suspended_lookup_takes_no_capacity_and_resumes_last_without_being_shed() {
         let (admission, permit) = fill_node().await;
         let (sender, receiver) = oneshot::channel();
-        let mut suspension = permit.suspend_during(receiver.map(Ok)).boxed();
+        let deadline = Instant::now() + Duration::from_secs(8);
+        let mut suspension = permit.suspend_during(deadline, receiver.map(Ok)).boxed();
         assert!((&mut suspension).now_or_never().is_none());
         let other = admission
             .admit_lookup(Flow::default(), Instant::now())
@@ -582,6 +598,24 @@ mod tests {
         newest.now_or_never().unwrap().unwrap();
         assert!(suspension.now_or_never().is_some());
         assert_eq!(admission.take_costs().0, LIMIT);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn late_lookups_overtake_new_ones_in_the_order_of_their_near_deadlines() {
+        let (admission, mut permit) = fill_node().await;
+        let [mut distant, mut later, mut earlier] = [5_000, 900, 500].map(|remaining_ms| {
+            let deadline = Instant::now() + Duration::from_millis(remaining_ms);
+            let lookup = admission.admit_late_lookup(Flow::default(), deadline);
+            lookup.map(Ok).boxed()
+        });
+        for lookup in [&mut distant, &mut later, &mut earlier] {
+            assert!(lookup.now_or_never().is_none());
+        }
+        let newest = start_lookups(&admission, 1).await.remove(0);
+        for lookup in [earlier, later, newest, distant] {
+            drop(permit);
+            permit = lookup.now_or_never().unwrap().unwrap();
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -43,7 +43,7 @@ impl IndexService {
         }
         let flow = self.get_flow(query);
         let permit = if is_late {
-            let wait = admission.admit_late_lookup(flow).map(Ok);
+            let wait = admission.admit_late_lookup(flow, query.deadline).map(Ok);
             Box::pin(query.limit_to_deadline(ErrorCode::Overloaded, "waiting behind others", wait))
                 .await?
         } else {

@@ -107,7 +107,11 @@ async fn wait_for_replacement(
             .missing_files
             .may_be_replaced(&error.message, &freshness)
     };
-    if !error.is_data_file_missing() || !may_be_replaced() {
+    if !error.is_data_file_missing() {
+        return None;
+    }
+    service.versions.report_missing_data_file(version);
+    if !may_be_replaced() {
         return None;
     }
     query.large_slot.lock().take();
@@ -126,7 +130,8 @@ async fn wait_for_replacement(
         // A hold may have begun meanwhile.
         service.confirm_version(BootTime::now()).await
     };
-    let resumption = timeout_at(query.deadline, query.permit.get()?.suspend_during(wait));
+    let suspension = query.permit.get()?.suspend_during(query.deadline, wait);
+    let resumption = timeout_at(query.deadline, suspension);
     resumption.await.ok()?.ok().filter(|newer| *newer > version)
 }
 

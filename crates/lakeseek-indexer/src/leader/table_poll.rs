@@ -10,7 +10,7 @@ use lakeseek_runtime::RetryPolicy;
 use lakeseek_source::{BucketView, TableState};
 use lakeseek_types::Version;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::definition::check_index_location;
@@ -142,7 +142,9 @@ impl TableChecker {
         poll_requested: Arc<Notify>,
     ) {
         let mut failure_count = 0;
+        let mut missing_files = self.index.versions.version_with_missing_file.subscribe();
         loop {
+            missing_files.mark_unchanged();
             let check = Box::pin(self.check_table()).await;
             let poll_delay = BootTime::now().align_delay(self.index.config.poll_interval);
             let delay;
@@ -159,7 +161,12 @@ impl TableChecker {
             if let Err(error) = Box::pin(self.ledger.run_due_maintenance()).await {
                 tracing::warn!(index = self.index.config.name, %error, "cannot maintain the ledger; it will be retried");
             }
-            let _ = timeout_at(next_poll_at, poll_requested.notified()).await;
+            tokio::select! {
+                biased;
+                () = poll_requested.notified() => {}
+                _ = missing_files.changed() => {}
+                () = sleep_until(next_poll_at) => {}
+            }
         }
     }
 

@@ -178,7 +178,9 @@ impl ResidentIndex {
             // A long wait takes no capacity from the lookups without this join.
             query.large_slot.lock().take();
             let permit = query.permit.get().expect("the lookup has been admitted");
-            permit.suspend_during(self.wait_for_load(query)).await
+            permit
+                .suspend_during(query.deadline, self.wait_for_load(query))
+                .await
         };
         let activity = "waiting for its active version";
         let result = query
