@@ -4,17 +4,15 @@ Each archive in `data/` is an emulator's data directory, with a table and its in
 archive also has a node's data directory, and its table is rolled back. A `building-` archive has
 an unpublished index, a `wrong-` archive indexes with wrong entries, and a `variant-` archive wrong
 included values. After a change of format, keep the archives and add more:
-`PYTHONPATH=tests python -m test_stored_formats KIND-RELEASE`.
+`PYTHONPATH=tests python -m upgrade.test_stored_formats KIND-RELEASE`.
 """
 
 import io
 import json
-import os
 import re
 import shutil
 import signal
 import sys
-import tarfile
 import tempfile
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
@@ -23,11 +21,12 @@ import duckdb
 import fastavro
 import pyarrow as pa
 import pytest
+from harness.archives import extract_files, list_archives, open_lake, write_archive
 from harness.cluster import Cluster, wait_until_blocked
 from harness.duckdb_client import connect_duckdb
 from harness.emulator import Emulator
-from harness.lake import Lake, assert_table_is_served, generate_history
-from harness.processes import run_command, wait_until
+from harness.lake import assert_table_is_served, generate_history
+from harness.processes import run_command, set_test_environment, wait_until
 from harness.stored_objects import edit_object
 from harness.table_files import (
     add_field_ids,
@@ -41,7 +40,6 @@ from history.previous_release import PREVIOUS_BINARY, needs_previous_release
 from pyiceberg.manifest import DataFileContent
 from pyiceberg.table.name_mapping import create_mapping_from_schema
 
-DATA_DIRECTORY = Path(__file__).parents[1] / "data"
 # Enough for the leader to store its plan.
 BUILD_FILE_COUNT = 4200
 INDEX_SETTINGS = {"sum_columns": ["ms_played"], "covering_rows_percent": 10}
@@ -66,14 +64,6 @@ VARIANT_TIME = "10:00:00.012345"
 UNTRUSTED_MESSAGE = "release 0.2.0 or an earlier one built this index"
 
 
-def open_lake(directory, emulator):
-    return Lake(directory, emulator.url, {"type": "rest", "uri": f"{emulator.url}/_catalog"})
-
-
-def list_archives(prefix):
-    return sorted(path.name for path in DATA_DIRECTORY.glob(f"{prefix}*"))
-
-
 def get_release(archive_name):
     """A development build, which is named by its commit or level, counts as release 0.2.0."""
     match = re.search(r"\d+\.\d+\.\d+", archive_name)
@@ -94,8 +84,7 @@ def wait_for_rebuild(node):
 
 
 def extract_archive(name, directory, request, has_index_store=True):
-    with tarfile.open(DATA_DIRECTORY / name) as archive:
-        archive.extractall(directory, filter="data")
+    extract_files(name, directory)
     if not has_index_store:
         shutil.rmtree(directory / "s3/index/store")
     elif name not in ("index-0.1.0.tar.xz", "index-0.3.2.tar.xz"):
@@ -448,9 +437,7 @@ def write_index(directory):
 
 
 if __name__ == "__main__":
-    os.environ.update(
-        AWS_ACCESS_KEY_ID="dummy", AWS_SECRET_ACCESS_KEY="dummy", AWS_EC2_METADATA_DISABLED="true"
-    )
+    set_test_environment()
     with tempfile.TemporaryDirectory() as root:
         writers = {
             "index": write_index,
@@ -460,8 +447,4 @@ if __name__ == "__main__":
             "variant": write_variant_index,
         }
         writers[sys.argv[1].split("-")[0]](Path(root))
-        # The nodes' private key, which the first node creates again.
-        Path(root, "s3/index/store/cluster/tls-identity").unlink()
-        with tarfile.open(DATA_DIRECTORY / f"{sys.argv[1]}.tar.xz", "x:xz") as output:
-            for name in {"s3", "disk"} & set(os.listdir(root)):
-                output.add(Path(root, name), name)
+        write_archive(sys.argv[1], Path(root), [Path(root, "s3"), Path(root, "disk")])
