@@ -29,7 +29,9 @@ pub struct Options {
 }
 
 pub async fn run_scenario(cluster: &mut Cluster, options: Options) -> Result<()> {
-    let mut table = DailyTable::create(cluster.store_directory().display().to_string(), options)?;
+    // A node refuses an index store inside the table's location.
+    let directory = cluster.store_directory().join("table");
+    let mut table = DailyTable::create(directory.display().to_string(), options)?;
     let settings = format!(
         "order_column = 'day'\nmetadata_location = 'file://{}/metadata.json'",
         table.directory
@@ -102,7 +104,7 @@ struct DailyTable {
 
 impl DailyTable {
     fn create(directory: String, options: Options) -> Result<Self> {
-        fs_err::create_dir(format!("{directory}/data"))?;
+        fs_err::create_dir_all(format!("{directory}/data"))?;
         let write_file = |ordinal| {
             let name = format!("{:032x}.parquet", rand::random::<u128>());
             let output = BufWriter::new(fs_err::File::create(format!("{directory}/data/{name}"))?);
@@ -138,7 +140,17 @@ impl DailyTable {
     fn write_manifest(&self, day: u64) -> Result<ManifestFile> {
         let sequence_number = self.get_next_sequence_number();
         let format_directory = |number| format!("{}/day={day}-{number}", self.directory);
-        fs_err::os::unix::fs::symlink("data", format_directory(sequence_number))?;
+        let directory = format_directory(sequence_number);
+        if sequence_number == 1 {
+            fs_err::os::unix::fs::symlink("data", directory)?;
+        } else {
+            // The ledger resolves symbolic links, and would hold these as files that it has seen.
+            fs_err::create_dir(&directory)?;
+            for (name, _) in self.files.iter().take(FILES_PER_COMMIT) {
+                let source = format!("{}/data/{name}", self.directory);
+                fs_err::hard_link(source, format!("{directory}/{name}"))?;
+            }
+        }
         let describe_file = |(file_index, (name, summary)): (usize, &(String, FileSummary))| {
             let sequence_number = if file_index < FILES_PER_COMMIT {
                 sequence_number
