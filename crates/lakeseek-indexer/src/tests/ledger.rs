@@ -28,6 +28,22 @@ async fn serve_erasure() -> (TestTable, TestNode, SnapshotModel) {
     (table, node, original)
 }
 
+/// Serves the erasure of key 3, stops the node, and restores a backup from before the erasure. Also
+/// returns the model of that backup.
+async fn restore_store_before_erasure() -> (TestTable, SnapshotModel) {
+    let mut table = TestTable::create().await;
+    table.append_files(2, 0..10).await;
+    let original = table.model.clone();
+    let node = TestNode::start(&table, 1, "serve,index").await;
+    node.check_snapshot(&original).await;
+    let backup = table.world.objects.lock().clone();
+    table.delete_equal(0, 3).await;
+    node.check_snapshot(&table.model).await;
+    drop(node);
+    table.world.restore_store(&backup).await;
+    (table, original)
+}
+
 fn list_ledger_objects(table: &TestTable) -> Objects {
     let mut objects = table.world.objects.lock().clone();
     objects.retain(|path, _| path.contains("ledgers/"));
@@ -111,16 +127,7 @@ async fn a_ledger_with_a_lost_checkpoint_follows_commits_and_holds_for_a_removed
 #[tokio::test(start_paused = true)]
 async fn a_restored_ledger_replays_the_commits_since_its_backup() {
     for is_rolled_back in [false, true] {
-        let mut table = TestTable::create().await;
-        table.append_files(2, 0..10).await;
-        let original = table.model.clone();
-        let node = TestNode::start(&table, 1, "serve,index").await;
-        node.check_snapshot(&original).await;
-        let backup = table.world.objects.lock().clone();
-        table.delete_equal(0, 3).await;
-        node.check_snapshot(&table.model).await;
-        drop(node);
-        table.world.restore_store(&backup).await;
+        let (mut table, original) = restore_store_before_erasure().await;
         if is_rolled_back {
             table.roll_back(&original).await;
         }
@@ -290,16 +297,7 @@ async fn a_weaker_setting_keeps_the_removed_paths() {
 
 #[tokio::test(start_paused = true)]
 async fn a_backup_with_a_lost_checkpoint_holds_for_a_rollback_to_its_cursor() {
-    let mut table = TestTable::create().await;
-    table.append_files(2, 0..10).await;
-    let original = table.model.clone();
-    let node = TestNode::start(&table, 1, "serve,index").await;
-    node.check_snapshot(&original).await;
-    let backup = table.world.objects.lock().clone();
-    table.delete_equal(0, 3).await;
-    node.check_snapshot(&table.model).await;
-    drop(node);
-    table.world.restore_store(&backup).await;
+    let (mut table, original) = restore_store_before_erasure().await;
     delete_ledger_objects(&table, ".checkpoint");
     table.roll_back(&original).await;
 
