@@ -2,6 +2,7 @@
 
 mod access;
 mod confirmation;
+mod hold;
 mod last_seen;
 mod polling;
 mod progress;

@@ -14,6 +14,7 @@ use lakeseek_types::Version;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
+use super::hold::Hold;
 use super::last_seen::LastSeen;
 use super::protocol::Head;
 use super::start_check::{CheckedView, Evidence, Proof, is_regression};
@@ -27,9 +28,6 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const FIRST_CALL_TIMEOUT: Duration = Duration::from_millis(50);
 /// Leaves time for a reply that confirms nothing, but can still reject the head.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(800);
-/// How long a starting node's proof waits for a rejection while no peer replies. Peers that are
-/// running but unreachable poll the head four times meanwhile, and replace it.
-const REJECTION_TIMEOUT: Duration = Duration::from_secs(2);
 /// The coordinator and this many members read the catalog at once. The others expect one of them to
 /// confirm the head, and wait one step for each further rank.
 const IMMEDIATE_CHECKER_COUNT: usize = 4;
@@ -129,20 +127,17 @@ impl HeadTracker {
 
     fn has_gap(&self) -> bool {
         self.get_checked_view()
-            .is_some_and(|checked| checked.gap.is_some())
+            .is_some_and(|checked| checked.hold.get_gap().is_some())
     }
 
-    /// Returns the view if it is held and has a version to answer with.
-    pub fn get_held_view(&self) -> Option<CheckedView> {
-        self.get_checked_view().filter(|checked| {
-            checked.held_since.is_some() && checked.view.observation.head.active.is_some()
-        })
+    pub fn get_blocking_hold(&self) -> Option<Hold> {
+        self.get_checked_view()?.get_blocking_hold()
     }
 
     pub async fn run_start_checks(self: Arc<Self>) {
         let mut failure_count = 0;
         for attempt in 0.. {
-            while self.get_held_view().is_none() {
+            while self.get_blocking_hold().is_none() {
                 self.check_requested.notified().await;
                 failure_count = 0;
             }
@@ -174,12 +169,10 @@ impl HeadTracker {
             join_all(ages)
         );
         let last_seen = self.last_seen.borrow().heads.clone();
-        let Some(CheckedView {
-            view,
-            held_since: Some(held_since),
-            ..
-        }) = self.get_checked_view()
-        else {
+        let Some(CheckedView { view, hold, .. }) = self.get_checked_view() else {
+            return;
+        };
+        let Some(held_since) = hold.get_start_time() else {
             return;
         };
         if is_regression(&view.observation.head, &last_seen) {
@@ -187,8 +180,8 @@ impl HeadTracker {
             self.read_store().await;
         }
         let has_heard_peers = peers.is_empty() || !replies.is_empty();
-        if held_since > started_at
-            || is_start && !has_heard_peers && self.context.now() < held_since + REJECTION_TIMEOUT
+        if !hold.accepts_proof_from(started_at)
+            || !has_heard_peers && hold.awaits_rejection(self.context.now())
         {
             return;
         }

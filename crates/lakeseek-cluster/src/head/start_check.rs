@@ -10,9 +10,9 @@ use std::time::Duration;
 use lakeseek_storage::ClockReading;
 use lakeseek_types::Version;
 
+pub use super::hold::{Gap, Hold};
 use super::protocol::{Head, HeadView, LEASE_PERIOD, Observation, VOTING_PERIOD};
 use super::quorum::Verdict;
-use super::succession::MAX_PROVABLE_GAP;
 use crate::BootTime;
 
 /// A node that confirmed no head for longer reports the index store as unavailable.
@@ -34,14 +34,6 @@ pub struct Proof {
     pub evidence: Evidence,
     /// When the call or the catalog read began, by this node's clock.
     pub started_at: BootTime,
-}
-
-/// The last confirmation of a head after which this process could answer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Gap {
-    pub started_at: BootTime,
-    /// The publisher that the head named.
-    pub publisher_id: u64,
 }
 
 /// What shows that this node's clock has missed no freeze.
@@ -79,8 +71,7 @@ pub enum Confirmation {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct CheckedView {
     pub view: HeadView,
-    /// `None` once the check has passed.
-    pub held_since: Option<BootTime>,
+    pub hold: Hold,
     /// When the head was last known to be the stored one.
     pub confirmed_at: BootTime,
     /// The start of the latest read of the head, by this node or by a relay on its behalf.
@@ -90,8 +81,6 @@ pub struct CheckedView {
     pub leased_at: BootTime,
     /// Up to this time, voters have extended the lease.
     pub voted_until: BootTime,
-    /// Set during any hold but the first.
-    pub gap: Option<Gap>,
 }
 
 impl CheckedView {
@@ -118,8 +107,7 @@ impl CheckedView {
                 read_at: read_at.unwrap_or_default(),
                 leased_at: BootTime::default(),
                 voted_until: BootTime::default(),
-                held_since: Some(now),
-                gap: None,
+                hold: Hold::AtStart { since: now },
             };
             return Some(first.update_lease_start());
         };
@@ -130,11 +118,11 @@ impl CheckedView {
             ..*known
         };
         if confirmed_at > known.confirmed_at && now > known.confirmed_at + LEASE_PERIOD {
-            merged.held_since = Some(now);
-            merged.gap = known.gap.or(known.held_since.is_none().then_some(Gap {
+            let gap = Gap {
                 started_at: known.confirmed_at,
                 publisher_id: known.view.observation.head.publisher_id,
-            }));
+            };
+            merged.hold = known.hold.apply_gap(gap, now);
         }
         Some(merged.update_lease_start())
     }
@@ -189,20 +177,24 @@ impl CheckedView {
             Evidence::CatalogRead(version) => effective.active_version() == Some(version),
             // Any node may have activated a proposal, without its proposer's knowledge.
             Evidence::SolePublisher { newest_proposal } => {
-                self.gap
-                    .is_some_and(|gap| self.held_since <= Some(gap.started_at + MAX_PROVABLE_GAP))
+                self.hold.has_provable_gap()
                     && effective.pending.is_none()
                     && newest_proposal <= effective.active_version()
             }
         };
         let is_proven = is_about_head
-            && self.held_since <= Some(proof.started_at)
+            && self.hold.accepts_proof_from(proof.started_at)
             && !is_regression(head, last_seen);
         is_proven.then_some(Self {
-            held_since: None,
-            gap: None,
+            hold: Hold::Released,
             ..*self
         })
+    }
+
+    /// Returns the hold, if there is one and the head has a version to answer with.
+    pub fn get_blocking_hold(&self) -> Option<Hold> {
+        let has_version = self.view.observation.head.active.is_some();
+        (self.hold.is_held() && has_version).then_some(self.hold)
     }
 
     pub fn has_read_since(&self, arrival: BootTime) -> bool {
@@ -247,8 +239,8 @@ impl CheckedView {
     /// Returns the version with which to answer a request that arrived at `arrival`.
     pub fn get_servable_version(&self, arrival: BootTime) -> Option<Version> {
         let observation = &self.view.observation;
-        let is_servable = self.held_since.is_none()
-            && (observation.covers(arrival) || arrival <= self.voted_until);
+        let is_servable =
+            !self.hold.is_held() && (observation.covers(arrival) || arrival <= self.voted_until);
         observation
             .get_effective_head()
             .active_version()

@@ -107,7 +107,7 @@ impl TrackerState {
 
     pub fn is_held(&self) -> bool {
         let checked = self.checked.as_ref();
-        checked.is_none_or(|checked| checked.held_since.is_some())
+        checked.is_none_or(|checked| checked.hold.is_held())
     }
 
     /// An outage takes precedence over a hold. Only a long one needs the time from `read_clock`.
@@ -166,6 +166,7 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+    use crate::head::hold::Hold;
 
     #[test]
     fn unanswered_polls_first_delay_lookups_and_then_refuse_them() {
@@ -173,8 +174,8 @@ mod tests {
         let held = CheckedView::merge(None, Observation::from_read(head, now), None, now).unwrap();
         let mut state = TrackerState::default().replace_view(held);
         assert_eq!(state.decide_phase(|| now), Phase::Held);
-        let held_since = None;
-        state = state.replace_view(CheckedView { held_since, ..held });
+        let hold = Hold::Released;
+        state = state.replace_view(CheckedView { hold, ..held });
 
         let error = StoreEvent::ReadFailed(ClusterError::from_store("head", "status 500"));
         let mut phases = Vec::new();

@@ -138,7 +138,7 @@ impl Succession {
     /// Returns the issued grants with which a standby may have replaced a publisher of this process
     /// since `checked` last allowed an answer. Forgets the others.
     pub fn list_issued_grants(&mut self, checked: &CheckedView) -> Vec<(Grant, String)> {
-        if checked.gap.is_none() {
+        if checked.hold.get_gap().is_none() {
             let publisher_id = checked.view.observation.head.publisher_id;
             self.issued_grants
                 .retain(|(grant, _)| grant.publisher_id == publisher_id);
@@ -150,7 +150,7 @@ impl Succession {
     /// only once every standby of [`Self::list_issued_grants`] has reported its grant as unused.
     pub fn build_evidence(&self, checked: &CheckedView) -> Option<Evidence> {
         let newest_proposal = self.newest_proposal;
-        self.is_own_publisher(checked.gap?.publisher_id)
+        self.is_own_publisher(checked.hold.get_gap()?.publisher_id)
             .then_some(Evidence::SolePublisher { newest_proposal })
     }
 }

@@ -13,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::access::build_head_path;
 use super::confirmation::WaitingRequests;
+use super::hold::{Hold, RequestAction};
 use super::last_seen::LastSeen;
 use super::progress::{Freshness, IndexProgress, ProgressHistory, UNKNOWN_LAG_MS};
 use super::protocol::{Head, HeadView, Observation};
@@ -22,10 +23,6 @@ use super::succession::Succession;
 use super::voting::Votes;
 use crate::context::Context;
 use crate::{BootTime, ClusterError, FormatLevel};
-
-/// Requests wait for the start check during this part of a hold, which covers an election and a
-/// publication. Later ones are refused at once, so that they do not crowd out other indexes.
-const HOLD_WAIT_PERIOD: Duration = Duration::from_secs(30);
 
 /// A confirmation rarely takes longer. If the lease ends sooner, it may give the pending version.
 const CONFIRMATION_ALLOWANCE: Duration = Duration::from_millis(80);
@@ -124,7 +121,8 @@ pub(super) struct HeadTracker {
     pub succession: Mutex<Succession>,
     discontinuity_count: AtomicU64,
     pub check_requested: Notify,
-    is_held: watch::Sender<bool>,
+    /// Publishes the changes of [`TrackerState::is_held`]. No decision reads it.
+    hold_changes: watch::Sender<bool>,
     is_suspended: watch::Sender<bool>,
     pub progress: Arc<ProgressHistory>,
     pub versions: watch::Sender<Option<HeadState>>,
@@ -154,7 +152,7 @@ impl HeadWatcher {
             succession: Mutex::default(),
             discontinuity_count: AtomicU64::default(),
             check_requested: Notify::new(),
-            is_held: watch::Sender::new(true),
+            hold_changes: watch::Sender::new(true),
             is_suspended: watch::Sender::new(false),
             versions: watch::Sender::default(),
             stored_head: watch::Sender::default(),
@@ -203,17 +201,16 @@ impl HeadWatcher {
         loop {
             // Every later view covers `arrival` too.
             let checked = self.0.get_checked_view();
-            let Some(held_since) = checked
-                .filter(|checked| checked.view.observation.head.active.is_some())
-                .and_then(|checked| checked.held_since)
-            else {
-                let version = checked.and_then(|checked| checked.get_servable_version(arrival));
-                return version.ok_or_else(|| self.build_no_version_error());
+            let hold = checked.and_then(|checked| checked.get_blocking_hold());
+            let hold = hold.unwrap_or(Hold::Released);
+            let remaining = match hold.decide_request(|| self.0.context.now()) {
+                RequestAction::Answer => {
+                    let version = checked.and_then(|checked| checked.get_servable_version(arrival));
+                    return version.ok_or_else(|| self.build_no_version_error());
+                }
+                RequestAction::Refuse => return Err(self.build_held_error()),
+                RequestAction::Wait(remaining) => remaining,
             };
-            let remaining = (held_since + HOLD_WAIT_PERIOD).duration_since(self.0.context.now());
-            if remaining.is_zero() {
-                return Err(self.build_held_error());
-            }
             match &mut holds {
                 None => holds = Some(self.subscribe_hold()),
                 Some(holds) => drop(tokio::time::timeout(remaining, holds.changed()).await),
@@ -229,7 +226,7 @@ impl HeadWatcher {
 
     /// Follows [`Self::is_held`].
     pub fn subscribe_hold(&self) -> watch::Receiver<bool> {
-        self.0.is_held.subscribe()
+        self.0.hold_changes.subscribe()
     }
 
     /// Returns the refusal of an index whose head cannot be read, or that is held and has a version
@@ -238,7 +235,7 @@ impl HeadWatcher {
         let state = self.0.get_state();
         match state.is_unconfirmed(self.0.started_at, self.0.context.now()) {
             true => Some(self.0.build_unavailable_error()),
-            false => self.0.get_held_view().map(|_| self.build_held_error()),
+            false => self.0.get_blocking_hold().map(|_| self.build_held_error()),
         }
     }
 
@@ -459,7 +456,7 @@ impl HeadTracker {
         let is_accepted = self.update_view(|known| {
             let merged = CheckedView::merge(known, observation, read_at, now)?;
             let known_head = known.map(|known| known.view.observation.head);
-            if merged.held_since.is_some()
+            if merged.hold.is_held()
                 && known_head.is_some_and(|it| !observation.head.keeps_versions_of(&it))
             {
                 self.discontinuity_count.fetch_add(1, Ordering::SeqCst);
@@ -489,13 +486,13 @@ impl HeadTracker {
             let latest = self.get_head();
             std::mem::replace(head, latest) != latest
         });
-        let is_hold_changed = self.is_held.send_if_modified(|is_held| {
+        let is_hold_changed = self.hold_changes.send_if_modified(|is_held| {
             let latest = self.is_held();
             std::mem::replace(is_held, latest) != latest
         });
         if is_state_changed || is_hold_changed {
             let gauge = IS_HELD.with_label_values(&[&self.index]);
-            gauge.set(self.get_held_view().is_some().into());
+            gauge.set(self.get_blocking_hold().is_some().into());
             self.check_requested.notify_one();
         }
         is_replaced

@@ -11,7 +11,7 @@ use lakeseek_cluster::BootTime;
 use lakeseek_cluster::protocol::{
     Activator, Head, HeadView, LEASE_PERIOD, Observation, Publication,
 };
-use lakeseek_cluster::start_check::{CheckedView, ClockProof, Confirmation};
+use lakeseek_cluster::start_check::{CheckedView, ClockProof, Confirmation, Hold};
 use lakeseek_storage::{ClockReading, MAX_SERVER_SKEW, StoreClock};
 use lakeseek_types::Version;
 use stateright::{Checker, Model, Property};
@@ -157,8 +157,7 @@ impl State {
     ) -> Option<()> {
         let (known, now) = (self.views[index], self.read_clock(index));
         self.views[index] = CheckedView {
-            held_since: None,
-            gap: None,
+            hold: Hold::Released,
             ..CheckedView::merge(Some(&known), observation, read_at, now)?
         };
         Some(())
@@ -226,7 +225,7 @@ impl Model for FreezeModel {
         let head = propose_version(created, 1).activate_pending();
         let observation = Observation::from_read(head, now);
         let checked = CheckedView {
-            held_since: None,
+            hold: Hold::Released,
             ..CheckedView::merge(None, observation, Some(now), now).unwrap()
         };
         let build_state = |store_offset| State {

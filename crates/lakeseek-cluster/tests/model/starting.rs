@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use lakeseek_cluster::BootTime;
 use lakeseek_cluster::protocol::{Head, LEASE_PERIOD, Observation, Publication};
-use lakeseek_cluster::start_check::{CheckedView, Evidence, Proof, is_regression};
+use lakeseek_cluster::start_check::{CheckedView, Evidence, Hold, Proof, is_regression};
 use lakeseek_types::Version;
 use stateright::{Checker, Model, Property};
 
@@ -139,8 +139,7 @@ impl Node {
     }
 
     fn is_held(&self) -> bool {
-        self.view
-            .is_some_and(|checked| checked.held_since.is_some())
+        self.view.is_some_and(|checked| checked.hold.is_held())
     }
 }
 
@@ -185,12 +184,14 @@ impl StartModel {
             checked = merge_at(node.now)?;
         }
         let skips_hold = match node.view {
-            Some(known) => known.held_since.is_none() && self.has_defect(Defect::NoHoldAfterPause),
+            Some(known) => !known.hold.is_held() && self.has_defect(Defect::NoHoldAfterPause),
             None => node.last_seen.is_some() && self.has_defect(Defect::DiskConfirms),
         };
-        (checked.view.observation.due_at, checked.gap) = (None, None);
+        checked.view.observation.due_at = None;
         (checked.read_at, checked.leased_at) = Default::default();
-        checked.held_since = checked.held_since.filter(|_| !skips_hold);
+        // Only `succession` needs the gap.
+        let since = checked.hold.get_start_time().filter(|_| !skips_hold);
+        checked.hold = since.map_or(Hold::Released, |since| Hold::AtStart { since });
         (node.view, node.is_paused) = (Some(checked), false);
         if let Some(version) = checked.get_servable_version(node.now) {
             state.has_older_answer |= version < state.newest_answer;

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use lakeseek_cluster::BootTime;
 use lakeseek_cluster::protocol::{Activator, Head, HeadView, Observation, Publication};
-use lakeseek_cluster::start_check::{CheckedView, Evidence, Gap, Proof};
+use lakeseek_cluster::start_check::{CheckedView, Evidence, Gap, Hold, Proof};
 use lakeseek_cluster::succession::{Grant, MAX_PROVABLE_GAP, Succession, TAKEOVER_DELAY};
 use lakeseek_storage::MAX_SERVER_SKEW;
 use lakeseek_types::Version;
@@ -377,11 +377,15 @@ impl SuccessionModel {
             Extension::ByOwnClock => gap_duration,
             _ => gap_duration + state.frozen_times.1 + Duration::from_secs(1) + MAX_SERVER_SKEW,
         };
-        let gap = Some(Gap {
+        let gap = Gap {
             started_at: checked.confirmed_at,
             publisher_id: head.publisher_id,
-        });
-        let in_gap = CheckedView { gap, ..checked };
+        };
+        let hold = Hold::AfterGap {
+            since: state.now(PROVER),
+            gap,
+        };
+        let in_gap = CheckedView { hold, ..checked };
         let succession = &mut state.processes[PROVER].succession;
         let Evidence::SolePublisher { newest_proposal } = succession.build_evidence(&in_gap)?
         else {
@@ -393,7 +397,7 @@ impl SuccessionModel {
             standby.succession.has_unused_grant(grant)
         };
         let is_settled = head.pending.is_none() && newest_proposal <= head.active_version();
-        let may_answer = checked.held_since.is_none()
+        let may_answer = !checked.hold.is_held()
             && max_duration <= MAX_PROVABLE_GAP
             && (is_settled || extension == Extension::DuringPublication)
             && grants.into_iter().all(is_unused);
@@ -413,7 +417,10 @@ impl SuccessionModel {
         }
         let (started_at, checked) = (*started_at, state.view.as_mut()?);
         if self.has_defect(Defect::NoLimitOnGap) {
-            checked.gap.as_mut()?.started_at = started_at;
+            let Hold::AfterGap { gap, .. } = &mut checked.hold else {
+                return None;
+            };
+            gap.started_at = started_at;
         }
         let evidence = match state.processes[PROVER].succession.build_evidence(checked) {
             None if self.has_defect(Defect::AnyProcessProves) => Evidence::SolePublisher {
@@ -528,7 +535,9 @@ impl Model for SuccessionModel {
             }
             Action::StartProof => {
                 consume(&mut state.budget.proofs)?;
-                let checked = state.view.filter(|checked| checked.gap.is_some())?;
+                let checked = state
+                    .view
+                    .filter(|checked| checked.hold.get_gap().is_some())?;
                 let succession = &mut state.processes[PROVER].succession;
                 let grants = succession.list_issued_grants(&checked);
                 state.proof = Some((state.now(PROVER), grants));

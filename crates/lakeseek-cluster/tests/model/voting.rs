@@ -10,7 +10,7 @@ use std::time::Duration;
 use lakeseek_cluster::BootTime;
 use lakeseek_cluster::protocol::{Activator, Head, HeadView, LEASE_PERIOD, Observation};
 use lakeseek_cluster::quorum::{Ballots, Tally, Verdict, Vote};
-use lakeseek_cluster::start_check::{CheckedView, ClockProof, Confirmation};
+use lakeseek_cluster::start_check::{CheckedView, ClockProof, Confirmation, Hold};
 use lakeseek_storage::{ClockReading, MAX_SERVER_SKEW, StoreClock};
 use lakeseek_types::Version;
 use stateright::{Checker, Model, Property};
@@ -144,10 +144,9 @@ impl State {
             .unwrap_or(Observation::from_read(head, now));
         self.views[index] = CheckedView::merge(Some(&known), observation, Some(now), now)?;
         // `ACCEPTOR` stands for any node, so one that has had no gap.
-        (self.views[ACCEPTOR].held_since, self.views[ACCEPTOR].gap) = (None, None);
+        self.views[ACCEPTOR].hold = Hold::Released;
         // The end of a hold is a matter for `starting`.
-        self.views[READER].held_since.is_none().then_some(())?;
-        Some(())
+        (!self.views[READER].hold.is_held()).then_some(())
     }
 
     fn write_activation(&mut self) -> Option<()> {
@@ -244,7 +243,7 @@ impl Model for VotingModel {
     fn init_states(&self) -> Vec<State> {
         let (head, now) = (build_first_head(), BootTime::default() + START);
         let checked = CheckedView {
-            held_since: None,
+            hold: Hold::Released,
             ..CheckedView::merge(None, Observation::from_read(head, now), Some(now), now).unwrap()
         };
         let mut ballots = Ballots::default();
