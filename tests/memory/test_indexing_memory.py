@@ -9,7 +9,6 @@ import numpy as np
 import pyarrow as pa
 import pytest
 from harness.erasure import list_holders
-from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.processes import get_startup_error, wait_until
 from harness.table_files import (
     POSITION_DELETE_SCHEMA,
@@ -276,15 +275,32 @@ def test_a_large_delete_that_fits_in_max_memory_is_applied(
     assert cluster.nodes[0].get_rows(0, timeout_ms=60_000)["rows"] == []
 
 
-@mark_known_issue("a delete is refused only if its pages alone exceed the limit")
-def test_a_delete_near_max_memory_stays_within_it(local_lake, start_cluster):
-    create_page_table(local_lake, 1)
+@pytest.mark.parametrize(
+    ("kind", "page_bytes", "data_megabytes", "delete_megabytes", "is_applied"),
+    [
+        ("position", 1 << 30, 1, 100, True),
+        ("position", 1 << 20, 1, 100, True),
+        ("position", 1 << 30, 1, 160, False),
+        ("equality", 1 << 20, 70, 10, True),
+        ("equality", 1 << 20, 70, 70, False),
+    ],
+)
+def test_a_delete_near_max_memory_stays_within_it(
+    local_lake, start_cluster, kind, page_bytes, data_megabytes, delete_megabytes, is_applied
+):
+    """The pages of a delete and of the columns that it compares may take 96 MiB together."""
+    create_page_table(local_lake, data_megabytes, compression="none", data_page_size=page_bytes)
     table = local_lake.catalog.load_table("ravel.history")
-    commit_files(table, [write_delete_of_first_key(table, "position", 160, "none")])
-    [node] = start_cluster(local_lake.build_config() | LIMITS).nodes
-    assert node.get_rows(0, timeout_ms=60_000)["rows"] == []
-    with expect_known_issue():
-        assert node.read_peak_memory_mib() < MAX_MEMORY_MIB
+    file = write_delete_of_first_key(table, kind, delete_megabytes, "none", page_bytes)
+    commit_files(table, [file])
+    cluster = start_cluster(local_lake.build_config() | LIMITS)
+    [node] = cluster.nodes
+    if is_applied:
+        assert node.get_rows(0, timeout_ms=60_000)["rows"] == []
+    else:
+        cluster.expect_error("max_memory")
+        assert_refusal_names_max_memory(node)
+    assert node.read_peak_memory_mib() < MAX_MEMORY_MIB
 
 
 @pytest.mark.parametrize("kind", ["equality", "position"])

@@ -20,8 +20,9 @@ pub const SLOT_MEMORY_BYTES: u64 = 384 << 20;
 const ROW_COPY_COUNT: u64 = 6;
 /// The lowest `limits.max_memory` has room for this many bytes of pages, beyond its indexing part.
 const MIN_ROW_GROUP_LIMIT_BYTES: u64 = 64 << 20;
-/// The program and its decoded batches take more than this, beside any pages.
-const MIN_PROGRAM_BYTES: u64 = 24 << 20;
+/// Beside its pages, a scan needs the program's 96 MiB, 28 MiB of prefetched blocks, and a decoded
+/// batch of up to 16 MiB with its projection.
+const SCAN_OVERHEAD_BYTES: u64 = 160 << 20;
 
 pub struct IndexerContext {
     pub index_store: String,
@@ -102,7 +103,7 @@ impl Thresholds {
             page_budget: Some(PageBudget {
                 shared_bytes: memory.get_max_reservation() / 4,
                 max_row_group_bytes: (memory.get_total_bytes() / 2).max(MIN_ROW_GROUP_LIMIT_BYTES),
-                max_process_bytes: memory.get_limit_bytes().saturating_sub(MIN_PROGRAM_BYTES),
+                max_process_bytes: memory.get_limit_bytes().saturating_sub(SCAN_OVERHEAD_BYTES),
                 excess_policy: ExcessPolicy::Wait,
             }),
             ..self

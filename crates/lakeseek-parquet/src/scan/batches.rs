@@ -57,6 +57,11 @@ impl Batches {
         self.reservation = Some(reservation);
     }
 
+    pub(super) fn get_reserved_bytes(&self) -> u64 {
+        let reservation = self.reservation.as_ref();
+        reservation.map_or(0, |reservation| reservation.retained_bytes)
+    }
+
     /// `decoded_bytes` estimates the size of all rows.
     pub(super) fn from_chunks(
         file: &FileScanner,

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use lakeseek_types::{ByteRange, ColumnPages, PageRun};
 
 use super::location_cost::estimate_decoded_bytes;
-use super::memory::PageReservation;
+use super::memory::{MAX_UNCOUNTED_BYTES, PageReservation};
 use super::prefetch::PrefetchReader;
 use super::slicing::PageSlicer;
 use crate::checkpoints::{PageCheckpoints, unite_entries};
@@ -140,7 +140,11 @@ impl ChunkScanner<'_> {
                 Some(rows) => hash_page(reader, range, header, &header_bytes, rows).await?,
                 None => {
                     self.reserve_page(&header).await.with_path(reader.path())?;
-                    StoredPage::Loaded(reader.read(range).await?)
+                    let is_counted = self.retained.is_some() || length > MAX_UNCOUNTED_BYTES;
+                    StoredPage::Loaded(match is_counted {
+                        true => reader.take(range).await?,
+                        false => reader.read(range).await?,
+                    })
                 }
             };
             next_row += self
@@ -197,9 +201,8 @@ impl ChunkScanner<'_> {
             Codec::Zstd | Codec::Gzip if self.reads_only_levels(header) => 0,
             _ => header.uncompressed_bytes.into(),
         };
-        // The reader's blocks hold a second copy of the stored page.
         if self.retained.is_none() {
-            let temporary_bytes = 2 * stored_bytes + buffer_bytes;
+            let temporary_bytes = stored_bytes + buffer_bytes;
             if is_large_page(header) {
                 self.reservation.check_process_size(temporary_bytes)?;
             }
@@ -211,10 +214,9 @@ impl ChunkScanner<'_> {
             self.max_buffer_bytes += added_bytes;
         }
         self.reservation.retained_bytes += stored_bytes + added_bytes;
-        self.reservation.check_row_group_size(stored_bytes)?;
-        // The second copy can be freed before the buffers are allocated.
+        self.reservation.check_row_group_size()?;
         self.reservation.check_process_size(0)?;
-        self.reservation.reserve_bytes(stored_bytes).await
+        self.reservation.reserve_bytes(0).await
     }
 
     fn reads_only_levels(&self, header: &PageHeader) -> bool {

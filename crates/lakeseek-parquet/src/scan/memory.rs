@@ -20,9 +20,9 @@ static NESTED_EXCESS_LOCK: Mutex<()> = Mutex::const_new(());
 #[derive(Clone, Copy, Debug)]
 pub struct PageBudget {
     pub shared_bytes: u64,
-    /// For the selected columns, with the second copy of the page that is being read.
+    /// For the selected columns.
     pub max_row_group_bytes: u64,
-    /// Pages of more bytes cannot fit in the process, even if it does nothing else.
+    /// Pages of more bytes leave too little for the program, the read buffers and a decoded batch.
     pub max_process_bytes: u64,
     pub excess_policy: ExcessPolicy,
 }
@@ -57,9 +57,9 @@ impl PageReservation {
         }
     }
 
-    /// Fails if `retained_bytes` and `temporary_bytes` exceed the limit of a row group.
-    pub fn check_row_group_size(&self, temporary_bytes: u64) -> Result<()> {
-        self.check_size(temporary_bytes, |budget| budget.max_row_group_bytes)
+    /// Fails if `retained_bytes` exceeds the limit of a row group.
+    pub fn check_row_group_size(&self) -> Result<()> {
+        self.check_size(0, |budget| budget.max_row_group_bytes)
     }
 
     /// Fails if `retained_bytes` and `temporary_bytes` exceed the limit of the process.

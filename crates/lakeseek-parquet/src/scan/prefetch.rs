@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
+use bytes::{BufMut, Bytes};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::source::{ByteSource, read_exact};
@@ -77,24 +77,42 @@ impl PrefetchReader {
 
     /// Reads a part of a planned range, and releases the blocks planned before its start.
     pub async fn read(&mut self, range: Range<u64>) -> Result<Bytes, ScanError> {
+        self.read_range(range, false).await
+    }
+
+    /// Like [`Self::read`], for a range that is not read again. The result is a copy that keeps no
+    /// block alive, and each block but the last is released, so the range is in memory only once.
+    pub async fn take(&mut self, range: Range<u64>) -> Result<Bytes, ScanError> {
+        self.read_range(range, true).await
+    }
+
+    async fn read_range(
+        &mut self,
+        range: Range<u64>,
+        releases_blocks: bool,
+    ) -> Result<Bytes, ScanError> {
         let length = (range.end - range.start) as usize;
         let prefix = loop {
             match self.get_block(0).await?.get_prefix(&range) {
-                Some(prefix) if prefix.len() == length => return Ok(prefix),
+                Some(prefix) if prefix.len() == length && !releases_blocks => return Ok(prefix),
                 Some(prefix) => break prefix,
                 None => self.loaded.pop_front(),
             };
         };
-        let mut remaining = range.start + prefix.len() as u64..range.end;
-        let mut parts = vec![prefix];
-        while !remaining.is_empty() {
-            let Some(part) = self.get_block(parts.len()).await?.get_prefix(&remaining) else {
-                return self.report_overlap();
-            };
-            remaining.start += part.len() as u64;
-            parts.push(part);
+        let (mut output, mut block_index) = (Vec::with_capacity(length), 0);
+        output.put(prefix);
+        while output.len() < length {
+            match releases_blocks {
+                true => drop(self.loaded.pop_front()),
+                false => block_index += 1,
+            }
+            let remaining = range.start + output.len() as u64..range.end;
+            match self.get_block(block_index).await?.get_prefix(&remaining) {
+                Some(part) => output.put(part),
+                None => return self.report_overlap(),
+            }
         }
-        Ok(parts.concat().into())
+        Ok(output.into())
     }
 
     /// Returns `loaded[index]`, where `index` is at most `loaded.len()`.

@@ -319,6 +319,11 @@ impl BatchReader {
         self
     }
 
+    /// Returns the bytes of the current row group that count against the page budget.
+    pub fn get_reserved_bytes(&self) -> u64 {
+        self.batches.as_ref().map_or(0, Batches::get_reserved_bytes)
+    }
+
     /// Returns the file position of the next batch's first row, and the batch.
     pub async fn next_batch(&mut self) -> Result<Option<(u64, RecordBatch)>, ScanError> {
         loop {

@@ -3,7 +3,7 @@
 use arrow::array::{ArrayRef, RecordBatch};
 use arrow::error::ArrowError;
 use futures::stream::{self, BoxStream, StreamExt};
-use lakeseek_parquet::{DecodeError, ExcessPolicy, OtherFormat, ScanError};
+use lakeseek_parquet::{DecodeError, OtherFormat, PageBudget, ScanError};
 
 use super::TableReader;
 use super::avro_file::stream_avro_columns;
@@ -22,7 +22,7 @@ impl TableReader {
         schema: &TableSchema,
         file: &DeleteFile,
         paths: &[Field],
-        excess_policy: ExcessPolicy,
+        page_budget: Option<PageBudget>,
     ) -> Result<LeafBatches, TableError> {
         let parquet_file = match ParquetFile::open_deletes(&self.storage, file).await {
             Err(TableError::Parquet(ScanError::Decode {
@@ -34,7 +34,7 @@ impl TableReader {
         let mut paths = paths.to_vec();
         paths.iter_mut().for_each(require_path);
         let batches = parquet_file.read_fields(schema, &paths, FieldIds::Omit, |_| true)?;
-        let batches = batches.with_page_budget(self.get_page_budget(excess_policy));
+        let batches = batches.with_page_budget(page_budget);
         let state = (batches, file.path.clone());
         let stream = stream::try_unfold(state, |(mut batches, path)| async move {
             let Some((_, batch)) = batches.next_batch().await? else {

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use arrow::row::{RowConverter, Rows, SortField};
 use futures::TryStreamExt;
 use lakeseek_parquet::ExcessPolicy::{Wait, WaitNested};
+use lakeseek_parquet::PageBudget;
 use roaring::RoaringTreemap;
 
 use super::delete_file::extract_leaves;
@@ -27,7 +28,7 @@ const MAX_GROUP_RECORD_COUNT: u64 = 200_000;
 const MAX_BYTES_PER_RECORD: u64 = 256;
 const MIN_LARGE_FILE_BYTES: u64 = 64 << 10;
 /// The memory of a chunk of data rows, with its hash table.
-const MAX_CHUNK_BYTES: usize = 48 << 20;
+const MAX_CHUNK_BYTES: u64 = 48 << 20;
 const HASH_ENTRY_BYTES: usize = 40;
 
 /// Returns about how much memory matching `deletes` against one data file takes.
@@ -143,7 +144,7 @@ impl TableReader {
         let max_bytes = MIN_LARGE_FILE_BYTES + MAX_BYTES_PER_RECORD * delete.record_count;
         let mut size_bytes = 0;
         let mut batches = self
-            .read_delete_columns(schema, delete, paths, Wait)
+            .read_delete_columns(schema, delete, paths, self.get_page_budget(Wait))
             .await?;
         while let Some(leaves) = batches.try_next().await? {
             converter
@@ -171,16 +172,24 @@ impl TableReader {
         let batches = parquet_file.read_fields(schema, paths, FieldIds::Omit, |_| true)?;
         let mut batches = batches.with_page_budget(self.get_page_budget(Wait));
         let converter = build_converter(&file.path, paths)?;
+        let nested_budget = self.get_page_budget(WaitNested);
+        let max_bytes = nested_budget.map_or(u64::MAX, |budget| budget.max_process_bytes);
         let mut positions = RoaringTreemap::new();
         loop {
-            let chunk = read_chunk(&mut batches, &converter, &file.path).await?;
+            let (chunk, chunk_bytes) =
+                read_chunk(&mut batches, &converter, &file.path, max_bytes).await?;
             if chunk.is_empty() {
                 return Ok(positions);
             }
+            let held_bytes = chunk_bytes + batches.get_reserved_bytes();
+            let page_budget = nested_budget.map(|budget| PageBudget {
+                max_process_bytes: max_bytes.saturating_sub(held_bytes),
+                ..budget
+            });
             let data_rows = chunk.iter().flat_map(|(_, rows)| rows);
             let mut is_deleted: HashMap<_, _> = data_rows.map(|row| (row.data(), false)).collect();
             for delete in deletes {
-                let read = self.read_delete_columns(schema, delete, paths, WaitNested);
+                let read = self.read_delete_columns(schema, delete, paths, page_budget);
                 let mut batches = read.await?;
                 while let Some(leaves) = batches.try_next().await? {
                     let rows = converter.convert_columns(&leaves);
@@ -257,22 +266,26 @@ fn take_group<'a>(deletes: &mut Vec<&'a DeleteFile>) -> Vec<&'a DeleteFile> {
     deletes.split_off(last_excluded.map_or(0, |index| index + 1))
 }
 
-/// Returns the next batches with their first positions, or none at the end of the file.
+/// Returns the next batches with their first positions, or none at the end of the file, and their
+/// size in bytes. They take about half of what the pages of `batches` leave of `max_bytes`, at most.
 async fn read_chunk(
     batches: &mut ProjectedBatches,
     converter: &RowConverter,
     path: &str,
-) -> Result<Vec<(u64, Rows)>, TableError> {
+    max_bytes: u64,
+) -> Result<(Vec<(u64, Rows)>, u64), TableError> {
     let (mut chunk, mut size_bytes) = (Vec::new(), 0);
-    while size_bytes < MAX_CHUNK_BYTES
-        && let Some((first_position, batch)) = batches.next_batch().await?
-    {
+    while let Some((first_position, batch)) = batches.next_batch().await? {
         let rows = extract_leaves(&batch).and_then(|leaves| converter.convert_columns(&leaves));
         let rows = rows.map_err(|error| TableError::schema(path, error))?;
-        size_bytes += rows.size() + rows.num_rows() * HASH_ENTRY_BYTES;
+        size_bytes += (rows.size() + rows.num_rows() * HASH_ENTRY_BYTES) as u64;
         chunk.push((first_position, rows));
+        let free_bytes = max_bytes.saturating_sub(batches.get_reserved_bytes());
+        if size_bytes >= MAX_CHUNK_BYTES.min(free_bytes / 2) {
+            break;
+        }
     }
-    Ok(chunk)
+    Ok((chunk, size_bytes))
 }
 
 /// The encoding of primitives depends only on their types, so rows of two converters compare equal.

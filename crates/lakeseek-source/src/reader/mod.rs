@@ -87,7 +87,7 @@ impl TableReader {
                 true => waiting_policy,
                 false => ExcessPolicy::Proceed,
             },
-            // A delete is refused only if applying it would certainly exceed the memory limit.
+            // A delete is refused only if its pages exceed `max_process_bytes`.
             max_row_group_bytes: u64::MAX,
             ..self.page_budget_source.as_ref()?()?
         })
@@ -173,7 +173,8 @@ impl TableReader {
             }
         }
         // An unreadable file must yield no key. So a large one is read twice.
-        let read_keys = || self.read_delete_columns(schema, file, &fields, ExcessPolicy::Wait);
+        let page_budget = self.get_page_budget(ExcessPolicy::Wait);
+        let read_keys = || self.read_delete_columns(schema, file, &fields, page_budget);
         let mut batches = read_keys().await?;
         let (mut kept_batches, mut size_bytes) = (Vec::new(), 0);
         while let Some(columns) = batches.try_next().await? {

@@ -94,6 +94,10 @@ impl ProjectedBatches {
         }
     }
 
+    pub fn get_reserved_bytes(&self) -> u64 {
+        self.batches.get_reserved_bytes()
+    }
+
     /// Returns the file position of the batch's first row, and the batch of consecutive rows.
     pub async fn next_batch(&mut self) -> Result<Option<(u64, RecordBatch)>, TableError> {
         let Some((first_position, batch)) = self.batches.next_batch().await? else {

@@ -253,8 +253,9 @@ impl TableReader {
             Field::required(DELETED_POSITION_FIELD_ID, "pos", FieldType::Long),
         ]);
         let mut by_file = PositionsByFile::new();
+        let page_budget = self.get_page_budget(ExcessPolicy::Wait);
         let mut batches = self
-            .read_delete_columns(&schema, delete, &schema.fields, ExcessPolicy::Wait)
+            .read_delete_columns(&schema, delete, &schema.fields, page_budget)
             .await?;
         while let Some(columns) = batches.try_next().await? {
             if columns.iter().any(|column| column.null_count() > 0) {

@@ -28,7 +28,10 @@ impl TableReader {
         paths: &[Field],
     ) -> Result<Vec<ValueRange>, TableError> {
         let mut ranges = vec![ValueRange::default(); paths.len()];
-        let mut batches = self.read_delete_columns(schema, file, paths, Wait).await?;
+        let page_budget = self.get_page_budget(Wait);
+        let mut batches = self
+            .read_delete_columns(schema, file, paths, page_budget)
+            .await?;
         while let Some(leaves) = batches.try_next().await? {
             let columns = ranges.iter_mut().zip(&leaves);
             columns.for_each(|(range, leaf)| range.add_values(leaf));
