@@ -266,6 +266,25 @@ def test_errors_name_the_cause(served, columns, status, message):
     assert response.status_code == status and message in response.json()["error"]["message"]
 
 
+def test_a_joined_column_can_have_a_dot_in_its_name(local_lake, start_cluster):
+    local_lake.create_table().append(generate_plays())
+    tracks = TRACKS.select(["track_id", "album"]).append_column("title.sv", TRACKS["title"])
+    local_lake.create_table("tracks", tracks.schema).append(tracks)
+    config = local_lake.build_config(joins=[TRACK_JOIN])
+    config["indexes"].append(TRACK_INDEX | {"catalog": "lake", "table": "ravel.tracks"})
+    [node] = start_cluster(config).nodes
+    wait_for_join_error(node, None)
+    rows = node.get_rows(1, columns="track.title.sv,track.album.name")["rows"]
+    query = "SELECT track.title, track.album.name FROM plays ORDER BY played_at"
+    expected = run_reference_query(query, TRACKS)
+    assert [(row["track.title.sv"], row["track.album.name"]) for row in rows] == expected
+    path = "/v1/indexes/history/aggregate"
+    condition = 'track."title.sv" IS NULL'
+    answer = node.get_json(path, key=1, group_by="track.title.sv", filter=condition)
+    null_count = sum(title is None for title, _ in expected)
+    assert answer["rows"] == [{"track.title.sv": None, "count": str(null_count)}]
+
+
 def test_status_and_check_name_the_joins_that_cannot_be_used(served):
     config_path = served[0].log_path.with_name("lakeseek.toml")
     lines = run_command("check", "--config", config_path, check=False).stdout.splitlines()

@@ -18,7 +18,7 @@ use super::column_path::{ColumnPath, normalize_floats, split_name};
 use super::syntax::{OperandSyntax, TimeFunction, parse_operand};
 use super::time_zone::TimeZone;
 use crate::error::{ErrorCode, Result};
-use crate::join::JoinBinder;
+use crate::join::{BoundJoin, JoinBinder};
 
 /// What the names and constants of a request are resolved against.
 #[derive(Clone, Copy)]
@@ -29,20 +29,33 @@ pub(super) struct Scope<'a> {
 }
 
 impl Scope<'_> {
-    /// As [`ColumnPath::from_name`], with the joined columns.
+    /// As [`ColumnPath::from_name`], with the joined columns. There too, a column whose own name
+    /// has dots takes precedence over a member.
     pub fn resolve_name(self, name: &str) -> Result<ColumnPath> {
-        self.resolve_parts(&split_name(self.schema, name))
+        let parts = split_name(self.schema, name);
+        if let [join_name, _, _, ..] = parts[..]
+            && let Some(join) = self.find_join(join_name)?
+            && let column_name = &name[join_name.len() + 1..]
+            && (join.field.children().iter()).any(|column| column.name == column_name)
+        {
+            return ColumnPath::from_join(join, &[join_name, column_name]);
+        }
+        self.resolve_parts(&parts)
     }
 
-    /// A column takes precedence over a join.
     fn resolve_parts(self, parts: &[impl AsRef<str>]) -> Result<ColumnPath> {
-        let root_name = parts[0].as_ref();
-        if self.schema.find_by_name(root_name).is_none()
-            && let Some(join) = self.joins.bind_join(root_name, self.schema)?
-        {
-            return ColumnPath::from_join(join, parts);
+        match self.find_join(parts[0].as_ref())? {
+            Some(join) => ColumnPath::from_join(join, parts),
+            None => ColumnPath::from_parts(&self.schema.fields, parts),
         }
-        ColumnPath::from_parts(&self.schema.fields, parts)
+    }
+
+    /// A column of the table takes precedence over a join.
+    fn find_join(self, name: &str) -> Result<Option<Arc<BoundJoin>>> {
+        match self.schema.find_by_name(name) {
+            Some(_) => Ok(None),
+            None => self.joins.bind_join(name, self.schema),
+        }
     }
 }
 
