@@ -22,6 +22,18 @@ pub fn set_catalog_outage(simulation: &Simulation, is_down: bool) {
 
 /// Requires that `nodes` stay held for a minute, and then say so at once.
 pub async fn assert_held(simulation: &Simulation, nodes: &[NodeIndex]) {
+    assert_refused(simulation, nodes, |error| {
+        matches!(error, ClusterError::Held { .. })
+    })
+    .await;
+}
+
+/// Requires that no node answers for a minute, and that `nodes` then refuse with an expected error.
+async fn assert_refused(
+    simulation: &Simulation,
+    nodes: &[NodeIndex],
+    is_expected: fn(&ClusterError) -> bool,
+) {
     simulation.world.auditor.lock().lookups = Default::default();
     sleep(Duration::from_secs(60)).await;
     assert_eq!(simulation.world.auditor.lock().lookups.count_answers(), 0);
@@ -29,10 +41,7 @@ pub async fn assert_held(simulation: &Simulation, nodes: &[NodeIndex]) {
         let result = open_head(simulation, *node)
             .confirm_version(Default::default())
             .await;
-        assert!(
-            matches!(result, Err(ClusterError::Held { .. })),
-            "{result:?}"
-        );
+        assert!(result.as_ref().is_err_and(is_expected), "{result:?}");
     }
 }
 
@@ -141,6 +150,29 @@ fn node_that_was_paused_through_a_restore_repeats_the_check() {
         // Lookups that arrived before the pause may still be answered.
         sleep(Duration::from_secs(1)).await;
         assert_held(simulation, &[SERVING_NODE, SERVING_NODE + 1]).await;
+    });
+}
+
+/// A reply that waited through the pause can show the node a later head. It then replaces the backup
+/// by a head without a version, and otherwise holds it.
+#[test]
+fn node_with_open_links_answers_nothing_after_a_pause_through_a_restore() {
+    run_scenario(async |simulation, _| {
+        simulation.set_node_state(SERVING_NODE, ProcessState::Paused);
+        lose_served_versions(simulation).await;
+        simulation.add_nodes(1, SERVE_ONLY);
+        simulation.set_node_state(SERVING_NODE, ProcessState::Running);
+        // Lookups that arrived before the pause may still be answered.
+        sleep(Duration::from_secs(1)).await;
+        assert_refused(simulation, &[SERVING_NODE, SERVING_NODE + 1], |error| {
+            matches!(
+                error,
+                ClusterError::Held { .. } | ClusterError::NoActiveVersion { .. }
+            )
+        })
+        .await;
+        simulation.add_nodes(1, Roles::ALL);
+        simulation.wait_until_stable().await;
     });
 }
 
