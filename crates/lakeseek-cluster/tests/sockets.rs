@@ -116,7 +116,6 @@ async fn failures_are_classified_and_leave_the_connection_usable() {
     );
     for (method, expected) in [(17, "declined"), (19, &no_handler_message)] {
         let error = call_node(&client, &server, method, "").await.unwrap_err();
-        assert_eq!(error.is_unknown_method(), method == 19);
         assert!(matches!(error, RpcError::Rejected { message, .. } if message == expected));
     }
     let call = client.rpc().call(

@@ -128,10 +128,6 @@ impl Ledger {
         self.digest
     }
 
-    pub fn get_acceptance_count(&self) -> u64 {
-        self.header.acceptance_count
-    }
-
     pub fn is_retired(&self, table_id: &str) -> bool {
         self.retired_table_ids.contains(table_id)
     }

@@ -70,9 +70,6 @@ const VERSION_CLOCK_DELAY: Duration = Duration::from_secs(1);
 /// The rate of versions that are ahead of the wall clock, which therefore catches up.
 const MIN_VERSIONS_PER_MS: u64 = 125;
 
-/// Replacements of lost heads put versions at most this far ahead of a correct clock.
-const MAX_VERSION_LEAD_MS: u64 = 3000;
-
 /// A version, and the wall time before which it reflects every commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Publication {
@@ -209,16 +206,6 @@ impl Head {
             version_clock_offset: self.version_clock_offset.max(offset),
             ..self
         }
-    }
-
-    /// Returns whether a publisher's wall clock was behind the versions, which count microseconds.
-    /// That stays visible until a publication by a clock that has passed them.
-    pub fn has_versions_ahead_of_clock(&self) -> bool {
-        let expected_offset = self.last_version - self.last_version / 1000;
-        self.version_clock_offset > expected_offset + MAX_VERSION_LEAD_MS
-            || self
-                .active
-                .is_some_and(|it| it.version / 1000 > it.synced_at_unix_ms + MAX_VERSION_LEAD_MS)
     }
 
     /// Returns the number that the `first_sequence` of a replacement must exceed.

@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use arc_swap::{ArcSwap, Guard};
-use lakeseek_types::{FileId, Version};
+use lakeseek_types::Version;
 use parking_lot::Mutex;
 use prometheus::{Counter, CounterVec, IntGaugeVec, register_counter_vec, register_int_gauge_vec};
 use tokio::sync::{Notify, watch};
@@ -314,12 +314,6 @@ impl HeadWatcher {
     /// version number can then name another version than before. Lock-free.
     pub fn get_discontinuity_count(&self) -> u64 {
         self.0.discontinuity_count.load(Ordering::SeqCst)
-    }
-
-    /// Returns the next file id, if [`Head::has_versions_ahead_of_clock`].
-    pub fn get_suspect_id_limit(&self) -> Option<FileId> {
-        let head = self.0.get_head().filter(Head::has_versions_ahead_of_clock);
-        head.map(|head| head.next_file_id)
     }
 
     pub fn subscribe(&self) -> watch::Receiver<Option<HeadState>> {

@@ -50,8 +50,6 @@ pub(crate) const CHECK_GRANT_METHOD: u8 = 13;
 pub(crate) const CHECK_ADDRESS_METHOD: u8 = 14;
 pub(crate) const VOTE_METHOD: u8 = 15;
 
-const NO_HANDLER: &str = "has no handler";
-
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum RpcError {
     #[error("call to {address} timed out after {timeout:?}")]
@@ -61,12 +59,6 @@ pub enum RpcError {
     Unreachable { address: String, cause: String },
     #[error("{address} rejected the call: {message}")]
     Rejected { address: String, message: String },
-}
-
-impl RpcError {
-    pub fn is_unknown_method(&self) -> bool {
-        matches!(self, Self::Rejected { message, .. } if message.contains(NO_HANDLER))
-    }
 }
 
 /// A handler's payload or error message.
@@ -107,7 +99,7 @@ impl Router {
         match self.handlers[usize::from(method)].load_full() {
             Some(handler) => handler(request).await.and_then(check_payload_size),
             None => Err(format!(
-                "method {method} {NO_HANDLER} on this node, which is starting, lacks the role, or \
+                "method {method} has no handler on this node, which is starting, lacks the role, or \
                  runs another release ({})",
                 env!("CARGO_PKG_VERSION")
             )),
