@@ -58,7 +58,8 @@ pub(crate) struct BuildState {
     /// wait. The next step indexes them again.
     #[serde(default)]
     pub unverified_files: FileIdSet,
-    /// Whether `deltas` can hold values that a completed step has removed.
+    /// Whether the objects of the completed steps can hold removed values, or those of a file that is
+    /// not indexed.
     #[serde(default)]
     pub needs_purge: bool,
     /// The part of the table that the steps index. It changes only while there is no step.
@@ -318,6 +319,13 @@ impl BuildState {
         self.pending_files
             .0
             .insert_range(first_deferred_id..plan.added_file_ids.end);
+        // An interrupted or failed task may have stored records, which no later delete removes.
+        let failed_tasks = output.failures.iter().map(|failure| &failure.task);
+        let has_unfinished_file = plan
+            .iter_remaining_tasks(&output)
+            .chain(failed_tasks)
+            .any(FileTask::is_new_file);
+        self.needs_purge |= plan.removes_values || has_unfinished_file;
         let mut overdue_ids = RoaringTreemap::new();
         for task in plan.iter_remaining_tasks(&output) {
             match task {
@@ -333,7 +341,6 @@ impl BuildState {
         self.removed_files.0 |= &self.pending_files.0 | &overdue_ids;
         self.unverified_files.0 |= output.unverified_files.0 | overdue_ids;
         self.unverified_files.0 -= &plan.removed_file_ids.0;
-        self.needs_purge |= plan.removes_values;
         self.deltas.extend(output.deltas);
         self.added_files.0.insert_range(plan.added_file_ids.clone());
         self.removed_files.0 |= &plan.removed_file_ids.0;

@@ -326,8 +326,13 @@ impl TestTable {
     }
 
     pub async fn rename_key_column(&mut self, name: &str) {
+        self.update_columns(|columns| columns[0]["name"] = name.into())
+            .await;
+    }
+
+    pub async fn update_columns(&mut self, update: impl FnOnce(&mut Vec<Value>)) {
         let mut schema = serde_json::to_value(self.writer.metadata().current_schema()).unwrap();
-        schema["fields"][0]["name"] = name.into();
+        update(schema["fields"].as_array_mut().unwrap());
         self.update_metadata(json!([{"action": "add-schema", "schema": schema}, {"action": "set-current-schema", "schema-id": -1}])).await;
     }
 
