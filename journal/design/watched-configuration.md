@@ -19,3 +19,5 @@ The file is polled by content, as certificates are, which survives the link swap
 Watching is on by default, and so changes a released procedure: editing a shared file and then restarting one node at a time now changes all at once. The tests use that procedure, and turn watching off.
 
 A first version let `format` write the cluster record although one table failed. An existing test forbids that, so it now only continues with the other ledgers.
+
+**A changed source.** An old reproduction, which restarts one node at a time with a catalog address that nobody has accepted, showed a cost of watching. All nodes applied the file within 2 s, so the index refused everywhere, and no rollout was left to stop. A reload ran the checks of a start, which only log another source or an unreachable catalog. Now a built index keeps its previous settings until the changed ones pass every check, and the retry applies them after `accept-source`. SIGHUP reaches one node, and stays as it was.

@@ -1,12 +1,16 @@
 """One bad index stops no other, a changed file needs no signal, and `init` adds to it."""
 
+import re
 import tomllib
 from pathlib import Path
 from typing import Any
 
+import pytest
+from harness.archives import open_lake
 from harness.cluster import Node, StartCluster
+from harness.emulator import Emulator
 from harness.lake import Lake, assert_table_is_served, generate_history
-from harness.processes import run_command, wait_until
+from harness.processes import reserve_port, run_command, wait_until
 
 SERVE_ENVIRONMENT = {"LAKESEEK_WATCH_CONFIG": "true", "LAKESEEK_FORMAT_IF_EMPTY": "false"}
 
@@ -65,6 +69,34 @@ def test_bad_indexes_stop_neither_a_start_nor_a_reload(
     local_lake.create_table("missing").append(generate_history(1))
     wait_for_rows(node, "missing")
     wait_until(lambda: "reloaded the configuration" in node.read_log(), "the reload")
+
+
+@pytest.mark.parametrize("is_reachable", [True, False])
+def test_a_changed_file_is_applied_once_its_source_is_accepted(
+    is_reachable: bool, tmp_path: Path, emulator: Emulator, start_cluster: StartCluster
+) -> None:
+    """Every node applies the file at once, so no rollout would stop at the first one."""
+    lake = open_lake(tmp_path, emulator)
+    lake.create_table().append(generate_history(1))
+    cluster = start_cluster(config := lake.build_config(), node_count=0)
+    cluster.format_store()
+    node = cluster.add_node(environment=SERVE_ENVIRONMENT)
+    wait_for_rows(node, "history")
+
+    def move_catalog(uri: str) -> None:
+        cluster.write_config(config | {"catalogs": {"lake": lake.catalog_config | {"uri": uri}}})
+
+    moved_uri = lake.catalog_config["uri"].replace("127.0.0.1", "localhost")
+    with reserve_port() as closed_port:
+        move_catalog(moved_uri if is_reachable else f"http://127.0.0.1:{closed_port}")
+        wait_until(lambda: re.search("reload(ed)? the configuration", node.read_log()), "a reload")
+    assert "index history keeps its previous settings" in node.read_log()
+    assert node.get_rows(7)["rows"]
+
+    move_catalog(moved_uri)
+    run_command("accept-source", "history", "--config", cluster.config_path)
+    wait_until(lambda: "reloaded the configuration" in node.read_log(), "the reload")
+    wait_for_rows(node, "history")
 
 
 def test_init_adds_an_index_that_a_running_node_serves(

@@ -87,16 +87,14 @@ pub(crate) async fn run_startup_checks(
         handle_result(store_result.ok(), "the index store")?;
     } else {
         // Nothing shows that this store has ever passed the check, so it cannot be skipped.
-        store_result
-            .map_err(|_| anyhow!("no result within {CHECK_TIMEOUT:?}"))
-            .and_then(|result| Ok(result?))
-            .context("cannot use the index store")?;
+        require_success(store_result.ok(), "the index store")?;
     }
     let indexes = config.indexes.iter().zip(has_versions);
     let plans = indexes.map(|(index, has_version)| CheckPlan {
         index,
         is_new: has_version == Some(false),
         allows_column_change: false,
+        must_pass: false,
     });
     let checks = run_table_checks(
         config,
@@ -129,13 +127,18 @@ struct CheckPlan<'a> {
     /// Whether the index has no version that could answer.
     is_new: bool,
     allows_column_change: bool,
+    /// Whether the check fails even for the causes that a starting node only logs.
+    must_pass: bool,
 }
 
 /// Runs the table checks of a start for some of the indexes. One whose table or columns differ from
-/// `previous` is checked like a new one, because its version would stop answering.
+/// `previous` is checked like a new one, because its version would stop answering. With
+/// `is_automatic`, all nodes apply `config` at once, so such an index must also have an accepted
+/// source that answers.
 pub(crate) async fn check_tables(
     (previous, config): (&Config, &Config),
     indexes: Vec<&IndexConfig>,
+    is_automatic: bool,
     data_directory: &Path,
     background: &Handle,
 ) -> anyhow::Result<Failures> {
@@ -150,6 +153,7 @@ pub(crate) async fn check_tables(
             index,
             is_new: is_redefined || has_version.await == Ok(Some(false)),
             allows_column_change: is_redefined,
+            must_pass: is_redefined && is_automatic,
         }
     });
     let plans = join_all(plans).await;
@@ -175,15 +179,20 @@ async fn run_table_checks(
                     ..check
                 };
                 let result = timeout(CHECK_TIMEOUT, check.run()).await;
-                (check.index.name, result.ok())
+                (check.index.name, result.ok(), plan.must_pass)
             }),
             Ok(check) => existing_checks.push(background.spawn(check_existing_index(check))),
         }
     }
     let mut results = futures::stream::iter(new_checks).buffered(CHECK_CONCURRENCY);
-    while let Some((name, result)) = results.next().await {
+    while let Some((name, result, must_pass)) = results.next().await {
         let is_overlapping = matches!(result, Some(Err(CheckError::Overlapping(_))));
-        match handle_result(result, &format!("index {name}")) {
+        let subject = format!("index {name}");
+        let result = match must_pass {
+            true => require_success(result, &subject),
+            false => handle_result(result, &subject),
+        };
+        match result {
             Err(error) if is_overlapping => return Err(error),
             Err(error) => failures.push((name, error)),
             Ok(()) => {}
@@ -235,6 +244,13 @@ async fn has_any_head(config: &Config, storage: &Storage) -> bool {
 }
 
 /// `result` is `None` after a timeout.
+fn require_success<T>(result: Option<Result<T, CheckError>>, subject: &str) -> anyhow::Result<()> {
+    let result = result.ok_or_else(|| anyhow!("no result within {CHECK_TIMEOUT:?}"));
+    (result.and_then(|result| Ok(result.map(drop)?)))
+        .with_context(|| format!("cannot use {subject}"))
+}
+
+/// Like [`require_success`], but only logs a failure that can end while the node runs.
 fn handle_result<T>(result: Option<Result<T, CheckError>>, subject: &str) -> anyhow::Result<()> {
     let error = match result {
         Some(Ok(_)) => return Ok(()),

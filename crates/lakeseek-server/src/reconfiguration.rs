@@ -136,7 +136,7 @@ impl Reconfiguration {
         config.plan_memory()?;
         check_exposure(&config, &self.options)?;
         let authenticator = Authenticator::start(&config, Some(&previous.authenticator)).await?;
-        let failures = check_changed_indexes(&previous, &mut config).await?;
+        let failures = check_changed_indexes(&previous, &mut config, trigger).await?;
         let memory_plan = config.plan_memory()?;
         let mut prepared_indexes = BTreeMap::new();
         for index in config.list_changed_indexes(&previous.config) {
@@ -187,11 +187,16 @@ impl Reconfiguration {
 }
 
 /// Restores the previous settings of each built index that fails its check, and returns the causes.
-async fn check_changed_indexes(previous: &Api, config: &mut Config) -> anyhow::Result<Vec<String>> {
+async fn check_changed_indexes(
+    previous: &Api,
+    config: &mut Config,
+    trigger: Trigger,
+) -> anyhow::Result<Vec<String>> {
     let (context, mut failures) = (&previous.context, Vec::new());
     let checks = check_tables(
         (&previous.config, config),
         config.list_changed_indexes(&previous.config),
+        trigger != Trigger::Signal,
         &context.data_directory,
         &context.background,
     );
