@@ -113,7 +113,7 @@ async fn a_first_build_with_a_slow_file_ends_despite_continuous_deletes() {
 #[tokio::test(start_paused = true)]
 async fn a_first_build_ends_despite_continuous_deletes_in_its_slow_file() {
     let (mut table, path) = create_table().await;
-    delay_reads(&table, &path, Duration::from_secs(100));
+    table.delay_reads(&path, Duration::from_secs(100));
     let node = TestNode::start(&table, 1, "serve,index").await;
     let mut positions = 0..table.model.rows[&path].len() as u64;
     while node.get_active_state().is_none() {
@@ -121,7 +121,7 @@ async fn a_first_build_ends_despite_continuous_deletes_in_its_slow_file() {
         table.delete_positions(&path, &[position]).await;
         sleep(2 * DELETE_INTERVAL).await;
     }
-    delay_reads(&table, &path, Duration::ZERO);
+    table.delay_reads(&path, Duration::ZERO);
     node.check_snapshot(&table.model).await;
 }
 
@@ -145,7 +145,7 @@ async fn the_deltas_of_an_interrupted_batch_are_purged() {
     let path = table.append_files(1, keys.clone()).await.remove(0);
     let generation = build_first_generation(&table).await;
     table.config.indexes[0].sum_columns = vec!["time".into()];
-    delay_reads(&table, &slow_path, HANG_DURATION);
+    table.delay_reads(&slow_path, HANG_DURATION);
     let node = TestNode::start(&table, 2, "serve,index").await;
     let active = node.wait_for_state("a version is active", |_| true).await;
     let has_copy = async |table: &TestTable| {
@@ -218,7 +218,7 @@ async fn a_pin_ends_on_time_although_the_definition_of_its_rebuild_is_invalid() 
     table.config.indexes[0].order_column = None;
     let generation = build_first_generation(&table).await;
     table.config.indexes[0].key_columns = "time".into();
-    delay_reads(&table, &path, HANG_DURATION);
+    table.delay_reads(&path, HANG_DURATION);
     let node = TestNode::start(&table, 2, "serve,index").await;
     let is_served = |table: &TestTable| {
         let state = node.get_active_state().unwrap();
