@@ -36,6 +36,21 @@ fn run_scenario(arguments: &str) -> Value {
 }
 
 #[track_caller]
+fn assert_refused(arguments: &str, expected: &str) {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_lakeseek"));
+    let output = command
+        .arg("bench")
+        .args(arguments.split(' '))
+        .output()
+        .unwrap();
+    let log = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        !output.status.success() && log.contains(expected),
+        "{arguments}: {log}"
+    );
+}
+
+#[track_caller]
 fn assert_positive(report: &Value, fields: &[&str]) {
     for field in fields {
         assert!(report[field].as_f64() > Some(0.0), "{field} in {report}");
@@ -219,6 +234,31 @@ fn virtual_table_is_exact_on_a_partitioned_store_and_reports_every_gate() {
 }
 
 #[test]
+fn saved_index_serves_later_runs_of_its_table_with_their_changes() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("index").display().to_string();
+    let options = format!("{SMALL_VIRTUAL_TABLE} --nodes 1");
+    assert_eq!(
+        run_lakeseek(&format!("bench {options} --save-index {path}")),
+        ""
+    );
+    let reports = [(); 2].map(|()| {
+        run_scenario(&format!(
+            "{options} --load-index {path} --rate 50 --duration 6s --retention 1s"
+        ))
+    });
+    assert_positive(&reports[0], &["scanned_table_bytes"]);
+    assert_eq!(
+        reports[0]["backfill_seconds"],
+        reports[1]["backfill_seconds"]
+    );
+    assert_refused(
+        &format!("{options} --seed 7 --load-index {path}"),
+        "is of another table",
+    );
+}
+
+#[test]
 fn zone_outage_runs_every_step_past_the_duration() {
     let report = run_scenario(&format!(
         "{SMALL_STORED_TABLE} --nodes 3 --zones 3 --fault-plan zone-outage --client round-robin \
@@ -270,16 +310,6 @@ fn contradicting_options_are_refused() {
         ("yearly --fault-plan compaction-with-expiry", "live changes"),
         ("main --tls --token-per-listener", "--client round-robin"),
     ] {
-        let mut command = Command::new(env!("CARGO_BIN_EXE_lakeseek"));
-        let output = command
-            .arg("bench")
-            .args(arguments.split(' '))
-            .output()
-            .unwrap();
-        let log = String::from_utf8_lossy(&output.stderr);
-        assert!(
-            !output.status.success() && log.contains(expected),
-            "{arguments}: {log}"
-        );
+        assert_refused(arguments, expected);
     }
 }

@@ -2,6 +2,7 @@
 
 mod config;
 mod emulator;
+mod metrics;
 mod node;
 mod tls;
 
@@ -21,6 +22,7 @@ use crate::model::Column;
 use crate::process::find_free_addresses;
 use crate::table::TableEndpoints;
 pub use emulator::{EmulatorGroup, StoreTraffic};
+pub use metrics::{LateLookups, MetricPages};
 pub use node::Node;
 use node::NodeSpec;
 pub use tls::{ListenerTokens, TlsCredentials};
@@ -33,8 +35,8 @@ pub const INDEX_BUCKET: &str = "ravel-index";
 const INDEX_STORE_URL: &str = "s3://ravel-index/prod";
 /// The emulator's data directory, relative to the run's directory.
 pub const STORE_DIRECTORY: &str = "store";
+pub const CATALOG_FILE: &str = "catalog.db";
 
-const PRIMARY_READS_METRIC: &str = r#"lakeseek_storage_requests_total{kind="primary"}"#;
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(10);
 const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(10);
@@ -45,6 +47,8 @@ pub struct DeploymentSpec {
     pub preferred_port: Option<u16>,
     /// The `lakeseek` executable for the nodes.
     pub server_binary: PathBuf,
+    /// Has the catalog, in place of the run's directory.
+    pub catalog_directory: Option<PathBuf>,
     /// A storage profile's name or file.
     pub profile: String,
     /// At least 1. The nodes are spread evenly over the emulators.
@@ -98,7 +102,9 @@ impl Deployment {
             .build()?;
         let emulator =
             EmulatorGroup::start(directory, spec, tls.as_ref(), http_client.clone()).await?;
-        let catalog_uri = format!("sqlite://{}", directory.join("catalog.db").display());
+        let catalog_directory = spec.catalog_directory.as_deref().unwrap_or(directory);
+        let catalog_path = fs_err::canonicalize(catalog_directory)?.join(CATALOG_FILE);
+        let catalog_uri = format!("sqlite://{}", catalog_path.display());
         let write_config = |file_name: &str, storage_endpoint: &str, access_key_id: &str| {
             let endpoints = TableEndpoints {
                 storage_endpoint: storage_endpoint.to_owned(),
@@ -235,6 +241,16 @@ impl Deployment {
         Ok(())
     }
 
+    /// Stops the initial nodes gracefully.
+    pub async fn drain_nodes(&self) -> Result<()> {
+        let (nodes, _) = self.split_spare_nodes();
+        nodes.iter().try_for_each(Node::begin_drain)?;
+        while nodes.iter().any(Node::is_draining) {
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
     /// Completes only if a process exits unexpectedly.
     pub async fn wait_for_failure(&self) -> anyhow::Error {
         loop {
@@ -298,7 +314,7 @@ impl Deployment {
 
     /// Returns the data reads, without hedges and retries, of each node that answers.
     pub async fn list_primary_read_counts(&self) -> Vec<f64> {
-        self.list_metric_values(PRIMARY_READS_METRIC).await
+        self.fetch_metrics().await.list_primary_read_counts()
     }
 
     async fn list_statuses(&self, index_name: &str) -> Vec<IndexStatus> {
@@ -313,20 +329,15 @@ impl Deployment {
 
     /// Returns the metric `name`, which includes any labels, from each node that answers and has it.
     pub async fn list_metric_values(&self, name: &str) -> Vec<f64> {
+        self.fetch_metrics().await.list_values(name)
+    }
+
+    pub async fn fetch_metrics(&self) -> MetricPages {
         let pages = self
             .nodes
             .iter()
             .map(async |node| self.fetch_path(node, "/metrics").await?.text().await);
-        let find_value = |page: String| {
-            page.lines()
-                .find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
-        };
-        join_all(pages)
-            .await
-            .into_iter()
-            .flatten()
-            .filter_map(find_value)
-            .collect()
+        MetricPages(join_all(pages).await.into_iter().flatten().collect())
     }
 
     /// Calls `report` for each node that ends. Returns when the emulator or the last node has ended.

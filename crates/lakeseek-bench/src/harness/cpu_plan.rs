@@ -64,6 +64,16 @@ impl CpuPlan {
             serving_core_count,
         }
     }
+
+    /// Lets every process use all `cpus`.
+    pub fn share_all(cpus: &[usize], node_count: usize) -> Self {
+        Self {
+            nodes: vec![cpus.to_vec(); node_count],
+            emulator: cpus.to_vec(),
+            load: cpus.to_vec(),
+            serving_core_count: cpus.len(),
+        }
+    }
 }
 
 #[cfg(test)]

@@ -228,10 +228,10 @@ impl Driver<'_> {
                 .compute_cross_zone_percent(second_count);
         }
         // A restarted node's counter can have passed its earlier value.
-        measurement
-            .cost
-            .reads_per_lookup
-            .take_if(|_| first_fault_seconds.is_some());
+        if first_fault_seconds.is_some() {
+            measurement.cost.reads_per_lookup = None;
+            measurement.cost.late_lookup_stage_ms = None;
+        }
         (report.faults, report.fault_plan) = (faults, plan);
         Ok(measurement)
     }

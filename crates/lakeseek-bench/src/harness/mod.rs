@@ -11,6 +11,7 @@ mod options;
 mod parts;
 mod rate_search;
 mod report;
+mod saved_index;
 mod synthesis;
 mod timeliness;
 mod usage;
@@ -34,7 +35,8 @@ use gates::GateReport;
 pub use options::BenchOptions;
 use parts::Part;
 pub use report::Report;
-use report::{ClusterReport, divide_counts};
+use report::{ClusterReport, ScanReport, divide_counts};
+use saved_index::SavedIndex;
 pub use synthesis::{IndexSynthesizer, SynthesisReport, SynthesisSpec};
 use usage::UsageSample;
 
@@ -57,7 +59,7 @@ const WRITTEN_VALUES_METRIC: &str = "lakeseek_written_value_bytes_total";
 const PROBED_SEGMENTS_METRIC: &str = "lakeseek_probe_segments_max";
 
 /// Runs a benchmark. The current executable must be `lakeseek`, and the calling thread its main
-/// thread. Returns no report for the parts that send no lookups.
+/// thread. Returns no report if it sends no lookups.
 pub fn run_benchmark(
     options: &BenchOptions,
     synthesizer: IndexSynthesizer,
@@ -104,9 +106,15 @@ pub fn run_benchmark(
         .data_directory
         .clone()
         .unwrap_or_else(std::env::temp_dir);
-    let run = async |context: &RunContext| match options.parts.part {
-        Some(part) => parts::run_part(context, options, &workload, part, synthesizer).await,
-        None => run_all_parts(context, options, &workload, &cpu_plan, synthesizer)
+    let save_directory = &options.saved_index.save_index;
+    let run = async |context: &RunContext| match (options.parts.part, save_directory) {
+        (Some(part), _) => parts::run_part(context, options, &workload, part, synthesizer).await,
+        (None, Some(directory)) => {
+            let cpu_plan = CpuPlan::share_all(cpus, node_count);
+            SavedIndex::create(context, options, &workload, &cpu_plan, directory).await?;
+            Ok(None)
+        }
+        (None, None) => run_all_parts(context, options, &workload, &cpu_plan, synthesizer)
             .await
             .map(Some),
     };
@@ -148,6 +156,11 @@ async fn run_all_parts(
         .unwrap_or(&context.directory);
     let store_directory = context.directory.join(STORE_DIRECTORY);
     let table_bytes = generate_base_files(workload, cache_directory, &store_directory).await?;
+    let saved_index = (options.saved_index.load_index.as_ref())
+        .map(|directory| SavedIndex::load(directory, workload, &context.directory))
+        .transpose()?;
+    let (saved_index, _catalog_lock) = saved_index.unzip();
+    let (base_files, saved_scan) = saved_index.map(|it| (it.base_files, it.scan)).unzip();
 
     tracing::info!(
         "CPUs: nodes {:?}, emulator {:?}, load {:?}",
@@ -161,7 +174,11 @@ async fn run_all_parts(
         &build_deployment_spec(options, workload, cpu_plan, table_bytes)?,
     )
     .await?;
-    let table = LiveTable::create(&context.writer_runtime, workload, &deployment.endpoints).await?;
+    let (runtime, endpoints) = (&context.writer_runtime, &deployment.endpoints);
+    let table = match base_files {
+        Some(base_files) => LiveTable::open(runtime, workload, endpoints, base_files).await?,
+        None => LiveTable::create(runtime, workload, endpoints).await?,
+    };
     let mut synthesis = None;
     if options.synthesis.synthesize_index {
         let (config_path, node_count) = (&deployment.config_path, cpu_plan.nodes.len());
@@ -181,6 +198,7 @@ async fn run_all_parts(
         pin_current_process(&cpu_plan.load)?;
     }
     let mut cluster = measure_backfill(options, cpu_plan, &deployment, synthesis.as_ref()).await?;
+    cluster.scan = saved_scan.unwrap_or(cluster.scan);
     if is_virtual {
         wait_for_merges(&deployment, options).await?;
     }
@@ -307,6 +325,7 @@ fn build_deployment_spec(
             .server_binary
             .clone()
             .map_or_else(std::env::current_exe, Ok)?,
+        catalog_directory: options.saved_index.get_directory().cloned(),
         profile: options.cluster.profile.clone(),
         emulator_count: cluster.emulators,
         emulator_arguments: options.workload.list_emulator_arguments(),
@@ -367,15 +386,17 @@ async fn measure_backfill(
         serving_cores: cpu_plan.serving_core_count,
         zones: options.cluster.zones,
         table_bytes,
-        backfill_read_bytes,
-        scanned_table_bytes: synthesis.map_or(backfill_read_bytes.min(table_bytes), |it| {
-            it.compared_table_bytes
-        }),
-        backfill_seconds,
-        backfill_megabytes_per_second_per_core: megabytes
-            / backfill_seconds
-            / cpu_plan.serving_core_count as f64,
-        backfill_megabytes_per_cpu_second: megabytes / cpu_seconds.max(0.01),
+        scan: ScanReport {
+            backfill_read_bytes,
+            scanned_table_bytes: synthesis.map_or(backfill_read_bytes.min(table_bytes), |it| {
+                it.compared_table_bytes
+            }),
+            backfill_seconds,
+            backfill_megabytes_per_second_per_core: megabytes
+                / backfill_seconds
+                / cpu_plan.serving_core_count as f64,
+            backfill_megabytes_per_cpu_second: megabytes / cpu_seconds.max(0.01),
+        },
         ..ClusterReport::default()
     })
 }

@@ -11,6 +11,7 @@ use super::cpu_plan::CpuList;
 use super::fault_plans::FaultPlan;
 use super::faults::Fault;
 use super::parts::PartOptions;
+use super::saved_index::SavedIndexOptions;
 use super::synthesis::SynthesisOptions;
 use crate::load::{ClientKind, TransportSpec};
 use crate::oracle::ResponseFormat;
@@ -66,6 +67,8 @@ pub struct BenchOptions {
     pub parts: PartOptions,
     #[command(flatten)]
     pub synthesis: SynthesisOptions,
+    #[command(flatten)]
+    pub saved_index: SavedIndexOptions,
 }
 
 #[derive(Clone, Debug, clap::Args)]

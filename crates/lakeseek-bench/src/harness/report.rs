@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use super::BenchOptions;
@@ -117,15 +117,8 @@ pub struct ClusterReport {
     pub value_bytes: u64,
     pub written_value_bytes: u64,
     pub table_bytes: u64,
-    /// What the store sent from the table's bucket until all nodes served lookups.
-    pub backfill_read_bytes: u64,
-    /// `backfill_read_bytes`, up to the size of the base table: an indexer may read a byte twice.
-    /// With a synthesized index, the size of the files that were compared with it.
-    pub scanned_table_bytes: u64,
-    /// From the start of the node processes until all of them serve lookups.
-    pub backfill_seconds: f64,
-    pub backfill_megabytes_per_second_per_core: f64,
-    pub backfill_megabytes_per_cpu_second: f64,
+    #[serde(flatten)]
+    pub scan: ScanReport,
     pub faults: Vec<super::faults::InjectedFault>,
     /// Every period of load before the reported one, failed runs of the full duration included.
     pub trials: Vec<TrialReport>,
@@ -137,6 +130,20 @@ pub struct ClusterReport {
     pub optimizer: Option<super::optimizer::OptimizerReport>,
     #[serde(flatten)]
     pub fault_plan: Option<FaultPlanReport>,
+}
+
+/// The indexing of the base table. With `--load-index`, it is that of the run that saved the index.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ScanReport {
+    /// What the store sent from the table's bucket until all nodes served lookups.
+    pub backfill_read_bytes: u64,
+    /// `backfill_read_bytes`, up to the size of the base table: an indexer may read a byte twice.
+    /// With a synthesized index, the size of the files that were compared with it.
+    pub scanned_table_bytes: u64,
+    /// From the start of the node processes until all of them serve lookups.
+    pub backfill_seconds: f64,
+    pub backfill_megabytes_per_second_per_core: f64,
+    pub backfill_megabytes_per_cpu_second: f64,
 }
 
 /// The times from commits to the first answers that include them.

@@ -1,5 +1,6 @@
 //! CPU, memory and storage requests over a period, and their price.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -7,7 +8,7 @@ use serde::Serialize;
 
 use super::cpu_plan::CpuPlan;
 use super::report::{LoadReport, divide_counts};
-use crate::deployment::{Deployment, Node, StoreTraffic};
+use crate::deployment::{Deployment, LateLookups, Node, StoreTraffic};
 use crate::process::{ResourceUsage, read_own_usage};
 
 const DOLLARS_PER_GET: f64 = 0.40 / 1e6;
@@ -24,6 +25,7 @@ pub struct UsageSample {
     pub traffic: StoreTraffic,
     /// Of the nodes that answered.
     primary_read_counts: Vec<f64>,
+    late_lookups: LateLookups,
     disk_read_count: Option<u64>,
 }
 
@@ -40,6 +42,8 @@ pub struct CostReport {
     pub final_gets_per_lookup: f64,
     /// Without hedges, retries and index traffic. Absent if a node stopped.
     pub reads_per_lookup: Option<f64>,
+    /// The mean time in each stage, of the answers that were late on their node. Absent if a node stopped.
+    pub late_lookup_stage_ms: Option<BTreeMap<String, f64>>,
     /// Of the whole minutes of the run. Absent if there is none.
     pub worst_minute_reads_per_lookup: Option<f64>,
     pub last_minute_gets_per_lookup: Option<f64>,
@@ -60,7 +64,7 @@ pub struct CostReport {
 
 impl UsageSample {
     pub async fn read(deployment: &Deployment) -> Result<Self> {
-        Ok(Self {
+        let sample = Self {
             disk_read_count: deployment.nodes[0].count_disk_reads()?,
             traffic: deployment.emulator.fetch_traffic().await?,
             time: Instant::now(),
@@ -71,8 +75,15 @@ impl UsageSample {
                 .collect::<Result<_>>()?,
             emulator_cpu_time: deployment.emulator.sum_cpu_time()?,
             generator: read_own_usage()?,
-            // Last, because a frozen node delays it.
-            primary_read_counts: deployment.list_primary_read_counts().await,
+            primary_read_counts: Vec::new(),
+            late_lookups: LateLookups::default(),
+        };
+        // Last, because a frozen node delays it.
+        let metrics = deployment.fetch_metrics().await;
+        Ok(Self {
+            primary_read_counts: metrics.list_primary_read_counts(),
+            late_lookups: metrics.sum_late_lookups(),
+            ..sample
         })
     }
 
@@ -174,6 +185,8 @@ impl CostReport {
             reads_per_lookup: end
                 .count_reads_since(start)
                 .map(|count| count / answer_count),
+            late_lookup_stage_ms: (end.count_reads_since(start))
+                .map(|_| (end.late_lookups).compute_stage_means_since(&start.late_lookups)),
             worst_minute_reads_per_lookup: None,
             last_minute_gets_per_lookup: None,
             disk_reads_per_lookup: start

@@ -9,8 +9,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::virtual_writer::VirtualWriter;
-use super::{ChangeWriter, TableEndpoints};
+use super::{BaseFiles, ChangeWriter, TableEndpoints, VirtualWriter};
 use crate::model::{ChangeSchedule, CommitKind, CommitNumber, CommitTimes};
 use crate::scenario::Workload;
 
@@ -48,12 +47,29 @@ impl LiveTable {
     ) -> Result<Self> {
         let creation = runtime.spawn(Writer::create(workload.clone(), endpoints.clone()));
         let writer = creation.await?.context("cannot create the table")?;
+        Ok(Self::new(runtime, writer, workload.retention))
+    }
+
+    /// Like [`Self::create`], for a virtual table whose `base_files` are already committed.
+    pub async fn open(
+        runtime: &Handle,
+        workload: &Workload,
+        endpoints: &TableEndpoints,
+        base_files: BaseFiles,
+    ) -> Result<Self> {
+        let opening = VirtualWriter::open(workload.clone(), endpoints.clone(), base_files);
+        let writer = (runtime.spawn(opening).await?).context("cannot open the table")?;
+        let writer = Writer::Virtual(writer.into());
+        Ok(Self::new(runtime, writer, workload.retention))
+    }
+
+    fn new(runtime: &Handle, writer: Writer, retention: Duration) -> Self {
         let state = Arc::<SharedState>::default();
-        let task = runtime.spawn(commit_changes(writer, workload.retention, state.clone()));
-        Ok(Self {
+        let task = runtime.spawn(commit_changes(writer, retention, state.clone()));
+        Self {
             state,
             task: AbortOnDropHandle::new(task).into(),
-        })
+        }
     }
 
     pub fn start_changes(&self) {
@@ -90,12 +106,8 @@ impl LiveTable {
 
 impl Writer {
     async fn create(workload: Workload, endpoints: TableEndpoints) -> Result<Self> {
-        Ok(match workload.schedule.virtual_table.clone() {
-            Some(model) => Self::Virtual(
-                VirtualWriter::create(workload, model, endpoints)
-                    .await?
-                    .into(),
-            ),
+        Ok(match workload.schedule.virtual_table {
+            Some(_) => Self::Virtual(VirtualWriter::create(workload, endpoints).await?.into()),
             None => Self::Stored(ChangeWriter::create(workload, endpoints).await?.into()),
         })
     }

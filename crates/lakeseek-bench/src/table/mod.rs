@@ -28,6 +28,7 @@ use lakeseek_iceberg::catalog::{Catalog, CatalogConfig};
 use lakeseek_storage::{Storage, StorageConfig};
 pub use live::LiveTable;
 pub use tracks::{TRACKS_TABLE_NAME, create_tracks_table};
+pub use virtual_writer::{BaseFiles, VirtualWriter};
 pub use writer::ChangeWriter;
 
 use crate::model::{Partitioning, Population};

@@ -17,6 +17,7 @@ use lakeseek_layout::commit::{
     CommittedSnapshot, FileContent, FileKind, Literal, NewFile, SnapshotChange, TableUpdate,
     TableWriter,
 };
+use serde::{Deserialize, Serialize};
 
 use super::archive_manifests::ArchiveManifests;
 use super::create::define_table;
@@ -41,6 +42,13 @@ struct RetainedSnapshot {
     exclusive_paths: Vec<String>,
 }
 
+/// What a writer needs beside the model, to continue a table that has had no change.
+#[derive(Serialize, Deserialize)]
+pub struct BaseFiles {
+    written_unix_ms: u64,
+    archive_manifest_paths: Vec<String>,
+}
+
 /// The only writer of the table. After an error, discard it.
 pub struct VirtualWriter {
     model: Arc<VirtualTable>,
@@ -60,15 +68,46 @@ pub struct VirtualWriter {
 }
 
 impl VirtualWriter {
-    /// Creates the table in the steady state of `model`. The emulator must compute its files.
-    pub async fn create(
-        workload: Workload,
-        model: Arc<VirtualTable>,
-        endpoints: TableEndpoints,
-    ) -> Result<Self> {
+    /// Creates the table in the steady state of its model. The emulator must compute its files.
+    pub async fn create(workload: Workload, endpoints: TableEndpoints) -> Result<Self> {
         let catalog = endpoints.connect_catalog().await?;
         let table = TableWriter::create(&catalog, TABLE_NAME, define_table(&workload)).await?;
-        let mut writer = Self {
+        let base_files = BaseFiles {
+            written_unix_ms: Utc::now().timestamp_millis() as u64,
+            archive_manifest_paths: Vec::new(),
+        };
+        let mut writer = Self::new(workload, table, base_files)?;
+        writer.commit_archive().await?;
+        let change = writer.add_initial_recent_files().await?;
+        writer.commit_change(&change, Vec::new()).await?;
+        Ok(writer)
+    }
+
+    /// Continues the table of the writer that returned `base_files`.
+    pub async fn open(
+        workload: Workload,
+        endpoints: TableEndpoints,
+        base_files: BaseFiles,
+    ) -> Result<Self> {
+        let table = TableWriter::open(&endpoints.connect_catalog().await?, TABLE_NAME).await?;
+        let mut writer = Self::new(workload, table, base_files)?;
+        writer.add_initial_recent_files().await?;
+        writer.record_snapshot(Vec::new()).await?;
+        Ok(writer)
+    }
+
+    /// Leaves only the current snapshot. Call it before any change.
+    pub async fn into_base_files(mut self) -> Result<BaseFiles> {
+        self.expire_snapshots(Duration::ZERO).await?;
+        Ok(BaseFiles {
+            written_unix_ms: self.archive.written_unix_ms,
+            archive_manifest_paths: self.archive_manifest_paths,
+        })
+    }
+
+    fn new(workload: Workload, table: TableWriter, base_files: BaseFiles) -> Result<Self> {
+        let model = (workload.schedule.virtual_table.clone()).context("the table is stored")?;
+        Ok(Self {
             uploader: Uploader {
                 storage: table.storage().clone(),
                 partitioning: model.partitioning,
@@ -77,27 +116,28 @@ impl VirtualWriter {
             table,
             archive: Arc::new(ArchiveManifests {
                 model: model.clone(),
-                written_unix_ms: Utc::now().timestamp_millis() as u64,
+                written_unix_ms: base_files.written_unix_ms,
                 first_number: model.archive_parts.len() as u64,
             }),
-            archive_manifest_paths: Vec::new(),
+            archive_manifest_paths: base_files.archive_manifest_paths,
             recent_files: (0..model.bucket_count).map(|_| Vec::new()).collect(),
             sizes_by_shape: HashMap::new(),
             snapshots: VecDeque::new(),
             manifest_paths: HashSet::new(),
             model,
-        };
-        writer.commit_archive().await?;
-        let mut change = writer.start_change(0);
-        for bucket in 0..writer.model.bucket_count {
-            writer
-                .add_recent_file(bucket, 0..writer.model.initial_hour_count, 0, &mut change)
+        })
+    }
+
+    /// Returns the last change of the base table.
+    async fn add_initial_recent_files(&mut self) -> Result<SnapshotChange> {
+        let mut change = self.start_change(0);
+        for bucket in 0..self.model.bucket_count {
+            self.add_recent_file(bucket, 0..self.model.initial_hour_count, 0, &mut change)
                 .await?;
         }
-        let appends = 0..writer.model.count_changes(CommitKind::Append, 0);
-        writer.append_hours(appends, 0, &mut change).await?;
-        writer.commit_change(&change, Vec::new()).await?;
-        Ok(writer)
+        let appends = 0..self.model.count_changes(CommitKind::Append, 0);
+        self.append_hours(appends, 0, &mut change).await?;
+        Ok(change)
     }
 
     /// Commits one file of each shape in the usual way, and then all others at once.
@@ -271,7 +311,10 @@ impl VirtualWriter {
                 hours,
                 erased_count,
             },
-            written_unix_ms: Utc::now().timestamp_millis() as u64,
+            written_unix_ms: match commit {
+                0 => self.archive.written_unix_ms,
+                _ => Utc::now().timestamp_millis() as u64,
+            },
         };
         let last_time = file.get_period(&self.model).end - 1;
         ensure!(
