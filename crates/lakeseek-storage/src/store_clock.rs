@@ -13,8 +13,11 @@ const RESOLUTION: Duration = Duration::from_secs(1);
 /// How far the clocks of one endpoint's servers may differ.
 pub const MAX_SERVER_SKEW: Duration = Duration::from_millis(200);
 /// A reading is calibrated by the best reply of the window before the previous one, which precedes
-/// the start of any current lease, also of one that votes have extended until an activation.
+/// the start of any current lease, also of one that votes have extended until an activation. Until that
+/// window exists, a later one calibrates it, and it proves only the leases that began after that reply.
 const WINDOW: Duration = Duration::from_millis(2500);
+/// After this time without a reply, the margin for [`MAX_RATE`] makes the samples worse than new ones.
+const MAX_IDLE_TIME: Duration = Duration::from_secs(20);
 /// The local clock may run faster than the store's by this factor.
 const MAX_RATE: f64 = 1.01;
 
@@ -107,23 +110,25 @@ pub struct StoreClock {
 }
 
 impl StoreClock {
-    /// Takes a reply's `date` since the Unix epoch. Returns `None` until the clock is calibrated, and
-    /// if `date` is older than the request.
+    /// Takes a reply's `date` since the Unix epoch. Returns `None` if it is older than the request.
     pub fn record_reply(
         &mut self,
         date: Duration,
         sent_at: BootTime,
         received_at: BootTime,
     ) -> Option<ClockReading> {
+        if received_at >= self.window_end + MAX_IDLE_TIME {
+            self.samples = Default::default();
+        }
         if received_at >= self.window_end {
             self.samples = [self.samples[1], self.samples[2], None];
             self.window_end = received_at + WINDOW;
         }
-        let [calibration, _, best] = &mut self.samples;
+        let [.., best] = &mut self.samples;
         if best.is_none_or(|best| best.convert_date(date) > Some(received_at)) {
             *best = Some(Sample { date, received_at });
         }
-        let calibration = (*calibration)?;
+        let calibration = self.samples.iter().flatten().next()?;
         let latest_time = calibration.convert_date(date + RESOLUTION + MAX_SERVER_SKEW)?;
         (sent_at <= latest_time).then_some(ClockReading {
             sent_at,
@@ -169,6 +174,24 @@ mod tests {
             );
             assert!(!reading.proves_duration(start, build_time(10_000), LEASE));
             assert!(!reading.predicts_proof(start, build_time(11_100), LEASE));
+        }
+    }
+
+    #[test]
+    fn first_second_of_replies_after_a_start_or_an_idle_period_proves_later_leases() {
+        let mut clock = StoreClock::default();
+        for start_ms in [10_500, 3_600_500] {
+            let record_reply = |time_ms: u64| {
+                let date = Duration::from_secs(5000 + time_ms / 1000);
+                clock.record_reply(date, build_time(time_ms - 5), build_time(time_ms + 5))
+            };
+            let times_ms = (start_ms..=start_ms + 1000).step_by(10);
+            let reading = Vec::from_iter(times_ms.filter_map(record_reply)).pop();
+            let proves_lease = |lease_start_ms| {
+                let [start, arrival] = [lease_start_ms, 990].map(|ms| build_time(start_ms + ms));
+                reading.is_some_and(|it| it.proves_duration(start, arrival, LEASE))
+            };
+            assert!(proves_lease(750) && !proves_lease(500));
         }
     }
 

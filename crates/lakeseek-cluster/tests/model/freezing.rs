@@ -24,7 +24,7 @@ const PEER: usize = 1;
 /// Less than the resolution of a `Date` header. Three ticks exceed the activation wait.
 const TICK: Duration = Duration::from_millis(700);
 const TICK_COUNT: u32 = 4;
-/// The time on all clocks at the start. `READER` has calibrated its store clock before.
+/// The time on all clocks at the start.
 pub const START: Duration = Duration::from_secs(100);
 /// The time that one step takes on its node.
 const STEP: Duration = Duration::from_nanos(1);
@@ -53,6 +53,8 @@ struct FreezeModel {
     /// Whether `PEER` reads the head, and can pass its lease to `READER`.
     has_peer: bool,
     data_read_count: u8,
+    /// Whether `READER` has had replies with a `Date` before the start.
+    is_calibrated: bool,
     /// Whether the publisher lets a read activate its version as soon as that is due.
     has_prompt_activation: bool,
     /// Whether the write of the activation can fail. It can always be late.
@@ -64,6 +66,7 @@ const CONFIRMATIONS: FreezeModel = FreezeModel {
     freezes: &[&[READER]],
     has_peer: false,
     data_read_count: 2,
+    is_calibrated: true,
     has_prompt_activation: false,
     can_write_fail: false,
 };
@@ -239,7 +242,10 @@ impl Model for FreezeModel {
             remaining_data_reads: self.data_read_count,
             can_relay: self.has_peer && self.witness != Witness::PeerLease,
             store_offset,
-            store_clock: calibrate_store_clock(store_offset),
+            store_clock: match self.is_calibrated {
+                true => calibrate_store_clock(store_offset),
+                false => StoreClock::default(),
+            },
             reading: None,
             newest_answer: 1,
             lookup: None,
@@ -373,7 +379,11 @@ pub fn propose_version(head: Head, version: Version) -> Head {
 
 #[test]
 fn store_replies_are_witnesses_of_any_freeze() {
-    for model in [CONFIRMATIONS, RELAYS] {
+    let first_replies = FreezeModel {
+        is_calibrated: false,
+        ..CONFIRMATIONS
+    };
+    for model in [CONFIRMATIONS, first_replies, RELAYS] {
         run_checker(model).assert_properties();
     }
 }
