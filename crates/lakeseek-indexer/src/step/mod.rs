@@ -391,6 +391,7 @@ impl StepRun {
             workload,
             Urgency::Commit {
                 lag: Duration::ZERO,
+                retention: Duration::MAX,
             },
         );
         let merge_shard = |(number, shard)| async move {

@@ -21,6 +21,9 @@ const MAX_DURATION: Duration = Duration::from_secs(60);
 const MAX_LAG: Duration = Duration::from_secs(160);
 /// Faster scans would make most lookups late, and could no longer keep the commits fresh.
 const OVERDUE_DURATION: Duration = Duration::from_secs(20);
+/// Scans end this long before the served snapshot may expire, because lookups of its deleted files
+/// wait for the step. It covers the publication, and the interval between two expiries.
+const EXPIRY_MARGIN: Duration = Duration::from_secs(20);
 /// Between these base loads of the cluster, as when a zone is lost, durations grow by `MAX_STRETCH`.
 const BUSY_SHARES: [f64; 2] = [0.68, 0.83];
 const MAX_STRETCH: f64 = 4.0;
@@ -30,8 +33,9 @@ const STRAGGLER_MARGIN: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Urgency {
-    /// Freshness depends on the step. Its oldest commit has waited for at most `lag`.
-    Commit { lag: Duration },
+    /// Freshness depends on the step. Its oldest commit has waited for at most `lag`, and the table
+    /// keeps replaced files for `retention`.
+    Commit { lag: Duration, retention: Duration },
     /// No commit waits for the step, so only spare CPU time raises its rate above the reference.
     /// A request must still end between two purges.
     Backfill { max_request_duration: Duration },
@@ -82,11 +86,9 @@ impl Schedule {
         let duration = unit.mul_f64(size_ratio.powf(DURATION_EXPONENT));
         Self {
             duration: match urgency {
-                Urgency::Commit { lag } => duration.min(
-                    MAX_LAG
-                        .saturating_sub(lag)
-                        .clamp(OVERDUE_DURATION, MAX_DURATION),
-                ),
+                Urgency::Commit { lag, retention } => duration
+                    .min((MAX_LAG.saturating_sub(lag)).clamp(OVERDUE_DURATION, MAX_DURATION))
+                    .min(retention.saturating_sub(lag).saturating_sub(EXPIRY_MARGIN)),
                 Urgency::Backfill { .. } => duration.max(unit.mul_f64(size_ratio)),
             },
             slot_bytes: (total_bytes / capacity.slot_count as f64).max(1.0),
@@ -143,8 +145,14 @@ mod tests {
     };
 
     const fn build_commit(lag_seconds: u64) -> Urgency {
-        let lag = Duration::from_secs(lag_seconds);
-        Urgency::Commit { lag }
+        build_expiring_commit(lag_seconds, u64::MAX)
+    }
+
+    const fn build_expiring_commit(lag_seconds: u64, retention_seconds: u64) -> Urgency {
+        Urgency::Commit {
+            lag: Duration::from_secs(lag_seconds),
+            retention: Duration::from_secs(retention_seconds),
+        }
     }
 
     fn build_schedule(node_bytes: u64, base_load_share: f64, urgency: Urgency) -> Schedule {
@@ -179,6 +187,17 @@ mod tests {
         assert_eq!(schedule.compute_duration(FILE_BYTES).as_secs(), 3);
         let schedule = build_schedule(100 * FILE_BYTES, 0.5, BACKFILL);
         assert_eq!(schedule.compute_duration(FILE_BYTES).as_secs(), 20);
+    }
+
+    #[test]
+    fn scans_end_before_the_served_snapshot_expires() {
+        for (lag_seconds, retention_seconds, expected_seconds) in
+            [(5, 10, 0), (5, 30, 5), (5, 120, 44), (70, 120, 30)]
+        {
+            let urgency = build_expiring_commit(lag_seconds, retention_seconds);
+            let duration = build_schedule(FILE_BYTES, 0.9, urgency).compute_duration(FILE_BYTES);
+            assert_eq!(duration.as_secs(), expected_seconds);
+        }
     }
 
     #[test]

@@ -1,10 +1,12 @@
 //! The index follows, or refuses to follow, changes to the table and to its own definition.
 
+use std::time::Duration;
+
 use lakeseek_test_support::wait_until;
 use lakeseek_types::{Key, KeySpec, OrderRange, Sum, Sums};
 
 use super::node::TestNode;
-use super::table::TestTable;
+use super::table::{TestTable, open_source};
 
 #[tokio::test(start_paused = true)]
 async fn follows_appends_deletes_rewrites_and_renames_in_one_generation() {
@@ -245,4 +247,21 @@ async fn garbage_collection_leaves_what_a_restart_needs() {
     let node = TestNode::start(&table, 2, "serve,index").await;
     let state = node.check_snapshot(&table.model).await;
     assert_eq!(state.manifest.generation, first.manifest.generation);
+}
+
+#[tokio::test(start_paused = true)]
+async fn retention_is_the_period_of_the_history_once_snapshots_have_expired() {
+    let mut table = TestTable::create().await;
+    let source = open_source(&table.storage);
+    table.append_files(1, 0..10).await;
+    table.append_files(1, 0..10).await;
+    let state = source.load().await.unwrap();
+    assert_eq!(state.estimate_retention(), state.snapshot_retention);
+    table.expire_snapshots().await;
+    table.append_files(1, 0..10).await;
+    let mut state = (*source.load().await.unwrap()).clone();
+    state.ancestors[0].timestamp_ms = state.snapshot.as_ref().unwrap().timestamp_ms - 9_000;
+    assert_eq!(state.estimate_retention(), Duration::from_secs(9));
+    state.snapshot_retention = Duration::from_secs(2);
+    assert_eq!(state.estimate_retention(), state.snapshot_retention);
 }

@@ -166,6 +166,22 @@ impl TableState {
         self.snapshot.iter().chain(&self.ancestors)
     }
 
+    /// Returns `snapshot_retention`, or the period of the history if earlier snapshots have expired
+    /// sooner. A job can expire them whatever the table's settings are.
+    pub fn estimate_retention(&self) -> Duration {
+        // A log of commits is read only in part, and outlasts the data files.
+        let has_expired_parent = |oldest: &&Snapshot| {
+            !matches!(oldest.manifests, ManifestSource::Derived)
+                && (oldest.parent_snapshot_id.is_some() || oldest.sequence_number > 1)
+        };
+        let oldest = self.iter_history().last().filter(has_expired_parent);
+        let Some((oldest, newest)) = oldest.zip(self.snapshot.as_ref()) else {
+            return self.snapshot_retention;
+        };
+        let period = Duration::from_millis(newest.timestamp_ms.abs_diff(oldest.timestamp_ms));
+        period.min(self.snapshot_retention)
+    }
+
     /// Returns whether the unexpired history has `snapshot_id`, or names it as a parent. False does
     /// not show a rollback: that needs a ledger.
     pub fn has_ancestor(&self, snapshot_id: i64) -> bool {

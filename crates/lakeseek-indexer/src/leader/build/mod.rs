@@ -231,7 +231,8 @@ impl Build {
             match &mut self.phase {
                 Phase::Running(step) => break step,
                 phase => {
-                    let step = RunningStep::start(writer, &self.state, &self.tracker, plan);
+                    let step =
+                        RunningStep::start(writer, &poll.table, &self.state, &self.tracker, plan);
                     *phase = Phase::Running(step);
                 }
             }

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
-use lakeseek_source::FileTracker;
+use lakeseek_source::{FileTracker, TableState};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -29,6 +29,7 @@ impl RunningStep {
     /// `state` and `tracker` are those before `plan`.
     pub fn start(
         writer: &IndexWriter,
+        table: &TableState,
         state: &BuildState,
         tracker: &FileTracker,
         plan: &Arc<StepPlan>,
@@ -40,6 +41,7 @@ impl RunningStep {
             },
             false => Urgency::Commit {
                 lag: writer.get_lag(),
+                retention: table.estimate_retention(),
             },
         };
         let copy = writer.position_copies.clone().copy_deletes(
