@@ -191,6 +191,18 @@ def test_the_only_node_of_the_zone_is_ejected_if_its_lookups_fail(create_client)
         wait_for_nodes(cluster, client, {0, 2})
 
 
+def test_a_failing_node_that_other_clients_have_left_is_ejected_beside_busy_peers(create_client):
+    with ScriptedCluster(3, REPLICAS[:1]) as cluster:
+        client = create_client(cluster.urls[0], **NO_HEDGING)
+        wait_for_nodes(cluster, client, {0, 1, 2})
+        for node, percent in zip(cluster.nodes, ["70", "20", "70"], strict=True):
+            node.headers = {"lakeseek-utilization": percent}
+        send_lookups(cluster, client)
+        refusal = build_refusal(503, "storage_unavailable")
+        cluster.answer_lookup = lambda lookup: refusal if lookup.node_index == 1 else None
+        wait_for_nodes(cluster, client, {0, 2})
+
+
 def test_a_late_node_is_ejected_but_none_if_all_are_late(create_client):
     with ScriptedCluster(3, REPLICAS[:1], zones=ZONES) as cluster:
         # A lookup is late after 240 ms, and hedged after 400 ms.

@@ -138,7 +138,7 @@ function wouldEjectionHelp(node: Node, nodes: Node[]): boolean {
   return (
     nodes.length - usedNodes.length < computeMaxEjectedCount(nodes.length) &&
     !isBusierThanPeers(node.utilizationPercent, peerPercent) &&
-    hasRoomForEjection(peerPercent, usedNodes.length)
+    hasRoomForEjection(node.utilizationPercent, peerPercent, usedNodes.length)
   );
 }
 

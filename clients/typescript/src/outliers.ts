@@ -76,9 +76,13 @@ export function isBusierThanPeers(ownPercent: number, peerPercent: number): bool
   return ownPercent > Math.max(BUSY_UTILIZATION, peerPercent + BUSY_UTILIZATION_GAP);
 }
 
-export function hasRoomForEjection(peerPercent: number, nodeCount: number): boolean {
-  const peerCount = nodeCount - 1;
-  return peerPercent * (peerCount + MARGINAL_COST_RATIO) <= MAX_PEER_UTILIZATION * peerCount;
+export function hasRoomForEjection(
+  ownPercent: number,
+  peerPercent: number,
+  nodeCount: number,
+): boolean {
+  const movedPercent = MARGINAL_COST_RATIO * Math.min(ownPercent, peerPercent);
+  return movedPercent <= (MAX_PEER_UTILIZATION - peerPercent) * (nodeCount - 1);
 }
 
 export function computeMaxEjectedCount(nodeCount: number): number {

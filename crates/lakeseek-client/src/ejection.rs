@@ -187,5 +187,5 @@ fn would_ejection_help(node: &Node, nodes: &[Arc<Node>]) -> bool {
     let peer_percent = sum / f64::from(peer_count.max(1));
     nodes.len() - used_count < compute_max_ejected_count(nodes.len())
         && !is_busier_than_peers(node.get_utilization(), peer_percent)
-        && has_room_for_ejection(peer_percent, used_count)
+        && has_room_for_ejection(node.get_utilization(), peer_percent, used_count)
 }

@@ -61,4 +61,9 @@ impl QueryEngine {
             settings,
         })
     }
+
+    /// Call it repeatedly while a node that gets few lookups is about to get `lookups_per_second`.
+    pub fn prepare_for_load(&self, lookups_per_second: f64) {
+        self.fetcher.reader.prepare_for_load(lookups_per_second);
+    }
 }

@@ -140,10 +140,11 @@ pub fn is_busier_than_peers(own_percent: f64, peer_percent: f64) -> bool {
     own_percent > BUSY_UTILIZATION.max(peer_percent + BUSY_UTILIZATION_GAP)
 }
 
-/// Returns whether the others of `node_count` nodes, at `peer_percent`, can take one node's lookups.
-pub fn has_room_for_ejection(peer_percent: f64, node_count: usize) -> bool {
-    let peer_count = node_count as f64 - 1.0;
-    peer_percent * (peer_count + MARGINAL_COST_RATIO) <= MAX_PEER_UTILIZATION * peer_count
+/// Returns whether the others of `node_count` nodes, at `peer_percent`, can take the lookups of a node
+/// at `own_percent`. If that is lower, other clients have moved their lookups already.
+pub fn has_room_for_ejection(own_percent: f64, peer_percent: f64, node_count: usize) -> bool {
+    let moved_percent = MARGINAL_COST_RATIO * own_percent.min(peer_percent);
+    moved_percent <= (MAX_PEER_UTILIZATION - peer_percent) * (node_count as f64 - 1.0)
 }
 
 /// Returns how many of `node_count` nodes may be ejected: a third, so that it covers a zone.
@@ -170,7 +171,7 @@ mod tests {
         max_ejected_count_by_node_count: BTreeMap<usize, usize>,
         ejection_seconds: Vec<u64>,
         is_busier_than_peers: Vec<(f64, f64, bool)>,
-        has_room_for_ejection: Vec<(f64, usize, bool)>,
+        has_room_for_ejection: Vec<(f64, f64, usize, bool)>,
     }
 
     #[derive(Deserialize)]
@@ -208,8 +209,11 @@ mod tests {
         for (own_percent, peer_percent, expected) in vectors.is_busier_than_peers {
             assert_eq!(is_busier_than_peers(own_percent, peer_percent), expected);
         }
-        for (peer_percent, node_count, expected) in vectors.has_room_for_ejection {
-            assert_eq!(has_room_for_ejection(peer_percent, node_count), expected);
+        for (own_percent, peer_percent, node_count, expected) in vectors.has_room_for_ejection {
+            assert_eq!(
+                has_room_for_ejection(own_percent, peer_percent, node_count),
+                expected
+            );
         }
         for (earlier_count, seconds) in (0..).zip(vectors.ejection_seconds) {
             assert_eq!(compute_ejection_duration(earlier_count).as_secs(), seconds);

@@ -150,7 +150,7 @@ def _would_ejection_help(node: Node, nodes: Sequence[Node]) -> bool:
     return (
         len(nodes) - len(used_nodes) < compute_max_ejected_count(len(nodes))
         and not is_busier_than_peers(node.utilization_percent, peer_percent)
-        and has_room_for_ejection(peer_percent, len(used_nodes))
+        and has_room_for_ejection(node.utilization_percent, peer_percent, len(used_nodes))
     )
 
 

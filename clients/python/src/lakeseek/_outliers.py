@@ -81,9 +81,9 @@ def is_busier_than_peers(own_percent: float, peer_percent: float) -> bool:
     return own_percent > max(BUSY_UTILIZATION, peer_percent + BUSY_UTILIZATION_GAP)
 
 
-def has_room_for_ejection(peer_percent: float, node_count: int) -> bool:
-    peer_count = node_count - 1
-    return peer_percent * (peer_count + MARGINAL_COST_RATIO) <= MAX_PEER_UTILIZATION * peer_count
+def has_room_for_ejection(own_percent: float, peer_percent: float, node_count: int) -> bool:
+    moved_percent = MARGINAL_COST_RATIO * min(own_percent, peer_percent)
+    return moved_percent <= (MAX_PEER_UTILIZATION - peer_percent) * (node_count - 1)
 
 
 def compute_max_ejected_count(node_count: int) -> int:

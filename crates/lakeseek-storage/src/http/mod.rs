@@ -136,6 +136,10 @@ impl HttpObject {
         NetworkProbe(self.host.pool.connector.clone())
     }
 
+    pub fn reserve_connections(&self, connection_count: usize) {
+        self.host.pool.reserve_connections(connection_count);
+    }
+
     /// Sends one GET for the non-empty `range`, whose bytes go to `target`.
     ///
     /// A connection is closed when its responses keep taking longer than `slow_threshold`.

@@ -69,6 +69,8 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_millis(250);
 const DNS_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 /// The reserve is kept for this long after the last range read.
 const WARM_PERIOD: Duration = Duration::from_secs(600);
+/// Covers a load balancer that adds a node after three health checks, 10 s apart.
+const STANDBY_PERIOD: Duration = Duration::from_secs(40);
 
 /// Bounds the requests in flight of all pools.
 static REQUEST_PERMITS: LazyLock<Semaphore> =
@@ -107,6 +109,8 @@ struct PoolState {
     handshake_count: usize,
     /// The connections that the pool should have, in use or idle.
     target_count: usize,
+    /// The least `target_count`, and when that ends.
+    standby: Option<(usize, Instant)>,
     /// Since the last maintenance.
     request_count: usize,
     /// Whether a handshake has failed since the last maintenance, which suspends those for the reserve.
@@ -188,6 +192,11 @@ impl ConnectionPool {
             }
             return Ok(response);
         }
+    }
+
+    /// Keeps at least `connection_count` connections for `STANDBY_PERIOD`, whatever the demand.
+    pub fn reserve_connections(&self, connection_count: usize) {
+        self.state.lock().standby = Some((connection_count, Instant::now() + STANDBY_PERIOD));
     }
 
     fn admit_replacement(&self) -> bool {
@@ -388,8 +397,10 @@ async fn maintain_pool(pool: Weak<ConnectionPool>) {
             }
             mean_demand +=
                 DEMAND_SAMPLE_WEIGHT * (compute_demand(active_count, request_count) - mean_demand);
+            let standby = state.standby.filter(|(_, end)| now < *end);
+            let demand = (mean_demand as usize).max(standby.map_or(0, |(count, _)| count));
             state.target_count = match now < warm_until {
-                true => MIN_RESERVE_CONNECTIONS + mean_demand as usize,
+                true => MIN_RESERVE_CONNECTIONS + demand,
                 false => 0,
             };
             state.has_failed = false;

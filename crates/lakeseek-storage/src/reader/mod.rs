@@ -15,6 +15,7 @@ mod trace;
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -39,6 +40,10 @@ use crate::hedging::{HedgePlanner, LookupClass, LookupLoad, LookupPlan};
 use crate::http::{Download, NetworkProbe};
 use crate::object_url::ObjectUrl;
 use crate::{ReadUsage, Result, Storage, StorageError};
+
+/// The connection time of a lookup: three reads and their hedges, for 60 ms each.
+const STANDBY_CONNECTION_SECONDS: f64 = 0.36;
+const MAX_STANDBY_CONNECTION_COUNT: usize = 2_048;
 
 #[derive(Clone, Debug)]
 pub struct ReaderConfig {
@@ -92,6 +97,8 @@ struct ReaderState {
     in_flight_reads: InFlightReads,
     /// For the host of a recent read.
     network_probe: Mutex<Option<NetworkProbe>>,
+    /// The connections to reserve at the host of the next read, or 0.
+    standby_connection_count: AtomicUsize,
 }
 
 /// Starts the reads of one lookup.
@@ -115,6 +122,7 @@ impl RangeReader {
             latency_target: config.latency_target,
             in_flight_reads: InFlightReads::default(),
             network_probe: Mutex::default(),
+            standby_connection_count: 0.into(),
         }))
     }
 
@@ -240,6 +248,13 @@ impl RangeReader {
         self.0.network_probe.lock().take()
     }
 
+    /// Opens connections for `lookups_per_second` that are about to arrive, to the host of the next
+    /// read. Opened on demand, they would take 0.2 s, in which each waiting read is hedged too.
+    pub fn prepare_for_load(&self, lookups_per_second: f64) {
+        let count = (lookups_per_second * STANDBY_CONNECTION_SECONDS) as usize;
+        (self.0.standby_connection_count).store(count.min(MAX_STANDBY_CONNECTION_COUNT), Relaxed);
+    }
+
     fn compute_age(&self, options: &ReadOptions, now: Instant) -> Duration {
         // An answer beyond TCP's initial window takes a second round trip. Counting over an eighth of
         // the target would put it out of reach for a distant client.
@@ -274,6 +289,9 @@ impl ReadStarter {
         if let (Source::Http(object), 0) = (&source, trace_index) {
             let mut probe = state.network_probe.lock();
             probe.get_or_insert_with(|| object.create_network_probe());
+            if state.standby_connection_count.load(Relaxed) > 0 {
+                object.reserve_connections(state.standby_connection_count.swap(0, Relaxed));
+            }
         }
         let plan = state.planner.lock().plan_read(&self.plan, read.length());
         let usage = self

@@ -284,6 +284,27 @@ async fn accept_request(listener: &TcpListener) -> (TcpStream, usize) {
 }
 
 #[tokio::test]
+async fn connections_for_an_expected_load_are_open_before_it_arrives() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    let storage = Storage::new(StorageConfig::with_placeholder_keys(endpoint)).unwrap();
+    let reader = RangeReader::new(storage, ReaderConfig::default());
+    reader.prepare_for_load(100.0);
+    let plan = reader.plan_reads(&[build_request(URL, b"x", 0..1)]);
+    let _reads = reader.start_reads(plan, &build_options(), Duration::ZERO);
+    // The usual reserve is 32. A connection that the pool has closed does not count.
+    let wait_for_connections = async {
+        let mut sockets = Vec::new();
+        while sockets.len() < 64 {
+            sockets.push(listener.accept().await.unwrap().0);
+            sockets.retain(|socket| !matches!(socket.try_read(&mut [0; 1024]), Ok(0)));
+        }
+    };
+    let result = tokio::time::timeout(Duration::from_mins(1), wait_for_connections);
+    result.await.unwrap();
+}
+
+#[tokio::test]
 async fn a_stalled_body_is_continued_from_where_it_stopped() {
     const STALL_OFFSET: usize = 150_000;
     let content = generate_content(200_000);

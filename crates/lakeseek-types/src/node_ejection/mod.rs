@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::outliers::{
-    OutcomeCounts, OutlierDetector, compute_ejection_duration, compute_max_ejected_count,
+    INTERVAL, OutcomeCounts, OutlierDetector, compute_ejection_duration, compute_max_ejected_count,
     has_room_for_ejection, is_busier_than_peers,
 };
 
@@ -110,6 +110,11 @@ impl PeerSummary {
 
     fn compute_mean(&self, sum: f64) -> f64 {
         sum / self.report_count.max(1) as f64
+    }
+
+    /// Returns the mean for one peer.
+    pub fn get_lookups_per_second(&self) -> f64 {
+        self.compute_mean(self.counts.lookup_count as f64) / INTERVAL.as_secs_f64()
     }
 
     pub fn get_utilization(&self) -> f64 {
@@ -233,7 +238,7 @@ impl NodeEjection {
         }
         let has_waited = !is_busy || now >= self.last_healthy_time + BALANCING_PERIOD;
         self.recent_counts.get_miss_share() > SEVERE_MISS_SHARE
-            || has_waited && has_room_for_ejection(peer_percent, peers.node_count)
+            || has_waited && has_room_for_ejection(own_percent, peer_percent, peers.node_count)
     }
 }
 

@@ -1,5 +1,3 @@
-use crate::outliers::INTERVAL;
-
 use super::*;
 
 /// Nodes that each compare themselves with all others, by the reports of the previous interval.
@@ -124,6 +122,14 @@ fn peers_without_room_take_only_the_lookups_of_a_node_that_misses_most() {
         let ejected = cluster.run_seconds(5, 100, &[miss_count, 0, 0, 0]);
         assert_eq!(ejected.len(), expected_count, "{percent}% busy");
     }
+}
+
+#[test]
+fn a_node_that_some_clients_have_left_needs_room_only_for_its_remaining_lookups() {
+    let mut cluster = Simulation::new(4);
+    cluster.weights[1..].fill(10);
+    cluster.set_utilizations(&[25.0, 70.0, 70.0, 70.0]);
+    assert_eq!(cluster.run_seconds(1, 20, &[4, 0, 0, 0]), [0]);
 }
 
 #[test]

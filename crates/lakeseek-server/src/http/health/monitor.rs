@@ -218,6 +218,10 @@ impl HealthMonitor {
             .extend(silent_ids.map(|id| (*id, PeerFault::Silent)));
         self.peer_faults
             .retain(|id, _| peers.iter().any(|peer| peer.id == *id));
+        if !sample_lookups.is_empty() {
+            let engine = &self.api.load().engine;
+            engine.prepare_for_load(summary.get_lookups_per_second());
+        }
         for (lookup, step) in sample_lookups.into_iter().zip(0..MAX_SAMPLES_PER_INTERVAL) {
             // Together, they would queue behind each other.
             let delay = INTERVAL.mul_f64(step as f64 / MAX_SAMPLES_PER_INTERVAL as f64);
