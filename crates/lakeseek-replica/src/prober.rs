@@ -3,6 +3,7 @@
 use std::iter::successors;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
@@ -36,6 +37,8 @@ use crate::service::NodeResources;
 const DISK_HEDGE_DELAY: Duration = Duration::from_millis(4);
 /// How long replicas may take to reply before the index store is probed as well.
 const STORE_FALLBACK_DELAY: Duration = Duration::from_millis(200);
+/// The same while the replicas are unreachable. It lets their first reply end that state.
+const UNREACHABLE_FALLBACK_DELAY: Duration = Duration::from_millis(5);
 /// After this long without a reply, the index store is probed whatever the budget of hedges. It
 /// leaves the second replica time after the timeout of the first.
 const REPLICAS_TIMEOUT: Duration = Duration::from_millis(2500);
@@ -282,12 +285,19 @@ impl Prober {
                 result => Ok(result),
             }
         }));
-        let delay = attempt.choose_hedge_delay(STORE_FALLBACK_DELAY);
+        let are_unreachable = &self.round_trip.are_replicas_unreachable;
+        let delay = attempt.choose_hedge_delay(match are_unreachable.load(Relaxed) {
+            true => UNREACHABLE_FALLBACK_DELAY,
+            false => STORE_FALLBACK_DELAY,
+        });
         self.store_hedges.record_probe();
         let reply_count = self.round_trip.get_sample_count();
         let start_store_probe = |cause| {
             // Overloaded replicas still answer some probes. If none does, they are unreachable.
             let is_unreachable = self.round_trip.get_sample_count() == reply_count;
+            if is_unreachable && cause == HedgeCause::Delay && delay == STORE_FALLBACK_DELAY {
+                are_unreachable.store(true, Relaxed);
+            }
             from_store.take_if(|_| {
                 cause == HedgeCause::Failure || is_unreachable || self.store_hedges.try_spend()
             })

@@ -1,7 +1,7 @@
 //! Probes over RPC, with failover and hedging between a shard's replicas.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -119,12 +119,15 @@ impl ProbeResponse {
 pub(crate) struct RoundTripEstimate {
     microseconds: AtomicU64,
     sample_count: AtomicU64,
+    /// Set once no replica has answered any probe for `STORE_FALLBACK_DELAY`, until one does.
+    pub are_replicas_unreachable: AtomicBool,
 }
 
 impl RoundTripEstimate {
     /// Concurrent updates may overwrite each other, which only drops samples.
     fn record_sample(&self, round_trip: Duration) {
         self.sample_count.fetch_add(1, Ordering::Relaxed);
+        (self.are_replicas_unreachable).store(false, Ordering::Relaxed);
         let sample = round_trip.min(MAX_HEDGE_DELAY).as_micros() as u64;
         self.microseconds.store(
             (self.microseconds.load(Ordering::Relaxed) * 15 + sample) / 16,

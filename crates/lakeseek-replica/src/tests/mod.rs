@@ -14,10 +14,13 @@ use std::cell::Cell;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use lakeseek_index::ProbeOutput;
 use lakeseek_metadata::{IndexPaths, ShardManifest};
 use lakeseek_storage::Storage;
+use lakeseek_test_support::executor::ProcessState;
 use lakeseek_test_support::wait_until;
 use lakeseek_types::{OrderRange, Shard};
 
@@ -392,4 +395,34 @@ async fn concurrent_remote_probes_share_a_result_but_not_a_failure() {
     let results = futures::future::join_all(probes).await;
     assert_eq!(results.iter().flatten().count(), 9);
     assert_eq!(probe_count.get(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_first_probe_waits_for_unreachable_replicas() {
+    let mut leader = TestLeader::start(0).await;
+    let replica = leader.start_replica(1).await;
+    leader.publish_changes(&[ADD_SMALL_FILE]).await;
+    replica.check_local_probes(&leader.model).await;
+    let (node, model) = (&leader.node, &leader.model);
+    let (state, round_trip) = (node.load_state(model).await, &node.prober.round_trip);
+    let has_reached_replica = async || {
+        let reply_count = round_trip.get_sample_count();
+        node.check_probes(model).await;
+        round_trip.get_sample_count() > reply_count
+    };
+    wait_until("the replica answers", has_reached_replica).await;
+
+    replica.process.set_state(ProcessState::Paused);
+    node.prober.remote_cache.clear();
+    for key_index in 0..3 {
+        let (start, key) = (tokio::time::Instant::now(), create_key(key_index));
+        let hits = node.prober.probe(&state, &key, OrderRange::ALL).await;
+        assert!(!hits.unwrap().is_empty());
+        let has_waited = start.elapsed() >= Duration::from_millis(200);
+        assert_eq!(has_waited, key_index == 0);
+    }
+    node.check_probes(model).await;
+    replica.process.set_state(ProcessState::Running);
+    wait_until("the replica answers again", has_reached_replica).await;
+    assert!(!round_trip.are_replicas_unreachable.load(Relaxed));
 }
