@@ -36,3 +36,16 @@ Checking the deadline in the new tests led to another fault. A step that had del
 ## The sample of included values
 
 The estimate for `max_included_percent` read up to 16 footers inside the leader's loop, so a hanging read stopped the served generation. So did the estimate after a dropped column. Both now run as tasks that the loop awaits for a second at a time. The first costs a second diff of the build's first step. The test is `commits_are_served_while_the_sample_of_a_rebuild_hangs`.
+
+## A third review
+
+The pin did not start if the deletes hit only unfinished files, which [is fixed](unfinished-file-is-not-purged.md). `a_pin_ends_on_time_although_the_definition_of_its_rebuild_is_invalid` now shows that a pin cannot outlast its minute.
+
+The limit for a rebuild stays. With the default deadline it takes a file that needs 12 hours.
+
+| Option | Verdict |
+|---|---|
+| Let the served generation follow commits during a pin, until the deadline is near | It moves the limit from half of the deadline to about three quarters |
+| Double the pause, as for a first build | The rebuild ends, but every later delete waits, and for longer than 3 minutes |
+| Keep a batch whose files no later delete names | The other deltas need their purge meanwhile, and a delete by key names every file |
+| Tasks that resume inside a file, or that take later deletes before they store anything | Either is a fix. Both change the stored plan and the workers' calls, which were frozen for 0.4.0 |

@@ -70,3 +70,11 @@ Leases allow 1% between two clocks, and the docs asked operators to limit chrony
 ## Evidence
 
 The model has two nodes, two commits, one restore, two restarts and one long pause: 8.6 million states, 5.1 million with a rollback of the table, and 20.3 million with an indexer and two pauses. Each broken variant has a counterexample: a disk vouches, a held peer vouches, a peer does not reread, an earlier catalog read counts, no hold after a pause, no veto, no notice, a restarted indexer counts, proposals are not reported.
+
+## The hold as a state
+
+A hold was an optional start time and an optional gap, of which one combination was meaningless, and its rules were comparisons in three files. `Hold` now has three states: `AtStart`, `AfterGap` and `Released`. Its transitions and its four decisions are pure, and the models set the enum where they set the two fields.
+
+I left the watcher's suspension and the loading of its disk outside the enum. Both are independent of a hold, so one enum would have twelve states. The channel that announces a hold stays too, but no decision reads it.
+
+The behaviour did not change: all models pass, with a counterexample for each planted defect, and so do 1,000 further seeds of both random simulations.
