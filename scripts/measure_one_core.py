@@ -30,6 +30,11 @@ SCENARIOS = {
     "monthly": (f"monthly --row-group-size 32KiB {TABLE}", [250, 350]),
     "stock-window": ("stock-window --listeners 100000", [70, 100]),
     "delta": ("stock-window --delta-lake --listeners 100000", [70, 100]),
+    "yearly": ("yearly --listeners 100000", [500]),
+    "fanout-30": ("fanout-30 --listeners 100000", [150]),
+    "stock": ("stock --listeners 100000", [10]),
+    "unsorted": (f"unsorted {TABLE}", [1_400]),
+    "cold-s3": (f"main --profile cold-s3 {TABLE}", [1_400]),
     "ravel": (RAVEL, [1_500]),
     "ravel-2": (f"{RAVEL} --set row_groups_per_range=2", [1_500]),
 }
@@ -50,6 +55,7 @@ def run_scenario(arguments: argparse.Namespace, name: str, rate: int, cpus: list
         f"{name} {rate} {report['lookups_per_second']:.0f}",
         f"{report['p99_ms']:g} {100 - report['worst_minute_timely_percent']:.2f}",
         f"{report['cpu_microseconds_per_lookup']:.0f} {report['gets_per_lookup']:.2f}",
+        f"{report['index_percent_of_table']:.2f}",
     ]
     if report["faults"]:
         late_counts = [second["misses"] for second in report["seconds"]]
@@ -80,7 +86,7 @@ def main() -> None:
 
     names = [name for name in SCENARIOS if name not in arguments.skip]
     runs = [(name, rate) for name in names for rate in SCENARIOS[name][1]]
-    print("scenario offered answered p99_ms late_% cpu_us gets [late per pause]")
+    print("scenario offered answered p99_ms late_% cpu_us gets index_% [late per pause]")
     with ThreadPoolExecutor(free_cpus.qsize()) as executor:
         for line in executor.map(run_on_free_cpus, runs):
             print(line, flush=True)
