@@ -41,11 +41,13 @@ def compute_timely_percent(seconds):
 
 
 def run_job(job, cpus, arguments):
-    plan, client, *options = job.split(":")
-    command = [arguments.binary, "bench", "main", "--tls", "--listeners", "200000", "--json"]
-    command += ["--fault-plan", plan, "--client", client, "--rate", str(arguments.rate)]
-    command += ["--duration", arguments.duration, "--data-dir", arguments.data_dir, *options]
-    command += ["--zones", "3"] if plan == "zone-outage" else []
+    plan, client, *overrides = job.split(":")
+    options = {"fault-plan": plan, "client": client, "rate": arguments.rate, "listeners": 200_000}
+    options |= {"duration": arguments.duration, "data-dir": arguments.data_dir}
+    options |= {"zones": 3} if plan == "zone-outage" else {}
+    options |= dict(override.split("=") for override in overrides)
+    command = [arguments.binary, "bench", "main", "--tls", "--json"]
+    command += [text for name, value in options.items() for text in (f"--{name}", str(value))]
     if client == "rust" and plan in NODE_PLANS:
         command.remove("--json")
         command[:0] = [sys.executable, Path(__file__).with_name("measure_python_client.py")]
@@ -86,7 +88,7 @@ def run_job(job, cpus, arguments):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary")
-    parser.add_argument("jobs", nargs="*", default=DEFAULT_JOBS, metavar="PLAN:CLIENT[:OPTION]")
+    parser.add_argument("jobs", nargs="*", default=DEFAULT_JOBS, metavar="PLAN:CLIENT[:NAME=VALUE]")
     parser.add_argument("--data-dir", required=True, help="has the base files of an earlier run")
     parser.add_argument("--rate", type=int, default=4_000)
     parser.add_argument("--duration", default="60s")

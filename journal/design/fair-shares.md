@@ -44,6 +44,8 @@ A lookup that finds its file gone now waits for a later version. It gives up its
 
 What is refused is the time by which the poll, the scan and the 2.1 s of the publication exceed the timeout. No setting bounds that: these three cores take 17 s to scan the default table of `main`, and a lookup cannot be answered from files that no version has indexed. A table must keep its old files for longer than its largest rewrite takes to index.
 
+Two changes followed. A leader whose own lookup finds a file missing now polls the catalog at once, which saves half of `poll_interval` on average (computed). Other nodes do not tell it, because any leader that serves meets such a file within milliseconds of a large rewrite. And the waiting lookups are [no longer answered last](index-store-outage.md#the-oldest-lookups-were-answered-last). Answering them from the pending version would save 2.1 s, but another node could still answer from the older one afterwards. [faults-at-peak.md](../measurements/faults-at-peak.md) has the result.
+
 ## The share of late lookups
 
 `late_percent` is the constraint of the [miss price](hedging.md).

@@ -66,6 +66,19 @@ These are single alternating runs of debug builds with `--listeners 30000`, on a
 
 What is left is the timeout. Leases last 0.8-1.8 s into the outage, and the hold after it took 48-140 ms. So the lookups of about the next second wait over 5 s, which is 5-15% of the 10 s (computed). A caller whose `timeout_ms` is 8,000 outlasts that wait.
 
+### The oldest lookups were answered last
+
+That computation was too kind: lookups of 2.5 s were refused, not of one, and most as `overloaded` (measured, 2,400/s). Those that had waited on the node got only spare capacity. Each that ended freed a connection for one from the client's queue, which the node took for new. So the oldest waited for the whole backlog, whatever their timeout.
+
+| Option | Outcome |
+|---|---|
+| Waiting lookups always go first | Not built. New lookups then wait for seconds, and are refused at half of their timeout |
+| They go first in the last second of their timeout | 14 of 32,000 lookups timed out in the client, with a `timeout_ms` of 8,000 (measured, one run) |
+| **In the last 2 s** | Chosen |
+| A default timeout of 10 s | Not built. It would meet the letter of the target, but every other hang would hold its caller twice as long, and an answer after 6 s is of no use to most. A caller that prefers it sets `timeout_ms` |
+
+[faults-at-peak.md](../measurements/faults-at-peak.md) has the result.
+
 From 9.5 s into an outage, 184 of 200 lookups on three nodes were refused within 60 ms, with a median of 6 ms (measured). The others were the one lookup at a time that waits.
 
 The store's client repeats a failed read five times, so confirmations multiplied the requests to a throttled prefix. They now pause for 30 ms after a failure. With [voters](voters.md), a cluster on S3 rarely makes them.

@@ -104,6 +104,16 @@ The Python client tolerated 15% misses, because it added one miss to its peers' 
 
 **Remote probes.** On 15 machines, late lookups spent 15 ms in their probe. A substitute asked the replica in its zone first, which is the node that the client had just avoided. It now ranks replicas by their recent latency. The gain is not measured.
 
+## Room that was counted twice
+
+Under packet loss, the Python client had 97.4% beside a Rust client that had left the node within a second (measured, one run). The Rust client's lookups had raised the peers from 52% to about 68%. By the rule for room, a further node's load did not fit, so neither the Python client nor the node ejected it, and balancing even preferred the idle node. The rule now adds the node's own utilization, if that is lower than the peers'.
+
+In nine simulated runs near saturation, eight are unchanged. The ninth, unequal machines at 650/s, has one ejection more and 4.2% late in place of 3.1%.
+
+## Probes of a node that is cut off
+
+The late lookups of a cut-off leader spent 180-230 ms in their probe (measured), of which 200 ms were the wait for replicas before each probe of the store. Once no replica has answered any probe for that long, the wait is now 5 ms, until one does. That makes lookups timely only if the store probe finds its blocks cached, as with the small index of `main`; a large index gains the 200 ms. A faster takeover would remove the node about a second earlier (computed), and was not built.
+
 ## Measured again
 
 Three runs of `tests/measure_faults.py` at `c9781554`, over TLS, with faults of 14-20 s. Cells are the percentage within 60 ms from 2 s after the fault began. No answer was wrong.

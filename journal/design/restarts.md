@@ -21,6 +21,18 @@ An old node was ready after 2 s, when it had no store connections and no client 
 
 A restart of one node takes 6 s instead of 2. If the peers are idle, steps 2 and 3 are skipped. Their gains were not measured one by one. Waiting for the node's own rate to reach its peers' was rejected: behind a load balancer, that rate is 0 until `/ready` succeeds.
 
+## The first second behind a load balancer
+
+The round-robin client still had 4-9% late in one second of each restart. The nodes' stage timings put all of it on the node that had just returned: a fifth of its lookups, with reads of 80-125 ms (measured, eight returns). It opened 260-420 store connections in that second, where 25 are usual. The 80 copies a second of the warm-up need about 50, and a load balancer has no slow start. A read that waits for a connection also looks slow, so the node sent more hedges than reads.
+
+| Option | Outcome |
+|---|---|
+| Copy the peers' whole rate during the warm-up | Not built. It needs another RPC message, and the pool would shrink again before a slow load balancer adds the node |
+| Scale the pool's own demand by the ratio of the rates | Not built. The demand of 80 lookups a second is too noisy |
+| **Reserve 0.36 connections for each lookup a second of a peer, for 40 s** | Chosen. It covers three reads and their hedges for 60 ms. An ejected node does the same |
+
+**Wrong guess:** that the drain or the clients' handshakes made those seconds. [faults-at-peak.md](../measurements/faults-at-peak.md) has the result.
+
 ## Draining
 
 A load balancer takes 1-2 s to remove a node, and the listener closed after 0.5 s. The refused connections then all went to the next node in the rotation. Until then, `Connection: close` cost a TLS handshake for each lookup. A node now drains while lookups arrive, for up to 3 s more, and keeps a new connection for 0.4 s. Older ones still close, because that is what moves callers behind a layer 4 balancer.
