@@ -21,6 +21,8 @@ So the machine was mostly idle after the first ten minutes, and oversubscribed b
 | Simulations, model checks and Clippy under `SCHED_IDLE` | No time. Tests with real timeouts no longer compete with them | Chosen. `nice` alone means 10, which is the priority of a node's indexing threads |
 | `measure_*` functions are skipped | Rust tests took 8-12 minutes with them | Chosen. They use `cfg(test)` hooks and the simulation's modules, so they stay ignored tests, and are not examples. Their assertions on 240 nodes no longer run in CI; those on 6 to 48 nodes do |
 | The previous release is built first, and its tests start during the defective node's build | The duration of that build, on the second longest path | Chosen |
+| nextest reads a list of the built binaries | In the first full run, the simulations waited for over 8 minutes for Cargo's lock, which the previous release's build held | Chosen |
+| The previous release is built in the system's temporary directory | With a cache below the repository, Cargo merged both `.cargo/config.toml` files, and the doubled `rustflags` made it compile every dependency again | Chosen |
 | Timed purges on virtual time | 8 tests, 3.6 worker-minutes, or 8 s of the run | Chosen for reliability, not for time |
 | Port all rollback and repair tests | The mean test takes 6 s, mostly to start a node and await a lease. A hundred more ports would save 20 s | Rejected |
 | A file of recorded durations | The longest test takes 5 minutes, and the marker `long` already starts it first | Rejected |

@@ -30,7 +30,8 @@ def needs_previous_release(test: Callable[..., None]) -> Callable[..., None]:
 
 def build_previous_release() -> None:
     PREVIOUS_BINARY.parent.mkdir(parents=True, exist_ok=True)
-    with tempfile.TemporaryDirectory(dir=PREVIOUS_BINARY.parent) as directory:
+    # Below the repository, Cargo would apply `rustflags` twice, and compile all dependencies again.
+    with tempfile.TemporaryDirectory() as directory:
         archive = subprocess.check_output(["git", "archive", PREVIOUS_COMMIT], cwd=REPOSITORY)
         subprocess.run(["tar", "-x"], input=archive, cwd=directory, check=True)
         # An example enables the features of the tests, so their compiled dependencies are reused.
@@ -39,7 +40,10 @@ def build_previous_release() -> None:
         command += ["--config", f"build.build-dir='{REPOSITORY}/target'"]
         command += ["--config", "profile.dev.opt-level=0", "--config", "build.incremental=false"]
         subprocess.run(command, cwd=directory, check=True)
-        shutil.move(Path(directory, "target/debug/lakeseek"), PREVIOUS_BINARY)
+        # An interrupted copy must not be taken for the binary.
+        partial_path = PREVIOUS_BINARY.with_suffix(".partial")
+        shutil.copy2(Path(directory, "target/debug/lakeseek"), partial_path)
+        partial_path.rename(PREVIOUS_BINARY)
 
 
 if __name__ == "__main__" and not PREVIOUS_BINARY.exists():
