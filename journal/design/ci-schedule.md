@@ -34,6 +34,10 @@ So the machine was mostly idle after the first ten minutes, and oversubscribed b
 
 At a load average of 100 to 250, 8 of the 2,081 tests failed: seven runs of the history checker, on its bounds of lag and refusals, and one wait of 120 s for a step that needs 20-30 s of CPU time. The nodes' logs showed that the test's proxies to the store did not answer within 3 s. Their messages named only these bounds; the recordings were not kept. All eight passed unchanged at a load of 17 to 30. Their bounds are promises, and need CPU time, so the fix is the priority above and no wider bound.
 
+A first full run with 28 workers, beside other builds at a load of up to 290, took 14 minutes for pytest and had 13 such failures. The recordings of the nine histories were checked again: they broke only the bounds of lag and refusals.
+
+**A mistake:** I had marked five more tests as `long` because they were slow under load. They need 45-65 s of CPU time each, some on several threads, and so started together with all runs of the history checker. Without the marker, the first minutes need about 24 cores instead of 33 (estimated). `long` is for tests that wait.
+
 ## Ported tests
 
 On real processes these used a deadline of 8 s and allowed 32 s, of which the overloaded run needed up to 30.6. In `tests/purging.rs` of the indexer they use a deadline of 64 s or 128 s, allow only that, and take a second each. They pass on seeds 0 to 40. Each failed once its mechanism was disabled:

@@ -61,7 +61,6 @@ def test_the_java_client_returns_the_rows(tmp_path, expected_row_count):
 
 
 @pytest.mark.skipif(not all(map(shutil.which, ["java", "go"])), reason="needs Java and Go")
-@pytest.mark.long
 def test_the_go_client_returns_the_rows(tmp_path, expected_row_count, monkeypatch):
     monkeypatch.setenv("GOPROXY", "off")
     generate_client(tmp_path, "go")

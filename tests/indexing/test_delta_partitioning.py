@@ -23,7 +23,6 @@ def get_partitioned_bytes(node: Node) -> float:
 
 
 @pytest.mark.parametrize("killed_index", [0, 1], ids=["leader", "worker"])
-@pytest.mark.long
 def test_a_crash_during_partitioning_neither_loses_nor_duplicates_rows(
     killed_index: int, optimized_lake: OptimizedLake, start_cluster: StartCluster
 ) -> None:

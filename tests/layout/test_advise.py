@@ -47,7 +47,6 @@ def start_timed_cluster(lake: Lake, emulator: Emulator, start_cluster: StartClus
 
 
 @pytest.mark.parametrize(("listener_count", "is_one_row_group"), [(1_000, True), (30_000, False)])
-@pytest.mark.long
 def test_an_ordinary_writer_gives_the_predicted_reads(
     lake: Lake,
     emulator: Emulator,
@@ -122,7 +121,6 @@ def test_optimize_gives_the_reads_predicted_from_one_bucket(
 
 
 @pytest.mark.parametrize("options", [["--row-group-size", f"{kib}KiB"] for kib in (112, 48)])
-@pytest.mark.long
 def test_the_shared_command_gives_the_predicted_reads_and_row_groups(
     lake: Lake, start_cluster: StartCluster, options: list[str]
 ) -> None:

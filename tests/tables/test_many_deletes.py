@@ -56,7 +56,6 @@ def test_deletes_on_another_column_are_matched_against_all_files_in_bounded_memo
 
 
 @pytest.mark.parametrize("is_backfill", [False, True])
-@pytest.mark.long
 def test_one_unreadable_delete_of_many_files_blocks_nothing(is_backfill, local_lake, start_cluster):
     table = local_lake.create_table(schema=TAGGED_ROWS.schema)
     files = [write_file(table, add_field_ids(table, TAGGED_ROWS.slice(key, 1))) for key in range(3)]
