@@ -110,6 +110,14 @@ impl Weighter<PartKey, RemoteSegment> for PartWeighter {
     }
 }
 
+/// Returns where [`SegmentFetcher::fetch_suffix`] starts to read for `offset`.
+pub(crate) fn choose_suffix_offset(info: &SegmentInfo, offset: u64) -> u64 {
+    match info.size_bytes <= SMALL_SEGMENT_BYTES {
+        true => 0,
+        false => offset,
+    }
+}
+
 /// Fetches and caches verified parts of segments. Each runtime has its own fetcher.
 pub struct SegmentFetcher {
     pub storage: Storage,
@@ -158,11 +166,7 @@ impl SegmentFetcher {
         info: &SegmentInfo,
         offset: u64,
     ) -> Result<RemoteSegment> {
-        let suffix_offset = if info.size_bytes <= SMALL_SEGMENT_BYTES {
-            0
-        } else {
-            offset
-        };
+        let suffix_offset = choose_suffix_offset(info, offset);
         let read = retry_corrupt_read(|| async {
             let range = suffix_offset..info.size_bytes;
             let suffix = read_segment_range(&self.get_storage(url), url, info, range).await?;

@@ -13,13 +13,16 @@ use lakeseek_types::{Key, Shard, Version};
 use tokio::task::spawn_blocking;
 
 use crate::error::{ProbeError, ReplicaError, Result, retry_corrupt_read};
-use crate::fetcher::{SegmentFetcher, read_segment_range};
+use crate::fetcher::{SegmentFetcher, choose_suffix_offset, read_segment_range};
 use crate::manifest::ShardStore;
 use crate::prober::Prober;
 
 const PART_BYTES: u64 = 1 << 20;
 const PART_CONCURRENCY: usize = 8;
-const SEGMENT_CONCURRENCY: usize = 8;
+/// Merges keep a replaced version or segment readable only for `retirement_delay`, and some shard of a
+/// large cluster always merges. So all manifests, and then all small segments, must be read that soon.
+const SEGMENT_CONCURRENCY: usize = 128;
+const MIN_BATCH_BYTES: u64 = 8 << 20;
 
 /// A segment, with the indexes of the shards whose records are valid in it. `None` is all.
 type SegmentScope = (SegmentRef, Option<HashSet<u32>>);
@@ -76,9 +79,16 @@ impl Prober {
             let to_part = move |part| Result::<_>::Ok((remote.clone(), shards.clone(), part));
             Result::<_>::Ok(stream::iter(parts).map(to_part))
         };
-        let parts = stream::iter(scopes)
-            .map(open_segment)
-            .buffered(SEGMENT_CONCURRENCY)
+        // A whole batch is read before its records are added, which can take seconds.
+        let open_batch = async |batch: Vec<SegmentScope>| {
+            let segments = stream::iter(batch).map(&open_segment);
+            let segments = segments.buffer_unordered(SEGMENT_CONCURRENCY).boxed();
+            Result::<_>::Ok(stream::iter(segments.try_collect::<Vec<_>>().await?).flatten())
+        };
+        // The rows that `max_bytes` is for are loaded only afterwards.
+        let max_batch_bytes = MIN_BATCH_BYTES.max(inventory.get_max_bytes() / 2);
+        let parts = stream::iter(split_into_batches(scopes, max_batch_bytes))
+            .then(open_batch)
             .try_flatten()
             .map_ok(|(remote, shards, (blocks, range))| async move {
                 let read = retry_corrupt_read(|| async {
@@ -150,7 +160,7 @@ impl Prober {
         let shards = stream::iter(Shard::list_all(state.manifest.shard_bits));
         let mut lists = shards
             .map(list_segments)
-            .buffered(SEGMENT_CONCURRENCY)
+            .buffer_unordered(SEGMENT_CONCURRENCY)
             .boxed();
         let mut scopes = BTreeMap::<_, SegmentScope>::new();
         while let Some((shard, segments)) = lists.try_next().await? {
@@ -163,4 +173,24 @@ impl Prober {
         }
         Ok(scopes.into_values().collect())
     }
+}
+
+/// Groups `scopes` so that the suffixes of a batch take about `max_batch_bytes`. Small segments come
+/// first, because merges replace them most often.
+fn split_into_batches(
+    mut scopes: Vec<SegmentScope>,
+    max_batch_bytes: u64,
+) -> Vec<Vec<SegmentScope>> {
+    scopes.sort_by_key(|(segment, _)| segment.info.size_bytes);
+    let (mut batches, mut batch_bytes) = (vec![Vec::new()], 0);
+    for scope in scopes {
+        if batch_bytes >= max_batch_bytes {
+            batches.push(Vec::new());
+            batch_bytes = 0;
+        }
+        let info = &scope.0.info;
+        batch_bytes += info.size_bytes - choose_suffix_offset(info, info.file_table_offset);
+        batches.last_mut().expect("it is not empty").push(scope);
+    }
+    batches
 }

@@ -81,6 +81,10 @@ impl RowInventory {
         }
     }
 
+    pub fn get_max_bytes(&self) -> u64 {
+        self.max_bytes
+    }
+
     /// Adds the records of the key blocks `blocks` whose keys satisfy `is_selected`. The segments of
     /// each key must hold every delta of interest exactly once.
     pub fn add_blocks(

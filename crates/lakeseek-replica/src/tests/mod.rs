@@ -9,6 +9,7 @@ mod preload;
 mod purging;
 mod repair;
 mod requests;
+mod resident;
 
 use std::cell::Cell;
 use std::fs;
