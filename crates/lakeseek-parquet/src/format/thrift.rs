@@ -75,17 +75,18 @@ impl<'a> ByteReader<'a> {
         Ok((length, header & 0x0f))
     }
 
+    #[inline(always)]
     pub fn read_binary(&mut self) -> Result<&'a [u8]> {
         let length = self.read_count()?;
         self.read_bytes(length)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn skip_field(&mut self, field_type: u8) -> Result<()> {
         self.skip_nested_field(field_type, 0)
     }
 
-    #[inline]
+    #[inline(always)]
     fn skip_nested_field(&mut self, field_type: u8, depth: u32) -> Result<()> {
         match field_type {
             // A boolean field's value is its type.
@@ -94,18 +95,26 @@ impl<'a> ByteReader<'a> {
         }
     }
 
-    /// Consumes at least one byte, so that the input's length bounds every loop.
+    /// Consumes at least one byte, so that the input's length bounds every loop. Nearly all of a
+    /// footer's values are integers and strings, which take less time than a call.
+    #[inline(always)]
     fn skip_value(&mut self, value_type: u8, depth: u32) -> Result<()> {
+        match value_type {
+            I16 | I32 | I64 => self.read_varint().map(drop),
+            BINARY => self.read_binary().map(drop),
+            _ => self.skip_other_value(value_type, depth),
+        }
+    }
+
+    fn skip_other_value(&mut self, value_type: u8, depth: u32) -> Result<()> {
         ensure_valid!(
             depth < MAX_DEPTH,
             "Thrift nesting exceeds {MAX_DEPTH} levels"
         );
         match value_type {
             TRUE | FALSE | BYTE => self.read_byte().map(drop),
-            I16 | I32 | I64 => self.read_varint().map(drop),
             DOUBLE => self.read_bytes(8).map(drop),
             UUID => self.read_bytes(16).map(drop),
-            BINARY => self.read_binary().map(drop),
             LIST | SET => {
                 let (length, element_type) = self.read_list_header()?;
                 (0..length).try_for_each(|_| self.skip_value(element_type, depth + 1))
