@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use lakeseek_metadata::{ConfiguredDefinition, SourceWatcher, VersionLog, VersionManifest};
+use lakeseek_runtime::box_future;
 use lakeseek_source::table::CredentialCheck;
 use lakeseek_types::OrderType;
 use tokio::sync::OnceCell;
@@ -78,7 +79,7 @@ impl IndexBinding {
         if !definition.configured.has_same_source(&self.configured)
             || self.source.has_other_resolution()
         {
-            Box::pin(self.source.check_version(manifest))
+            box_future(|| self.source.check_version(manifest))
                 .await
                 .map_err(|error| ErrorCode::NotReady.with_message(error))?;
         }
@@ -90,7 +91,7 @@ impl IndexBinding {
         let Some(name) = &self.configured.order_column else {
             return Ok(OrderSetting::Other { field_id: None });
         };
-        match Box::pin(self.resolve_order_column(name, manifest)).await {
+        match box_future(|| self.resolve_order_column(name, manifest)).await {
             Ok(field_id) => Ok(OrderSetting::Other {
                 field_id: Some(field_id),
             }),

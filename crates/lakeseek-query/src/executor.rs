@@ -7,6 +7,7 @@ use arc_swap::ArcSwap;
 use lakeseek_cluster::{BootTime, ClusterError, HeadWatcher};
 use lakeseek_metadata::{VersionLog, VersionState, find_read_usage};
 use lakeseek_replica::Prober;
+use lakeseek_runtime::box_future;
 use lakeseek_storage::{ReadPurpose, ReadUsage};
 use lakeseek_types::Version;
 
@@ -92,7 +93,7 @@ impl IndexService {
     pub(crate) async fn load_state(&self, version: Version) -> Result<Arc<VersionState>> {
         match self.versions.get_cached(version) {
             Some(state) => Ok(state),
-            None => Box::pin(self.prober.load_version(version))
+            None => box_future(|| self.prober.load_version(version))
                 .await
                 .map_err(|error| ErrorCode::IndexUnavailable.with_message(error)),
         }
@@ -186,10 +187,10 @@ impl IndexService {
             // Included values are compared with the cursor when they are read.
             if lookup.plan.included_sources.is_none() && !lookup.histories[0].matches_cursor(cursor)
             {
-                Box::pin(continuation.check_unchanged_rows(state)).await?;
+                box_future(|| continuation.check_unchanged_rows(state)).await?;
             }
             if lookup.plan.definition.included_columns.is_some() {
-                Box::pin(continuation.check_later_rows()).await?;
+                box_future(|| continuation.check_later_rows()).await?;
             }
         }
         Ok(Arc::new(lookup))
@@ -210,10 +211,10 @@ impl IndexService {
                 Outcome::Computed(execute_rows(reader, &lookup).await?)
             }
             (None, Operation::Aggregate) => {
-                Outcome::Computed(Box::pin(execute_aggregate(reader, &lookup)).await?)
+                Outcome::Computed(box_future(|| execute_aggregate(reader, &lookup)).await?)
             }
             (None, Operation::Summary) => {
-                Outcome::Computed(Box::pin(execute_summary(reader, &lookup)).await?)
+                Outcome::Computed(box_future(|| execute_summary(reader, &lookup)).await?)
             }
         };
         query.timeline.end_stage(Stage::Decode);

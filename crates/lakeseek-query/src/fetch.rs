@@ -14,6 +14,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use lakeseek_runtime::box_future;
 use lakeseek_storage::{LookupClass, PendingReads, RangeReader, ReadPlan};
 use lakeseek_types::ProbeHit;
 use parking_lot::Mutex;
@@ -441,7 +442,7 @@ impl Fetcher {
             let _memory = memory;
             work()
         });
-        Box::pin(query.limit_to_deadline(ErrorCode::Timeout, "decoding", result)).await
+        box_future(|| query.limit_to_deadline(ErrorCode::Timeout, "decoding", result)).await
     }
 }
 

@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use lakeseek_index::{ProbeOutput, ProbeTarget};
 use lakeseek_metadata::VersionState;
+use lakeseek_runtime::box_future;
 use lakeseek_types::{Key, OrderBounds, OrderRange, ProbeHit};
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -241,7 +242,7 @@ impl IndexReader<'_> {
         };
         let mut small_outputs = Vec::new().into_iter();
         if keys.len() > 1 {
-            small_outputs = Box::pin(self.probe_small_keys(scope, &keys))
+            small_outputs = box_future(|| self.probe_small_keys(scope, &keys))
                 .await?
                 .into_iter();
         }
@@ -263,8 +264,8 @@ impl IndexReader<'_> {
                 && HashKind::Rows.hash_history(state, &key, &probed.output) != cursor.history_hash
             {
                 let target = ProbeTarget::ENTRIES;
-                let probe = self.probe_key(ProbeScope { target, ..scope }, &key, held_bytes);
-                probed = Box::pin(probe).await?;
+                let probe = || self.probe_key(ProbeScope { target, ..scope }, &key, held_bytes);
+                probed = box_future(probe).await?;
             }
             if !request.reads_values && (is_positional || !probed.output.blocks.is_empty()) {
                 held_bytes += probed.memory.get_byte_count();
@@ -282,8 +283,8 @@ impl IndexReader<'_> {
             self.query.memory.check_entry_size(held_bytes, 0)?;
         }
         if !block_only_keys.is_empty() {
-            let resolution = self.resolve_block_only_keys(request, block_only_keys, held_bytes);
-            for (index, history) in Box::pin(resolution).await? {
+            let resolve = || self.resolve_block_only_keys(request, block_only_keys, held_bytes);
+            for (index, history) in box_future(resolve).await? {
                 histories.insert(index, history);
             }
             held_bytes = histories.iter().map(KeyHistory::count_held_bytes).sum();
@@ -329,6 +330,6 @@ impl IndexReader<'_> {
             return build(request.state);
         }
         let state = request.state.clone();
-        Box::pin(self.run_computation(priority, move || build(&state))).await
+        box_future(|| self.run_computation(priority, move || build(&state))).await
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use bytesize::ByteSize;
-use lakeseek_runtime::{MemoryBudget, Reservation};
+use lakeseek_runtime::{MemoryBudget, Reservation, box_future};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -290,7 +290,7 @@ impl LookupMemory {
     ) -> Result<Reservation> {
         let max_bytes = self.get_max_awaited_bytes();
         if round.count_total_bytes() > max_bytes {
-            return Box::pin(self.reserve_oversized_round(round, max_wait)).await;
+            return box_future(|| self.reserve_oversized_round(round, max_wait)).await;
         }
         let row_bytes = round.row_bytes.max(kept_bytes);
         let total_bytes = RoundSize { row_bytes, ..round }.count_total_bytes();

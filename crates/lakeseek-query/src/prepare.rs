@@ -7,6 +7,7 @@ use arrow::array::RecordBatch;
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::SchemaRef;
 use lakeseek_metadata::{VersionManifest, VersionState};
+use lakeseek_runtime::box_future;
 use lakeseek_source::FieldType;
 use lakeseek_types::OrderRange;
 use tokio::time::Instant;
@@ -155,7 +156,7 @@ impl PreparedLookup {
             return Err(ErrorCode::IndexUnavailable.with_message(cause));
         }
         if state.needs_inspection() {
-            Box::pin(wait_for_inspection(query, state)).await?;
+            box_future(|| wait_for_inspection(query, state)).await?;
         }
         let history_request = HistoryRequest {
             state,

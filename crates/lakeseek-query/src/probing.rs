@@ -11,6 +11,7 @@ use futures::future::try_join_all;
 use lakeseek_index::{ProbeOutput, ProbeTarget};
 use lakeseek_metadata::VersionState;
 use lakeseek_replica::{MAX_INLINE_PROBE_BYTES, ProbeAttempt, ProbeError, ProbeMemory, Prober};
+use lakeseek_runtime::box_future;
 use lakeseek_types::{Key, OrderRange};
 use tokio::time::Instant;
 
@@ -74,7 +75,7 @@ impl IndexReader<'_> {
         let memory = ProbeMemory::from_inline_bytes(MAX_INLINE_PROBE_BYTES);
         match self.attempt_probe(scope, key, &memory).await {
             Err(ProbeError::ExceedsMemory { required_bytes }) => {
-                Box::pin(self.probe_large_key(scope, key, required_bytes, held_bytes)).await
+                box_future(|| self.probe_large_key(scope, key, required_bytes, held_bytes)).await
             }
             result => self.hold_output(result?, HeldMemory::default()),
         }
@@ -139,7 +140,7 @@ impl IndexReader<'_> {
         let attempt = ProbeAttempt::new(scope.state, key, scope.range, scope.target, memory);
         match self.options.bypasses_replicas {
             false => self.prober.run_attempt(attempt).await,
-            true => Box::pin(self.prober.probe_current_manifest(attempt)).await,
+            true => box_future(|| self.prober.probe_current_manifest(attempt)).await,
         }
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use lakeseek_cluster::BootTime;
+use lakeseek_runtime::box_future;
 use lakeseek_storage::{ReadOptions, ReadTrace, ReadUsage};
 use lakeseek_types::wire::{KeyText, LookupRequest};
 use lakeseek_types::{KeyCodec, KeyType, PerKeyPart};
@@ -253,7 +254,7 @@ impl Query {
         if let Some(result) = futures::future::poll_immediate(&mut future).await {
             return result;
         }
-        Box::pin(tokio::time::timeout_at(self.deadline, future))
+        box_future(|| tokio::time::timeout_at(self.deadline, future))
             .await
             .unwrap_or_else(|_| Err(self.build_timeout_error(code, activity)))
     }

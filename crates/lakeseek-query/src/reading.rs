@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use lakeseek_runtime::box_future;
 use lakeseek_types::Location;
 use tokio::time::Instant;
 
@@ -36,12 +37,12 @@ impl IndexReader<'_> {
         mut consume: impl FnMut(usize, RecordBatch) -> Result<()>,
     ) -> Result<FetchReport> {
         if lookup.plan.included_sources.is_some() {
-            return Box::pin(self.read_values(lookup, consume)).await;
+            return box_future(|| self.read_values(lookup, consume)).await;
         }
         let (covered, fetcher) = (lookup.take_covered_hits(&mut hits), &self.engine.fetcher);
         let needs_parts = hits.len() >= MIN_RESERVED_ENTRY_COUNT || has_stub(lookup, &hits);
         let mut report = match needs_parts || may_share_pages(lookup, &hits) {
-            true => Box::pin(self.fetch_many_entries(lookup, hits, &mut consume)).await?,
+            true => box_future(|| self.fetch_many_entries(lookup, hits, &mut consume)).await?,
             false => fetcher.fetch_rows(self, lookup, hits, &mut consume).await?,
         };
         // Covered rows are usually the latest, so this order saves a sort.

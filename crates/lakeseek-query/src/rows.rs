@@ -5,6 +5,7 @@ use std::sync::Arc;
 use arrow::array::{RecordBatch, UInt32Array};
 use arrow::compute::{concat_batches, take_record_batch};
 use futures::FutureExt;
+use lakeseek_runtime::box_future;
 
 use crate::error::Result;
 use crate::fetch::{FetchReport, HitIndex};
@@ -50,9 +51,8 @@ pub(crate) async fn execute_rows(
     }
     let mut report = read_round(reader, lookup, hits, &mut key_rows).await?;
     if key_rows.iter().any(KeyRows::has_unread_entries) {
-        key_rows = complete_searches(reader, lookup, key_rows, &mut report)
-            .boxed()
-            .await?;
+        key_rows =
+            box_future(|| complete_searches(reader, lookup, key_rows, &mut report).boxed()).await?;
     }
 
     (report.priority).include_join(count_joined_rows(lookup, &key_rows));
@@ -193,7 +193,7 @@ async fn build_next_cursor(
             .is_some_and(|digest| digest.needs_page_sum)
     {
         let page = lookup.page.to_page_range(last_value);
-        page_sum = Box::pin(reader.digest_values(&lookup.plan, history, page)).await?;
+        page_sum = box_future(|| reader.digest_values(&lookup.plan, history, page)).await?;
     }
     Ok(history.build_cursor(lookup, last_value, page_sum))
 }

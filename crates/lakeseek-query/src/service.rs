@@ -7,6 +7,7 @@ use chrono::DateTime;
 use futures::FutureExt;
 use lakeseek_cluster::{BootTime, Phase, VersionChoice};
 use lakeseek_metadata::{ConfiguredDefinition, VersionState};
+use lakeseek_runtime::box_future;
 use lakeseek_types::Version;
 use lakeseek_types::wire::{ACCESS_REVOKED, READ_RESTRICTED, SnapshotInfo};
 use tokio::time::timeout_at;
@@ -30,22 +31,24 @@ impl IndexService {
         let admission = &engine.fetcher.admission;
         let mut is_late = false;
         if self.head.get_phase() != Phase::Serving {
-            Box::pin(self.wait_until_serving(query)).await?;
+            box_future(|| self.wait_until_serving(query)).await?;
             is_late = query.arrival.elapsed() > engine.settings.reader.latency_target;
         }
         let mut min_version = query.request.min_version;
         if let Some(snapshot_id) = query.request.min_snapshot_id {
-            let version = Box::pin(self.wait_for_snapshot(query, snapshot_id)).await?;
+            let version = box_future(|| self.wait_for_snapshot(query, snapshot_id)).await?;
             min_version = min_version.max(Some(version));
         }
         if let Some(min_version) = min_version {
-            Box::pin(self.wait_for_version(query, min_version)).await?;
+            box_future(|| self.wait_for_version(query, min_version)).await?;
         }
         let flow = self.get_flow(query);
         let permit = if is_late {
             let wait = admission.admit_late_lookup(flow, query.deadline).map(Ok);
-            Box::pin(query.limit_to_deadline(ErrorCode::Overloaded, "waiting behind others", wait))
-                .await?
+            box_future(|| {
+                query.limit_to_deadline(ErrorCode::Overloaded, "waiting behind others", wait)
+            })
+            .await?
         } else {
             admission.admit_lookup(flow, query.deadline).await?
         };
@@ -66,7 +69,7 @@ impl IndexService {
         let joins = joins.map(|joins| query.joins.get_or_init(|| joins));
         let result = match joins {
             None => execute().await,
-            Some(joins) => Box::pin(execute_with_joins(query, joins, execute)).await,
+            Some(joins) => box_future(|| execute_with_joins(query, joins, execute)).await,
         };
         let (state, execution) =
             result.map_err(|error| admission.attribute_error(query.deadline, error))?;

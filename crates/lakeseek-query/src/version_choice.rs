@@ -13,6 +13,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use lakeseek_cluster::{BootTime, HeadState, VersionChoice};
 use lakeseek_metadata::VersionState;
+use lakeseek_runtime::box_future;
 use lakeseek_types::Version;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -50,7 +51,8 @@ pub(crate) async fn execute_at_active_version<T: Clone + Send + Sync>(
             }
         }
         VersionChoice::ConfirmDuring(version) => {
-            let execution = Box::pin(execute_at(service, query, version, options, find_cached));
+            let execution =
+                box_future(|| execute_at(service, query, version, options, find_cached));
             let execution = execution.map(|result| match result {
                 Err(error) if error.is_shedding => Err(error),
                 result => Ok((version, result, Instant::now())),
@@ -60,7 +62,7 @@ pub(crate) async fn execute_at_active_version<T: Clone + Send + Sync>(
             keep_or_repeat_execution(service, query, confirmed, execution, find_cached).await
         }
         VersionChoice::Unknown => {
-            Box::pin(execute_while_confirming(service, query, find_cached)).await?
+            box_future(|| execute_while_confirming(service, query, find_cached)).await?
         }
     };
     let mut outdated_count = 0;
@@ -71,18 +73,18 @@ pub(crate) async fn execute_at_active_version<T: Clone + Send + Sync>(
         } else if let Some(newer) = find_retry_version(service, version, error) {
             version = newer;
         } else if let Some(newer) =
-            Box::pin(wait_for_replacement(service, query, version, error)).await
+            box_future(|| wait_for_replacement(service, query, version, error)).await
         {
             version = newer;
         } else {
             break;
         }
-        result = Box::pin(execute_at(service, query, version, options, find_cached)).await;
+        result = box_future(|| execute_at(service, query, version, options, find_cached)).await;
     }
     if result.as_ref().is_err_and(|error| error.has_lost_values) {
         // This fails too if a lost block has rows without an entry.
         options.bypasses_values = true;
-        let fallback = Box::pin(execute_at(service, query, version, options, find_cached));
+        let fallback = box_future(|| execute_at(service, query, version, options, find_cached));
         result = fallback.await.or(result);
     }
     result.map_err(|error| explain_missing_file(service, query, version, error))
@@ -218,7 +220,7 @@ async fn keep_or_repeat_execution<T: Clone + Send + Sync>(
     if version != confirmed {
         drop(result);
         let options = AttemptOptions::default();
-        let execution = Box::pin(execute_at(service, query, confirmed, options, find_cached));
+        let execution = box_future(|| execute_at(service, query, confirmed, options, find_cached));
         return (confirmed, execution.await);
     }
     if let Ok((_, execution)) = &mut result
@@ -283,7 +285,7 @@ async fn execute_while_confirming<T: Clone + Send + Sync>(
                 .clone()
                 .await
                 .map(|execution| (states[index].clone(), execution)),
-            None => Box::pin(execute_at(service, query, version, options, find_cached)).await,
+            None => box_future(|| execute_at(service, query, version, options, find_cached)).await,
         };
         Ok((version, result))
     };

@@ -10,7 +10,7 @@ use lakeseek_index::{
     FileCache, IndexError, PositionRange, ProbeOutput, ProbeQuery, Segment, probe_segments,
 };
 use lakeseek_metadata::{GenerationPaths, VersionLog, VersionState};
-use lakeseek_runtime::RetryPolicy;
+use lakeseek_runtime::{RetryPolicy, box_future};
 use lakeseek_types::{Shard, Version};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
@@ -228,7 +228,7 @@ impl LocalShard {
             let probe =
                 move |cache: &_, query: ProbeQuery| probe_segments(&state.segments, cache, query);
             let background = &self.resources.context.background;
-            Box::pin(memory.run_blocking_probe(background, version, query, probe)).await
+            box_future(|| memory.run_blocking_probe(background, version, query, probe)).await
         } else {
             match probe_segments(
                 &state.nonblocking_segments,
@@ -236,7 +236,7 @@ impl LocalShard {
                 query,
             ) {
                 Err(IndexError::NotFetched) => {
-                    Box::pin(self.probe_after_miss(state, attempt)).await
+                    box_future(|| self.probe_after_miss(state, attempt)).await
                 }
                 result => result,
             }

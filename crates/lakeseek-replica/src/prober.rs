@@ -11,7 +11,7 @@ use futures::future::{Either, poll_immediate};
 use lakeseek_index::included::{ColumnSearch, KeyCounts, ValueBlock};
 use lakeseek_index::{IndexError, ProbeLimits, ProbeOutput, ProbeQuery, ProbeTarget};
 use lakeseek_metadata::{VersionError, VersionLog, VersionState};
-use lakeseek_runtime::RetryPolicy;
+use lakeseek_runtime::{RetryPolicy, box_future};
 use lakeseek_storage::{HedgeCause, run_hedged};
 use lakeseek_types::wire::SegmentStatus;
 use lakeseek_types::{Key, NodeInfo, OrderRange, ProbeHit, ReplicaIndexes, Shard, Version};
@@ -128,18 +128,17 @@ impl Prober {
                 None => tokio::select! {
                     biased;
                     result = local_probe => result,
-                    Some(result) = Box::pin(self.hedge_disk_probe(attempt)) => Some(result),
+                    Some(result) = box_future(|| self.hedge_disk_probe(attempt)) => Some(result),
                 },
             }
         };
         if let Some(result) = local_result {
             return result;
         }
-        // Boxing keeps the future of the common, local case small.
-        Box::pin(
+        box_future(|| {
             self.remote_cache
-                .get_or_probe(attempt, self.probe_remote(attempt)),
-        )
+                .get_or_probe(attempt, self.probe_remote(attempt))
+        })
         .await
     }
 

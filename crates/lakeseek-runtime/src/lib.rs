@@ -14,6 +14,7 @@
 
 mod allocator;
 mod boot_time;
+mod boxed_future;
 mod cpu;
 mod memory;
 mod prefetch;
@@ -34,6 +35,7 @@ use rand::{Rng, RngCore};
 
 pub use allocator::{CachingAllocator, enable_thread_cache};
 pub use boot_time::BootTime;
+pub use boxed_future::{BoxedFuture, box_future};
 pub use cpu::{CpuLoad, CpuTimes};
 pub use memory::{Consumer, MemoryBudget, MemoryShares, Reservation};
 pub use prefetch::{poll_with_prefetch, prefetch_value};

@@ -5,6 +5,7 @@ use std::sync::{Arc, LazyLock};
 use arrow::array::RecordBatch;
 use lakeseek_index::included::{CoveringDecoder, CoveringHeader, build_key_array};
 use lakeseek_metadata::{CoveringLayout, VersionManifest};
+use lakeseek_runtime::box_future;
 use lakeseek_source::TableSchema;
 use lakeseek_types::Entry;
 use prometheus::{IntCounter, register_int_counter};
@@ -143,7 +144,9 @@ impl IndexReader<'_> {
             covered.chunk_by(|left, right| (left.0, left.1.history) == (right.0, right.1.history));
         for hits in groups.flat_map(|group| group.chunks(MAX_STEP_ENTRY_COUNT)) {
             let batch = match priority {
-                Priority::Background => Box::pin(self.decode_in_background(lookup, hits)).await?,
+                Priority::Background => {
+                    box_future(|| self.decode_in_background(lookup, hits)).await?
+                }
                 Priority::Serving => lookup.decode_covered_rows(hits)?,
             };
             consume(hits[0].1.history, batch)?;

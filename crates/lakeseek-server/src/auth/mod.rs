@@ -22,6 +22,7 @@ pub use caller::Caller;
 use caller::CallerLimits;
 pub use host_filter::HostFilter;
 use lakeseek_query::{ErrorCode, LookupError};
+use lakeseek_runtime::box_future;
 
 use crate::Config;
 use jwt::JwtVerifier;
@@ -78,7 +79,7 @@ impl Authenticator {
             .or_else(|| jwts.find_cached(&digest))
         {
             Some(caller) => Ok(caller),
-            None => Box::pin(jwts.verify_token(token, digest)).await,
+            None => box_future(|| jwts.verify_token(token, digest)).await,
         }
     }
 }

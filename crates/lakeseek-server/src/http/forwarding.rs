@@ -16,6 +16,7 @@ use lakeseek_cluster::FormatLevel;
 use lakeseek_cluster::rpc::methods::FORWARD_LOOKUP_METHOD;
 use lakeseek_metadata::ConfiguredDefinition;
 use lakeseek_query::{ErrorCode, KeyPermission, LookupError, Operation, Query, ReadAccount};
+use lakeseek_runtime::box_future;
 use lakeseek_types::PerKeyPart;
 use lakeseek_types::wire::{Explain, JoinConfig, LookupRequest, SnapshotInfo};
 use parking_lot::Mutex;
@@ -128,7 +129,7 @@ impl Lookup<'_> {
             return None;
         };
         // A node whose settings differ from the index's must refuse.
-        let mismatch = Box::pin(self.index.service.explain_mismatch()).now_or_never();
+        let mismatch = box_future(|| self.index.service.explain_mismatch()).now_or_never();
         mismatch.flatten().is_none().then_some(cause)
     }
 
@@ -146,14 +147,14 @@ impl Lookup<'_> {
         cause: Option<ForwardingCause>,
     ) -> Result<EncodedAnswer, LookupError> {
         if let Some(cause) = cause
-            && let Some(result) = Box::pin(self.forward_to_peer(cause)).await
+            && let Some(result) = box_future(|| self.forward_to_peer(cause)).await
         {
             return result;
         }
         // The lookups that make the node an outlier may hang until their timeout.
         let forward_after_ejection = async {
             self.api.health.wait_for_ejection().await;
-            let result = Box::pin(self.forward_to_peer(ForwardingCause::Ejected)).await;
+            let result = box_future(|| self.forward_to_peer(ForwardingCause::Ejected)).await;
             result?.ok()
         };
         let result = tokio::select! {
@@ -163,7 +164,7 @@ impl Lookup<'_> {
         };
         match result {
             Err(error) if cause.is_none() && may_succeed_elsewhere(&error) => {
-                let result = Box::pin(self.forward_to_peer(ForwardingCause::Failed)).await;
+                let result = box_future(|| self.forward_to_peer(ForwardingCause::Failed)).await;
                 result.and_then(Result::ok).ok_or(error)
             }
             result => result,

@@ -12,7 +12,7 @@ use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
-use lakeseek_runtime::{absorb_self_wakes, poll_with_prefetch, read_round_trip_time};
+use lakeseek_runtime::{absorb_self_wakes, box_future, poll_with_prefetch, read_round_trip_time};
 use prometheus::{IntCounter, IntGauge, register_int_counter, register_int_gauge};
 use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -185,7 +185,7 @@ where
         let response = api
             .load()
             .finish_response(Err(build_oversized_head_error()), request_id);
-        if let Err(error) = Box::pin(stream.send_refusal(response)).await {
+        if let Err(error) = box_future(|| stream.send_refusal(response)).await {
             tracing::debug!(%error, "a client connection with an oversized head failed");
         }
     } else if let Err(error) = result {

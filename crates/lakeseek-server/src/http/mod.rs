@@ -29,6 +29,7 @@ use arc_swap::ArcSwap;
 use http::header::CONTENT_TYPE;
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request};
 use hyper::body::Incoming;
+use lakeseek_runtime::box_future;
 use lakeseek_types::wire::headers;
 use parking_lot::Mutex;
 use prometheus::{IntCounterVec, register_int_counter_vec};
@@ -48,7 +49,7 @@ pub use utilization::UtilizationMeter;
 use lakeseek_query::{ErrorCode, IndexService, LookupError, Operation, QueryEngine};
 
 use crate::Config;
-use crate::auth::{Authenticator, HostFilter};
+use crate::auth::{Authenticator, Caller, HostFilter};
 use crate::config::MemoryPlan;
 use crate::context::NodeContext;
 use crate::indexes::ServedIndex;
@@ -214,13 +215,26 @@ impl Api {
             filter.check_request(&head)?;
         }
         let caller = self.authenticator.identify_caller(&head.headers).await;
+        let Route::Lookup { index, operation } = route else {
+            return box_future(|| self.handle_other_route(route, caller, &head.headers, body))
+                .await;
+        };
+        let caller = caller?;
+        require_permission(caller.can_read_index(index), "read this index")?;
+        status::check_format(self, index)?;
+        lookups::handle_lookup(self, &caller, index, operation, &head, body, origin).await
+    }
+
+    /// `route` is not a lookup.
+    async fn handle_other_route(
+        &self,
+        route: Route<'_>,
+        caller: Result<Arc<Caller>, LookupError>,
+        headers: &HeaderMap,
+        body: Incoming,
+    ) -> Result<HttpResponse, LookupError> {
         match route {
-            Route::Lookup { index, operation } => {
-                let caller = caller?;
-                require_permission(caller.can_read_index(index), "read this index")?;
-                status::check_format(self, index)?;
-                lookups::handle_lookup(self, &caller, index, operation, &head, body, origin).await
-            }
+            Route::Lookup { .. } => unreachable!("route_request handles lookups"),
             Route::IndexStatus { index } => {
                 let caller = caller?;
                 require_permission(caller.can_inspect_index(index), "read this index")?;
@@ -230,7 +244,7 @@ impl Api {
             Route::AcceptHead { index } => {
                 let caller = caller?;
                 require_permission(caller.is_admin, "accept a head; it needs admin = true")?;
-                require_json(&head.headers)?;
+                require_json(headers)?;
                 let service = self.find_index(index)?;
                 acceptance::accept_head(index, service).await?;
                 let status = status::describe_index(self, &caller, index, service).await;
@@ -238,10 +252,10 @@ impl Api {
             }
             Route::AcceptSource { index } => {
                 require_permission(caller?.is_admin, "accept a source; it needs admin = true")?;
-                require_json(&head.headers)?;
+                require_json(headers)?;
                 self.find_index(index)?;
                 let accepted = acceptance::accept_source(index, &self.indexes[index].source, body);
-                Ok(response::build_json(&Box::pin(accepted).await?))
+                Ok(response::build_json(&accepted.await?))
             }
             Route::ClusterStatus => {
                 let caller = caller?;
@@ -259,7 +273,7 @@ impl Api {
                         .iter_mut()
                         .for_each(|node| node.rpc_address.clear());
                 }
-                Ok(response::build_tagged_json(&topology, &head.headers))
+                Ok(response::build_tagged_json(&topology, headers))
             }
             Route::Page(asset) => Ok(asset.to_response()),
             Route::OpenApi => Ok(response::build_json(&*openapi::DOCUMENT)),

@@ -23,7 +23,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, LazyLock, Weak};
 use std::time::Duration;
 
-use lakeseek_runtime::exit_on_panic;
+use lakeseek_runtime::{box_future, exit_on_panic};
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
 use tokio::runtime::Handle;
@@ -168,8 +168,7 @@ impl ConnectionPool {
             let response = match exchange.await {
                 // The server closed the connection while it was idle.
                 Err(_) if may_be_stale => {
-                    // Boxed, because the TLS handshake would enlarge every request's future.
-                    connection = Box::pin(open_connection(&self.connector)).await?;
+                    connection = box_future(|| open_connection(&self.connector)).await?;
                     continue;
                 }
                 result => result?,

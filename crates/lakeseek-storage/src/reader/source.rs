@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use lakeseek_runtime::box_future;
 
 pub(super) use crate::error_response::Failure;
 use crate::http::{BodyTarget, HttpObject};
@@ -46,12 +47,13 @@ impl Source {
                 }
             }
             Self::File(path) => {
-                target.write_body(local::read_range(url, path.clone(), span).await?);
+                let read = box_future(|| local::read_range(url, path.clone(), span));
+                target.write_body(read.await?);
                 return Ok(0);
             }
             Self::General => {}
         }
-        Box::pin(stream_span(storage, url, span, target, on_first_byte)).await
+        box_future(|| stream_span(storage, url, span, target, on_first_byte)).await
     }
 }
 
