@@ -114,6 +114,17 @@ In nine simulated runs near saturation, eight are unchanged. The ninth, unequal 
 
 The late lookups of a cut-off leader spent 180-230 ms in their probe (measured), of which 200 ms were the wait for replicas before each probe of the store. Once no replica has answered any probe for that long, the wait is now 5 ms, until one does. That makes lookups timely only if the store probe finds its blocks cached, as with the small index of `main`; a large index gains the 200 ms. A faster takeover would remove the node about a second earlier (computed), and was not built.
 
+## Handshakes on a slow node
+
+Behind a load balancer, a node with a tenth of its CPU gets a new connection for each lookup, because none is free. It queued 1,900 handshakes in the 3 s until its removal (measured), so callers timed out although it forwarded every request that it read. An ejected node now closes a connection whose handshake has waited 250 ms. No request has been sent then, so any load balancer tries another node. A healthy node does not, because after a failover that would only move the handshakes.
+
+| Timeouts and closed connections, alternating runs on a loaded machine | Before | After |
+|---|---|---|
+| 2,200 lookups/s | 46, 271, 74 | 0, 0, 0 |
+| 2,800 lookups/s, which overloaded that machine at times | 195, 986 | 1,153, 353, 0 |
+
+The node still sheds up to 180 lookups in the second before its ejection.
+
 ## Measured again
 
 Three runs of `tests/measure_faults.py` at `c9781554`, over TLS, with faults of 14-20 s. Cells are the percentage within 60 ms from 2 s after the fault began. No answer was wrong.

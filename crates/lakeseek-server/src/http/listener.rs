@@ -129,7 +129,13 @@ async fn accept_stream(listener: &TcpListener) -> io::Result<TcpStream> {
 }
 
 async fn serve_tls_stream(stream: GuardedStream<TcpStream>, tls: TlsAcceptor, client: Client) {
-    match timeout(HANDSHAKE_TIMEOUT, accept_tls_stream(&tls, stream)).await {
+    let is_ejected = || client.api.load().health.is_ejected();
+    match timeout(
+        HANDSHAKE_TIMEOUT,
+        accept_tls_stream(&tls, stream, is_ejected),
+    )
+    .await
+    {
         Ok(Ok(stream)) => serve_stream(stream, client).await,
         _ => HANDSHAKE_FAILURES.inc(),
     }

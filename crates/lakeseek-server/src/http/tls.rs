@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use arc_swap::ArcSwap;
@@ -13,6 +14,7 @@ use prometheus::{IntCounter, IntGauge, register_int_counter, register_int_gauge}
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::sync::Semaphore;
 use tokio::task::yield_now;
+use tokio::time::Instant;
 use tokio_rustls::rustls::ServerConfig;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -34,6 +36,9 @@ static EXPIRY: LazyLock<IntGauge> = LazyLock::new(|| {
 
 /// The handshakes that one round of the scheduler computes.
 const MAX_HANDSHAKE_COUNT: usize = 4;
+/// An ejected node closes a connection whose handshake has waited longer. The client has sent no
+/// request yet, so even a load balancer that repeats none then tries another node.
+const MAX_EJECTED_HANDSHAKE_WAIT: Duration = Duration::from_millis(250);
 
 static DELAYED_HANDSHAKES: LazyLock<IntCounter> = LazyLock::new(|| {
     register_int_counter!(
@@ -55,14 +60,21 @@ impl ResolvesServerCert for CertificateResolver {
 /// Computes few handshakes at a time, and lets every other runnable task run before the next. After a
 /// failover, hundreds arrive at once, and would delay the lookups on open connections. A permit is
 /// never held while the client is awaited, so a slow client delays no other.
-pub(super) async fn accept_tls_stream<S>(tls: &TlsAcceptor, stream: S) -> io::Result<TlsStream<S>>
+pub(super) async fn accept_tls_stream<S>(
+    tls: &TlsAcceptor,
+    stream: S,
+    is_ejected: impl Fn() -> bool,
+) -> io::Result<TlsStream<S>>
 where
     S: AsyncRead + AsyncWrite + Unpin,
 {
     static PERMITS: Semaphore = Semaphore::const_new(MAX_HANDSHAKE_COUNT);
     let hello = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
     DELAYED_HANDSHAKES.inc_by((PERMITS.available_permits() == 0).into());
-    let permit = PERMITS.acquire().await;
+    let (wait_start, permit) = (Instant::now(), PERMITS.acquire().await);
+    if wait_start.elapsed() > MAX_EJECTED_HANDSHAKE_WAIT && is_ejected() {
+        return Err(io::ErrorKind::TimedOut.into());
+    }
     let handshake = hello.into_stream(tls.config().clone());
     let release_permit = async {
         yield_now().await;
@@ -139,6 +151,8 @@ mod tests {
 
     use super::*;
 
+    const HELLO_COUNT: usize = 5 * MAX_HANDSHAKE_COUNT;
+
     /// Counts the handshakes that have been computed.
     #[derive(Debug)]
     struct CountingResolver(Arc<CertifiedKey>, AtomicUsize);
@@ -160,9 +174,9 @@ mod tests {
         Ok(hello)
     }
 
-    #[tokio::test]
-    async fn other_tasks_run_between_handshakes_and_silent_clients_delay_none() -> anyhow::Result<()>
-    {
+    /// Returns the handshakes that are computed for `HELLO_COUNT` silent clients, if each round of the
+    /// scheduler takes `round_ms`.
+    async fn count_handshakes(round_ms: u64, is_ejected: bool) -> anyhow::Result<usize> {
         let identity = rcgen::generate_simple_self_signed(["localhost".into()])?;
         let key = PrivateKeyDer::Pkcs8(identity.signing_key.serialize_der().into());
         let chain = vec![identity.cert.der().clone()];
@@ -173,21 +187,31 @@ mod tests {
             .with_no_client_auth()
             .with_cert_resolver(resolver.clone());
         let (tls, hello) = (TlsAcceptor::from(Arc::new(config)), build_client_hello()?);
-        let (hello_count, mut clients) = (5 * MAX_HANDSHAKE_COUNT, Vec::new());
+        let mut clients = Vec::new();
         // Half of the clients send nothing, and the others nothing after their hello.
-        for bytes in [&[], &hello[..]].repeat(hello_count) {
+        for bytes in [&[], &hello[..]].repeat(HELLO_COUNT) {
             let ((mut client, stream), tls) = (duplex(1 << 16), tls.clone());
             client.write_all(bytes).await?;
             clients.push(client);
-            tokio::spawn(async move { accept_tls_stream(&tls, stream).await.is_ok() });
+            tokio::spawn(
+                async move { accept_tls_stream(&tls, stream, || is_ejected).await.is_ok() },
+            );
         }
         let mut computed_count = 0;
-        for _ in 0..10 * hello_count {
-            yield_now().await;
+        for _ in 0..10 * HELLO_COUNT {
+            tokio::time::advance(Duration::from_millis(round_ms)).await;
             let earlier_count = std::mem::replace(&mut computed_count, resolver.1.load(Relaxed));
             assert!(computed_count - earlier_count <= MAX_HANDSHAKE_COUNT);
         }
-        assert_eq!(computed_count, hello_count);
-        Ok(())
+        Ok(computed_count)
+    }
+
+    /// One test, because the permits belong to the process.
+    #[tokio::test(start_paused = true)]
+    async fn handshakes_take_turns_and_only_an_ejected_node_drops_their_backlog() {
+        assert_eq!(count_handshakes(1, true).await.unwrap(), HELLO_COUNT);
+        assert_eq!(count_handshakes(200, false).await.unwrap(), HELLO_COUNT);
+        let computed_count = count_handshakes(200, true).await.unwrap();
+        assert!((MAX_HANDSHAKE_COUNT..HELLO_COUNT).contains(&computed_count));
     }
 }
