@@ -19,7 +19,7 @@ So the machine was mostly idle after the first ten minutes, and oversubscribed b
 |---|---|---|
 | 28 workers instead of 11 | 231 worker-minutes take 8.3 minutes, not 21 (computed), on 13 cores | Chosen |
 | Simulations, model checks and Clippy under `SCHED_IDLE` | No time. Tests with real timeouts no longer compete with them | Chosen. `nice` alone means 10, which is the priority of a node's indexing threads |
-| `measure_*` functions are skipped | Rust tests took 8-12 minutes with them | Chosen. They use `cfg(test)` hooks and the simulation's modules, so they stay ignored tests, and are not examples. Their assertions on 240 nodes no longer run in CI; those on 6 to 48 nodes do |
+| `measure_*` functions are skipped | Rust tests took 8-12 minutes with them | Chosen. They use `cfg(test)` hooks and the simulation's modules, so they stay ignored tests, and are not examples. A review restored the client's 14 scenarios (about 4 minutes of CPU time) and one seed of a frozen zone among 240 nodes (50 s). The voters' other runs on 24 and 240 nodes are not in CI |
 | The previous release is built first, and its tests start during the defective node's build | The duration of that build, on the second longest path | Chosen |
 | nextest reads a list of the built binaries | In the first full run, the simulations waited for over 8 minutes for Cargo's lock, which the previous release's build held | Chosen |
 | The previous release is built in the system's temporary directory | With a cache below the repository, Cargo merged both `.cargo/config.toml` files, and the doubled `rustflags` made it compile every dependency again | Chosen |
@@ -48,7 +48,7 @@ On real processes these used a deadline of 8 s and allowed 32 s, of which the ov
 | `a_hanging_delete_does_not_postpone_the_purge_of_a_build` | `check_delete_timeout` |
 | `the_time_of_a_failing_rebuild_counts_across_restarts` | `backdate_progress` |
 | `appends_do_not_interrupt_a_slow_batch` | The diff in `may_hold_removed_values`, so that any commit interrupts |
-| `a_resumed_build_ends_although_commits_arrive_faster_than_its_batches` | That diff and `skip_purge`. Either alone lets the build end |
+| `a_resumed_build_ends_although_commits_arrive_faster_than_its_batches` | That diff, `skip_purge`, and the purge after an interrupted file. The build ends unless all three are disabled |
 | `further_unreadable_deletes_do_not_postpone_a_purge` | `unresolved_since` in `add_failures` |
 | `replicas_purge_a_held_index_whose_snapshot_expired` | The timeout after which replicas purge beside a running indexer |
 

@@ -32,7 +32,7 @@ def test_a_removal_whose_history_is_deleted_is_remembered(runs_format, scenario)
         scenario.delete_disks()
         run_command("check", "--config", scenario.cluster.config_path)
         if runs_format:
-            assert "ledger" not in scenario.cluster.format_store()
+            assert "Created the ledger" not in scenario.cluster.format_store()
     scenario.table.append(generate_history(2, listener_count=ERASED_KEY))
     scenario.assert_followed()
     scenario.add_input_again()

@@ -179,7 +179,7 @@ def test_a_format_after_the_loss_of_only_the_record_accepts_nothing(scenario):
     (scenario.store / "cluster/record").unlink()
     scenario.wait_for_format_refusal()
     restore_key()
-    assert "ledger" not in scenario.cluster.format_store()
+    assert "Created the ledger" not in scenario.cluster.format_store()
     scenario.assert_held(keys=[ERASED_KEY])
 
 

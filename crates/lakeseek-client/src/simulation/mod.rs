@@ -1,6 +1,6 @@
 //! Runs real clients against a simulated fleet of unequal machines, in virtual time.
 //!
-//! `cargo test -p lakeseek-client measure_scenarios -- --ignored --nocapture` prints the figures of
+//! `cargo test -p lakeseek-client every_scenario -- --ignored --nocapture` prints the figures of
 //! `journal/design/load-balancing.md`. A seed determines a run.
 
 mod fleet;
@@ -289,8 +289,8 @@ async fn a_client_keeps_its_connections_to_other_zones_in_use() {
 
 /// `SCENARIOS` selects by prefixes of the names, with `|` between them. `SEED` is 1 by default.
 #[test]
-#[ignore = "a measurement that takes minutes"]
-fn measure_scenarios() {
+#[ignore = "takes four minutes of CPU time"]
+fn few_lookups_are_forwarded_in_every_scenario() {
     let equal = Scenario {
         has_slow_machines: false,
         ..TENTH

@@ -21,6 +21,8 @@ pub const SERVE_ONLY: Roles = Roles {
 };
 /// A slower data read stands for one whose hedge arrives now.
 const HEDGED_READ_TIME: Duration = Duration::from_millis(45);
+/// From converged membership until a publication of the leader that remains.
+const PUBLICATION_TIMEOUT_S: u64 = 30;
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy)]
@@ -268,7 +270,8 @@ impl Simulation {
     pub async fn wait_until_stable(&self) {
         self.wait_until("converged membership", 30, Self::has_converged_membership)
             .await;
-        self.wait_for_publication(30).await;
+        let converged_at = Instant::now();
+        self.wait_for_publication(PUBLICATION_TIMEOUT_S).await;
         self.wait_until("single leader", 15, |simulation| {
             simulation.list_leaders().len() == 1
         })
@@ -281,7 +284,9 @@ impl Simulation {
             let is_settled = |_: &Self| head.get_lease() >= version || awaits_successor();
             self.wait_until("lease", 10, is_settled).await;
             if awaits_successor() {
-                self.wait_for_publication(15).await;
+                let elapsed_s = converged_at.elapsed().as_secs();
+                let remaining_s = PUBLICATION_TIMEOUT_S.saturating_sub(elapsed_s);
+                self.wait_for_publication(remaining_s.min(15)).await;
                 self.wait_until("lease", 10, |_| head.get_lease() >= version)
                     .await;
             }

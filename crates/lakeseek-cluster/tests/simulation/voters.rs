@@ -173,3 +173,9 @@ fn voters_that_stop_in_turn_first_cast_their_votes() {
 fn collectors_in_a_frozen_zone_make_no_lookup_wait() {
     check_faults(48, 2, &[Fault::FrozenZone, Fault::SlowNodes], 10.0);
 }
+
+#[test]
+#[ignore = "takes minutes"]
+fn a_frozen_zone_of_240_nodes_makes_no_lookup_wait() {
+    check_faults(240, 1, &[Fault::FrozenZone], 10.0);
+}
