@@ -35,6 +35,17 @@ A release build of `5866119b` ran each three times for 50 s, without TLS, side b
 
 **`files` no longer ran.** Its index store was inside the table, which nodes refuse, and its replaced files were symbolic links, which the ledger holds as files that are added again. No test runs these scenarios, because they need a release build.
 
+Repaired, it ran once on `e036ab8e`, without link-time optimization and at a load average of 10 to 220:
+
+| 20 million files | 0.1.0 | Now |
+|---|---|---|
+| Backfill; its CPU | 224 s; 700 s | **1,514 s; 2,073 s** |
+| CPU per commit; readable within | 50 ms; 3.1 s | **425 ms**; 3.3 s |
+| Peak RSS; after a restart | 1,253; 705 MiB | **2,563; 2,083 MiB** |
+| Index; mean probe for 92 days | 1,390 MB; 0.49 ms | 1,406 MB; 0.51 ms |
+
+One thread worked for 700 s before the first batch. We infer that it created the ledger, which resolves the symbolic links of each local path: for as many files in an object store, that [took 80 s](leader-and-large-commits.md). The rest was not profiled.
+
 ## Figures that the manual had
 
 ### One core
