@@ -12,6 +12,7 @@ writes this page.
 - [Benchmark design](design/benchmark-design.md)
 - [Vended credentials and start-up checks](design/catalog-credentials.md)
 - [Trusting a catalog's replies](design/catalog-verification.md)
+- [The schedule of CI](design/ci-schedule.md)
 - [Client routing and failover](design/client-failover.md)
 - [Three clouds behind one `Storage`](design/cloud-stores.md)
 - [The cluster record](design/cluster-record.md)
@@ -68,6 +69,7 @@ writes this page.
 - [Reloading the configuration](design/reloading.md)
 - [Repairing index objects](design/repair.md)
 - [Restarts and failover without late lookups](design/restarts.md)
+- [The size of the rollback and start-check code](design/rollback-code-size.md)
 - [One rollback rule](design/rollback-rule.md)
 - [Upgrading one node at a time](design/rolling-upgrades.md)
 - [Runs: the index of long histories](design/run-encoding.md)
@@ -103,6 +105,7 @@ writes this page.
 - [What the ledger and the confirmation of lookups cost](measurements/cost-of-the-ledger.md)
 - [What a lookup costs on separate machines](measurements/cost-on-separate-machines.md)
 - [Measurements of 0.1.0](measurements/earlier-measurements.md)
+- [Faults at peak](measurements/faults-at-peak.md)
 - [The cost of the load generator and the emulator](measurements/harness-cost.md)
 - [Scaling the index: placement, disk probes, live sets and backfills](measurements/index-scale.md)
 - [The size of an index, for `advise`](measurements/index-size.md)
@@ -114,6 +117,7 @@ writes this page.
 - [Ordinary use causes no hold](measurements/ordinary-use.md)
 - [`ravel` on one machine: scanned tables, both variants, and an hour](measurements/ravel-on-one-machine.md)
 - [Release 0.3.2 on `ravel`, at 2 TB](measurements/ravel.md)
+- [The manual's figures, measured again for 0.4.0](measurements/release-0.4.0.md)
 - [Serving CPU, a cold index and TLS](measurements/serving-cpu.md)
 - [Where the time goes on separate machines](measurements/where-the-time-goes.md)
 
@@ -213,6 +217,7 @@ writes this page.
 - [Parameters of a JDBC URI were ignored, and logged](bugs/jdbc-parameters-ignored.md)
 - [A job committed files that had been deleted](bugs/job-commits-deleted-files.md)
 - [A tenant's token read another tenant's row through a join](bugs/join-reads-another-tenant.md)
+- [The first load of a joined index outlasted its segments](bugs/joined-index-load-outlasts-its-segments.md)
 - [A key claim followed a change of `key_column`](bugs/key-claim-follows-key-column.md)
 - [A key of another type selected another key](bugs/key-of-another-type.md)
 - [`verify` reported misread keys as erased](bugs/keys-file-misread.md)
@@ -244,6 +249,7 @@ writes this page.
 - [A merge of one key exceeded `max_memory`](bugs/merge-of-one-key-exceeds-max-memory.md)
 - [Merging duplicate position deletes causes a hold (open)](bugs/merged-duplicates-cause-hold.md)
 - [`min_snapshot_id` accepted a version of a replaced Delta Lake table](bugs/min-snapshot-accepts-replaced-table.md)
+- [`min_snapshot_id` accepted a version of a restored Delta Lake log](bugs/min-snapshot-accepts-restored-log.md)
 - [`min_snapshot_id` accepted a commit that was rolled back](bugs/min-snapshot-accepts-rollback.md)
 - [A configuration mismatch hid the hold for an earlier table](bugs/mismatch-hides-hold.md)
 - [A missing bucket counted as a deleted object](bugs/missing-bucket-counts-as-deleted.md)
@@ -287,6 +293,7 @@ writes this page.
 - [A removal under a leader of 0.2.0 was forgotten](bugs/removal-under-old-leader.md)
 - [Stored removals caused a permanent hold after damage to the index store](bugs/removals-newer-than-record.md)
 - [A removed index stayed while no other index had objects](bugs/removed-index-stays.md)
+- [A removed JWT section stayed in force](bugs/removed-jwt-section-stays-in-force.md)
 - [A rename selected another column of imported files](bugs/rename-selects-other-column.md)
 - [Names stood in for column identities](bugs/renamed-key-column.md)
 - [A repair made an archived file unreadable for all shards](bugs/repair-discards-archived-files.md)
@@ -355,6 +362,7 @@ writes this page.
 - [A late indexer's served files cause no hold in three cases (open)](bugs/uncompared-late-copies.md)
 - [Reports that led to no change](bugs/unconfirmed-reports.md)
 - [A compaction before an expiry and a lost store caused a false hold](bugs/undated-removal-holds.md)
+- [A build kept the records of a file that it had not finished](bugs/unfinished-file-is-not-purged.md)
 - [An unknown lag fired the alert on snapshot retention](bugs/unknown-lag-fires-retention-alert.md)
 - [A row count of -1 made `optimize` and `write` fail](bugs/unknown-row-count-fails-commits.md)
 - [Five more sequences returned the rows of a dropped delete](bugs/unnoticed-dropped-deletes.md)
@@ -386,6 +394,7 @@ writes this page.
 - [`write` and `optimize` failed after an upgrade from version 1 to 3](bugs/version-1-snapshot-fails-writers.md)
 - [Version numbers repeated after a restore](bugs/versions-repeat-after-restore.md)
 - [A rejected snapshot was published once its voter paused](bugs/vote-forgets-rejection.md)
+- [Deletes wait for the rebuild after a key is widened (open)](bugs/widened-key-delays-deletes.md)
 - [`write` appended a file twice under two names](bugs/write-appends-file-twice.md)
 - [`write --create` changed the type of a column](bugs/write-creates-other-types.md)
 - [`write` dropped the unit of durations](bugs/write-drops-duration-units.md)
