@@ -8,8 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{FutureExt, TryFutureExt};
-use lakeseek_cluster::Cluster;
 use lakeseek_cluster::rpc::methods::{COMPARE_TABLE_METHOD, FIND_SNAPSHOT_METHOD};
+use lakeseek_cluster::{BootTime, Cluster};
 use lakeseek_metadata::SourceAddress;
 use lakeseek_source::TableState;
 use lakeseek_types::NodeInfo;
@@ -20,6 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::error::{IndexingError, Result};
 use crate::leader::snapshot_vote::has_snapshot;
+use crate::leader::table_poll::TablePoll;
 use crate::node::StartedIndexes;
 use crate::{IndexHandle, IndexerContext};
 
@@ -149,6 +150,8 @@ struct ComparedState {
     call: Option<AbortOnDropHandle<Option<(NodeInfo, bool)>>>,
     /// A node whose table is newer. Its silence or departure does not disprove that.
     newer_node: Option<NodeInfo>,
+    /// When `newer_node` was set. An earlier poll may have preceded a commit that the node has loaded.
+    disputed_at: BootTime,
     /// The members when it replied. One that joins later can be that node with a new id.
     earlier_members: Arc<Vec<NodeInfo>>,
 }
@@ -160,21 +163,22 @@ pub(crate) struct SourceComparison {
 }
 
 impl SourceComparison {
-    /// Fails if another node has reported a newer state than `table`, which the leader has just
-    /// loaded. It starts a comparison if one is due, and never waits for it.
+    /// Returns false if another node has reported a newer state than that of `poll`, and fails if
+    /// `poll` started after that report. It starts a comparison if one is due, and never waits for it.
     pub fn check_table(
         &mut self,
         cluster: &Cluster,
         index: &IndexHandle,
-        table: &TableState,
-    ) -> Result<()> {
-        let position = TablePosition::new(table);
+        poll: &TablePoll,
+    ) -> Result<bool> {
+        let position = TablePosition::new(&poll.table);
         let outdated = self.state.take_if(|state| state.position != position);
         let state = self.state.get_or_insert_with(|| ComparedState {
             position,
             next_call_at: Instant::now() + outdated.map_or(Duration::ZERO, |_| COMPARISON_INTERVAL),
             call: None,
             newer_node: None,
+            disputed_at: BootTime::default(),
             earlier_members: Arc::default(),
         });
         let members = cluster.subscribe_members().borrow().clone();
@@ -182,6 +186,9 @@ impl SourceComparison {
             state.call = None;
             match result? {
                 Some((node, true)) => {
+                    if state.newer_node.is_none() {
+                        state.disputed_at = BootTime::now();
+                    }
                     (state.newer_node, state.earlier_members) = (Some(node), members.clone())
                 }
                 Some((node, false)) if state.can_end_conflict(&node, &members) => {
@@ -202,11 +209,12 @@ impl SourceComparison {
             }
         }
         match &state.newer_node {
+            Some(_) if poll.started_at <= state.disputed_at => Ok(false),
             Some(node) => Err(IndexingError::SourceConflict {
                 leader_url: cluster.node().url.clone(),
                 node_url: node.url.clone(),
             }),
-            None => Ok(()),
+            None => Ok(true),
         }
     }
 }

@@ -262,3 +262,22 @@ async fn commits_are_served_while_the_sample_of_a_rebuild_hangs() {
     })
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_between_two_polls_of_a_slow_step_is_no_source_conflict() {
+    let (mut table, _) = create_table().await;
+    table.config.indexes[0].poll_interval = Duration::from_secs(20);
+    let node = TestNode::start(&table, 1, "serve,index").await;
+    let _peer = TestNode::start(&table, 2, "serve,index").await;
+    node.check_snapshot(&table.model).await;
+    let path = table.append_files(1, 0..KEY_COUNT).await.remove(0);
+    table.delay_reads(&path, Duration::from_secs(16));
+    for step in 0..600 {
+        if step % 40 == 0 {
+            table.append_files(1, 0..KEY_COUNT).await;
+        }
+        sleep(Duration::from_millis(100)).await;
+        assert!(!node.is_blocked_by("source_conflict"));
+    }
+    node.check_snapshot(&table.model).await;
+}

@@ -78,8 +78,8 @@ impl Session {
             && served.schema == poll.table.schema
             && !build.is_snapshot_replaced(&self.writer, poll).await?;
         let (cluster, index) = (&self.writer.context.cluster, &self.writer.index);
-        let compared = self.comparison.check_table(cluster, index, &poll.table);
-        if is_synced && compared.is_ok() {
+        let compared = self.comparison.check_table(cluster, index, poll);
+        if is_synced && matches!(compared, Ok(true)) {
             self.writer
                 .record_catalog_read(served.version, poll.started_at);
         }
@@ -95,6 +95,6 @@ impl Session {
             }
         }
         self.synchronize_position_copies();
-        compared
+        compared.map(drop)
     }
 }
