@@ -16,7 +16,7 @@ A release build of `5866119b` ran each three times for 50 s, without TLS, side b
 | `stock` | 10 | 223, 167, 231 | 37,200-40,100 | 43,000-45,000 | 140 | 19,700 |
 | `unsorted` | 2,000 | 58, 57, 45 | 381-394 | 224-335 | 1.1-1.3 | 21 |
 
-`unsorted` is slower, and reads 21 KB where it read 14. Its runs are a sixth as long, so the merges that follow the backfill weigh more; that was not separated. `cold-index`, `hot-key`, `--overload` and the runs of `main` on 115 and 160 machines were not repeated, and have left the manual.
+`unsorted` is slower, and reads 21 KB where it read 14. Its runs are a sixth as long, so the merges that follow the backfill weigh more; that was not separated. `cold-index`, `hot-key`, `--overload` and the runs of `main` on 115 and 160 machines were not repeated, and have left the manual. A run of all one-core scenarios over TLS on the last commit was planned, and not made. So the manual's rows over TLS, its features and its peers are of earlier development builds.
 
 ## Large indexes
 
@@ -28,6 +28,7 @@ A release build of `5866119b` ran each three times for 50 s, without TLS, side b
 | `keys`: first version, s | 230 | 234 |
 | Merging its 32 shards, s | 53 | **331** |
 | Peak RSS plus page cache, MiB | 1,374 | 1,919 |
+| Probe p99, ms | 0.5 | Not measured: the run's 600 s ended first |
 
 **The backfill is slower than in 0.1.0, but not than in 0.3.2.** Two alternating pairs on a busy machine, with 3 GB and four nodes, took 13.9 and 10.3 s with 0.3.2, and 11.3 and 15.6 s now.
 
@@ -45,6 +46,10 @@ Repaired, it ran once on `e036ab8e`, without link-time optimization and at a loa
 | Index; mean probe for 92 days | 1,390 MB; 0.49 ms | 1,406 MB; 0.51 ms |
 
 One thread worked for 700 s before the first batch. We infer that it created the ledger, which resolves the symbolic links of each local path: for as many files in an object store, that [took 80 s](leader-and-large-commits.md). The rest was not profiled.
+
+## The reproductions of earlier bugs
+
+Of 234 scripts, 186 passed unchanged. Most others never formatted their index store, because their harness drops the environment, or appended one file twice. A copy with those set-ups corrected found one regression, in the [watched configuration](../design/watched-configuration.md), and no wrong answer. What still fails is a known issue (DuckDB's insert beside a commit), a hold by design (a gap without metadata files), or expects a replaced mechanism. Two scripts need a rolling upgrade from before 0.3.2, and did not run.
 
 ## Figures that the manual had
 
