@@ -8,7 +8,9 @@
 
 **Options.** Refusing during a hold would miss the time before the leader's next poll, and `rollback_policy = "follow"`. Requiring a log that is at least as long as the served version would miss one that has grown past it. Comparing files would need every node to replay the log.
 
-**Fix.** The loaded log must have the served version with its commit time, or have only later ones. That adds no request.
+**Fix.** The loaded log must have the served version with its commit time. That adds no request. An index that is behind all loaded commits therefore satisfies no `min_snapshot_id` until it has caught up.
+
+**Wrong guess.** The first fix also accepted a log with only later commits. A review found that a restored log looks the same once it has grown, or has been cleaned up.
 
 **Test.** `test_a_delta_version_is_not_taken_for_that_of_a_restored_log`.
 

@@ -105,11 +105,11 @@ def test_a_delta_version_is_not_taken_for_that_of_a_replaced_table(tmp_path, sta
     assert (answer["snapshot_id"], answer["rows"]) == ("0", [])
 
 
-@pytest.mark.parametrize("new_commit_count", [1, 3])
+@pytest.mark.parametrize(("new_commit_count", "expired_count"), [(1, 0), (3, 0), (4, 3), (4, 4)])
 def test_a_delta_version_is_not_taken_for_that_of_a_restored_log(
-    new_commit_count, tmp_path, start_cluster
+    new_commit_count, expired_count, tmp_path, start_cluster
 ):
-    """The new log ends before the served version 2, or after it."""
+    """The new log ends before the served version 2, contains it, or starts after it."""
     lake = DeltaLake(tmp_path)
     for seed in range(3):
         lake.write_rows(generate_history(seed))
@@ -122,6 +122,10 @@ def test_a_delta_version_is_not_taken_for_that_of_a_restored_log(
     lake.open_table().delete("listener_id = 7")
     for seed in range(1, new_commit_count):
         lake.write_rows(generate_history(seed, listener_count=7))
+    if expired_count:
+        lake.open_table().create_checkpoint()
+    for version in range(expired_count):
+        (lake.directory / f"_delta_log/{version:020}.json").unlink()
     node.process.send_signal(signal.SIGCONT)
     wait_until_blocked(node, "rollback")
     response = node.send_get(ROWS_PATH, key=7, min_snapshot_id=1, timeout_ms=2_000)

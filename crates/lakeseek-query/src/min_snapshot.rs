@@ -42,16 +42,15 @@ impl Lineage {
         }
     }
 
-    /// With ordered ids, returns whether this history has or follows the snapshot of `served`. A table
-    /// that is created again, or whose log is restored, gives its id to another commit.
-    fn continues_version(&self, served: &VersionManifest) -> bool {
-        let is_continued = |snapshot: SnapshotRef| match self.ages.get(&snapshot.id) {
-            Some(age) => {
-                (self.commit_times_ms.get(*age)).is_none_or(|time| *time == snapshot.timestamp_ms)
-            }
-            None => self.ages.keys().all(|id| *id > snapshot.id),
+    /// With ordered ids, returns whether this history has the commit of `served`. A table that is
+    /// created again, or whose log is restored, gives its id to another commit, so later ids prove
+    /// nothing.
+    fn has_served_commit(&self, served: &VersionManifest) -> bool {
+        let has_commit = |snapshot: SnapshotRef| {
+            let age = self.ages.get(&snapshot.id);
+            age.and_then(|age| self.commit_times_ms.get(*age)) == Some(&snapshot.timestamp_ms)
         };
-        served.table_uuid == self.table_uuid && served.snapshot.is_some_and(is_continued)
+        served.table_uuid == self.table_uuid && served.snapshot.is_some_and(has_commit)
     }
 }
 
@@ -138,7 +137,7 @@ impl SnapshotWaiter {
         let served_id = served.snapshot.map(|snapshot| snapshot.id);
         if self.source.has_ordered_snapshot_ids() {
             return Ok(served_id >= Some(snapshot_id)
-                && (self.load_lineage(MIN_LOG_LOAD_INTERVAL).await?).continues_version(served));
+                && (self.load_lineage(MIN_LOG_LOAD_INTERVAL).await?).has_served_commit(served));
         }
         if served_id == Some(snapshot_id) {
             return Ok(true);
