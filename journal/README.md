@@ -198,6 +198,7 @@ writes this page.
 - [Removals were lost with the index store](bugs/forgotten-removals.md)
 - [The served record knew only the last snapshot](bugs/forgotten-rollbacks.md)
 - [`format` left the index refused if the leader had another catalog address](bugs/format-with-another-address.md)
+- [A starting node forwarded a lookup that its veto refuses](bugs/forwarding-evades-the-veto.md)
 - [A common ancestor with a future time hid a source conflict](bugs/future-ancestor-hides-conflict.md)
 - [Generated clients sent a type's name as the key](bugs/generated-clients-send-type-name.md)
 - [A Hadoop table was served as fresh behind a missing version](bugs/hadoop-version-gap.md)
@@ -225,6 +226,7 @@ writes this page.
 - [A lagging replica reported a lost value object, and recoveries took minutes](bugs/lagging-replica-reports-lost-values.md)
 - [An indexer on a lagging catalog replica blocked the leader](bugs/lagging-voter-blocks-indexing.md)
 - [Large footers exceeded `max_memory`](bugs/large-footers-exceed-max-memory.md)
+- [A commit after the leader's last poll looked like a copy of the catalog](bugs/late-poll-reports-conflict.md)
 - [An index held after a change of leader](bugs/late-removals-of-replaced-leader.md)
 - [Served files that arrived after a rebuild were not compared](bugs/late-served-files.md)
 - [A rollback was followed although evidence of it survived](bugs/late-served-records.md)

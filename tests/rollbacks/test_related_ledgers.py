@@ -1,6 +1,7 @@
 """Another address, ref or setting gives an index another ledger, which must evade no hold."""
 
 import copy
+import re
 import shutil
 import signal
 from pathlib import Path
@@ -106,8 +107,8 @@ def test_a_veto_finds_the_rollback_of_a_branch_after_a_restore(scenario):
     )
 
 
-@pytest.mark.parametrize("commit_count", [1, 2])
-def test_a_follower_vetoes_new_commits_on_a_restored_catalog(commit_count, scenario):
+def restore_catalog_and_store(scenario, commit_count):
+    """Return the stopped leader and follower. Only the follower's disk knows the erasure."""
     location, leader = scenario.table.metadata_location, scenario.start()
     follower = scenario.cluster.add_node("--roles", "serve")
     with scenario.stop_nodes():
@@ -121,10 +122,16 @@ def test_a_follower_vetoes_new_commits_on_a_restored_catalog(commit_count, scena
         table.append(generate_history(seed, listener_count=3))
     scenario.restore_store()
     shutil.rmtree(scenario.cluster.directory / "node-0")
+    return leader, follower
+
+
+@pytest.mark.parametrize("commit_count", [1, 2])
+def test_a_follower_vetoes_new_commits_on_a_restored_catalog(commit_count, scenario):
+    leader, follower = restore_catalog_and_store(scenario, commit_count)
 
     # No running node knows the erasure, so the leader publishes the new commits.
     leader.start()
-    scenario.cluster.wait_for_snapshot(table, node=leader)
+    scenario.cluster.wait_for_snapshot(scenario.table, node=leader)
     follower.start()
 
     def is_vetoed():
@@ -133,6 +140,27 @@ def test_a_follower_vetoes_new_commits_on_a_restored_catalog(commit_count, scena
 
     wait_until(is_vetoed, "the veto")
     scenario.accept_hold()
+
+
+def test_a_starting_follower_forwards_no_lookup_that_it_vetoes(s3_scenario, emulator):
+    """The leader cannot withdraw its version, because all writes of the head fail."""
+    leader, follower = restore_catalog_and_store(s3_scenario, 1)
+    # The emulator caches the metadata of its files.
+    emulator.stop()
+    emulator.start()
+    leader.start()
+    s3_scenario.cluster.wait_for_snapshot(s3_scenario.table, node=leader)
+    assert leader.get_rows(ERASED_KEY)["rows"]
+    emulator.add_fault({"type": "error", "status": 500}, method="PUT", suffix="/head")
+    follower.start()
+
+    def has_forwarded_or_vetoed():
+        message = look_up_erased_key(follower)["error"]["message"]
+        metrics = follower.send_get("/metrics").text
+        counts = re.findall(r"^lakeseek_forwarded_lookups_total\S* (\d+)", metrics, re.MULTILINE)
+        return sum(map(int, counts)) >= 3 or "has served a later snapshot" in message
+
+    wait_until(has_forwarded_or_vetoed, "three forwarded lookups, or the end of the start hold")
 
 
 @pytest.mark.parametrize("change", ["added_address", "moved_address", "weaker_setting"])

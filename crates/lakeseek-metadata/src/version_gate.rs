@@ -3,22 +3,31 @@
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
+use lakeseek_cluster::HeadWatcher;
 use lakeseek_types::Version;
+use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
-use crate::{LedgerPosition, VersionManifest};
+use crate::{LedgerPosition, StoredFormat, VersionLog, VersionManifest};
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The newest version that this node may have served, with its position in the ledger.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Veto {
     pub version: Version,
     pub position: LedgerPosition,
 }
 
 impl Veto {
+    /// A disk of release 0.3.2 has served records instead, which give no veto.
+    pub async fn load(head: &HeadWatcher) -> Option<Self> {
+        let (version, bytes) = head.get_served().await?;
+        let position = LedgerPosition::decode("the veto", &bytes).ok()?;
+        Some(Self { version, position })
+    }
+
     /// The start check decides about versions up to `self.version`.
     pub fn rejects_manifest(&self, manifest: &VersionManifest) -> bool {
         manifest.version > self.version
@@ -85,5 +94,25 @@ impl VersionGate {
     pub fn set_state(&self, state: GateState) {
         self.state.store(Some(state.into()));
         self.opened.notify_waiters();
+    }
+}
+
+impl VersionLog {
+    /// Returns the veto that a peer must apply when it answers a lookup for this node.
+    pub async fn load_veto_for_peer(&self) -> Option<Veto> {
+        let veto = match self.gate.state.load_full() {
+            Some(state) => state.veto?,
+            None => Veto::load(&self.head).await?,
+        };
+        // During a hold, the start check has not decided about any version.
+        let version = if self.head.is_held() { 0 } else { veto.version };
+        Some(Veto { version, ..veto })
+    }
+
+    /// A pending version counts, because the peer that sent `veto` may have recorded it already.
+    pub fn is_rejected_by_veto(&self, veto: &Veto) -> bool {
+        let versions = self.subscribe().borrow().clone();
+        let newest = versions.pending.or(versions.active);
+        newest.is_some_and(|state| veto.rejects_manifest(&state.manifest))
     }
 }

@@ -21,20 +21,13 @@ fn build_status_key(index: &IndexHandle) -> String {
     format!("veto/{}", index.config.name)
 }
 
-/// A disk of release 0.3.2 has served records instead, which give no veto.
-async fn load_veto(head: &HeadWatcher) -> Option<Veto> {
-    let (version, bytes) = head.get_served().await?;
-    let position = LedgerPosition::decode("the veto", &bytes).ok()?;
-    Some(Veto { version, position })
-}
-
 /// Also takes the veto that this node had under another `index_store`, which may have been a copy.
 async fn load_strictest_veto(
     context: &IndexerContext,
     head: &HeadWatcher,
     id: LedgerId,
 ) -> Option<Veto> {
-    let mut veto = load_veto(head).await;
+    let mut veto = Veto::load(head).await;
     let read = head.read_served_of_all_stores(&context.storage, &context.data_directory);
     let records = read.await.unwrap_or_else(|error| {
         tracing::warn!(%error, "cannot read the vetoes of other index stores");
@@ -55,7 +48,7 @@ async fn load_strictest_veto(
 
 /// On the leader, lists its own veto and those that the members announce.
 pub(super) async fn list_vetoes(cluster: &Cluster, index: &IndexHandle) -> Vec<LedgerPosition> {
-    let own = load_veto(&cluster.open_head(&index.config.name)).await;
+    let own = Veto::load(&cluster.open_head(&index.config.name)).await;
     let statuses = cluster.get_statuses(&build_status_key(index)).into_iter();
     let announced = statuses.filter_map(|(_, bytes)| LedgerPosition::decode("a veto", &bytes).ok());
     announced.chain(own.map(|veto| veto.position)).collect()

@@ -3,7 +3,9 @@
 //! The peer receives the lookup after it arrived, and answers as it would a caller of its own, so the
 //! answer is exact and no older than any earlier one. It never forwards the lookup again. The caller's
 //! permissions and rate limit are checked here; a limit to one key, and that on its reads, are passed on.
+//! So are this node's vetoes, of which the peer may not know yet.
 
+use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,7 +16,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use lakeseek_cluster::FormatLevel;
 use lakeseek_cluster::rpc::methods::FORWARD_LOOKUP_METHOD;
-use lakeseek_metadata::ConfiguredDefinition;
+use lakeseek_metadata::{ConfiguredDefinition, Veto};
 use lakeseek_query::{ErrorCode, KeyPermission, LookupError, Operation, Query, ReadAccount};
 use lakeseek_runtime::box_future;
 use lakeseek_types::PerKeyPart;
@@ -100,6 +102,8 @@ struct ForwardedLookup {
     permission: Option<KeyPermission>,
     binary_parts: PerKeyPart<Option<bool>>,
     read_account: Option<ReadAccount>,
+    /// By the name of the index or of a joined one.
+    vetoes: BTreeMap<String, Veto>,
 }
 
 /// The first line of a reply, as JSON. The body of an answer follows it.
@@ -202,7 +206,7 @@ impl Lookup<'_> {
             Ok(answer) if answer.is_cached => measurement.exclude_lookup(),
             Ok(_) if measurement.is_timely() => {
                 api.health
-                    .offer_sample(|| self.encode_lookup(SAMPLE_TIMEOUT_MS));
+                    .offer_sample(|| self.encode_lookup(SAMPLE_TIMEOUT_MS, BTreeMap::new()));
             }
             Ok(_) => {}
             Err(error) if is_node_failure(error) => measurement.record_failure(),
@@ -228,6 +232,7 @@ impl Lookup<'_> {
             return None;
         }
         api.health.record_forwarding();
+        let vetoes = self.load_vetoes().await;
         let mut faults = api.health.peer_faults.subscribe();
         peers.retain(|peer| !faults.borrow().contains_key(&peer.id));
         let rotation = lakeseek_runtime::random_range(0..peers.len().max(1));
@@ -238,7 +243,8 @@ impl Lookup<'_> {
             if remaining_time.as_millis() == 0 {
                 break;
             }
-            let request = self.encode_lookup(remaining_time.as_millis() as u64).into();
+            let timeout_ms = remaining_time.as_millis() as u64;
+            let request = self.encode_lookup(timeout_ms, vetoes.clone()).into();
             let (address, timeout) = (&peer.rpc_address, remaining_time + TIMEOUT_MARGIN);
             let call = (cluster.rpc()).call(address, FORWARD_LOOKUP_METHOD, request, timeout);
             let silence =
@@ -264,7 +270,20 @@ impl Lookup<'_> {
         result
     }
 
-    fn encode_lookup(&self, timeout_ms: u64) -> Vec<u8> {
+    async fn load_vetoes(&self) -> BTreeMap<String, Veto> {
+        let joined_names = list_joins(self.index).into_iter().map(|join| join.index);
+        let mut vetoes = BTreeMap::new();
+        for name in joined_names.chain([self.index_name.into()]) {
+            if let Some(index) = self.api.indexes.get(&name)
+                && let Some(veto) = index.service.versions.load_veto_for_peer().await
+            {
+                vetoes.insert(name, veto);
+            }
+        }
+        vetoes
+    }
+
+    fn encode_lookup(&self, timeout_ms: u64, vetoes: BTreeMap<String, Veto>) -> Vec<u8> {
         let query = self.query;
         let mut request = LookupRequest {
             timeout_ms: Some(timeout_ms),
@@ -284,6 +303,7 @@ impl Lookup<'_> {
             permission: query.permission.clone(),
             binary_parts: query.binary_parts.clone(),
             read_account: query.read_account.as_deref().cloned(),
+            vetoes,
         };
         serde_json::to_vec(&lookup).expect("a lookup is serializable")
     }
@@ -352,6 +372,12 @@ impl ForwardedLookup {
             .filter(|index| list_joins(index) == self.joins)
             .ok_or_else(|| format!("this node has other settings for index {index_name}"))?;
         check_format(api, index_name).map_err(|error| error.message)?;
+        for (name, veto) in &self.vetoes {
+            let versions = api.indexes.get(name).map(|index| &index.service.versions);
+            if versions.is_some_and(|versions| versions.is_rejected_by_veto(veto)) {
+                return Err(format!("the sender has served a later snapshot of {name}"));
+            }
+        }
         let mut query = Query::new(self.operation, self.request, &api.engine.settings)
             .map_err(|error| error.message)?;
         (query.permission, query.binary_parts) = (self.permission, self.binary_parts);
