@@ -2,7 +2,7 @@
 
 The target was 2,800 lookups/s of `main --tls` on one core, from 1,400. At 85% utilization, that allows 300 µs. **It is missed.** A core now holds about 1,900/s, because stalls cost less. The CPU time of a lookup is level with 0.3.2: the gains here only repay what the witness, the connection reserve and forwarding add.
 
-[A second round](#a-second-round) made `ravel` a quarter cheaper than in 0.3.2 and `long-history` 7%, and left `main` level. It has the current profile and figures; the sections before it describe the first.
+[A second round](#a-second-round) made `ravel` a quarter cheaper than in 0.3.2 and `long-history` 7%, and left `main` level. [A third round](#a-third-round) gained nothing measurable. It has the current profile of five scenarios, and traces what remains of the difference from 0.3.2. The sections before them describe the first round.
 
 All figures are measured on AMD EPYC virtual machines, unless labelled. No answer was wrong. "Idle" is an otherwise unused 32-core machine with release builds, eight scenarios side by side and runs of about 25 s. "Busy" is a shared machine with builds without link-time optimization. A *pair* is two nodes on one core at once, with `latency_target = "80ms"`, so that both send the same GETs. Pairs resolve about 1.5%.
 
@@ -204,3 +204,89 @@ The time limit of those runs cut off `ravel`, so it has three busy pairs of rele
 ### Other interfaces
 
 `tests/benchmarks/features.py` found one large gap, the filter above. What remains, for 100,000 rows: a join takes 0.3-0.5 µs a row, an aggregate 0.2-0.4, JSON 0.2-0.3 more than Arrow, and `lakeseek get` 5-6 µs. Python's dictionaries and JavaScript's `JSON.parse` take 3 µs a row. `write` and `optimize` take 3 µs a row, with no function above a sixth of it. `summary` takes 4 ms on a store without latency, because a lookup without reads waits for a witness.
+
+## A third round
+
+One series above had 9-17% more CPU time than 0.3.2. This round traced that, and looked for costs that the first two had left. **Twice the rate is still missed, and a node that follows commits takes up to 7% more than 0.3.2 at low rates.** The figures are of `1429e898`. No answer was wrong.
+
+### Distance from the roofline
+
+`perf record -e cpu-clock -g` on the node's core for 15 s, with a release build and `--tls`. Samples are grouped by symbol, and kernel samples below `net_rx_action` count as the peers'. The machine had 32 idle cores, except for `ravel`, which ran on a shared one with a faster cipher. Two further profiles, taken while the host withheld CPU time, had totals 30-70% higher and about the same shares.
+
+| µs per lookup | `main` | `long-history` | `ravel` | `monthly`, 32 KiB | `stock-window` |
+|---|--:|--:|--:|--:|--:|
+| Lookups/s; GETs | 1,400; 3.2 | 2,000; 1.4 | 1,500; 1.2 | 250; 14.9 | 70; 13.2 |
+| Kernel: the peers' TCP input and wake-ups, on loopback only | 71 | 55 | 46 | 150 | 266 |
+| Kernel: the rest | 74 | 47 | 47 | 238 | 701 |
+| Cipher, handshakes and checksums | 47 | 35 | 20 | 224 | 1,234 |
+| Decompression | 57 | 72 | 47 | 464 | 2,458 |
+| **Floor** | **249** | **209** | **160** | **1,076** | **4,659** |
+| Parquet and Arrow | 35 | 22 | 21 | 88 | 118 |
+| Query and probe | 26 | 29 | 29 | 51 | 69 |
+| Range client and hedging | 18 | 11 | 10 | 60 | 94 |
+| HTTP server and JSON | 27 | 24 | 23 | 41 | 62 |
+| TLS framing, copies, allocator | 37 | 27 | 23 | 122 | 651 |
+| Tokio and clocks | 25 | 16 | 17 | 74 | 153 |
+| Standard library and other crates | 45 | 39 | 37 | 106 | 186 |
+| Other threads: indexing and merging | 13 | 1 | 14 | 288 | In the rows above |
+| **Total** | **475** | **377** | **336** | **1,907** | **5,993** |
+| Total over floor | 1.9 | 1.8 | 2.1 | 1.8 | 1.3 |
+| What the target rate allows, at 85% utilization | 304 | 212 | 212 | 1,700 | 8,500 |
+
+`main` would have to do everything above its floor in a quarter of the time, and `long-history` in none. `monthly` is 12% above its allowance, which is less than its indexing. `stock-window` has the CPU time for its target, but its p99 was 61 ms at 70/s: one lookup's 6 ms are too much beside its 13 GETs.
+
+A lookup of `main` makes 3.6 `send`, 4.7 `recv`, 1.2 `writev`, 1.3 `epoll_wait`, 1.0 `preadv2` and 0.5 `setsockopt` calls. It sends 5.4 packets, wakes 1.6 threads, and sleeps 0.4 times (shared machine, 3.5 GETs). That is one call for each message. A GET costs about 50 µs in all, of which 7 are the handshake after every hundredth. So the hedges of `main` take about 60 µs.
+
+### The difference from 0.3.2
+
+Five scenarios side by side for 50 s, with release builds, alternately. The host withheld 231, 136 and 0.7 s of CPU time from the runs of 0.3.2, and 273, 0.7 and 992 s from the others. **So only the last run of 0.3.2 and the second of this build can be compared.** They are in bold.
+
+| Scenario | CPU µs, 0.3.2 | Now | p99 ms, 0.3.2 | Now | Refused, 0.3.2 | Now |
+|---|---|---|---|---|---|---|
+| `main --tls`, 1,400/s | 589, 594, **480** | 592, **455**, 684 | 98, 83, **61** | 86, **57**, refusals | 0, 0, **0** | 0, **0**, 33,917 |
+| `main`, 2,000/s | 425, 425, **350** | 431, **352**, 605 | 416, 62, **57** | 537, **57**, refusals | 492, 0, **0** | 488, **0**, 61,885 |
+| `long-history --tls`, 2,000/s | 456, 458, **379** | 446, **356**, 551 | 540, 164, **64** | refusals, **45**, refusals | 715, 0, **0** | 1,354, **0**, 58,085 |
+| `monthly --tls`, 250/s | 2,535, 2,511, **1,871** | 2,586, **1,876**, 2,564 | 135, 123, **58** | 58, **55**, refusals | 0, 0, **0** | 0, **0**, 1,764 |
+| Two cores offered 8,000/s: answers | 3,604, 4,027, **5,487** | 3,648, **5,841**, 1,151 | | | | |
+
+All scenarios of a run move together, by up to 30%, so alternating runs cannot resolve 5% on these machines. The 9-17% were such a run. Pairs can, because both nodes share one core at once. Each had its own release's harness, and about half the rate.
+
+| Pair | µs, 0.3.2 | Now | Difference, % |
+|---|---|---|---|
+| `main --tls`, 700/s | 668, 477, 550 | 681, 482, 552 | +2.0, +1.1, +0.3 |
+| The same with `latency_target = "90ms"`, for equal GETs | 606, 441, 523 | 642, 456, 529 | **+5.9, +3.4, +1.2** |
+| `main`, 900/s | 516, 376, 397 | 539, 383, 416 | **+4.5, +2.1, +4.8** |
+| `long-history --tls`, 850/s | 567, 419, 451 | 553, 413, 439 | -2.3, -1.4, -2.5 |
+| `monthly --tls`, 150/s | 2,806, 2,023, 2,432 | 2,902, 2,126, 2,615 | **+3.4, +5.1, +7.5** |
+
+`long-history` has no commits, and is cheaper. The other differences are a cost for each second, of about 10-25 ms, so their share falls with the rate. Call trees of a pair of `monthly` at 60/s, without link-time optimization, show it:
+
+| ms of CPU time each second | 0.3.2 | Now | Cause |
+|---|--:|--:|---|
+| The cluster's tasks | 2 | 12 | 20 reads of the head a second through `object_store`, as witnesses |
+| Background threads | 24 | 35 | More and smaller GETs, probably from pacing; 1 ms of it is the table's polls with the ledger |
+| `/proc/stat`, of 32 CPUs | 0 | 2 | Balancing, ejection and hedging read the machine's load |
+
+Each of them buys a guarantee or a shorter tail. **Wrong guess:** that the cheaper generator and emulator sleep more, so that the node pays for more wake-ups. 0.3.2 took 563 µs under the new harness and 582 under its own.
+
+**The 485 refusals** of `long-history` cannot be traced, because that run kept no log. A stall gives the same picture: after one pause of 500 ms at 2,000/s, the node shed 297 lookups as `overloaded`, and after 1 s, 2,208. At 1,500/s, 600 ms caused none. 0.3.2 does it too: its first run above refused 715, with the same p99 of 540 ms.
+
+### Changes
+
+| Change | Its own effect | Kept |
+|---|---|---|
+| `box_future` for the branches that few lookups take. The disassembly showed stack frames of 64 KiB for a probe, 24 for a request and 17 for its preparation, and a poll touches each of their pages | **None:** +1.0% and -0.8% in pairs without link-time optimization. I had guessed 2-4%. The stack is probably the one memory that stays in the cache | Yes: the probe's frame and the preparation's are under 4 KiB, and a request's future has 7.8 KB, from 9.6 |
+| A footer's integers and strings are skipped without a call | Not measured. The skipping took 2.3 ms a second in `monthly`, or 0.5% at 250/s | Yes |
+| A new list of hot functions | It covers 83% of the samples, from 81%. Release builds with all three changes, and that day's other commits, took 3.8% and 1.4% **more** than the earlier one, on a loaded machine | Yes |
+| The list by exact names, which includes generic functions | -3.0% and -3.4%, with the same objects linked again. The sampled code fell from 794 to 682 pages | No. The names' hashes depend on the compiler, the profile, the version and the features, so they would fit one build command |
+| `--icf=all` for the linker | 5% less code. Not timed | No |
+
+| Not built | Why |
+|---|---|
+| Reads of the head through the range client | About 0.4% of `main` and 0.8% of `monthly` (estimated). They would wait for connections behind lookups, and count as the traffic from which a witness is expected |
+| Scans through the range client | Its pool reopens 32 idle connections every 5 s, which would cost about what the cheaper GETs save (estimated) |
+| A waker for each request of a read, so that a hedge's events do not poll the others | 0.5% (estimated), less an allocation for each GET |
+| Fewer clock reads; cached metric labels; fewer allocations for headers | Under 0.4% each, by the profile |
+| X25519 without ML-KEM | About 1% of `main`, for the loss of post-quantum key exchange |
+
+The load generator was profiled again. Without the oracle, it took about 165 µs at 1,200/s. The kernel had about 65 of them and the client's own code 25, so [a third of the original cost](harness-cost.md) needs another client than the one that the gates apply to.

@@ -2,7 +2,7 @@
 //!
 //! `Box::pin(future)` shrinks the enclosing future, but `future` is still built in the caller's stack
 //! frame, and its code is inlined there. A poll touches each page of a frame whichever branch it takes,
-//! and a probe's frame had 64 KiB. `journal/measurements/lookup-cpu.md` has the gain.
+//! and a probe's frame had 64 KiB. `journal/measurements/lookup-cpu.md` has the measurements.
 
 use std::pin::Pin;
 use std::task::{Context, Poll};
