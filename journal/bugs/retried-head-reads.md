@@ -42,4 +42,4 @@ The last row is `throttled_confirmation_reads_are_not_multiplied_by_retries`, wh
 
 ## What remains
 
-At 23 reads a second, 6-8% of the lookups of those runs are still late: in one node's first 5 s, and in the publications of two nodes. The known issues list both. Calibrating the clock from the polls would remove the first only if the index store and the table have one endpoint. It changes the witness, and was not built.
+At 23 reads a second, 6-8% of the lookups of those runs are still late: in one node's first 5 s, and in the publications of two nodes. The known issues list both. Calibrating the clock from the polls would remove the first only if the index store and the table have one endpoint. It changes the witness, and was not built. [A later fix](paced-scans-outlast-retention.md) shortened the 5 s to one or two.
