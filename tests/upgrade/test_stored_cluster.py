@@ -177,8 +177,10 @@ def start_stored_cluster(tables, tmp_path, start_cluster):
         cluster = start_cluster(tables.build_config(), node_count=0)
         for disk in tmp_path.glob("node-*") if has_disks else []:
             shutil.move(disk, cluster.directory)
-        for _ in range(NODE_COUNT):
-            cluster.add_node()
+        # A second indexer would get a copy of a slow batch, and count its files again.
+        cluster.add_node()
+        for _ in range(NODE_COUNT - 1):
+            cluster.add_node("--roles", "serve")
         return cluster
 
     return start_nodes
