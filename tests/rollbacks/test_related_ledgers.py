@@ -142,16 +142,21 @@ def test_a_follower_vetoes_new_commits_on_a_restored_catalog(commit_count, scena
     scenario.accept_hold()
 
 
-def test_a_starting_follower_forwards_no_lookup_that_it_vetoes(s3_scenario, emulator):
-    """The leader cannot withdraw its version, because all writes of the head fail."""
+@pytest.mark.parametrize("directory", ["store", "moved"])
+def test_a_starting_follower_forwards_no_lookup_that_it_vetoes(directory, s3_scenario, emulator):
+    """The faults keep the leader's version active, and the follower starting."""
     leader, follower = restore_catalog_and_store(s3_scenario, 1)
     # The emulator caches the metadata of its files.
     emulator.stop()
+    s3_scenario.store.rename(s3_scenario.store.with_name(directory))
+    cluster = s3_scenario.cluster
+    cluster.write_config(cluster.config | {"index_store": f"s3://index/{directory}"})
     emulator.start()
     leader.start()
-    s3_scenario.cluster.wait_for_snapshot(s3_scenario.table, node=leader)
+    cluster.wait_for_snapshot(s3_scenario.table, node=leader)
     assert leader.get_rows(ERASED_KEY)["rows"]
-    emulator.add_fault({"type": "error", "status": 500}, method="PUT", suffix="/head")
+    for method, suffix in (("PUT", "/head"), ("GET", "/root"), ("GET", ".seg")):
+        emulator.add_fault({"type": "error", "status": 500}, method=method, suffix=suffix)
     follower.start()
 
     def has_forwarded_or_vetoed():

@@ -3,13 +3,12 @@
 use std::time::Duration;
 
 use arc_swap::ArcSwapOption;
-use lakeseek_cluster::HeadWatcher;
 use lakeseek_types::Version;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
-use crate::{LedgerPosition, StoredFormat, VersionLog, VersionManifest};
+use crate::{LedgerPosition, VersionLog, VersionManifest};
 
 const OPEN_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -21,13 +20,6 @@ pub struct Veto {
 }
 
 impl Veto {
-    /// A disk of release 0.3.2 has served records instead, which give no veto.
-    pub async fn load(head: &HeadWatcher) -> Option<Self> {
-        let (version, bytes) = head.get_served().await?;
-        let position = LedgerPosition::decode("the veto", &bytes).ok()?;
-        Some(Self { version, position })
-    }
-
     /// The start check decides about versions up to `self.version`.
     pub fn rejects_manifest(&self, manifest: &VersionManifest) -> bool {
         manifest.version > self.version
@@ -65,6 +57,8 @@ pub enum GateError {
 pub struct VersionGate {
     state: ArcSwapOption<GateState>,
     opened: Notify,
+    /// The outer `None` until the disk has been read, which precedes the first state.
+    veto: watch::Sender<Option<Option<Veto>>>,
 }
 
 impl VersionGate {
@@ -91,7 +85,12 @@ impl VersionGate {
             .then_some(GateError::Vetoed)
     }
 
+    pub fn set_veto(&self, veto: Option<Veto>) {
+        self.veto.send_replace(Some(veto));
+    }
+
     pub fn set_state(&self, state: GateState) {
+        self.set_veto(state.veto);
         self.state.store(Some(state.into()));
         self.opened.notify_waiters();
     }
@@ -99,11 +98,10 @@ impl VersionGate {
 
 impl VersionLog {
     /// Returns the veto that a peer must apply when it answers a lookup for this node.
-    pub async fn load_veto_for_peer(&self) -> Option<Veto> {
-        let veto = match self.gate.state.load_full() {
-            Some(state) => state.veto?,
-            None => Veto::load(&self.head).await?,
-        };
+    pub async fn wait_for_veto(&self) -> Option<Veto> {
+        let mut vetoes = self.gate.veto.subscribe();
+        let loaded = vetoes.wait_for(Option::is_some).await;
+        let veto = loaded.expect("the gate owns the sender").flatten()?;
         // During a hold, the start check has not decided about any version.
         let version = if self.head.is_held() { 0 } else { veto.version };
         Some(Veto { version, ..veto })

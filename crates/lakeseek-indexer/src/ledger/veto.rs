@@ -21,13 +21,20 @@ fn build_status_key(index: &IndexHandle) -> String {
     format!("veto/{}", index.config.name)
 }
 
+/// A disk of release 0.3.2 has served records instead, which give no veto.
+async fn load_veto(head: &HeadWatcher) -> Option<Veto> {
+    let (version, bytes) = head.get_served().await?;
+    let position = LedgerPosition::decode("the veto", &bytes).ok()?;
+    Some(Veto { version, position })
+}
+
 /// Also takes the veto that this node had under another `index_store`, which may have been a copy.
 async fn load_strictest_veto(
     context: &IndexerContext,
     head: &HeadWatcher,
     id: LedgerId,
 ) -> Option<Veto> {
-    let mut veto = Veto::load(head).await;
+    let mut veto = load_veto(head).await;
     let read = head.read_served_of_all_stores(&context.storage, &context.data_directory);
     let records = read.await.unwrap_or_else(|error| {
         tracing::warn!(%error, "cannot read the vetoes of other index stores");
@@ -48,7 +55,7 @@ async fn load_strictest_veto(
 
 /// On the leader, lists its own veto and those that the members announce.
 pub(super) async fn list_vetoes(cluster: &Cluster, index: &IndexHandle) -> Vec<LedgerPosition> {
-    let own = Veto::load(&cluster.open_head(&index.config.name)).await;
+    let own = load_veto(&cluster.open_head(&index.config.name)).await;
     let statuses = cluster.get_statuses(&build_status_key(index)).into_iter();
     let announced = statuses.filter_map(|(_, bytes)| LedgerPosition::decode("a veto", &bytes).ok());
     announced.chain(own.map(|veto| veto.position)).collect()
@@ -71,6 +78,7 @@ pub(crate) async fn maintain_veto(context: Arc<IndexerContext>, index: IndexHand
         veto: load_strictest_veto(&context, &head, id).await,
         min_version: 0,
     };
+    gate.set_veto(state.veto);
     let (mut listed, mut is_caught_up) = (index.versions.subscribe(), false);
     loop {
         let versions = listed.borrow_and_update().clone();

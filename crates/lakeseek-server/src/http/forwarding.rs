@@ -25,7 +25,7 @@ use parking_lot::Mutex;
 use prometheus::{IntCounterVec, register_int_counter_vec};
 use serde::{Deserialize, Serialize};
 use strum::VariantArray;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::health::{PeerFault, select_peers};
 use super::lookups::answer_and_encode;
@@ -231,8 +231,9 @@ impl Lookup<'_> {
         {
             return None;
         }
+        let vetoes = timeout_at(query.deadline, self.wait_for_vetoes()).await;
+        let vetoes = vetoes.ok()?;
         api.health.record_forwarding();
-        let vetoes = self.load_vetoes().await;
         let mut faults = api.health.peer_faults.subscribe();
         peers.retain(|peer| !faults.borrow().contains_key(&peer.id));
         let rotation = lakeseek_runtime::random_range(0..peers.len().max(1));
@@ -270,12 +271,12 @@ impl Lookup<'_> {
         result
     }
 
-    async fn load_vetoes(&self) -> BTreeMap<String, Veto> {
+    async fn wait_for_vetoes(&self) -> BTreeMap<String, Veto> {
         let joined_names = list_joins(self.index).into_iter().map(|join| join.index);
         let mut vetoes = BTreeMap::new();
         for name in joined_names.chain([self.index_name.into()]) {
             if let Some(index) = self.api.indexes.get(&name)
-                && let Some(veto) = index.service.versions.load_veto_for_peer().await
+                && let Some(veto) = index.service.versions.wait_for_veto().await
             {
                 vetoes.insert(name, veto);
             }
@@ -372,12 +373,7 @@ impl ForwardedLookup {
             .filter(|index| list_joins(index) == self.joins)
             .ok_or_else(|| format!("this node has other settings for index {index_name}"))?;
         check_format(api, index_name).map_err(|error| error.message)?;
-        for (name, veto) in &self.vetoes {
-            let versions = api.indexes.get(name).map(|index| &index.service.versions);
-            if versions.is_some_and(|versions| versions.is_rejected_by_veto(veto)) {
-                return Err(format!("the sender has served a later snapshot of {name}"));
-            }
-        }
+        check_vetoes(api, &self.vetoes)?;
         let mut query = Query::new(self.operation, self.request, &api.engine.settings)
             .map_err(|error| error.message)?;
         (query.permission, query.binary_parts) = (self.permission, self.binary_parts);
@@ -395,8 +391,21 @@ impl ForwardedLookup {
         if index.service.lacks_joined_version(&query) {
             return Err(format!("this node lacks a joined index of {index_name}"));
         }
-        Ok(lookup.answer_locally().await)
+        let result = lookup.answer_locally().await;
+        // The lookup may have waited for another version.
+        check_vetoes(api, &self.vetoes)?;
+        Ok(result)
     }
+}
+
+fn check_vetoes(api: &Api, vetoes: &BTreeMap<String, Veto>) -> Result<(), String> {
+    for (name, veto) in vetoes {
+        let versions = api.indexes.get(name).map(|index| &index.service.versions);
+        if versions.is_some_and(|versions| versions.is_rejected_by_veto(veto)) {
+            return Err(format!("the sender has served a later snapshot of {name}"));
+        }
+    }
+    Ok(())
 }
 
 /// Answers the lookups that peers forward.
