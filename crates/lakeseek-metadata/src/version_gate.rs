@@ -57,8 +57,8 @@ pub enum GateError {
 pub struct VersionGate {
     state: ArcSwapOption<GateState>,
     opened: Notify,
-    /// The outer `None` until the disk has been read, which precedes the first state.
-    veto: watch::Sender<Option<Option<Veto>>>,
+    /// `None` until the disk has been read, and then all of its vetoes until the first state is set.
+    vetoes: watch::Sender<Option<Vec<Veto>>>,
 }
 
 impl VersionGate {
@@ -85,26 +85,30 @@ impl VersionGate {
             .then_some(GateError::Vetoed)
     }
 
-    pub fn set_veto(&self, veto: Option<Veto>) {
-        self.veto.send_replace(Some(veto));
+    pub fn set_vetoes(&self, vetoes: impl IntoIterator<Item = Veto>) {
+        self.vetoes.send_replace(Some(Vec::from_iter(vetoes)));
     }
 
     pub fn set_state(&self, state: GateState) {
-        self.set_veto(state.veto);
+        self.set_vetoes(state.veto);
         self.state.store(Some(state.into()));
         self.opened.notify_waiters();
     }
 }
 
 impl VersionLog {
-    /// Returns the veto that a peer must apply when it answers a lookup for this node.
-    pub async fn wait_for_veto(&self) -> Option<Veto> {
-        let mut vetoes = self.gate.veto.subscribe();
-        let loaded = vetoes.wait_for(Option::is_some).await;
-        let veto = loaded.expect("the gate owns the sender").flatten()?;
+    /// Returns the vetoes that a peer must apply when it answers a lookup for this node.
+    pub async fn wait_for_vetoes(&self) -> Vec<Veto> {
+        let mut receiver = self.gate.vetoes.subscribe();
+        let loaded = receiver.wait_for(Option::is_some).await;
+        let vetoes = loaded.expect("the gate owns the sender").clone();
         // During a hold, the start check has not decided about any version.
-        let version = if self.head.is_held() { 0 } else { veto.version };
-        Some(Veto { version, ..veto })
+        let is_held = self.head.is_held();
+        let adjust_version = |veto: Veto| match is_held {
+            true => Veto { version: 0, ..veto },
+            false => veto,
+        };
+        vetoes.into_iter().flatten().map(adjust_version).collect()
     }
 
     /// A pending version counts, because the peer that sent `veto` may have recorded it already.

@@ -28,26 +28,23 @@ async fn load_veto(head: &HeadWatcher) -> Option<Veto> {
     Some(Veto { version, position })
 }
 
-/// Also takes the veto that this node had under another `index_store`, which may have been a copy.
-async fn load_strictest_veto(
-    context: &IndexerContext,
-    head: &HeadWatcher,
-    id: LedgerId,
-) -> Option<Veto> {
-    let mut veto = load_veto(head).await;
+/// Includes the vetoes that this node had under another `index_store`, which may have been a copy.
+async fn load_vetoes_of_all_stores(context: &IndexerContext, head: &HeadWatcher) -> Vec<Veto> {
     let read = head.read_served_of_all_stores(&context.storage, &context.data_directory);
     let records = read.await.unwrap_or_else(|error| {
         tracing::warn!(%error, "cannot read the vetoes of other index stores");
         Vec::new()
     });
-    for position in records
-        .iter()
-        .flat_map(|bytes| LedgerPosition::decode("a veto", bytes))
-    {
-        if position.ledger_id == id && veto.is_none_or(|veto| veto.position.is_behind(&position)) {
-            // The start check of this store knows none of that one's versions.
-            let version = 0;
-            veto = Some(Veto { version, position });
+    let positions = (records.iter()).flat_map(|bytes| LedgerPosition::decode("a veto", bytes));
+    // The start check of this store knows none of another one's versions.
+    let version = 0;
+    Vec::from_iter(positions.map(|position| Veto { version, position }))
+}
+
+fn find_strictest_veto(mut veto: Option<Veto>, others: &[Veto], id: LedgerId) -> Option<Veto> {
+    for other in others.iter().filter(|other| other.position.ledger_id == id) {
+        if veto.is_none_or(|veto| veto.position.is_behind(&other.position)) {
+            veto = Some(*other);
         }
     }
     veto
@@ -65,6 +62,10 @@ pub(super) async fn list_vetoes(cluster: &Cluster, index: &IndexHandle) -> Vec<L
 pub(crate) async fn maintain_veto(context: Arc<IndexerContext>, index: IndexHandle) {
     let (cluster, mut ledger) = (&context.cluster, IndexLedger::for_node(&context, &index));
     let (gate, status_key) = (&index.versions.gate, build_status_key(&index));
+    let head = cluster.open_head(&index.config.name);
+    let vetoes = load_vetoes_of_all_stores(&context, &head).await;
+    // Forwarded lookups need these, and must not wait for the index store.
+    gate.set_vetoes(vetoes.iter().copied().chain(load_veto(&head).await));
     while let Err(error) = ledger.resolve_id().await {
         tracing::debug!(index = index.config.name, %error, "cannot find the ledger; retrying");
         sleep(RETRY_INTERVAL).await;
@@ -73,12 +74,10 @@ pub(crate) async fn maintain_veto(context: Arc<IndexerContext>, index: IndexHand
         cluster.remove_status(&status_key);
         return gate.set_state(GateState::default());
     };
-    let head = cluster.open_head(&index.config.name);
     let mut state = GateState {
-        veto: load_strictest_veto(&context, &head, id).await,
+        veto: find_strictest_veto(load_veto(&head).await, &vetoes, id),
         min_version: 0,
     };
-    gate.set_veto(state.veto);
     let (mut listed, mut is_caught_up) = (index.versions.subscribe(), false);
     loop {
         let versions = listed.borrow_and_update().clone();

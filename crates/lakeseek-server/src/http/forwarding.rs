@@ -89,6 +89,9 @@ pub(super) struct Lookup<'a> {
     pub format: Format,
 }
 
+/// By the name of the index or of a joined one.
+type Vetoes = BTreeMap<String, Vec<Veto>>;
+
 /// The request of [`FORWARD_LOOKUP_METHOD`], as JSON.
 #[derive(Serialize, Deserialize)]
 struct ForwardedLookup {
@@ -102,8 +105,7 @@ struct ForwardedLookup {
     permission: Option<KeyPermission>,
     binary_parts: PerKeyPart<Option<bool>>,
     read_account: Option<ReadAccount>,
-    /// By the name of the index or of a joined one.
-    vetoes: BTreeMap<String, Veto>,
+    vetoes: Vetoes,
 }
 
 /// The first line of a reply, as JSON. The body of an answer follows it.
@@ -206,7 +208,7 @@ impl Lookup<'_> {
             Ok(answer) if answer.is_cached => measurement.exclude_lookup(),
             Ok(_) if measurement.is_timely() => {
                 api.health
-                    .offer_sample(|| self.encode_lookup(SAMPLE_TIMEOUT_MS, BTreeMap::new()));
+                    .offer_sample(|| self.encode_lookup(SAMPLE_TIMEOUT_MS, Vetoes::new()));
             }
             Ok(_) => {}
             Err(error) if is_node_failure(error) => measurement.record_failure(),
@@ -271,20 +273,18 @@ impl Lookup<'_> {
         result
     }
 
-    async fn wait_for_vetoes(&self) -> BTreeMap<String, Veto> {
+    async fn wait_for_vetoes(&self) -> Vetoes {
         let joined_names = list_joins(self.index).into_iter().map(|join| join.index);
-        let mut vetoes = BTreeMap::new();
+        let mut vetoes = Vetoes::new();
         for name in joined_names.chain([self.index_name.into()]) {
-            if let Some(index) = self.api.indexes.get(&name)
-                && let Some(veto) = index.service.versions.wait_for_veto().await
-            {
-                vetoes.insert(name, veto);
+            if let Some(index) = self.api.indexes.get(&name) {
+                vetoes.insert(name, index.service.versions.wait_for_vetoes().await);
             }
         }
         vetoes
     }
 
-    fn encode_lookup(&self, timeout_ms: u64, vetoes: BTreeMap<String, Veto>) -> Vec<u8> {
+    fn encode_lookup(&self, timeout_ms: u64, vetoes: Vetoes) -> Vec<u8> {
         let query = self.query;
         let mut request = LookupRequest {
             timeout_ms: Some(timeout_ms),
@@ -398,10 +398,11 @@ impl ForwardedLookup {
     }
 }
 
-fn check_vetoes(api: &Api, vetoes: &BTreeMap<String, Veto>) -> Result<(), String> {
-    for (name, veto) in vetoes {
-        let versions = api.indexes.get(name).map(|index| &index.service.versions);
-        if versions.is_some_and(|versions| versions.is_rejected_by_veto(veto)) {
+fn check_vetoes(api: &Api, vetoes: &Vetoes) -> Result<(), String> {
+    for (name, vetoes) in vetoes {
+        if let Some(index) = api.indexes.get(name)
+            && (vetoes.iter()).any(|veto| index.service.versions.is_rejected_by_veto(veto))
+        {
             return Err(format!("the sender has served a later snapshot of {name}"));
         }
     }
