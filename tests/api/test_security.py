@@ -359,7 +359,7 @@ def test_token_file_is_reloaded(start_cluster, config, tmp_path, monkeypatch):
         {"name": "environment", "token_env": "APPLICATION_TOKEN", "indexes": ["*"]},
     ]
     [node] = start_cluster(config | {"auth": {"tokens": tokens}}).nodes
-    path.write_text(f"{old_token}\r\n\r\n{new_token}")
+    path.write_text(f"{old_token}\r\n\r\n# Rotated\r{new_token}")
     wait_until(lambda: node.send_get(ROWS, token=new_token, key=7).ok, "the new token")
     assert node.get_rows(7, token=old_token)["rows"]
     path.write_text("")

@@ -126,8 +126,10 @@ fn load_digests(config: &TokenConfig) -> Vec<anyhow::Result<TokenDigest>> {
 }
 
 fn hash_token_lines(text: &str) -> Vec<anyhow::Result<TokenDigest>> {
-    let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim);
+    let lines = text.trim_start_matches('\u{feff}').lines();
     lines
+        .flat_map(|line| line.split('\r'))
+        .map(str::trim)
         .zip(1..)
         .filter(|(line, _)| !line.is_empty() && !is_comment(line))
         .map(|(line, number)| {
