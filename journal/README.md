@@ -269,6 +269,7 @@ writes this page.
 - [Plain `optimize` moved files out of an upsert writer's spec](bugs/optimize-breaks-upsert-writer.md)
 - [A removed file returned under another spelling of its path](bugs/other-spelling-of-removed-file.md)
 - [An overwritten data file was indexed again](bugs/overwritten-file-is-indexed-again.md)
+- [Paced scans outlasted the table's retention](bugs/paced-scans-outlast-retention.md)
 - [Huge pages of deletes and lists exceeded `max_memory`](bugs/pages-of-deletes-exceed-max-memory.md)
 - [A changed partition type blocked indexing or restored rows](bugs/partition-type-change.md)
 - [A partitioned node served a restored backup](bugs/partitioned-node-serves-backup.md)
