@@ -17,7 +17,7 @@ So the machine was mostly idle after the first ten minutes, and oversubscribed b
 
 | Option | Gain | Verdict |
 |---|---|---|
-| 28 workers instead of 11 | 231 worker-minutes take 8.3 minutes, not 21 (computed), on 13 cores | Chosen |
+| 28 workers instead of 11 | 231 worker-minutes take 8.3 minutes, not 21 (computed), on 13 cores | Chosen, [and then 24](#whole-runs) |
 | Simulations, model checks and Clippy under `SCHED_IDLE` | No time. Tests with real timeouts no longer compete with them | Chosen. `nice` alone means 10, which is the priority of a node's indexing threads |
 | `measure_*` functions are skipped | Rust tests took 8-12 minutes with them | Chosen. They use `cfg(test)` hooks and the simulation's modules, so they stay ignored tests, and are not examples. A review restored the client's 14 scenarios (about 4 minutes of CPU time) and one seed of a frozen zone among 240 nodes (50 s). The voters' other runs on 24 and 240 nodes are not in CI |
 | The previous release is built first, and its tests start during the defective node's build | The duration of that build, on the second longest path | Chosen |
@@ -37,6 +37,19 @@ At a load average of 100 to 250, 8 of the 2,081 tests failed: seven runs of the 
 A first full run with 28 workers, beside other builds at a load of up to 290, took 14 minutes for pytest and had 13 such failures. The recordings of the nine histories were checked again: they broke only the bounds of lag and refusals.
 
 **A mistake:** I had marked five more tests as `long` because they were slow under load. They need 45-65 s of CPU time each, some on several threads, and so started together with all runs of the history checker. Without the marker, the first minutes need about 24 cores instead of 33 (estimated). `long` is for tests that wait.
+
+## Whole runs
+
+Measured from fresh clones with 28 workers, beside other builds and tests on up to a third of the cores:
+
+| Commit | Seconds | Result |
+|---|--:|---|
+| `1429e898` | 854 | Passed |
+| `6c08950f` | 803 | One failure: [a real race](../bugs/forwarding-evades-the-veto.md), which the 11 workers had never shown |
+| `25ba25e3` | 873 | The same failure |
+| `57907050` | 804 | One failure: a new test counted a file twice, because a second indexer repeated a slow batch. It now has one indexer |
+
+No bound of lag or refusals failed. The count was then lowered to 24, which spends about a minute of the margin (computed) on slack for a slower machine.
 
 ## Ported tests
 
