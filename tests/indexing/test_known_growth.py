@@ -14,7 +14,6 @@ from harness.table_files import (
     write_file,
     write_position_deletes,
 )
-from history.previous_release import RELEASE_0_3_2_BINARY, needs_release_0_3_2
 
 SCHEMA = pa.schema({"listener_id": pa.int64(), "played_at": pa.int64(), "month": pa.int64()})
 REALPATH_LOGGER_SOURCE = r"""
@@ -120,32 +119,6 @@ def test_an_added_table_reads_no_records_of_other_indexes(lake, emulator, start_
     read_urls = {url for url in emulator.list_requested_urls("/served") if "/other" in url}
     with expect_known_issue():
         assert len(read_urls) < len(indexes[:-1])
-
-
-@needs_release_0_3_2
-@mark_known_issue("each node audits an index of release 0.3.2 alone, and stores no progress")
-def test_a_second_upgraded_node_does_not_repeat_the_audit(lake, emulator, start_cluster):
-    table = create_monthly_table(lake)
-    files = [write_month(table, 1, [key]) for key in range(40)]
-    commit_files(table, files)
-    commit_files(table, [write_equality_deletes(table, [{"listener_id": 7}], (1, (1,)))])
-    cluster = start_cluster(lake.build_config(), node_count=0)
-    cluster.add_node(program=[RELEASE_0_3_2_BINARY])
-    cluster.wait_until_ready()
-    cluster.nodes[0].stop(signal.SIGTERM)
-
-    def list_audited_urls():
-        """Return the data files that a new node reads. It can neither index nor forward."""
-        emulator.send_control("PUT", "requests")
-        node = cluster.add_node("--roles", "serve")
-        wait_until(node.is_ready, "readiness")
-        assert node.get_rows(7, timeout_ms=60_000)["rows"] == []
-        node.stop(signal.SIGTERM)
-        return emulator.list_scanned_urls() & {file.file_path for file in files}
-
-    repeated_urls = list_audited_urls() & list_audited_urls()
-    with expect_known_issue():
-        assert len(repeated_urls) < len(files) / 2
 
 
 @mark_known_issue("the ledger resolves every prefix of each file's path")

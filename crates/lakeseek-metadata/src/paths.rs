@@ -294,6 +294,10 @@ impl GenerationPaths {
         self.object_url("compared")
     }
 
+    pub fn audit_progress_url(&self) -> String {
+        self.object_url("audit")
+    }
+
     pub fn live_files_url(&self, version: Version) -> String {
         self.object_url(&format!("checkpoints/{version}.live"))
     }

@@ -38,8 +38,8 @@ pub use schema::{ColumnComments, Field, FieldIds, FieldType, Projection, TableSc
 pub use snapshot::SnapshotPosition;
 pub use table::{BucketView, PartitionField, Snapshot, TableFormat, TableSource, TableState};
 pub use tracker::{
-    AuditedVersion, BoundColumns, DiffOptions, FileTracker, IndexedFiles, InspectedFile,
-    Inspection, InspectionCause, LiveFile, Retries, StatisticsAudit, TableChange, TableTotals,
-    TrackerChange, plan_scan, visit_files,
+    AuditProgress, AuditedVersion, BoundColumns, DiffOptions, FileTracker, IndexedFiles,
+    InspectedFile, Inspection, InspectionCause, LiveFile, Retries, StatisticsAudit, TableChange,
+    TableTotals, TrackerChange, plan_scan, visit_files,
 };
 pub use value_range::ValueRange;

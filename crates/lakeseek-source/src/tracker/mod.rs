@@ -8,6 +8,7 @@
 //! no tracked delete file removes. The caller keeps the tasks that failed, and passes them to a
 //! later diff as `Retries`.
 
+mod audit_progress;
 mod data_diff;
 mod delete_diff;
 mod delete_index;
@@ -29,6 +30,7 @@ mod unmatched;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+pub use audit_progress::AuditProgress;
 pub use diff::{DiffOptions, Retries, TableChange};
 pub use inspection::{InspectedFile, Inspection, InspectionCause};
 pub use listing::{BoundColumns, LiveFile, plan_scan, visit_files};

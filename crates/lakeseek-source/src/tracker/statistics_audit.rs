@@ -9,13 +9,16 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use lakeseek_types::FileId;
+use parking_lot::Mutex;
 use roaring::RoaringTreemap;
+use tokio::sync::Semaphore;
 
-use super::FileTracker;
+use super::audit_progress::hash_tracked_delete;
 use super::delete_index::DeleteIndex;
 use super::state::{TrackedDelete, TrackedManifest};
+use super::{AuditProgress, FileTracker};
 use crate::manifest::{ManifestEntry, ManifestFile};
 use crate::reader::run_concurrently;
 use crate::schema::get_leaf;
@@ -25,16 +28,20 @@ use crate::{
 
 /// Bounds the manifest entries in memory, of about 400 bytes each.
 const MAX_LOADED_ENTRY_COUNT: usize = 50_000;
+/// Bounds the data files that are read at once. Each counts its size, from 1 MiB to `MAX_FILE_MIB`.
+const MAX_CONCURRENT_MIB: usize = 128;
+const MAX_FILE_MIB: u64 = 8;
 
 /// The state of an audit of successive versions of one generation, which share their schema.
 #[derive(Default)]
 pub struct StatisticsAudit {
-    /// By each checked delete, what it can have been skipped for.
-    deletes: HashMap<DeleteId, DeleteVerdict>,
-    /// Every file below this id has been checked against all of `deletes`.
+    /// The caller can add the progress of other nodes at any time.
+    pub progress: Arc<Mutex<AuditProgress>>,
+    /// A delete may have been skipped for any data file to which its copy here applies.
+    suspect_deletes: HashMap<DeleteId, Arc<TrackedDelete>>,
+    /// Every file below `checked_id_limit` has been checked against all of these.
+    known_deletes: HashSet<DeleteId>,
     checked_id_limit: FileId,
-    /// The data files and fields whose statistics are right.
-    checked_columns: HashSet<(FileId, i32)>,
     /// The files that may have deleted rows in the index, with the bounds of their keys.
     pub suspect_files: BTreeMap<FileId, FileExtent>,
     /// The files whose statistics may have excluded a delete, and that the store does not return.
@@ -44,14 +51,40 @@ pub struct StatisticsAudit {
     pub mistargeted_deletes: HashSet<Arc<str>>,
 }
 
-#[derive(Clone)]
-enum DeleteVerdict {
-    /// It was applied wherever it applies.
-    Applied,
-    /// An equality delete with right statistics, which those of a data file can have excluded.
-    DependsOnData,
-    /// It may have been skipped for any data file to which this copy of it applies.
-    Suspect(Arc<TrackedDelete>),
+/// The deletes that can have been skipped. No search of them depends on their number.
+struct SkippableDeletes<'a> {
+    suspects: DeleteIndex<'a>,
+    /// By their columns, the equality deletes with right statistics, which those of a data file can
+    /// have excluded.
+    by_field_ids: Vec<(&'a [i32], DeleteIndex<'a>)>,
+}
+
+impl<'a> SkippableDeletes<'a> {
+    fn new(
+        deletes: impl Iterator<Item = &'a Arc<TrackedDelete>>,
+        suspect_deletes: &'a HashMap<DeleteId, Arc<TrackedDelete>>,
+    ) -> Self {
+        let (mut suspects, mut by_field_ids) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for delete in deletes {
+            if let Some(suspect) = suspect_deletes.get(&delete.file.to_id()) {
+                suspects.push(suspect);
+            } else if let Some(field_ids) = delete.file.equality_field_ids() {
+                by_field_ids.entry(field_ids).or_default().push(delete);
+            }
+        }
+        let lists = by_field_ids.into_iter();
+        Self {
+            suspects: DeleteIndex::new(suspects),
+            by_field_ids: lists.map(|(ids, it)| (ids, DeleteIndex::new(it))).collect(),
+        }
+    }
+
+    /// Returns whether `applies` holds for the suspects, and the columns of the others for which it does.
+    fn select_deletes(&self, applies: impl Fn(&DeleteIndex<'a>) -> bool) -> (bool, BTreeSet<i32>) {
+        let lists = self.by_field_ids.iter().filter(|(_, index)| applies(index));
+        let field_ids = lists.flat_map(|(field_ids, _)| field_ids.iter().copied());
+        (applies(&self.suspects), field_ids.collect())
+    }
 }
 
 enum FileVerdict {
@@ -72,63 +105,63 @@ pub struct AuditedVersion<'a> {
 }
 
 impl StatisticsAudit {
-    /// Checks what earlier calls have not. After a failure, the next call checks it again.
+    /// Checks what earlier calls have not. A call that fails keeps its verdicts.
     pub async fn check_version(&mut self, version: &AuditedVersion<'_>) -> Result<(), TableError> {
-        let (storage, snapshot) = (&version.reader.storage, version.table.snapshot.as_ref());
-        let manifests = version.table.list_manifests(storage, snapshot).await?;
-        let verdicts = self.check_new_deletes(version, &manifests).await?;
-        let (mut new_deletes, mut all_deletes) = (Vec::new(), Vec::new());
-        let mut suspect_ids = HashSet::new();
-        for delete in version.tracker.iter_deletes() {
-            let id = delete.file.to_id();
-            let delete = match verdicts.get(&id).unwrap_or_else(|| &self.deletes[&id]) {
-                DeleteVerdict::Applied => continue,
-                DeleteVerdict::DependsOnData => delete.clone(),
-                DeleteVerdict::Suspect(delete) => {
-                    suspect_ids.insert(id);
-                    if delete.file.kind == DeleteKind::Position {
-                        self.mistargeted_deletes.insert(delete.file.path.clone());
-                    }
-                    delete.clone()
-                }
-            };
-            new_deletes.extend(verdicts.contains_key(&id).then(|| delete.clone()));
-            all_deletes.push(delete);
-        }
-        let deletes = DeleteIndex::new(&all_deletes);
-        let candidates = self.list_candidates(version, &deletes, &DeleteIndex::new(&new_deletes));
-        let field_ids = all_deletes.iter().flat_map(|delete| list_field_ids(delete));
-        let field_ids = Vec::from_iter(BTreeSet::from_iter(field_ids));
-        for file_ids in candidates.chunks(MAX_LOADED_ENTRY_COUNT) {
-            let (tracker, table) = (version.tracker, version.table);
+        let (tracker, table, storage) = (version.tracker, version.table, &version.reader.storage);
+        let manifests = table
+            .list_manifests(storage, table.snapshot.as_ref())
+            .await?;
+        self.check_new_deletes(version, &manifests).await?;
+        let suspect_deletes = self.suspect_deletes.clone();
+        let deletes = SkippableDeletes::new(tracker.iter_deletes(), &suspect_deletes);
+        let is_new = |it: &&Arc<TrackedDelete>| !self.known_deletes.contains(&it.file.to_id());
+        let new_deletes =
+            SkippableDeletes::new(tracker.iter_deletes().filter(is_new), &suspect_deletes);
+        let candidates = self.list_candidates(version, &deletes, &new_deletes);
+        let field_ids = Vec::from_iter(deletes.select_deletes(|_| true).1);
+        // In random order, nodes that run at the same time divide the files between them.
+        let mut chunks = Vec::from_iter(candidates.chunks(MAX_LOADED_ENTRY_COUNT));
+        chunks.sort_by_cached_key(|_| lakeseek_runtime::random::<u64>());
+        for file_ids in chunks {
             let load = tracker.load_entries(storage, table, &manifests, file_ids, &field_ids);
-            let entries = load.await?;
+            let mut entries = load.await?;
             // The entry of such a file has expired.
             let is_unlisted = |id: &&FileId| entries.binary_search_by_key(*id, |it| it.0).is_err();
             let unlisted_ids = file_ids.iter().filter(is_unlisted);
             self.suspect_files
                 .extend(unlisted_ids.map(|id| (*id, FileExtent::default())));
-            self.check_files(version, &entries, &deletes, &suspect_ids)
-                .await?;
+            entries.sort_by_cached_key(|_| lakeseek_runtime::random::<u64>());
+            self.check_files(version, &entries, &deletes).await?;
         }
-        self.deletes.extend(verdicts);
+        (self.known_deletes).extend(tracker.iter_deletes().map(|it| it.file.to_id()));
         self.checked_id_limit =
             (candidates.last().map_or(0, |id| id + 1)).max(self.checked_id_limit);
         Ok(())
     }
 
     async fn check_new_deletes(
-        &self,
+        &mut self,
         version: &AuditedVersion<'_>,
         manifests: &[ManifestFile],
-    ) -> Result<HashMap<DeleteId, DeleteVerdict>, TableError> {
-        let is_new =
-            |delete: &&Arc<TrackedDelete>| !self.deletes.contains_key(&delete.file.to_id());
+    ) -> Result<(), TableError> {
+        let mut deletes = Vec::from_iter(version.tracker.iter_deletes());
+        let shared_progress = self.progress.clone();
+        {
+            let progress = shared_progress.lock();
+            deletes.retain(|delete| {
+                may_be_misapplied(delete)
+                    && !self.suspect_deletes.contains_key(&delete.file.to_id())
+                    && !progress
+                        .checked_deletes
+                        .contains(&hash_tracked_delete(delete))
+            });
+        }
+        let new_ids = HashSet::<_>::from_iter(deletes.iter().map(|it| it.file.to_id()));
+        let is_new = |delete: &Arc<TrackedDelete>| new_ids.contains(&delete.file.to_id());
         let mut manifests = manifests.to_vec();
         manifests.retain(|manifest| {
             let tracked = version.tracker.get_delete_manifest(manifest.id);
-            manifest.holds_deletes
-                && tracked.is_none_or(|it| it.deletes.iter().any(|it| is_new(&it)))
+            manifest.holds_deletes && tracked.is_none_or(|it| it.deletes.iter().any(is_new))
         });
         let storage = &version.reader.storage;
         let mut loads = version
@@ -138,28 +171,45 @@ impl StatisticsAudit {
         while let Some((_, loaded)) = loads.try_next().await? {
             entries.extend(loaded.into_iter().map(|it| (it.file.path.clone(), it)));
         }
-        let deletes = version.tracker.iter_deletes().filter(is_new);
-        let checks = Vec::from_iter(deletes.map(|delete| async {
-            let verdict = version.check_delete(delete, entries.get(&delete.file.path));
-            Ok((delete.file.to_id(), verdict.await?))
+        let entries = &entries;
+        let checks = Vec::from_iter(deletes.into_iter().map(|delete| async move {
+            let check = version.check_delete(delete, entries.get(&delete.file.path));
+            Ok::<_, TableError>((delete, check.await?))
         }));
-        run_concurrently(checks.into_iter()).try_collect().await
+        let mut results = run_concurrently(checks.into_iter());
+        while let Some((delete, suspect)) = results.try_next().await? {
+            let Some(suspect) = suspect else {
+                (shared_progress.lock().checked_deletes).insert(hash_tracked_delete(delete));
+                continue;
+            };
+            if delete.file.kind == DeleteKind::Position {
+                self.mistargeted_deletes.insert(delete.file.path.clone());
+            }
+            self.suspect_deletes.insert(delete.file.to_id(), suspect);
+        }
+        Ok(())
     }
 
-    /// Lists the unchecked files of the manifests to which a delete may apply, ascending.
+    /// Lists the files, ascending, to whose manifests a suspect delete may apply, or one that compares
+    /// a column that is not yet checked in the file.
     fn list_candidates(
         &self,
         version: &AuditedVersion<'_>,
-        deletes: &DeleteIndex<'_>,
-        new_deletes: &DeleteIndex<'_>,
+        deletes: &SkippableDeletes<'_>,
+        new_deletes: &SkippableDeletes<'_>,
     ) -> Vec<FileId> {
         let manifests = version.tracker.manifests.values();
-        let manifests = manifests.filter_map(TrackedManifest::as_data);
-        let mut file_ids = Vec::new();
-        for manifest in manifests.filter(|manifest| deletes.may_apply_to(manifest)) {
-            let has_new_deletes = new_deletes.may_apply_to(manifest);
+        let (mut file_ids, progress) = (Vec::new(), self.progress.lock());
+        for manifest in manifests.filter_map(TrackedManifest::as_data) {
+            let for_new_files = deletes.select_deletes(|index| index.may_apply_to(manifest));
+            let for_old_files = new_deletes.select_deletes(|index| index.may_apply_to(manifest));
             file_ids.extend(manifest.files.iter().map(|file| file.id).filter(|id| {
-                (has_new_deletes || *id >= self.checked_id_limit)
+                let (has_suspects, field_ids) = match *id < self.checked_id_limit {
+                    true => &for_old_files,
+                    false => &for_new_files,
+                };
+                let lacks_column = field_ids.iter().any(|it| !progress.has_column(*id, *it));
+                (*has_suspects || lacks_column && !self.unchecked_files.contains(*id))
                     && version.file_ids.contains(id)
                     && !self.suspect_files.contains_key(id)
             }));
@@ -172,49 +222,59 @@ impl StatisticsAudit {
         &mut self,
         version: &AuditedVersion<'_>,
         entries: &[(FileId, ManifestEntry)],
-        deletes: &DeleteIndex<'_>,
-        suspect_ids: &HashSet<DeleteId>,
+        deletes: &SkippableDeletes<'_>,
     ) -> Result<(), TableError> {
-        let mut checks = Vec::new();
-        for (file_id, entry) in entries {
-            let deletes = deletes.find_deletes(&entry.file);
-            let has_suspect_delete = !suspect_ids.is_empty()
-                && (deletes.iter()).any(|delete| suspect_ids.contains(&delete.file.to_id()));
-            let mut field_ids = BTreeSet::from_iter(deletes.into_iter().flat_map(list_field_ids));
-            field_ids.retain(|id| !self.checked_columns.contains(&(*file_id, *id)));
-            if has_suspect_delete || !(field_ids.is_empty() || entry.file.is_written_by_lakeseek())
+        let (progress, budget) = (&*self.progress, &Semaphore::new(MAX_CONCURRENT_MIB));
+        let checks = (0..entries.len()).map(|index| async move {
+            let (file_id, entry) = &entries[index];
+            let size_mib = entry
+                .file
+                .size_bytes
+                .div_ceil(1 << 20)
+                .clamp(1, MAX_FILE_MIB);
+            let _permits = budget.acquire_many(size_mib as u32).await;
+            let (is_suspect, mut field_ids) =
+                deletes.select_deletes(|it| it.has_deletes(&entry.file));
+            field_ids.retain(|id| !progress.lock().has_column(*file_id, *id));
+            let verdict = match is_suspect
+                || !(field_ids.is_empty() || entry.file.is_written_by_lakeseek())
             {
-                checks.push(async move {
-                    let check = version.check_file(entry, &field_ids, has_suspect_delete);
-                    Ok::<_, TableError>((*file_id, check.await?, field_ids))
-                });
-            }
-        }
-        let mut results = run_concurrently(checks.into_iter());
+                true => Box::pin(version.check_file(entry, &field_ids, is_suspect)).await?,
+                false => FileVerdict::RightStatistics,
+            };
+            Ok::<_, TableError>((*file_id, verdict, field_ids))
+        });
+        let mut results = stream::iter(checks)
+            .buffer_unordered(MAX_CONCURRENT_MIB)
+            .boxed();
         while let Some((file_id, verdict, field_ids)) = results.try_next().await? {
             match verdict {
                 FileVerdict::Suspect(extent) => _ = self.suspect_files.insert(file_id, extent),
                 FileVerdict::Unchecked => _ = self.unchecked_files.insert(file_id),
-                FileVerdict::RightStatistics => {
-                    (self.checked_columns).extend(field_ids.iter().map(|id| (file_id, *id)))
-                }
+                FileVerdict::RightStatistics => progress.lock().add_columns(file_id, &field_ids),
             }
         }
         Ok(())
     }
 }
 
+/// The only target of a position delete file can have been taken from its bounds.
+fn may_be_misapplied(delete: &TrackedDelete) -> bool {
+    delete.file.equality_field_ids().is_some()
+        || delete.file.kind == DeleteKind::Position && delete.target_hashes.len() == 1
+}
+
 impl AuditedVersion<'_> {
-    /// `entry` is `None` if it has expired.
+    /// Returns a copy for `suspect_deletes`, if `delete` is suspect. `entry` is `None` if it has expired.
     async fn check_delete(
         &self,
         delete: &Arc<TrackedDelete>,
         entry: Option<&ManifestEntry>,
-    ) -> Result<DeleteVerdict, TableError> {
+    ) -> Result<Option<Arc<TrackedDelete>>, TableError> {
         let Some(field_ids) = delete.file.equality_field_ids() else {
             return self.check_targets(delete, entry).await;
         };
-        let suspect = DeleteVerdict::Suspect(delete.clone());
+        let suspect = Some(delete.clone());
         let (Some(entry), Some(paths)) = (entry, self.find_paths(field_ids)) else {
             return Ok(suspect);
         };
@@ -224,26 +284,20 @@ impl AuditedVersion<'_> {
             .measure_delete_columns(schema, &delete.file, &paths))
         .await
         {
-            Ok(ranges) if !excludes_values(entry, &paths, &ranges) => {
-                Ok(DeleteVerdict::DependsOnData)
-            }
+            Ok(ranges) if !excludes_values(entry, &paths, &ranges) => Ok(None),
             Err(error) if error.get_unreadable_file().is_none() => Err(error),
             // Bounds in another type than the table's can have kept it from being opened.
             _ => Ok(suspect),
         }
     }
 
-    /// The only target of a position delete file can have been taken from its bounds.
     async fn check_targets(
         &self,
         delete: &TrackedDelete,
         entry: Option<&ManifestEntry>,
-    ) -> Result<DeleteVerdict, TableError> {
-        if delete.file.kind != DeleteKind::Position
-            || delete.target_hashes.len() != 1
-            || entry.is_some_and(|entry| entry.referenced_path.is_some())
-        {
-            return Ok(DeleteVerdict::Applied);
+    ) -> Result<Option<Arc<TrackedDelete>>, TableError> {
+        if entry.is_some_and(|entry| entry.referenced_path.is_some()) {
+            return Ok(None);
         }
         let missed_hashes = match self.reader.load_position_file(&delete.file).await {
             // Without targets, it applies to its whole partition.
@@ -252,14 +306,15 @@ impl AuditedVersion<'_> {
                 (positions?.keys().copied()).filter(|hash| !delete.target_hashes.contains(hash)),
             )),
         };
-        Ok(match missed_hashes.as_ref().is_some_and(Vec::is_empty) {
-            true => DeleteVerdict::Applied,
-            false => DeleteVerdict::Suspect(Arc::new(TrackedDelete {
-                file: delete.file.clone(),
-                target_hashes: missed_hashes.unwrap_or_default().into(),
-                bounds: Default::default(),
-            })),
-        })
+        Ok(
+            (!missed_hashes.as_ref().is_some_and(Vec::is_empty)).then(|| {
+                Arc::new(TrackedDelete {
+                    file: delete.file.clone(),
+                    target_hashes: missed_hashes.unwrap_or_default().into(),
+                    bounds: Default::default(),
+                })
+            }),
+        )
     }
 
     /// The file is suspect if it `is_suspect`, or if the statistics of one of `field_ids` are wrong.
@@ -303,11 +358,6 @@ impl AuditedVersion<'_> {
         let find_path = |id: &i32| self.table.schema.find_leaf_path(*id).ok();
         field_ids.iter().map(find_path).collect()
     }
-}
-
-fn list_field_ids(delete: &TrackedDelete) -> impl Iterator<Item = i32> {
-    let field_ids = delete.file.equality_field_ids();
-    field_ids.unwrap_or_default().iter().copied()
 }
 
 fn excludes_values(entry: &ManifestEntry, paths: &[Field], ranges: &[ValueRange]) -> bool {

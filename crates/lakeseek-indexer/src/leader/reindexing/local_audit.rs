@@ -3,7 +3,7 @@
 //!
 //! A leader of an earlier release runs no such audit, and goes on skipping deletes. So the node
 //! inspects each version before it answers from it. It begins while the version is pending, and
-//! inspects only what has changed since an inspected ancestor.
+//! inspects only what has changed since an inspected ancestor, and what no other node has checked.
 
 use std::sync::Arc;
 
@@ -13,14 +13,17 @@ use lakeseek_source::{AuditedVersion, FileTracker, StatisticsAudit, TableReader}
 use lakeseek_types::FileId;
 use tokio::time::timeout;
 
+use super::stored_audit::AuditStore;
 use crate::leader::tracker_store::TrackerStore;
 use crate::{IndexHandle, IndexerContext};
 
 struct LocalAudit<'a> {
     context: &'a IndexerContext,
     index: &'a IndexHandle,
-    /// The last inspected version.
+    /// The last version whose inspection has begun.
     manifest: Option<Arc<VersionManifest>>,
+    /// Whether that inspection has failed.
+    has_failed: bool,
     /// Of that version or of an ancestor, if its files were read.
     baseline: Option<Baseline>,
 }
@@ -31,6 +34,8 @@ struct Baseline {
     tracker_log: TrackerLog,
     tracker: FileTracker,
     statistics: StatisticsAudit,
+    /// Whether a check of `statistics` has ended, after which new versions need few reads.
+    is_complete: bool,
 }
 
 /// Lookups wait for it, so it must not run at low priority.
@@ -39,6 +44,7 @@ pub(crate) async fn run_local_audit(context: Arc<IndexerContext>, index: IndexHa
         context: &context,
         index: &index,
         manifest: None,
+        has_failed: false,
         baseline: None,
     };
     let findings = &index.versions.audit_findings;
@@ -74,7 +80,15 @@ impl LocalAudit<'_> {
     async fn inspect_version(&mut self, state: &VersionState) -> anyhow::Result<()> {
         let manifest = &state.manifest;
         if !state.needs_inspection() || manifest.totals.file_count == 0 {
-            (self.manifest, self.baseline) = (Some(manifest.clone()), None);
+            if self.baseline.take().is_some_and(|it| it.is_complete) {
+                let (storage, url) = (
+                    self.context.storage.clone(),
+                    state.paths.audit_progress_url(),
+                );
+                // An object that remains is deleted with its generation.
+                tokio::spawn(async move { storage.delete(&url).await });
+            }
+            (self.manifest, self.has_failed) = (Some(manifest.clone()), false);
             return Ok(());
         }
         let mut chain = None;
@@ -88,13 +102,17 @@ impl LocalAudit<'_> {
         let has_current_leader = |manifest: &Arc<VersionManifest>| {
             manifest.reindexing.audit.get_remaining_ids().is_some()
         };
-        if !(chain.as_ref()).is_some_and(|chain| chain.iter().all(has_current_leader)) {
+        self.manifest = Some(manifest.clone());
+        if self.has_failed
+            || !(chain.as_ref()).is_some_and(|chain| chain.iter().all(has_current_leader))
+        {
             if !chain.is_some_and(|chain| chain.iter().all(|it| it.schema == manifest.schema)) {
                 self.baseline = None;
             }
+            self.has_failed = true;
             Box::pin(self.inspect_files(state)).await?;
+            self.has_failed = false;
         }
-        self.manifest = Some(manifest.clone());
         Ok(())
     }
 
@@ -133,7 +151,24 @@ impl LocalAudit<'_> {
                 key_field_id: manifest.definition.key.get_leading_id(),
                 file_ids: remaining_ids.cloned().unwrap_or(0..FileId::MAX),
             };
-            statistics.check_version(&version).await?;
+            let store = AuditStore {
+                storage: &storage,
+                state,
+                tracker,
+                progress: &statistics.progress.clone(),
+            };
+            if !baseline.is_complete {
+                store.exchange_progress().await;
+            }
+            let result = tokio::select! {
+                result = statistics.check_version(&version) => result,
+                never = store.exchange_periodically() => match never {},
+            };
+            if !baseline.is_complete {
+                store.exchange_progress().await;
+            }
+            result?;
+            baseline.is_complete = true;
         }
         // An earlier release took the schema from the reply.
         let has_wrong_schema = manifest.reindexing.audit.get_remaining_ids().is_none()
