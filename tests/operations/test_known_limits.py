@@ -2,14 +2,11 @@
 
 import contextlib
 import re
-import threading
 from pathlib import Path
 
 import pyarrow as pa
-from harness.erasure import list_holders, verify_key
-from harness.gateways import forward_request
+from harness.erasure import list_holders
 from harness.known_issues import expect_known_issue, mark_known_issue
-from harness.mock_server import MockServer
 from harness.processes import BINARY, wait_until
 from harness.table_files import (
     add_field_ids,
@@ -35,49 +32,6 @@ def create_table(lake, *key_lists):
 
 def get_merge_count(node):
     return int(re.findall(r"\nlakeseek_merges_total (\d+)", node.send_get("/metrics").text)[0])
-
-
-@mark_known_issue("a file of the served snapshot that expires during the search is an error")
-def test_a_key_is_erased_although_a_file_expires_during_the_search(lake, emulator, start_cluster):
-    table = create_table(lake, ["first"], ["second"])
-    cluster = start_cluster(lake.build_config())
-    wait_until(lambda: verify_key(cluster, "absent")["result"] == "erased", "the evidence")
-    url, lock = table.scan().plan_files()[0].file.file_path, threading.Lock()
-
-    def expire_before_read(request):
-        # The lock delays a repeated request too.
-        with lock:
-            if url == f"s3:/{request.path}" and table.io.new_input(url).exists():
-                compact_table(table)
-                cluster.wait_for_snapshot(table)
-                expire_old_snapshots(table)
-        return forward_request(request, emulator.url)
-
-    with MockServer(expire_before_read) as proxy:
-        cluster.write_config(cluster.config | {"storage": {"endpoint": proxy.url}})
-        report = verify_key(cluster, "absent")
-    wait_until(lambda: not table.io.new_input(url).exists(), "the expiry")
-    with expect_known_issue():
-        assert report["result"] == "erased", report["table_copies"]
-
-
-@mark_known_issue("the stored plan of a large commit counts as an unpublished build")
-def test_a_key_is_purged_while_a_large_commit_is_indexed(lake, emulator, start_cluster):
-    table = create_table(lake, ["first"])
-    cluster = start_cluster(lake.build_config())
-
-    def verify_absent_key():
-        return verify_key(cluster, "absent", "--skip-scan")
-
-    wait_until(lambda: verify_absent_key()["result"] == "purged", "the evidence")
-    # The record count gives the commit the estimated cost of more than 1 GiB.
-    file = write_file(table, add_field_ids(table, build_rows(["second"])), record_count=70_000_000)
-    emulator.add_fault({"type": "hold_reply"}, method="GET", suffix=file.file_path[-50:])
-    commit_files(table, [file])
-    wait_until(lambda: emulator.send_control("GET", "held")["count"], "the scan")
-    report = verify_absent_key()
-    with expect_known_issue():
-        assert report["result"] == "purged", report["errors"]
 
 
 @mark_known_issue("a first merge's read of the head times out behind the shards' manifest reads")

@@ -237,6 +237,12 @@ impl Segment {
         Ok(keys)
     }
 
+    /// Returns the bytes that `count_records` reads for `key`, if any.
+    pub fn find_key_block_range(&self, key: &Key) -> Option<Range<u64>> {
+        let index = self.find_key_block(compute_position(key.as_bytes()))?;
+        Some(self.metadata.key_blocks.get_byte_range(index..index + 1))
+    }
+
     /// Returns the only key block that can have a key at `position`.
     pub(crate) fn find_key_block(&self, position: Position) -> Option<usize> {
         let positions = self.info.first_position..=self.info.last_position;

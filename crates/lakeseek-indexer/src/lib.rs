@@ -35,6 +35,7 @@ pub use config::{IndexConfig, MAX_SHARD_COUNT, RollbackPolicy};
 pub use context::{IndexerContext, SLOT_MEMORY_BYTES, Thresholds};
 pub use error::{CATALOG_UNAVAILABLE, IndexingError, ROLLBACK};
 pub use index_records::StoredIndexes;
+pub use leader::build_state::decode_planned_snapshot;
 pub use leader::publication::compute_shard_bits;
 pub use ledger::{IndexLedger, LedgerPresence, PendingRollback};
 pub use node::Indexing;

@@ -7,11 +7,11 @@ use lakeseek_cluster::FormatLevel;
 use lakeseek_index::SegmentRef;
 use lakeseek_metadata::{
     ConfiguredDefinition, CoveringUsage, FileIdSet, IndexDefinition, IndexTotals, MissingWork,
-    Reindexing, StoredFormat, TrackerLog, UnclusteredFiles, UnreadableFile, VersionManifest,
-    VersionNonce, v1, write_object,
+    Reindexing, SnapshotRef, StoredFormat, TrackerLog, UnclusteredFiles, UnreadableFile,
+    VersionManifest, VersionNonce, v1, write_object,
 };
 use lakeseek_source::{BucketView, FileTask, FileTracker, TableSchema, TableState};
-use lakeseek_types::{BodyError, Version, decode_named_fields};
+use lakeseek_types::{BodyError, FormatError, Version, decode_named_fields};
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
@@ -89,6 +89,14 @@ impl StoredFormat for BuildState {
             Ok(state)
         }))
     }
+}
+
+/// Returns the snapshot of the next step in the stored build `bytes`, or `None` if it has no such step.
+pub fn decode_planned_snapshot(
+    url: &str,
+    bytes: &[u8],
+) -> std::result::Result<Option<SnapshotRef>, FormatError> {
+    Ok((BuildState::decode(url, bytes)?.plan).and_then(|plan| plan.snapshot))
 }
 
 impl BuildState {

@@ -3,6 +3,7 @@
 mod dictionaries;
 mod key_positions;
 mod metadata_search;
+mod snapshot_files;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
@@ -12,15 +13,15 @@ pub use key_positions::find_key_positions;
 use lakeseek_storage::{ObjectInfo, Storage, join_url};
 use lakeseek_types::Key;
 pub use metadata_search::{MetadataContent, MetadataSearcher, ObjectKind, RecordedFile};
+use snapshot_files::SnapshotListing;
+pub use snapshot_files::{SnapshotSet, select_current_files};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::files::hash_path;
-use crate::manifest::ManifestFile;
 use crate::reader::run_concurrently;
 use crate::schema::is_same_name;
-use crate::table::ManifestSource;
 use crate::{
-    DataFile, DeleteKind, Partition, PartitionValue, Scalar, SearchedKeys, TableError, TableReader,
+    DataFile, Partition, PartitionValue, Scalar, SearchedKeys, TableError, TableReader,
     TableSchema, TableState,
 };
 
@@ -42,7 +43,7 @@ pub struct InventoryFile {
     pub file: DataFile,
     pub role: FileRole,
     /// The unexpired snapshots that list the file.
-    pub snapshot_ids: BTreeSet<i64>,
+    pub snapshots: Arc<SnapshotSet>,
 }
 
 /// An object that has a key in its path, or as a bound or a partition value.
@@ -81,9 +82,21 @@ impl ObjectSet {
         self.0.extend(other.0);
     }
 
-    fn contains_url(&self, url: &str) -> bool {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn contains_url(&self, url: &str) -> bool {
         self.0.contains(&hash_location(url))
     }
+}
+
+/// What the earlier calls of [`list_inventory`] for the same keys have covered.
+#[derive(Default)]
+pub struct InventoryCursor {
+    snapshots: SnapshotListing,
+    /// The returned files, and the searched metadata files.
+    visited: ObjectSet,
 }
 
 /// The result of [`list_inventory`].
@@ -173,63 +186,19 @@ impl TableState {
 /// snapshots, on any branch or none, and the orphans in the table's directories.
 /// Searches the metadata for `keys`. An object has a key if it has each part for the same file.
 ///
-/// Omits the objects in `visited`, and adds the others to it.
+/// Omits the objects that `cursor` has covered, and adds the others to it.
 pub async fn list_inventory(
     reader: &TableReader,
     state: &TableState,
     keys: &SearchedKeys,
-    visited: &mut ObjectSet,
-    mut is_selected: impl FnMut(&DataFile) -> bool,
+    cursor: &mut InventoryCursor,
+    is_selected: impl FnMut(&DataFile) -> bool,
 ) -> Result<Inventory, TableError> {
-    let mut files = BTreeMap::<Arc<str>, InventoryFile>::new();
-    let mut listed_hashes = HashSet::new();
+    let InventoryCursor { snapshots, visited } = cursor;
     let mut inventory = Inventory::default();
     add_bucket_sample(&mut inventory.bucket_samples, &state.metadata_location);
-    let (manifests, snapshot_ids) =
-        list_all_manifests(reader, state, &mut inventory.errors).await?;
-    let mut loads = state.stream_manifests(&reader.storage, manifests, Vec::new());
-    while let Some(result) = loads.try_next().await.transpose() {
-        let (manifest, entries) = match result {
-            // The files of a deleted manifest are found as orphans.
-            Err(error) if error.is_deleted() => continue,
-            Err(error) if error.get_unreadable_file().is_some() => {
-                inventory.errors.push(error);
-                continue;
-            }
-            result => result?,
-        };
-        for entry in entries {
-            listed_hashes.insert(hash_location(&entry.file.path));
-            add_bucket_sample(&mut inventory.bucket_samples, &entry.file.path);
-            let role = match entry.delete_kind {
-                None if is_selected(&entry.file) => FileRole::Data,
-                Some(DeleteKind::Equality { .. }) => FileRole::EqualityDeletes,
-                Some(DeleteKind::Position) => FileRole::PositionDeletes,
-                None | Some(DeleteKind::Vector { .. } | DeleteKind::InlineVector { .. }) => {
-                    continue;
-                }
-            };
-            let item = files
-                .entry(entry.file.path.clone())
-                .or_insert(InventoryFile {
-                    file: entry.file,
-                    role,
-                    snapshot_ids: BTreeSet::new(),
-                });
-            item.snapshot_ids
-                .extend(&snapshot_ids[&identify_manifest(&manifest)]);
-        }
-    }
-    inventory.files = files.into_values().collect();
-    let list_urls = state
-        .iter_snapshots()
-        .filter_map(|snapshot| snapshot.get_list_path().map(String::from));
-    let urls = BTreeSet::from_iter(
-        snapshot_ids
-            .into_keys()
-            .filter_map(|(path, _)| path)
-            .chain(list_urls),
-    );
+    (snapshots.add_new_files(reader, state, is_selected, &mut inventory)).await?;
+    let urls = &snapshots.metadata_urls;
     let mut copies_by_part = Vec::new();
     for (field, values) in &keys.parts {
         let searcher = Arc::new(MetadataSearcher::new(
@@ -240,7 +209,7 @@ pub async fn list_inventory(
         ));
         let (mut found, urls) = (Inventory::default(), urls.iter().cloned().collect());
         found
-            .search_directories(searcher, urls, &listed_hashes, visited)
+            .search_directories(searcher, urls, &snapshots.files, visited)
             .await?;
         // Every search lists the same orphans.
         if copies_by_part.is_empty() {
@@ -280,51 +249,6 @@ pub async fn list_inventory(
         .files
         .sort_by(|left, right| left.file.path.cmp(&right.file.path));
     Ok(inventory)
-}
-
-/// The path of a stored manifest, or else the id of a derived one.
-type ManifestKey = (Option<String>, u128);
-
-fn identify_manifest(manifest: &ManifestFile) -> ManifestKey {
-    match manifest.content {
-        None => (Some(manifest.path.clone()), 0),
-        Some(_) => (None, manifest.id),
-    }
-}
-
-/// Returns the distinct manifests, and the ids of the snapshots that list each.
-async fn list_all_manifests(
-    reader: &TableReader,
-    state: &TableState,
-    errors: &mut Vec<TableError>,
-) -> Result<(Vec<ManifestFile>, HashMap<ManifestKey, Vec<i64>>), TableError> {
-    let snapshots: Vec<_> = state.iter_history().chain(&state.other_snapshots).collect();
-    let mut lists = run_concurrently(snapshots.into_iter().map(|snapshot| async move {
-        (
-            snapshot,
-            state.list_manifests(&reader.storage, Some(snapshot)).await,
-        )
-    }));
-    let (mut manifests, mut snapshot_ids) = (Vec::new(), HashMap::<_, Vec<_>>::new());
-    while let Some((snapshot, result)) = lists.next().await {
-        let list = match result {
-            // The snapshot's files are found as orphans. A log's own search shows all of their paths.
-            Err(error) if error.get_unreadable_file().is_some() => {
-                let is_derived = matches!(snapshot.manifests, ManifestSource::Derived);
-                errors.extend((!is_derived && !error.is_deleted()).then_some(error));
-                continue;
-            }
-            result => result?,
-        };
-        for manifest in list {
-            let ids = snapshot_ids
-                .entry(identify_manifest(&manifest))
-                .or_default();
-            manifests.extend(ids.is_empty().then_some(manifest));
-            ids.push(snapshot.snapshot_id);
-        }
-    }
-    Ok((manifests, snapshot_ids))
 }
 
 /// The objects of a table's directories.
@@ -439,13 +363,13 @@ impl Inventory {
     }
 
     /// Adds the orphans, and searches the metadata files: `metadata_urls`, and those in the table's
-    /// directories. Each can name further directories. `live_hashes` identifies the data and delete
+    /// directories. Each can name further directories. `listed_files` are the data and delete
     /// files of all snapshots.
     async fn search_directories(
         &mut self,
         searcher: Arc<MetadataSearcher>,
         mut metadata_urls: Vec<String>,
-        live_hashes: &HashSet<u128>,
+        listed_files: &ObjectSet,
         visited: &ObjectSet,
     ) -> Result<(), TableError> {
         let (storage, state) = (&searcher.storage, &searcher.state);
@@ -488,7 +412,7 @@ impl Inventory {
                 } else if size_bytes == 0
                     || kind == Some(ObjectKind::NoValues)
                     || holds_no_values(&url)
-                    || live_hashes.contains(&hash_location(&url))
+                    || listed_files.contains_url(&url)
                 {
                     continue;
                 } else if !url.ends_with(".parquet")
@@ -563,7 +487,7 @@ fn build_orphan(url: String, size_bytes: u64) -> InventoryFile {
             partition_values: Partition::default().encode(),
         },
         role: FileRole::Orphan,
-        snapshot_ids: BTreeSet::new(),
+        snapshots: Arc::default(),
     }
 }
 

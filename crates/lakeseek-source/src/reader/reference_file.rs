@@ -232,7 +232,8 @@ impl ReferenceFile {
         mask: &ProjectionMask,
     ) -> Reservation {
         let byte_count = sum_uncompressed_bytes(group, mask).saturating_mul(3);
-        let reservation = budget.reserve(byte_count.saturating_add(2 * READ_AHEAD_BYTES));
+        let read_ahead_bytes = READ_AHEAD_BYTES.min(self.source.len());
+        let reservation = budget.reserve(byte_count.saturating_add(2 * read_ahead_bytes));
         self.source.0.runtime.block_on(reservation)
     }
 

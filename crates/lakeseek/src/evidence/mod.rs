@@ -2,9 +2,11 @@
 //! store holds, and what each node holds.
 
 mod column_search;
+mod file_search;
 mod namesakes;
 mod nodes;
 mod retention;
+mod segment_probes;
 mod store;
 mod table_copies;
 mod table_scan;

@@ -1,35 +1,37 @@
 //! Searches every segment, value object and version manifest of an index, whether or not a version still refers to it.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
-use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, bail};
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use lakeseek_cluster::read_head;
 use lakeseek_index::included::{
     ColumnSearch, KeyCounts, ValueObject, contains_block, get_segment_name,
 };
-use lakeseek_index::{IndexError, Segment, SegmentSource};
-use lakeseek_source::FileExtent;
+use lakeseek_index::{IndexError, Segment};
+use lakeseek_indexer::decode_planned_snapshot;
+use lakeseek_source::{FileExtent, Snapshot};
 use lakeseek_storage::{ObjectInfo, Storage};
 use lakeseek_types::{FormatError, Key, Shard, StoredFormat, Version};
 use quick_cache::sync::Cache;
 use serde::Serialize;
-use tokio::runtime::Handle;
+use tokio::time::Instant;
 
 use lakeseek_metadata::{
     IndexPaths, ObjectKind, VersionManifest, build_indexes_url, is_index_object, read_object,
 };
 
 use super::retention::{Retention, find_retention};
+use super::segment_probes::ObjectSource;
 use crate::progress::Progress;
 
 const READ_CONCURRENCY: usize = 32;
 /// These are read whole.
 const VALUE_READ_CONCURRENCY: usize = 4;
 const MAX_LISTINGS: usize = 20;
+const PLAN_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The objects of one index in the index store.
 pub struct StoredIndex {
@@ -118,7 +120,7 @@ impl StoredIndex {
     ) -> anyhow::Result<BTreeSet<Key>> {
         let paths = self.paths.generation(version.generation);
         let mut keys = BTreeSet::new();
-        let read = move |segment: Segment| segment.list_keys(shard);
+        let read = move |segment: Segment, _: &ObjectSource| segment.list_keys(shard);
         let visits = self.visit_segments(paths.url(), &[], read, |_, found| keys.extend(found));
         // If a version needs such a segment, the lookups of the table's keys show it.
         for error in visits.await? {
@@ -127,8 +129,57 @@ impl StoredIndex {
         Ok(keys)
     }
 
+    /// Waits up to `timeout` while an index that is not among `other_index_names` has a plan for a
+    /// snapshot before `current`. Its workers can still store rows that the table has lost since.
+    /// Returns an error for each such plan that remains. Without `current`, every plan is one.
+    pub async fn await_earlier_plans(
+        &self,
+        current: Option<&Snapshot>,
+        other_index_names: &[&str],
+        timeout: Duration,
+    ) -> anyhow::Result<Vec<String>> {
+        let deadline = Instant::now() + current.map_or(Duration::ZERO, |_| timeout);
+        let mut objects = self.storage.list(&self.indexes_url).await?;
+        objects.retain(|object| {
+            let path = &object.url[self.indexes_url.len()..];
+            let name = path.split('/').nth(1).unwrap_or_default();
+            is_commit_plan(path) && !other_index_names.contains(&name)
+        });
+        let mut errors = Vec::new();
+        for ObjectInfo { url, .. } in objects {
+            while self.is_earlier_plan(&url, current).await? {
+                if Instant::now() >= deadline {
+                    errors.push(format!(
+                        "{url} is the plan of a commit that is not the table's newest, and was not \
+                         published within --timeout"
+                    ));
+                    break;
+                }
+                tokio::time::sleep(PLAN_POLL_INTERVAL).await;
+            }
+        }
+        Ok(errors)
+    }
+
+    async fn is_earlier_plan(&self, url: &str, current: Option<&Snapshot>) -> anyhow::Result<bool> {
+        let bytes = match self.storage.get(url).await {
+            Err(error) if error.is_not_found() => return Ok(false),
+            result => result?,
+        };
+        let planned = match decode_planned_snapshot(url, &bytes) {
+            Ok(None) => return Ok(false),
+            result => result.ok().flatten(),
+        };
+        Ok(planned.zip(current).is_none_or(|(planned, current)| {
+            planned.id != current.snapshot_id
+                && (planned.sequence_number, planned.timestamp_ms)
+                    <= (current.sequence_number, current.timestamp_ms)
+        }))
+    }
+
     /// Returns the objects that hold records of each of `keys`, in any generation or incarnation, and in
-    /// any removed index: one that is neither this nor in `other_index_names`.
+    /// any removed index: one that is neither this nor in `other_index_names`. Call
+    /// [`Self::await_earlier_plans`] first.
     pub async fn find_copies(
         &self,
         keys: &[Key],
@@ -142,8 +193,8 @@ impl StoredIndex {
         let (mut found, mut listed_urls) = (StoreSearch::default(), HashSet::new());
         let keys = Arc::new(BTreeSet::from_iter(keys.iter().cloned()));
         let searched_keys = keys.clone();
-        let read = move |segment: Segment| {
-            let counts = count_keys(&searched_keys, |key| segment.count_records(key))?;
+        let read = move |segment: Segment, source: &ObjectSource| {
+            let counts = source.count_records(&segment, &searched_keys)?;
             Ok((counts, segment.value_objects().to_vec()))
         };
         let collect = |url: String, (counts, objects): (KeyCounts, Vec<ValueObject>)| {
@@ -165,16 +216,17 @@ impl StoredIndex {
         let is_excluded = |url: &str| excluded.iter().any(|prefix| url.starts_with(prefix));
         let visits = self.visit_objects(
             &self.indexes_url,
-            |url| is_version_manifest(&url[self.indexes_url.len()..]) && !is_excluded(url),
+            |url| has_key_bounds(&url[self.indexes_url.len()..]) && !is_excluded(url),
             READ_CONCURRENCY,
-            |object| self.search_manifest(object.url, &keys),
+            |object| self.search_bounds(object.url, &keys),
             |url, counts| found.add_copies(&url, counts),
         );
         errors.extend(visits.await?);
         let objects = self.storage.list(&self.indexes_url).await?;
         let mut urls = Vec::from_iter(objects.into_iter().map(|object| object.url));
         urls.retain(|url| !is_excluded(url));
-        let build_urls = urls.iter().filter(|url| url.ends_with("/build"));
+        let build_urls = (urls.iter())
+            .filter(|url| is_build_plan(url) && !is_commit_plan(&url[self.indexes_url.len()..]));
         errors.extend(build_urls.map(|url| format!("{url} is the plan of an unpublished build")));
         // A write that began during the search copies only what the search has seen.
         let mut staged_paths = list_staged_paths().await?;
@@ -209,7 +261,7 @@ impl StoredIndex {
     ) -> anyhow::Result<()> {
         let mut collect = |url: String, counts| found.add_copies(&url, counts);
         let segment_search = search.clone();
-        let read = move |segment: Segment| {
+        let read = move |segment: Segment, _: &ObjectSource| {
             let mut counts = KeyCounts::new();
             segment_search.search_segment(&segment, &mut counts)?;
             Ok(counts)
@@ -235,16 +287,24 @@ impl StoredIndex {
     }
 
     /// Counts the key bounds that equal one of `keys`. Returns `None` if the object no longer exists.
-    async fn search_manifest(
+    async fn search_bounds(
         &self,
         url: String,
         keys: &BTreeSet<Key>,
     ) -> anyhow::Result<Option<(String, KeyCounts)>> {
         let search = |bytes: &[u8]| {
-            if let Err(FormatError::Corrupt { .. }) = VersionManifest::decode(&url, bytes) {
-                return Err(IndexError::Corrupt(
+            let (result, reason) = match is_build_plan(&url) {
+                true => (
+                    decode_planned_snapshot(&url, bytes).map(drop),
+                    "a plan fails its verification",
+                ),
+                false => (
+                    VersionManifest::decode(&url, bytes).map(drop),
                     "a version manifest fails its verification",
-                ));
+                ),
+            };
+            if let Err(FormatError::Corrupt { .. }) = result {
+                return Err(IndexError::Corrupt(reason));
             }
             let mut counts = KeyCounts::new();
             for key in FileExtent::list_encoded_keys(bytes) {
@@ -276,7 +336,7 @@ impl StoredIndex {
         &self,
         directory_url: &str,
         excluded_prefixes: &[String],
-        read: impl FnOnce(Segment) -> lakeseek_index::Result<T> + Clone + Send + 'static,
+        read: impl FnOnce(Segment, &ObjectSource) -> lakeseek_index::Result<T> + Clone + Send + 'static,
         collect: impl FnMut(String, T),
     ) -> anyhow::Result<Vec<String>> {
         let is_selected = |url: &str| {
@@ -337,14 +397,16 @@ impl StoredIndex {
     async fn read_segment<T: Send + 'static>(
         &self,
         object: ObjectInfo,
-        read: impl FnOnce(Segment) -> lakeseek_index::Result<T> + Send + 'static,
+        read: impl FnOnce(Segment, &ObjectSource) -> lakeseek_index::Result<T> + Send + 'static,
     ) -> anyhow::Result<Option<(String, T)>> {
         let ObjectInfo { url, size, .. } = object;
         let source = Arc::new(ObjectSource {
             storage: self.storage.clone(),
             url: url.clone(),
         });
-        let task = tokio::task::spawn_blocking(move || read(Segment::from_source(source, size)?));
+        let task = tokio::task::spawn_blocking(move || {
+            read(Segment::from_source(source.clone(), size)?, &source)
+        });
         match task.await? {
             Ok(value) => Ok(Some((url, value))),
             Err(error) => match self.storage.get_size(&url).await {
@@ -404,9 +466,19 @@ fn has_records(url: &str) -> bool {
     url.ends_with(".seg") || get_segment_name(url).is_some()
 }
 
-/// `path` is relative to the directory of all indexes: `/NAME/INCARNATION/versions/VERSION`.
-fn is_version_manifest(path: &str) -> bool {
-    path.split('/').nth(3) == Some("versions")
+/// `path` is relative to the directory of all indexes. A version manifest is at
+/// `/NAME/INCARNATION/versions/VERSION`.
+fn has_key_bounds(path: &str) -> bool {
+    path.split('/').nth(3) == Some("versions") || is_commit_plan(path)
+}
+
+fn is_build_plan(url: &str) -> bool {
+    url.ends_with("/build")
+}
+
+/// Matches the plan that continues a published generation: `/NAME/INCARNATION/GENERATION/build`.
+fn is_commit_plan(path: &str) -> bool {
+    is_build_plan(path) && path.split('/').count() == 5
 }
 
 /// Only the objects below an incarnation can.
@@ -424,17 +496,4 @@ fn count_keys(
     counts
         .filter(|result| !matches!(result, Ok((_, 0))))
         .collect()
-}
-
-/// Reads from the index store on a blocking thread.
-struct ObjectSource {
-    storage: Storage,
-    url: String,
-}
-
-impl SegmentSource for ObjectSource {
-    fn read_range(&self, range: Range<u64>) -> lakeseek_index::Result<Bytes> {
-        let bytes = Handle::current().block_on(self.storage.get_range(&self.url, range));
-        Ok(bytes.map_err(std::io::Error::other)?)
-    }
 }

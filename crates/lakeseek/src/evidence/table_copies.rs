@@ -9,24 +9,26 @@ use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use lakeseek_metadata::VersionManifest;
 use lakeseek_source::inventory::{
-    FileRole, InventoryFile, MetadataCopy, ObjectSet, list_inventory,
+    FileRole, InventoryCursor, InventoryFile, MetadataCopy, ObjectSet, list_inventory,
+    select_current_files,
 };
 use lakeseek_source::{
-    BoundColumns, DataFile, Field, FileScan, KeyBucket, LiveFile, SearchedKeys, TableError,
-    TableReader, TableSchema, TableSource, TableState,
+    BoundColumns, DataFile, Field, KeyBucket, LiveFile, SearchedKeys, TableError, TableReader,
+    TableSchema, TableSource, TableState,
 };
 use lakeseek_types::redaction::redact_urls;
 use lakeseek_types::{Key, KeySpec};
+use roaring::RoaringTreemap;
 use serde::Serialize;
-use tokio_util::task::AbortOnDropHandle;
 
 use super::Namesakes;
+use super::file_search::{FileOutcome, FileSearcher};
 use super::retention::{Retention, find_retention};
 use super::table_scan::select_served_snapshot;
 use crate::progress::Progress;
 
-/// Beyond one for each core. A search mostly waits for small reads.
-const EXTRA_READ_COUNT: usize = 8;
+/// The files with a key whose deletes are applied at a time.
+const DELETE_CONCURRENCY: usize = 16;
 
 /// Each pass searches only the objects that are new since the one before it.
 const MAX_PASS_COUNT: usize = 20;
@@ -34,7 +36,7 @@ const MAX_PASS_COUNT: usize = 20;
 /// What the table's storage holds of one key.
 #[derive(Serialize)]
 pub struct TableCopies {
-    /// In the served snapshot.
+    /// In the served snapshot, or in the current one if files of that have expired.
     #[serde(skip)]
     pub live_row_count: u64,
     pub metadata_location: String,
@@ -71,7 +73,8 @@ pub struct SnapshotCopies {
 pub struct KeySearch {
     table: Arc<TableState>,
     searched_file_count: usize,
-    holders: HashMap<Key, Vec<(Arc<InventoryFile>, RowCounts)>>,
+    holders: HashMap<Key, Vec<Holder>>,
+    live_row_counts: HashMap<Key, u64>,
     metadata_copies: HashMap<Key, BTreeSet<MetadataCopy>>,
     /// The listed files that were deleted before their search.
     deleted_files: ObjectSet,
@@ -80,28 +83,16 @@ pub struct KeySearch {
     retention: BTreeMap<String, Option<Retention>>,
 }
 
-/// What the search of one listed file has shown.
-enum FileOutcome {
-    Found(Vec<(Key, RowCounts)>),
-    Absent,
-    /// It no longer exists, and a file that was written since may have its rows.
-    Deleted,
-    NotSearched(TableError),
-}
+/// A file, and the positions of a key's rows in it.
+type Holder = (Arc<InventoryFile>, RoaringTreemap);
 
-/// What the passes of a search for the values of some columns have in common.
-struct ColumnSearch<'a> {
-    source: &'a dyn TableSource,
-    reader: &'a TableReader,
-    version: &'a VersionManifest,
-    schema: Arc<TableSchema>,
-    keys: Arc<SearchedKeys>,
-}
-
-#[derive(Clone, Copy)]
-struct RowCounts {
-    stored: u64,
-    live: u64,
+/// The files whose outcome depends on whether the table lists them at the end of the search.
+#[derive(Default)]
+struct UndecidedFiles {
+    /// The deleted data files, which are lost if it does, and the orphans of `orphan_errors`.
+    files: ObjectSet,
+    /// An orphan may be of a commit that came after the table was loaded.
+    orphan_errors: Vec<(Arc<str>, String)>,
 }
 
 /// Excludes files by their proven bucket. Their key bounds can be too narrow.
@@ -160,16 +151,22 @@ impl KeySearch {
         );
         let search_column = async |schema: &TableSchema, spec: KeySpec, keys: &[Key]| {
             let keys = SearchedKeys::new(schema, spec, keys);
-            let column = ColumnSearch {
-                source,
-                reader,
-                version,
+            let searcher = FileSearcher {
+                reader: reader.clone(),
                 schema: schema.clone().into(),
                 keys: keys
                     .context("the served schema lacks the key column")?
                     .into(),
+                is_namesake: spec != version.definition.key,
             };
-            Self::search_column(&column, table.clone()).await
+            let mut search = Self::search_column(source, &searcher, table.clone()).await?;
+            let is_served =
+                |field: &Field| version.schema.find_column(field.id).as_deref() == Some(field);
+            let mut parts = searcher.keys.parts.iter();
+            if !searcher.is_namesake && parts.all(|(field, _)| is_served(field)) {
+                search.count_live_rows(reader, version).await;
+            }
+            anyhow::Ok(search)
         };
         let mut search = search_column(&version.schema, version.definition.key, keys).await?;
         search.errors.extend(namesakes.errors.iter().cloned());
@@ -183,6 +180,8 @@ impl KeySearch {
             let keys = column.key_indexes.iter().map(|index| &keys[*index]);
             search.add_copies(other, column.values.iter().zip(keys));
         }
+        search.errors.sort_unstable();
+        search.errors.dedup();
         Ok(search)
     }
 
@@ -204,70 +203,67 @@ impl KeySearch {
         self.deleted_files.insert_all(other.deleted_files);
         self.retention.extend(other.retention);
         self.errors.extend(other.errors);
-        self.errors.sort_unstable();
-        self.errors.dedup();
     }
 
     /// Rows can move from a file that is not searched yet to one that is not listed. The first is then
     /// deleted, so the passes end only with one that has searched every object that it has listed.
     async fn search_column(
-        column: &ColumnSearch<'_>,
+        source: &dyn TableSource,
+        searcher: &FileSearcher,
         table: Arc<TableState>,
     ) -> anyhow::Result<Self> {
-        let (version, keys) = (column.version, &column.keys);
-        let is_served =
-            |field: &Field| version.schema.find_column(field.id).as_deref() == Some(field);
-        let is_indexed = keys.spec == version.definition.key
-            && keys.parts.iter().all(|(field, _)| is_served(field));
-        let mut live_scans = match is_indexed {
-            true => {
-                plan_live_scans(column.reader, version, &mut FileFilter::new(&table, keys)).await?
-            }
-            false => HashMap::new(),
-        };
         let mut search = Self {
             table,
             searched_file_count: 0,
             holders: HashMap::new(),
+            live_row_counts: HashMap::new(),
             metadata_copies: HashMap::new(),
             deleted_files: ObjectSet::default(),
             errors: Vec::new(),
             retention: BTreeMap::new(),
         };
-        let mut visited = ObjectSet::default();
-        for _ in 0..MAX_PASS_COUNT {
-            if search
-                .run_pass(column, &mut visited, &mut live_scans)
-                .await?
-            {
-                search.errors.sort_unstable();
-                search.errors.dedup();
-                return Ok(search);
+        let (mut cursor, mut undecided) = (InventoryCursor::default(), UndecidedFiles::default());
+        for pass_count in 1.. {
+            let pass = search.run_pass(searcher, &mut cursor, &mut undecided);
+            let is_complete = pass.await?;
+            if is_complete && undecided.files.is_empty() {
+                break;
             }
-            let next = column.source.load().await?.load_schema_history().await?;
-            if !has_same_key_columns(&search.table, &next, keys) {
+            let next = source.load().await?.load_schema_history().await?;
+            if !has_same_key_columns(&search.table, &next, &searcher.keys) {
                 (search.errors)
                     .push("the table or its key column was replaced during the search".into());
-                return Ok(search);
+                break;
             }
-            search.table = next.into();
+            let next = Arc::new(next);
+            if is_complete && search.decide_files(searcher, &next, &mut undecided).await? {
+                break;
+            }
+            if pass_count == MAX_PASS_COUNT {
+                search.errors.push(format!(
+                    "files were deleted before their search in each of {MAX_PASS_COUNT} passes"
+                ));
+                break;
+            }
+            search.table = next;
         }
-        search.errors.push(format!(
-            "files were deleted before their search in each of {MAX_PASS_COUNT} passes"
-        ));
+        (search.errors).extend(undecided.orphan_errors.into_iter().map(|(_, error)| error));
+        for holders in search.holders.values_mut() {
+            holders.sort_by(|(left, _), (right, _)| left.file.path.cmp(&right.file.path));
+        }
         Ok(search)
     }
 
-    /// Searches the objects that `visited` lacks. Returns false if one of them was deleted first.
+    /// Searches the objects that `cursor` lacks. Returns false if one of them was deleted first.
     async fn run_pass(
         &mut self,
-        column: &ColumnSearch<'_>,
-        visited: &mut ObjectSet,
-        live_scans: &mut HashMap<Arc<str>, Vec<FileScan>>,
+        searcher: &FileSearcher,
+        cursor: &mut InventoryCursor,
+        undecided: &mut UndecidedFiles,
     ) -> anyhow::Result<bool> {
-        let (reader, keys, table) = (column.reader, &column.keys, self.table.clone());
+        let (reader, keys, table) = (&searcher.reader, &searcher.keys, self.table.clone());
         let mut filter = FileFilter::new(&table, keys);
-        let inventory = list_inventory(reader, &table, keys, visited, |it| filter.may_hold_key(it));
+        let inventory = list_inventory(reader, &table, keys, cursor, |it| filter.may_hold_key(it));
         let inventory = inventory.await?;
         self.searched_file_count += inventory.files.len();
         (self.errors).extend(inventory.errors.iter().map(ToString::to_string));
@@ -281,40 +277,24 @@ impl KeySearch {
             }
         }
         let progress = Progress::start(inventory.files.len(), "files searched");
-        let is_namesake = keys.spec != column.version.definition.key;
-        let tasks = inventory.files.into_iter().map(|item| {
-            let scans = live_scans.remove(&item.file.path).unwrap_or_default();
-            let (reader, schema, keys) = (reader.clone(), column.schema.clone(), keys.clone());
-            let table = table.clone();
-            AbortOnDropHandle::new(tokio::spawn(async move {
-                let outcome = match count_rows(&reader, &schema, keys, &item, &scans, table).await {
-                    Ok(found) if found.is_empty() => FileOutcome::Absent,
-                    Ok(found) => FileOutcome::Found(found),
-                    // It may lack this column. The search of the key column reports any other error.
-                    Err(TableError::Corrupt { .. })
-                        if is_namesake && item.role == FileRole::Orphan =>
-                    {
-                        FileOutcome::Absent
-                    }
-                    Err(error) if error.is_deleted() && scans.is_empty() => FileOutcome::Deleted,
-                    Err(error) => FileOutcome::NotSearched(error),
-                };
-                (Arc::new(item), outcome)
-            }))
-        });
-        let thread_count = std::thread::available_parallelism().map_or(1, NonZero::get);
-        let mut results = stream::iter(tasks).buffered(thread_count + EXTRA_READ_COUNT);
+        let mut results = searcher.search_files(&table, inventory.files);
         let mut is_complete = !inventory.has_deleted_metadata;
         while let Some((item, outcome)) = results.try_next().await? {
             progress.add_count(1);
+            let path = &item.file.path;
             match outcome {
-                FileOutcome::Found(found) => found.into_iter().for_each(|(key, counts)| {
-                    (self.holders.entry(key).or_default()).push((item.clone(), counts));
-                }),
+                FileOutcome::Found(found) => self.add_holder(item, found),
                 FileOutcome::Absent => {}
-                FileOutcome::Deleted => {
-                    self.deleted_files.insert_url(&item.file.path);
+                FileOutcome::Deleted(_) => {
+                    if item.role == FileRole::Data {
+                        undecided.files.insert_url(path);
+                    }
+                    self.deleted_files.insert_url(path);
                     is_complete = false;
+                }
+                FileOutcome::NotSearched(error) if item.role == FileRole::Orphan => {
+                    undecided.files.insert_url(path);
+                    (undecided.orphan_errors).push((path.clone(), error.to_string()));
                 }
                 FileOutcome::NotSearched(error) => self.errors.push(error.to_string()),
             }
@@ -322,9 +302,105 @@ impl KeySearch {
         Ok(is_complete)
     }
 
+    /// Searches the `undecided` files again that the current snapshot of `table` lists. Returns false
+    /// if that snapshot has expired.
+    async fn decide_files(
+        &mut self,
+        searcher: &FileSearcher,
+        table: &Arc<TableState>,
+        undecided: &mut UndecidedFiles,
+    ) -> anyhow::Result<bool> {
+        let files = match select_current_files(&searcher.reader, table, &undecided.files).await {
+            Err(error) if error.is_deleted() => return Ok(false),
+            Err(error) if error.get_unreadable_file().is_some() => {
+                self.errors.push(error.to_string());
+                return Ok(true);
+            }
+            result => result?,
+        };
+        let (mut results, mut listed) = (searcher.search_files(table, files), ObjectSet::default());
+        while let Some((item, outcome)) = results.try_next().await? {
+            listed.insert_url(&item.file.path);
+            match outcome {
+                FileOutcome::Found(found) => self.add_holder(item, found),
+                FileOutcome::Absent => {}
+                FileOutcome::Deleted(error) | FileOutcome::NotSearched(error) => {
+                    self.errors.push(error.to_string())
+                }
+            }
+        }
+        (undecided.orphan_errors).retain(|(url, _)| !listed.contains_url(url));
+        Ok(true)
+    }
+
+    fn add_holder(&mut self, item: InventoryFile, found: HashMap<Key, RoaringTreemap>) {
+        let item = Arc::new(item);
+        for (key, positions) in found {
+            (self.holders.entry(key).or_default()).push((item.clone(), positions));
+        }
+    }
+
+    /// A failure leaves the files with a key in the report, so the result is never `erased`.
+    async fn count_live_rows(&mut self, reader: &TableReader, version: &VersionManifest) {
+        if self.holders.is_empty() {
+            return;
+        }
+        let served_counts = match select_served_snapshot(&self.table, version) {
+            Ok(None) => return,
+            Ok(Some(served)) => Some(self.apply_deletes(reader, &version.schema, &served).await),
+            Err(_) => None,
+        };
+        let counts = match served_counts {
+            Some(Ok((counts, true))) => Ok(counts),
+            Some(Err(error)) if !error.is_deleted() => Err(error),
+            _ => (self.apply_deletes(reader, &version.schema, &self.table))
+                .await
+                .map(|(counts, _)| counts),
+        };
+        match counts {
+            Ok(counts) => self.live_row_counts = counts,
+            Err(error) => self.errors.push(error.to_string()),
+        }
+    }
+
+    /// Returns the number of each key's live rows in the snapshot of `table`, and whether all of its
+    /// files still existed for their search.
+    async fn apply_deletes(
+        &self,
+        reader: &TableReader,
+        schema: &TableSchema,
+        table: &TableState,
+    ) -> Result<(HashMap<Key, u64>, bool), TableError> {
+        let mut rows_by_path = HashMap::<_, Vec<_>>::new();
+        for (key, holders) in &self.holders {
+            for (item, positions) in holders {
+                let rows = rows_by_path.entry(&item.file.path).or_default();
+                rows.push((key, positions));
+            }
+        }
+        // A snapshot can list one file several times.
+        let (mut scans, mut has_all_files) = (Vec::new(), true);
+        let visit = |_: &str, LiveFile { scan, .. }| {
+            has_all_files &= !self.deleted_files.contains_url(&scan.file.path);
+            scans.extend(rows_by_path.get(&scan.file.path).map(|rows| (scan, rows)));
+        };
+        lakeseek_source::visit_files(reader, table, BoundColumns::default(), visit).await?;
+        let mut results = stream::iter(scans)
+            .map(async |(scan, rows)| (reader.load_deleted_positions(schema, &scan).await, rows))
+            .buffer_unordered(DELETE_CONCURRENCY);
+        let mut counts = HashMap::new();
+        while let Some((deleted, rows)) = results.next().await {
+            let deleted = deleted?;
+            for (key, positions) in rows {
+                *counts.entry(Key::clone(key)).or_default() += positions.difference_len(&deleted);
+            }
+        }
+        Ok((counts, has_all_files))
+    }
+
     pub fn describe_copies(&self, key: &Key) -> TableCopies {
         let holders = self.holders.get(key).map_or(&[][..], Vec::as_slice);
-        let files = holders.iter().map(|(item, counts)| FileCopies {
+        let files = holders.iter().map(|(item, positions)| FileCopies {
             path: redact_urls(&item.file.path),
             kind: match item.role {
                 FileRole::Data => "data",
@@ -332,8 +408,10 @@ impl KeySearch {
                 FileRole::PositionDeletes => "position_deletes",
                 FileRole::Orphan => "orphan",
             },
-            row_count: counts.stored,
-            snapshot_ids: item.snapshot_ids.iter().map(i64::to_string).collect(),
+            row_count: positions.len(),
+            snapshot_ids: (BTreeSet::from_iter(item.snapshots.iter_ids()).iter())
+                .map(i64::to_string)
+                .collect(),
         });
         let iter_holders = || holders.iter().map(|(item, _)| &**item);
         let holder_paths: HashSet<_> = iter_holders().map(|item| &*item.file.path).collect();
@@ -350,7 +428,7 @@ impl KeySearch {
             .collect();
         TableCopies {
             metadata_files: metadata_paths.into_iter().map(redact_urls).collect(),
-            live_row_count: holders.iter().map(|(_, counts)| counts.live).sum(),
+            live_row_count: self.live_row_counts.get(key).copied().unwrap_or(0),
             metadata_location: self.table.metadata_location.clone(),
             searched_file_count: self.searched_file_count,
             files: files.collect(),
@@ -373,71 +451,24 @@ fn has_same_key_columns(first: &TableState, next: &TableState, keys: &SearchedKe
         })
 }
 
-/// Returns the served snapshot's files that can hold a key, by path. One can be listed several times.
-async fn plan_live_scans(
-    reader: &TableReader,
-    version: &VersionManifest,
-    filter: &mut FileFilter<'_>,
-) -> anyhow::Result<HashMap<Arc<str>, Vec<FileScan>>> {
-    let mut scans = HashMap::<_, Vec<_>>::new();
-    if let Some(table) = select_served_snapshot(filter.table, version)? {
-        let visit = |_: &str, LiveFile { scan, .. }| {
-            if filter.may_hold_key(&scan.file) {
-                scans.entry(scan.file.path.clone()).or_default().push(scan);
-            }
-        };
-        lakeseek_source::visit_files(reader, &table, BoundColumns::default(), visit).await?;
+fn list_snapshots(table: &TableState, holders: &[Holder]) -> Vec<SnapshotCopies> {
+    let mut file_counts = HashMap::new();
+    for id in (holders.iter()).flat_map(|(item, _)| item.snapshots.iter_ids()) {
+        *file_counts.entry(id).or_default() += 1;
     }
-    Ok(scans)
-}
-
-async fn count_rows(
-    reader: &TableReader,
-    schema: &TableSchema,
-    keys: Arc<SearchedKeys>,
-    file: &InventoryFile,
-    live_scans: &[FileScan],
-    table: Arc<TableState>,
-) -> Result<Vec<(Key, RowCounts)>, TableError> {
-    let found =
-        lakeseek_source::inventory::find_key_positions(reader, schema, file, keys, table).await?;
-    let mut deleted_sets = Vec::new();
-    for scan in live_scans.iter().filter(|_| !found.is_empty()) {
-        deleted_sets.push(reader.load_deleted_positions(schema, scan).await?);
+    if file_counts.is_empty() {
+        return Vec::new();
     }
-    let counts = found.into_iter().map(|(key, positions)| {
-        let live = deleted_sets
-            .iter()
-            .map(|deleted| positions.difference_len(deleted))
-            .sum();
-        (
-            key,
-            RowCounts {
-                stored: positions.len(),
-                live,
-            },
-        )
-    });
-    Ok(counts.collect())
-}
-
-fn list_snapshots(
-    table: &TableState,
-    holders: &[(Arc<InventoryFile>, RowCounts)],
-) -> Vec<SnapshotCopies> {
-    let mut snapshots: Vec<_> = table.iter_history().chain(&table.other_snapshots).collect();
+    let mut snapshots = Vec::from_iter(table.iter_snapshots());
     snapshots.sort_by_key(|snapshot| (snapshot.sequence_number, snapshot.timestamp_ms));
-    let snapshots = snapshots.into_iter().map(|snapshot| {
+    let snapshots = snapshots.into_iter().filter_map(|snapshot| {
         let id = snapshot.snapshot_id;
         let references = table.references.iter().filter(|(_, head)| **head == id);
-        let files = holders
-            .iter()
-            .filter(|(item, _)| item.snapshot_ids.contains(&id));
-        SnapshotCopies {
+        Some(SnapshotCopies {
+            file_count: *file_counts.get(&id)?,
             snapshot_id: id.to_string(),
             references: references.map(|(name, _)| name.clone()).collect(),
-            file_count: files.count(),
-        }
+        })
     });
-    snapshots.filter(|item| item.file_count > 0).collect()
+    snapshots.collect()
 }

@@ -10,6 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use lakeseek_client::{Columns, KeyParts, LookupRequest};
 use lakeseek_index::included::ColumnSearch;
 use lakeseek_metadata::{NodeCopies, NodeRecord, VersionManifest};
+use lakeseek_source::Snapshot;
 use lakeseek_types::redaction::redact_urls;
 use lakeseek_types::{Key, KeyCodec, KeySpec};
 use serde::Serialize;
@@ -219,6 +220,7 @@ impl Verifier<'_> {
                 "the columns that have had the key column's name are unknown: {error}"
             ))),
         }
+        let current = (state.as_ref().ok()).and_then(|(_, state)| state.snapshot.clone());
         let mut table = None;
         if !skips_scan {
             let (source, state) = state?;
@@ -226,7 +228,7 @@ impl Verifier<'_> {
             table = Some(search.await?);
         }
         let mut indexes = self
-            .search_indexes(spec, &self.key_codec, false, keys)
+            .search_indexes(spec, &self.key_codec, false, keys, current.as_ref())
             .await?;
         indexes.store.errors.extend(namesakes.errors);
         for column in namesakes
@@ -240,6 +242,7 @@ impl Verifier<'_> {
                 &codec,
                 column.is_retyped,
                 &column.values,
+                current.as_ref(),
             );
             indexes.add_copies(search.await?, column, keys);
         }
@@ -256,14 +259,18 @@ impl Verifier<'_> {
 
     /// Searches all indexes for `keys`, which are values of the columns `spec`. If
     /// `is_retyped`, only the indexes in which they still have the types of `codec` can hold them.
+    /// `current` was the table's snapshot after the lookups.
     async fn search_indexes(
         &self,
         spec: KeySpec,
         codec: &KeyCodec,
         is_retyped: bool,
         keys: &[Key],
+        current: Option<&Snapshot>,
     ) -> anyhow::Result<IndexCopies> {
-        let scope = self.classify_indexes(spec, codec, is_retyped, keys).await?;
+        let mut scope = self.classify_indexes(spec, codec, is_retyped, keys).await?;
+        let plans = (self.stored).await_earlier_plans(current, &scope.excluded_names, self.timeout);
+        scope.errors.extend(plans.await?);
         // Copies move only from the index store to nodes, so the store is searched first.
         let mut store = self.stored.find_copies(keys, &scope.excluded_names).await?;
         store.errors.extend(scope.errors);

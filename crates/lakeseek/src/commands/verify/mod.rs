@@ -62,7 +62,7 @@ pub struct Arguments {
     /// The command fails rather than exceed this much memory, or 256MiB if that is more. A Parquet page needs its compressed and its uncompressed size.
     #[arg(long, value_name = "SIZE", default_value = "2GiB")]
     memory: ByteSize,
-    /// The timeout of each lookup.
+    /// The timeout of each lookup, and with keys of the wait for a commit that is being indexed.
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
     timeout: Duration,
     /// Print one JSON object for each index, and with keys for each key.
@@ -85,8 +85,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     );
     enforce_command_limit(
         arguments.memory.as_u64(),
-        "raise it above the compressed plus the uncompressed size of the largest Parquet page, or \
-         compare fewer keys",
+        "raise it above 1 KiB for each file of the table, and above the compressed plus the \
+         uncompressed size of the largest Parquet page, or compare fewer keys",
     )?;
     let keys = match arguments.key.is_empty() {
         false => Some(vec![RequestedKey {
@@ -170,6 +170,7 @@ struct Verifier<'a> {
     client: &'a Client,
     reader: TableReader,
     memory_bytes: u64,
+    timeout: Duration,
     stored: StoredIndex,
     /// The version that was served at the start.
     first_version: Arc<VersionManifest>,
@@ -214,6 +215,7 @@ impl<'a> Verifier<'a> {
         Ok(Self {
             reader: TableReader::new(storage.clone()).with_reference_budget(budget),
             memory_bytes,
+            timeout,
             config,
             index,
             storage,
