@@ -11,8 +11,6 @@ from harness.processes import BINARY, wait_until
 from harness.table_files import (
     add_field_ids,
     commit_files,
-    compact_table,
-    expire_old_snapshots,
     write_equality_deletes,
     write_file,
 )
@@ -97,23 +95,6 @@ def test_segments_take_at_most_a_third_of_the_open_file_limit(local_lake, start_
             descriptor_count += descriptor.readlink().is_relative_to(cluster.directory)
     with expect_known_issue():
         assert descriptor_count <= open_file_limit / 3
-
-
-@mark_known_issue("only a lookup on the leader's node makes it poll the catalog")
-def test_a_lookup_of_an_expired_file_on_another_node_is_answered(
-    lake, history_table, start_cluster
-):
-    config = lake.build_config(poll_interval="170s") | {"stale_after": "180s", "cache_size": "0B"}
-    cluster = start_cluster(config)
-    server = cluster.add_node("--roles", "serve")
-    cluster.wait_until_ready()
-    # A new term after a stall begins with a poll, which can hide the issue in one round.
-    for _ in range(3):
-        compact_table(history_table)
-        expire_old_snapshots(history_table)
-        response = server.send_get("/v1/indexes/history/rows", key=1, timeout_ms=10_000)
-        with expect_known_issue():
-            assert response.status_code == 200, response.text
 
 
 @mark_known_issue("a delete is stored unless a probe shows within 5 s that its key has no rows")

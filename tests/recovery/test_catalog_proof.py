@@ -1,5 +1,6 @@
 """A node without peers passes its start check with a read of the catalog."""
 
+import signal
 import threading
 import time
 
@@ -8,6 +9,7 @@ from harness.lake import Lake, assert_table_is_served, generate_history
 from harness.mock_server import MockServer
 from harness.processes import wait_until
 from harness.rollbacks import assert_acceptance_is_required, erase_key, roll_back_table
+from harness.table_files import get_snapshot_id
 
 
 def test_a_node_starts_without_an_indexer_after_an_accepted_rollback(
@@ -55,3 +57,20 @@ def test_a_node_starts_while_the_leader_skips_most_snapshots(tmp_path, emulator,
         catalog["headers"] = {"x-starting-node": "true"}
         cluster.write_config(cluster.config)
         wait_until(cluster.add_node("--roles", "serve").is_ready, "the start check")
+
+
+def test_a_resumed_node_answers_before_its_next_regular_poll(
+    local_lake, local_table, start_cluster
+):
+    [node] = start_cluster(local_lake.build_config(poll_interval="24h")).nodes
+    time.sleep(2)  # No poll of the start may be pending.
+    node.pause()
+    local_table.append(generate_history(2))
+    time.sleep(11)  # A pause of over 10 s causes a start hold.
+    node.process.send_signal(signal.SIGCONT)
+
+    def is_commit_served():
+        body = node.send_get("/v1/indexes/history/rows", key=7, timeout_ms=500).json()
+        return body.get("snapshot_id") == str(get_snapshot_id(local_table))
+
+    wait_until(is_commit_served, "an answer after the pause")

@@ -11,7 +11,6 @@ from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import generate_history
 from harness.mock_server import MockServer
 from harness.processes import run_command, wait_until
-from harness.table_files import get_snapshot_id
 
 ROWS_PATH = "/v1/indexes/history/rows"
 
@@ -60,25 +59,6 @@ def test_a_leader_that_cannot_write_segments_steps_down(
         # A term that expires on a loaded machine also changes the leader, but without this line.
         wait_until(lambda: "transferring leadership" in leader.read_log(), "the transfer", 20)
     cluster.wait_for_snapshot(history_table, node=follower)
-
-
-@mark_known_issue("a start hold does not make the leader poll the catalog")
-def test_a_resumed_node_answers_before_its_next_regular_poll(
-    local_lake, local_table, start_cluster
-):
-    [node] = start_cluster(local_lake.build_config(poll_interval="24h")).nodes
-    time.sleep(2)  # No poll of the start may be pending.
-    node.pause()
-    local_table.append(generate_history(2))
-    time.sleep(11)  # A pause of over 10 s causes a start hold.
-    node.process.send_signal(signal.SIGCONT)
-
-    def is_commit_served():
-        body = node.send_get(ROWS_PATH, key=7, timeout_ms=500).json()
-        return body.get("snapshot_id") == str(get_snapshot_id(local_table))
-
-    with expect_known_issue():
-        wait_until(is_commit_served, "an answer after the pause", 8)
 
 
 @mark_known_issue("a lookup that exceeds its caller's short timeout counts as the node's failure")

@@ -210,6 +210,21 @@ def test_an_expired_file_is_replaced_without_waiting_for_the_poll_interval(
     assert_table_is_served([node], table)
 
 
+def test_a_lookup_of_an_expired_file_on_another_node_is_answered(
+    lake: Lake, history_table: Table, start_cluster: StartCluster
+) -> None:
+    config = lake.build_config(poll_interval="170s") | {"stale_after": "180s", "cache_size": "0B"}
+    cluster = start_cluster(config)
+    server = cluster.add_node("--roles", "serve")
+    cluster.wait_until_ready()
+    # A new term after a stall begins with a poll, which can hide a lost request in one round.
+    for _ in range(3):
+        compact_table(history_table)
+        expire_old_snapshots(history_table)
+        response = server.send_get("/v1/indexes/history/rows", key=1, timeout_ms=10_000)
+        assert response.status_code == 200, response.text
+
+
 def test_an_unreadable_manifest_leaves_the_last_snapshot_served(
     lake: Lake, history_table: Table, start_cluster: StartCluster
 ) -> None:

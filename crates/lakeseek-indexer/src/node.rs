@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 
 use crate::leader::agreement::{Agreement, Departures, build_status_key};
 use crate::leader::leadership_transfer;
+use crate::leader::poll_request;
 use crate::leader::reindexing::run_local_audit;
 use crate::leader::removed_indexes::collect_removed_indexes;
 use crate::leader::source_comparison;
@@ -57,6 +58,7 @@ impl Indexing {
             tokio::spawn(exit_on_panic(
                 context.shutdown.clone().run_until_cancelled_owned(task),
             ));
+            poll_request::register_handler(&context.cluster, indexes.clone());
             leadership_transfer::register_handler(&context, indexes.clone());
             let monitor =
                 leadership_transfer::monitor_table_access(context.clone(), indexes.clone());
@@ -119,6 +121,11 @@ impl Indexing {
             name,
             definition,
             departures,
+        ));
+        let (cluster, versions) = (context.cluster.clone(), index.versions.clone());
+        let forwarding = poll_request::forward_requests(cluster, name.clone(), versions);
+        tokio::spawn(exit_on_panic(
+            (context.shutdown.clone()).run_until_cancelled_owned(forwarding),
         ));
         let audit = run_local_audit(context.clone(), index.clone());
         tokio::spawn(exit_on_panic(

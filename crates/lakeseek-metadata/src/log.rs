@@ -97,8 +97,10 @@ pub struct VersionLog {
     format_error: ArcSwapOption<VersionError>,
     /// Tells the leader's session that a replica has written a [`DamageReport`].
     pub damage_announced: Notify,
-    /// The newest version of which a lookup on this node has found a data file missing.
-    pub version_with_missing_file: watch::Sender<Version>,
+    /// Tells the task that calls the leader of a [`Self::request_poll`] on this node.
+    pub poll_needed: Notify,
+    /// Tells the leader's session of such a call.
+    pub poll_requested: Notify,
     pub gate: VersionGate,
     pub audit_findings: watch::Sender<AuditFindings>,
 }
@@ -128,7 +130,8 @@ impl VersionLog {
             last_active: ArcSwapOption::empty(),
             format_error: ArcSwapOption::empty(),
             damage_announced: Notify::new(),
-            version_with_missing_file: watch::Sender::default(),
+            poll_needed: Notify::new(),
+            poll_requested: Notify::new(),
             gate: VersionGate::default(),
             audit_findings: watch::Sender::default(),
         });
@@ -138,14 +141,9 @@ impl VersionLog {
         log
     }
 
-    /// Makes this node, if it leads, poll the catalog at once for the snapshot that has replaced the
-    /// file. A file that is lost costs one poll for each `version`.
-    pub fn report_missing_data_file(&self, version: Version) {
-        self.version_with_missing_file.send_if_modified(|newest| {
-            let is_newer = version > *newest;
-            *newest = version.max(*newest);
-            is_newer
-        });
+    /// Makes the leader, on any node, start a poll of the catalog soon, whatever the `poll_interval`.
+    pub fn request_poll(&self) {
+        self.poll_needed.notify_one();
     }
 
     pub fn subscribe(&self) -> watch::Receiver<ListedVersions> {

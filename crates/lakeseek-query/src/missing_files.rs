@@ -13,8 +13,6 @@ use lakeseek_types::wire::REPLICAS_LOADING;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-/// With more lag, no version is about to be published.
-const MAX_AWAITED_LAG: Duration = Duration::from_secs(30);
 const MAX_FILE_COUNT: usize = 4096;
 
 /// By the hash of the error that names it, when each file was first found missing.
@@ -34,7 +32,7 @@ impl MissingFiles {
         let lag = Duration::from_millis(freshness.lag_ms);
         let reason = freshness.stale_reason.as_deref();
         let is_advancing = reason.is_none_or(|reason| reason == REPLICAS_LOADING);
-        is_advancing && (missing_time..MAX_AWAITED_LAG).contains(&lag)
+        is_advancing && lag >= missing_time
     }
 }
 
@@ -58,6 +56,6 @@ mod tests {
         assert!(may_be_replaced("a", 2_500, None) && may_be_replaced("b", 500, None));
         assert!(!may_be_replaced("a", 500, None));
         assert!(!may_be_replaced("a", 2_500, Some("rollback")));
-        assert!(!may_be_replaced("a", 60_000, None));
+        assert!(may_be_replaced("a", 60_000, None));
     }
 }

@@ -109,13 +109,10 @@ async fn wait_for_replacement(
             .missing_files
             .may_be_replaced(&error.message, &freshness)
     };
-    if !error.is_data_file_missing() {
+    if !error.is_data_file_missing() || !may_be_replaced() {
         return None;
     }
-    service.versions.report_missing_data_file(version);
-    if !may_be_replaced() {
-        return None;
-    }
+    service.versions.request_poll();
     query.large_slot.lock().take();
     let mut heads = service.head.subscribe();
     let is_replaced = |head: &Option<HeadState>| head.and_then(|it| it.active) > Some(version);

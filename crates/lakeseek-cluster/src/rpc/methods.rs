@@ -29,4 +29,5 @@ pub const RESTORE_VERSION_METHOD: u8 = 58;
 pub const LIST_KNOWN_NODES_METHOD: u8 = 59;
 pub const IS_NEW_LEDGER_METHOD: u8 = 60;
 pub const GET_TABLE_POSITION_METHOD: u8 = 61;
+pub const REQUEST_POLL_METHOD: u8 = 62;
 pub const READ_VALUES_METHOD: u8 = 63;

@@ -58,6 +58,7 @@ async fn check_catalog(head: &HeadWatcher, index: &IndexHandle) -> anyhow::Resul
         if reflects_table(&manifest, &first) {
             break (manifest, first);
         }
+        index.versions.request_poll();
         // Under frequent commits, the leader skips most snapshots.
         if let Some(snapshot) = manifest.snapshot
             && manifest.table_uuid == first.table_uuid
@@ -86,6 +87,7 @@ async fn check_catalog(head: &HeadWatcher, index: &IndexHandle) -> anyhow::Resul
         return Ok(());
     }
     while index.needs_new_version(head, manifest.version).await {
+        versions.request_poll();
         sleep(PUBLICATION_POLL_INTERVAL).await;
     }
     head.record_catalog_read(manifest.version, started_at);

@@ -19,7 +19,7 @@ use crate::step::withholding::{collect_unresolved_ids, remove_finished_records};
 use crate::tasks::failure::TaskFailure;
 
 const CONFIRMATION_DELAY_MS: u64 = 30_000;
-/// Lets versions be published even if every commit adds another unreadable file.
+/// Lets versions be published even if every commit adds another unreadable file, which the table keeps.
 const MAX_HOLD_DURATION: Duration = Duration::from_secs(90);
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(300);

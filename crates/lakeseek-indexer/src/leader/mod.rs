@@ -9,6 +9,7 @@ pub(crate) mod garbage;
 pub(crate) mod held_repair;
 pub(crate) mod included;
 pub(crate) mod leadership_transfer;
+pub(crate) mod poll_request;
 pub(crate) mod publication;
 pub(crate) mod purging;
 pub(crate) mod reindexing;

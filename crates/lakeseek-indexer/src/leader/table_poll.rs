@@ -23,6 +23,8 @@ use crate::{IndexHandle, IndexerContext};
 
 /// An acceptance takes effect within this time, whatever the `poll_interval`.
 const MAX_HOLD_POLL_INTERVAL: Duration = Duration::from_secs(3);
+/// Bounds the polls that any number of nodes cause by `VersionLog::request_poll`.
+const MIN_REQUESTED_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// One state of the table, after the ledger has checked it.
 #[derive(Clone)]
@@ -144,9 +146,8 @@ impl TableChecker {
         poll_requested: Arc<Notify>,
     ) {
         let mut failure_count = 0;
-        let mut missing_files = self.index.versions.version_with_missing_file.subscribe();
+        let mut next_request_at = Instant::now();
         loop {
-            missing_files.mark_unchanged();
             let check = Box::pin(self.check_table()).await;
             let poll_delay = BootTime::now().align_delay(self.index.config.poll_interval);
             let delay;
@@ -159,14 +160,22 @@ impl TableChecker {
                 ),
             };
             let next_poll_at = Instant::now() + delay;
+            // Other polls are frequent, or must keep their backoff.
+            let accepts_requests = matches!(check, TableCheck::Passed(_));
             sender.send_replace(Some(check));
             if let Err(error) = Box::pin(self.ledger.run_due_maintenance()).await {
                 tracing::warn!(index = self.index.config.name, %error, "cannot maintain the ledger; it will be retried");
             }
+            let request = async {
+                sleep_until(next_request_at).await;
+                self.index.versions.poll_requested.notified().await
+            };
             tokio::select! {
                 biased;
                 () = poll_requested.notified() => {}
-                _ = missing_files.changed() => {}
+                () = request, if accepts_requests => {
+                    next_request_at = Instant::now() + MIN_REQUESTED_POLL_INTERVAL;
+                }
                 () = sleep_until(next_poll_at) => {}
             }
         }

@@ -3,6 +3,7 @@
 mod auditor;
 mod backfill;
 mod catching_up;
+mod expired_files;
 mod layers;
 mod ledger;
 mod node;

@@ -4,6 +4,7 @@
 //! is one step and exists only in memory. A build is stored when it starts a durable step, and a later
 //! leader resumes it if it still continues the active version.
 
+mod expired_files;
 mod list_check;
 pub(crate) mod overwrites;
 mod planning;
@@ -287,8 +288,11 @@ impl Build {
         {
             return Ok(false);
         }
-        self.retry_schedule
-            .confirm_files(&mut state.unreadable_files)?;
+        // The retry must not use a poll from before the failure, which lists an expired file.
+        let confirmation = self
+            .retry_schedule
+            .confirm_files(&mut state.unreadable_files);
+        confirmation.inspect_err(|_| writer.index.versions.request_poll())?;
         let is_superseded = plan.checked_version != writer.get_active_version();
         self.superseded_step_count += u32::from(is_superseded);
         Ok(!is_superseded)
