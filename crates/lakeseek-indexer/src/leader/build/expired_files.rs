@@ -1,6 +1,7 @@
 //! Keeps files that have expired during a step out of a version's unreadable files.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 
 use lakeseek_metadata::{MissingWork, UnreadableFile};
 use lakeseek_source::{DiffOptions, FileTracker};
@@ -8,14 +9,17 @@ use lakeseek_source::{DiffOptions, FileTracker};
 use super::Build;
 use crate::error::{Result, TaskError};
 use crate::leader::publication::IndexWriter;
+use crate::step::StepPlan;
 
 impl Build {
     /// Fails if the build has an unreadable file that the served version lacks, and that the table has
     /// dropped. Its version would refuse lookups, although a later snapshot does not need that file.
     ///
     /// A table drops a file before it deletes it, so only a load after the failed read can tell.
-    pub async fn check_expired_files(&self, writer: &IndexWriter) -> Result<()> {
-        let Some(served) = &writer.served else {
+    pub async fn check_expired_files(&self, writer: &IndexWriter, plan: &StepPlan) -> Result<()> {
+        // A version of the served snapshot repairs it, or refuses what it had answered wrongly.
+        let served = writer.served.as_ref();
+        let Some(served) = served.filter(|served| served.snapshot != plan.snapshot) else {
             return Ok(());
         };
         let known_paths =
@@ -27,7 +31,7 @@ impl Build {
         }
         let mut table = writer.index.source.table_source.load().await?;
         if self.state.bucket_view.is_some() {
-            std::sync::Arc::make_mut(&mut table).bucket_view = self.state.bucket_view;
+            Arc::make_mut(&mut table).bucket_view = self.state.bucket_view;
         }
         let options = DiffOptions {
             key: self.state.definition.key,

@@ -95,7 +95,7 @@ impl Session {
         if let Some(cause) = cause.or(needs_version.then_some(VersionCause::AbsentNodes)) {
             self.maintenance.record_change();
             if let Some(plan) = build.advance_to_table(&mut self.writer, poll).await? {
-                Box::pin(build.check_expired_files(&self.writer)).await?;
+                Box::pin(build.check_expired_files(&self.writer, &plan)).await?;
                 tracing::debug!(
                     index = self.writer.index.config.name,
                     ?cause,

@@ -167,7 +167,7 @@ impl Session {
         if let Some(plan) = plan
             && (writer.served.is_some() || self.poller.confirm_passage().await)
         {
-            Box::pin(build.check_expired_files(writer)).await?;
+            Box::pin(build.check_expired_files(writer, &plan)).await?;
             let result = writer.publish_build(&mut build.state, &plan).await;
             if build.state.parent.is_some() {
                 self.builds.promote_replacement();
