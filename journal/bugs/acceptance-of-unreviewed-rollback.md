@@ -1,15 +1,17 @@
 # An acceptance covered a rollback that the dry run had not seen
 
-**Found by** an independent check of the operator's commands.
+**Found by** two independent checks of the operator's commands.
 
 **Symptom.** The table was rolled back further between the dry run and `accept-rollback`. An erased key was served, and no command had listed it.
 
 **Cause.** The two commands shared nothing: each compared the table as it was then.
 
-**Fix.** The dry run prints the command to run, with `--reviewed SNAPSHOT_ID`, and the manual uses it. That fails unless the head follows that snapshot by changes that restore no row, so writers need not stop.
+**Fix.** The dry run stores the two snapshots that it compared in `ledgers/ID/review`. The acceptance fails unless the served snapshot is the same, and the head follows the reviewed one by changes that restore no row, so writers need not stop. The record has the ledger's epoch, so an acceptance ends its effect. A dry run that cannot list the keys stores it too, because it has then said that any key may be affected.
 
-Without the flag, the command still accepts the table as it is. A dry run writes nothing, so the command cannot know what was reviewed. Refusing it whenever a key is listed would break the documented command of 0.4.0 in the usual case, and make every hold depend on a list that can fail. The reproduction runs the plain command, so a copy passes the printed flag.
+An acceptance without any dry run takes the table as it is, as in 0.4.0.
 
-**Cost.** The acceptance replays the commits of the hold once more.
+**What failed.** The first fix was an option, `--reviewed SNAPSHOT_ID`, which the dry run printed. It rested on "a dry run writes nothing", and left the documented command of 0.4.0 unsafe. It also named only the table's snapshot. The second check let the hold end by itself, had an erasure served, and rolled back to the same snapshot: the list was empty, and the acceptance returned the erased rows. The option is gone.
+
+**Cost.** The acceptance replays the commits of the hold once more. A dry run without write access to the index store says so, and limits nothing.
 
 **Test.** `tests/rollbacks/test_reviewed_acceptance.py`.

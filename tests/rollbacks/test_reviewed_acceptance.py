@@ -1,11 +1,19 @@
-"""`accept-rollback --reviewed` accepts no row that the dry run has not covered."""
+"""`accept-rollback` accepts no row that the last dry run has not covered."""
 
 import pytest
-from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import generate_history
 from harness.processes import run_command
 from harness.rollbacks import ERASED_KEY, roll_back_table
 from harness.table_files import compact_table, get_snapshot_id
+
+
+def run_acceptance(scenario, *options):
+    config_path = scenario.cluster.config_path
+    return run_command("accept-rollback", "history", "--config", config_path, *options, check=False)
+
+
+def assert_outdated(result):
+    assert result.returncode == 1 and "repeat the dry run" in result.stderr
 
 
 @pytest.mark.parametrize("change", ["none", "ordinary_commits", "rollback", "readded_file"])
@@ -15,10 +23,7 @@ def test_an_acceptance_fails_if_rows_have_returned_since_the_dry_run(change, sce
     table.delete("listener_id = 7")
     scenario.start()
     roll_back_table(table, reviewed_id)
-    arguments = "accept-rollback", "history", "--config", scenario.cluster.config_path
-    review = run_command(*arguments, "--dry-run")
-    assert review.stdout == "7\n"
-    assert f"accept-rollback history --reviewed {reviewed_id}`" in review.stderr
+    assert run_acceptance(scenario, "--dry-run").stdout == "7\n"
     if change == "rollback":
         roll_back_table(table, first_id)
     elif change == "readded_file":
@@ -26,24 +31,27 @@ def test_an_acceptance_fails_if_rows_have_returned_since_the_dry_run(change, sce
     if change != "none":
         table.append(generate_history(2, listener_count=ERASED_KEY))
         compact_table(table)
-    result = run_command(*arguments, "--reviewed", str(reviewed_id), check=False)
-    if change in ("none", "ordinary_commits"):
-        assert result.returncode == 0, result.stderr
-        scenario.wait_until_served()
-    else:
-        assert result.returncode == 1 and "repeat the dry run" in result.stderr
-        scenario.assert_held(keys=[ERASED_KEY])
+    if change in ("rollback", "readded_file"):
+        assert_outdated(run_acceptance(scenario))
+        assert str(ERASED_KEY) in run_acceptance(scenario, "--dry-run").stdout.split()
+    assert "accepted the change" in run_acceptance(scenario).stderr
+    scenario.wait_until_served()
+    if change == "none":
+        # The acceptance has ended the effect of the dry run.
+        roll_back_table(table, first_id)
+        assert "accepted the change" in run_acceptance(scenario).stderr
 
 
-@mark_known_issue("a dry run stores nothing, so only --reviewed names its snapshot")
-def test_a_plain_acceptance_fails_after_a_further_rollback(scenario):
-    table, first_id = scenario.table, scenario.erase_by_rewrite()
+def test_a_dry_run_does_not_cover_a_later_rollback_to_the_same_snapshot(scenario):
+    table = scenario.table
+    table.append(generate_history(1))
     reviewed_id = get_snapshot_id(table)
-    table.delete("listener_id = 7")
+    table.append(generate_history(2))
     scenario.start()
     roll_back_table(table, reviewed_id)
-    arguments = "accept-rollback", "history", "--config", scenario.cluster.config_path
-    assert run_command(*arguments, "--dry-run").stdout == "7\n"
-    roll_back_table(table, first_id)
-    with expect_known_issue():
-        assert run_command(*arguments, check=False).returncode == 1
+    assert run_acceptance(scenario, "--dry-run").stdout == ""
+    # Only an append was undone, so this commit ends the hold.
+    table.delete(f"listener_id = {ERASED_KEY}")
+    scenario.wait_until_served()
+    roll_back_table(table, reviewed_id)
+    assert_outdated(run_acceptance(scenario))

@@ -3,14 +3,16 @@
 use std::sync::Arc;
 
 use lakeseek_ledger::Ledger;
-use lakeseek_metadata::{ConfiguredDefinition, SourceError, SourceRecord};
+use lakeseek_metadata::{
+    ConfiguredDefinition, SourceError, SourceRecord, read_intact_object, write_object,
+};
 use lakeseek_runtime::RetryPolicy;
 use lakeseek_source::{TableSource, TableState};
 use lakeseek_storage::Storage;
 use lakeseek_types::{KeyCodec, KeySpec};
 
 use super::IndexLedger;
-use super::store::LedgerState;
+use super::store::{LedgerState, Review};
 use crate::IndexConfig;
 use crate::error::{IndexingError, Result};
 use crate::sort_columns::StoredColumns;
@@ -73,11 +75,38 @@ impl PendingRollback {
         self.table.schema.find_key_codec(self.key?)
     }
 
-    /// Returns whether no row may have returned since the table had the snapshot `reviewed_id`.
-    pub async fn is_review_current(&self, reviewed_id: i64) -> Result<bool> {
+    /// Records that a dry run has listed the keys.
+    pub async fn store_review(&self) -> Result<()> {
+        let review = Review {
+            epoch: self.reviewed.root.epoch,
+            served_snapshot_id: self.served_snapshot_id(),
+            table_snapshot_id: self.table_snapshot_id(),
+        };
+        Ok(write_object(&self.ledger.storage, &self.build_review_url()?, &review).await?)
+    }
+
+    fn build_review_url(&self) -> Result<String> {
+        let store = self.ledger.open_store(self.ledger.get_required_id()?);
+        Ok(store.build_review_url())
+    }
+
+    /// Returns whether rows may return that the last dry run has not covered. That run may be for any
+    /// index of the ledger. Without one since the last acceptance, nothing is outdated.
+    pub async fn is_review_outdated(&self) -> Result<bool> {
+        let review: Option<Review> =
+            read_intact_object(&self.ledger.storage, &self.build_review_url()?).await?;
+        let Some(review) = review.filter(|it| it.epoch == self.reviewed.root.epoch) else {
+            return Ok(false);
+        };
+        if review.served_snapshot_id != self.served_snapshot_id() {
+            return Ok(true);
+        }
+        let Some(reviewed_id) = review.table_snapshot_id else {
+            return Ok(self.table.snapshot.is_some());
+        };
         let history = self.ledger.open_history(&self.table);
         let ledger = get_ledger(&self.reviewed)?;
-        Ok(ledger.is_review_current(&history, reviewed_id).await?)
+        Ok(!ledger.is_review_current(&history, reviewed_id).await?)
     }
 
     /// Lists the keys whose rows may return, with their parts as requests spell them.

@@ -42,6 +42,21 @@ impl StoredFormat for ChangeObject {
     const FORMAT_VERSION: u8 = 1;
 }
 
+/// The last dry run of `accept-rollback`.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Review {
+    /// Of the ledger. An acceptance ends it, and so outdates the review.
+    pub epoch: u64,
+    /// The dry run compared the table's snapshot `table_snapshot_id` with this one.
+    pub served_snapshot_id: Option<i64>,
+    pub table_snapshot_id: Option<i64>,
+}
+
+impl StoredFormat for Review {
+    const MAGIC: [u8; 4] = *b"LSLV";
+    const FORMAT_VERSION: u8 = 1;
+}
+
 /// The root as the index store has it.
 #[derive(Clone, Default, PartialEq)]
 pub(super) struct StoredRoot {
@@ -332,7 +347,9 @@ impl LedgerStore {
     pub async fn delete_ledger(&self) -> Result<()> {
         let objects = self.storage.list(&self.directory_url).await?;
         let urls = objects.into_iter().map(|object| object.url);
-        let urls = Vec::from_iter(urls.filter(|url| parse_revision(url).is_some()));
+        let urls =
+            urls.filter(|url| parse_revision(url).is_some() || *url == self.build_review_url());
+        let urls = Vec::from_iter(urls);
         delete_objects(&self.storage, urls).await?;
         Ok(self.storage.delete(&self.build_root_url()).await?)
     }
@@ -342,6 +359,10 @@ impl LedgerStore {
             storage: &self.storage,
             temporary_directory: &self.temporary_directory,
         }
+    }
+
+    pub fn build_review_url(&self) -> String {
+        join_url(&self.directory_url, "review")
     }
 
     fn build_root_url(&self) -> String {

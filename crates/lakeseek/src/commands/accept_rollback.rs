@@ -19,19 +19,10 @@ pub struct Arguments {
     index: Option<String>,
     #[command(flatten)]
     config: ConfigFile,
-    /// Change nothing, and print the keys of one index whose rows may return, one per line. Some
-    /// may never have been erased.
+    /// Accept nothing, and print the keys of one index whose rows may return, one per line. Some
+    /// may never have been erased. The acceptance then fails if more rows may have returned.
     #[arg(long)]
     dry_run: bool,
-    /// The snapshot that the dry run has reviewed. Fail if rows may have returned since.
-    #[arg(
-        long,
-        value_name = "SNAPSHOT_ID",
-        requires = "index",
-        conflicts_with = "dry_run",
-        allow_negative_numbers = true
-    )]
-    reviewed: Option<i64>,
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
@@ -60,16 +51,26 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     for (index, mut pending) in rollbacks {
         let name = &index.name;
         for attempt in 1..=MAX_ATTEMPT_COUNT {
-            if let Some((rollback, reviewed_id)) = pending.as_ref().zip(arguments.reviewed) {
+            if let Some(rollback) = pending.as_ref().filter(|_| !arguments.dry_run) {
                 ensure!(
-                    rollback.is_review_current(reviewed_id).await?,
-                    "{name}: more rows may have returned since the dry run of snapshot \
-                     {reviewed_id}, so nothing was accepted; repeat the dry run"
+                    !rollback.is_review_outdated().await?,
+                    "{name}: more rows may have returned since the last dry run, so nothing was \
+                     accepted; repeat the dry run"
                 );
             }
             match pending.take() {
                 None => eprintln!("{name}: no rollback to accept"),
-                Some(rollback) if arguments.dry_run => print_restored_keys(index, rollback).await?,
+                Some(rollback) if arguments.dry_run => {
+                    // A failure also completes the review, because it says that any key may be affected.
+                    let result = print_restored_keys(index, &rollback).await;
+                    if let Err(error) = rollback.store_review().await {
+                        eprintln!(
+                            "{name}: cannot record this dry run in the index store, so an \
+                             acceptance would also cover a later rollback: {error}"
+                        );
+                    }
+                    result?;
+                }
                 Some(rollback) => match rollback.accept().await {
                     Err(IndexingError::LedgerChanged) if attempt < MAX_ATTEMPT_COUNT => {
                         pending = find_rollback(index).await?;
@@ -88,14 +89,17 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn print_restored_keys(index: &IndexConfig, rollback: PendingRollback) -> anyhow::Result<()> {
+async fn print_restored_keys(
+    index: &IndexConfig,
+    rollback: &PendingRollback,
+) -> anyhow::Result<()> {
     let index_name = &index.name;
     let keys = rollback.list_restored_keys().await.with_context(|| {
         format!("cannot list the keys for index {index_name}, so any key may be affected")
     })?;
     eprintln!(
         "{index_name}: {} may return rows of {} keys, which are values of {}",
-        describe_rollback(&rollback),
+        describe_rollback(rollback),
         keys.len(),
         index.key_columns.join(", ")
     );
@@ -108,12 +112,6 @@ async fn print_restored_keys(index: &IndexConfig, rollback: PendingRollback) -> 
         "{index_name}: that list may be incomplete if commits have expired or the index store was \
          restored; in that case, do that for all keys"
     );
-    if let Some(snapshot_id) = rollback.table_snapshot_id() {
-        eprintln!(
-            "{index_name}: to accept only what this list covers, run `lakeseek accept-rollback \
-             {index_name} --reviewed {snapshot_id}`"
-        );
-    }
     let mut output = io::BufWriter::new(io::stdout().lock());
     let codec = rollback
         .find_key_codec()
