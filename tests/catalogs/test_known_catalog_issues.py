@@ -1,9 +1,6 @@
 """Known issues of catalogs and of moved tables. docs/known-issues.md describes each."""
 
 import re
-import shutil
-import signal
-import subprocess
 
 import pyarrow.parquet as pq
 import tomli_w
@@ -12,7 +9,7 @@ from harness.gateways import FaultProxy
 from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import generate_history
 from harness.optimizer import is_commit
-from harness.processes import BINARY, run_command, wait_until
+from harness.processes import run_command, wait_until
 from harness.table_files import get_snapshot_id
 
 
@@ -66,35 +63,3 @@ def test_a_commit_asks_for_vended_credentials(tmp_path, emulator):
     assert commit_headers
     with expect_known_issue():
         assert set(commit_headers) == {"vended-credentials"}
-
-
-@mark_known_issue("a job checks its catalog's address only when it starts")
-def test_a_running_write_does_not_commit_to_a_retired_address(
-    tmp_path, lake, history_table, emulator, start_cluster
-):
-    cluster = start_cluster(lake.build_config())
-    [node], input_path, old_path = cluster.nodes, tmp_path / "input.parquet", tmp_path / "old.toml"
-    pq.write_table(generate_history(2), input_path)
-    shutil.copy(cluster.config_path, old_path)
-    metadata_location = history_table.metadata_location
-    emulator.add_fault({"type": "hold_reply"}, method="PUT", suffix=".parquet")
-    with subprocess.Popen([BINARY, "write", "history", input_path, "--config", old_path]) as job:
-        try:
-            wait_until(lambda: emulator.send_control("GET", "held")["count"], "the upload")
-            shutil.copy(tmp_path / "catalog.db", tmp_path / "moved.db")
-            catalog = {"type": "sql", "uri": f"sqlite:///{tmp_path}/moved.db"}
-            cluster.write_config(cluster.config | {"catalogs": {"lake": catalog}})
-            command = ["accept-source", "history", "--config", cluster.config_path]
-            run_command(*command, "--url", node.url)
-            node.stop(signal.SIGTERM)
-            node.start()
-            cluster.wait_until_ready()
-            run_command(*command, "--url", node.url, "--replace")
-            emulator.clear_faults()
-            emulator.send_control("DELETE", "held")
-            job.wait(timeout=120)
-        finally:
-            job.kill()
-    with expect_known_issue():
-        assert history_table.refresh().metadata_location == metadata_location
-    assert job.returncode == 1

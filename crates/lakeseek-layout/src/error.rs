@@ -113,7 +113,11 @@ impl LayoutError {
                 | Self::InvalidInput { .. }
                 | Self::Schema(_)
                 | Self::Table(lakeseek_source::TableError::Unsupported { .. })
-                | Self::Commit(CommitError::Unsupported { .. } | CommitError::InvalidChange(_))
+                | Self::Commit(
+                    CommitError::Unsupported { .. }
+                        | CommitError::InvalidChange(_)
+                        | CommitError::RetiredAddress(_)
+                )
         )
     }
 

@@ -140,6 +140,9 @@ pub struct SourceRecord {
     /// The addresses that a replacement has dropped, oldest first, each with its table's UUID.
     #[serde(default)]
     retired_addresses: Vec<(SourceAddress, String)>,
+    /// The values that a replacement has dropped from `resolved`, each with its table's UUID.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    retired_resolved: Vec<(String, String)>,
     /// The column to which a token's key refers by default. Copies merge to the earliest one,
     /// whatever their `revision`.
     #[serde(default)]
@@ -181,6 +184,7 @@ impl SourceRecord {
             is_upgrading: false,
             resolved: BTreeMap::new(),
             retired_addresses: Vec::new(),
+            retired_resolved: Vec::new(),
             first_key_column: None,
         }
     }
@@ -206,24 +210,33 @@ impl SourceRecord {
     }
 
     /// Fails if the index has moved its table, which has `table_uuid`, from the catalog and name of
-    /// `own` to another address. An address that was never accepted proves nothing, and passes.
+    /// `own`, or from the catalog at `resolved`. An address that was never accepted proves nothing,
+    /// and passes.
     pub fn check_not_retired(
         &self,
         own: &SourceAddress,
+        resolved: &str,
         table_uuid: &str,
     ) -> Result<(), SourceMismatch> {
         let is_own = |it: &SourceAddress| (&it.catalog, &it.table) == (&own.catalog, &own.table);
         let mut retired = self.retired_addresses.iter();
-        match self.table_uuid == table_uuid
-            && retired.any(|(address, uuid)| is_own(address) && uuid == table_uuid)
-            && !self.addresses.iter().any(is_own)
-        {
-            true => Err(SourceMismatch::RetiredAddress {
-                recorded: self.addresses[self.addresses.len() - 1].to_string(),
-                own: own.to_string(),
-            }),
-            false => Ok(()),
-        }
+        let is_retired = retired.any(|(address, uuid)| is_own(address) && uuid == table_uuid)
+            && !self.addresses.iter().any(is_own);
+        let accepted = Vec::from_iter(self.resolved.values().flatten().map(String::as_str));
+        let is_resolved_retired = (self.retired_resolved)
+            .contains(&(resolved.into(), table_uuid.into()))
+            && self.addresses.iter().all(|it| self.has_resolved(it))
+            && !accepted.contains(&resolved);
+        let (recorded, own) = match (is_retired, is_resolved_retired) {
+            _ if self.table_uuid != table_uuid => return Ok(()),
+            (true, _) => (
+                self.addresses[self.addresses.len() - 1].to_string(),
+                own.to_string(),
+            ),
+            (false, true) => (accepted.join(" or "), resolved.into()),
+            (false, false) => return Ok(()),
+        };
+        Err(SourceMismatch::RetiredAddress { recorded, own })
     }
 
     /// Fails if `own` is accepted only with other resolved addresses than `resolved`.
@@ -282,8 +295,19 @@ impl SourceRecord {
         }
         retired.retain(|(previous, _)| previous != address);
         retired.drain(..retired.len().saturating_sub(MAX_ADDRESS_COUNT));
-        self.resolved
-            .retain(|locator, _| resolved.is_none() && locator == address.get_locator());
+        let is_dropped =
+            |locator: &String, _: &mut _| resolved.is_some() || locator != address.get_locator();
+        let dropped = self
+            .resolved
+            .extract_if(.., is_dropped)
+            .flat_map(|(_, values)| values);
+        let retired = &mut self.retired_resolved;
+        retired.extend(
+            dropped
+                .filter(|it| Some(it.as_str()) != resolved)
+                .map(|it| (it, previous_uuid.clone())),
+        );
+        retired.drain(..retired.len().saturating_sub(MAX_ADDRESS_COUNT));
     }
 
     /// Returns whether `other` has an address that this record has or had.

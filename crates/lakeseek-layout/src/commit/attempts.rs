@@ -76,6 +76,7 @@ impl TableWriter {
             return Ok(Some(snapshot));
         }
         self.check_branch()?;
+        self.check_address().await?;
         let key = progress.change.idempotency_key.as_ref();
         if let Some(key) = key.filter(|_| !progress.change.allows_repetition) {
             self.check_no_repetition(key, &progress.change.added_files)

@@ -46,6 +46,7 @@ impl TableWriter {
         }
         Ok(Self {
             branch: self.branch.clone(),
+            address_check: self.address_check.clone(),
             ..reopened
         })
     }

@@ -16,6 +16,8 @@ pub enum CommitError {
     UnknownBranch { table: String, branch: String },
     #[error("the commit was stopped: {0}")]
     Guard(GuardError),
+    #[error("{0}")]
+    RetiredAddress(GuardError),
     /// Plan the change again from the current snapshot.
     #[error("file {0} is not live in the current snapshot, or was added again after it was read")]
     FileNotLive(String),

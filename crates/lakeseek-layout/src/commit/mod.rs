@@ -92,10 +92,16 @@ pub trait CommitGuard: Sync {
     }
 }
 
+/// Decides whether a commit to the table with the given UUID, in the catalog at the given resolved
+/// address, would still reach the table's readers.
+pub type AddressCheck =
+    Arc<dyn Fn(String, String) -> BoxFuture<'static, Result<(), GuardError>> + Send + Sync>;
+
 /// A writer of one table. Keep it between commits, because it caches decoded manifests.
 pub struct TableWriter {
     catalog: Catalog,
     catalog_address: String,
+    address_check: Option<AddressCheck>,
     name: String,
     branch: String,
     loaded: LoadedTable,
@@ -123,6 +129,7 @@ impl TableWriter {
         Ok(Self {
             catalog: catalog.clone(),
             catalog_address: loaded.catalog_address.clone(),
+            address_check: None,
             name: name.to_owned(),
             branch: MAIN_BRANCH.to_owned(),
             metadata: parse_metadata(name, &loaded)?,
@@ -137,6 +144,23 @@ impl TableWriter {
         self.branch = branch.to_owned();
         self.check_branch()?;
         Ok(self)
+    }
+
+    /// Makes every attempt to change the table run `check` first.
+    #[must_use]
+    pub fn with_address_check(mut self, check: AddressCheck) -> Self {
+        self.address_check = Some(check);
+        self
+    }
+
+    /// Fails if the table's readers have left the catalog from which it was last loaded.
+    pub async fn check_address(&self) -> Result<(), CommitError> {
+        let Some(check) = &self.address_check else {
+            return Ok(());
+        };
+        let (uuid, address) = (self.metadata.uuid(), &self.loaded.catalog_address);
+        let result = check(uuid.to_string(), address.clone()).await;
+        result.map_err(CommitError::RetiredAddress)
     }
 
     /// Fails unless the branch exists, because a commit would create it without the table's rows.
@@ -339,6 +363,7 @@ impl TableWriter {
         requirements: Vec<TableRequirement>,
         updates: Vec<TableUpdate>,
     ) -> Result<bool, CommitError> {
+        self.check_address().await?;
         let CommitOutcome::Applied { table, .. } = self.send_updates(requirements, updates).await?
         else {
             return Ok(false);

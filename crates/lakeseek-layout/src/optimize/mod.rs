@@ -164,6 +164,7 @@ impl Optimizer {
     /// Rewrites the files that need it now. After `cancellation`, it deletes its uncommitted files
     /// and returns [`LayoutError::Cancelled`].
     pub async fn run(&mut self, cancellation: &CancellationToken) -> Result<OptimizeReport> {
+        self.table.check_address().await?;
         let (start_time, mut total) = (Instant::now(), OptimizeReport::default());
         let mut state = self.start_run();
         let (mut round_count, mut wait, mut first_error) = (1, None, None);

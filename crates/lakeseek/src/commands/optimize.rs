@@ -147,7 +147,6 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         shard: arguments.shard,
         ..defaults
     };
-    let table_uuid = table.parse_state()?.table_uuid;
     let mut optimizer = Optimizer::new(table, options)?;
     let is_json = arguments.writing.json;
     if arguments.dry_run {
@@ -179,9 +178,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let print_report = |report: &OptimizeReport| print_report(&target.name, report, is_json);
     match service {
         Some(service) => {
-            let check_address = async || Ok(target.check_address(&table_uuid).await?);
             service
-                .repeat_runs(optimizer, &cancellation, check_address, print_report)
+                .repeat_runs(optimizer, &cancellation, print_report)
                 .await
         }
         None => print_report(&show_progress(progress, optimizer.run(&cancellation)).await?),

@@ -84,13 +84,11 @@ impl OptimizeService {
         Ok(service)
     }
 
-    /// Passes each run's report to `print_report`. It ends on `cancellation`, a permanent error, or
-    /// a failure of `check_address`, which precedes each run.
+    /// Passes each run's report to `print_report`. It ends on `cancellation` or a permanent error.
     pub async fn repeat_runs(
         &self,
         mut optimizer: Optimizer,
         cancellation: &CancellationToken,
-        check_address: impl AsyncFn() -> anyhow::Result<()>,
         print_report: impl Fn(&OptimizeReport) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let (period, progress) = (self.period, optimizer.progress());
@@ -98,7 +96,6 @@ impl OptimizeService {
         interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
         self.set_readiness(Ok(()));
         while (cancellation.run_until_cancelled(interval.tick()).await).is_some() {
-            check_address().await?;
             let started_at = Instant::now();
             match show_progress(progress.clone(), optimizer.run(cancellation)).await {
                 Ok(report) => {

@@ -11,9 +11,9 @@ use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use lakeseek_iceberg::catalog::{Catalog, CatalogConfig};
 use lakeseek_indexer::{IndexConfig, StoredIndexes, resolve_column_names};
-use lakeseek_layout::commit::{CommitError, TableWriter};
+use lakeseek_layout::commit::{AddressCheck, CommitError, TableWriter};
 use lakeseek_layout::{ClusteringOptions, Layout};
-use lakeseek_metadata::{SourceAddress, SourceMismatch, SourceRecord};
+use lakeseek_metadata::{SourceAddress, SourceRecord};
 use lakeseek_server::Config;
 use lakeseek_storage::Storage;
 use tokio::runtime::{Builder, Runtime};
@@ -196,12 +196,12 @@ pub fn find_index<'a>(
 }
 
 impl TargetTable {
-    /// Gives `options` the names that the columns of the index now have in `table`. Fails if
-    /// [`Self::check_address`] does.
+    /// Gives `options` the names that the columns of the index now have in `table`. Fails if the
+    /// index has left its address.
     pub async fn resolve_columns(&mut self, table: &TableWriter) -> anyhow::Result<()> {
         let (storage, state) = (self.catalog.storage(), table.parse_state()?);
         let (address_check, index) = tokio::join!(
-            self.check_address(&state.table_uuid),
+            table.check_address(),
             resolve_column_names(storage, &self.config.index_store, &self.index, &state)
         );
         address_check?;
@@ -211,16 +211,23 @@ impl TargetTable {
         Ok(())
     }
 
-    /// Fails if the index has left the address at which this job finds the table `table_uuid`. It
-    /// passes without a readable source record, because a job needs no access to the index store.
-    pub async fn check_address(&self, table_uuid: &str) -> Result<(), SourceMismatch> {
-        let (storage, index_store) = (self.catalog.storage(), &self.config.index_store);
-        let read = SourceRecord::read(storage, index_store, &self.index.name, None);
-        let Ok(Ok(Some(record))) = timeout(SOURCE_RECORD_TIMEOUT, read).await else {
-            return Ok(());
-        };
+    /// The check fails if the index has left the address at which this job finds its table. It passes
+    /// without a readable source record, because a job needs no access to the index store.
+    fn build_address_check(&self) -> AddressCheck {
         let own = SourceAddress::from(&self.config.build_configured_definition(&self.index));
-        record.check_not_retired(&own, table_uuid)
+        let (index_store, name) = (self.config.index_store.clone(), self.index.name.clone());
+        let context = Arc::new((self.catalog.storage().clone(), index_store, name, own));
+        Arc::new(move |table_uuid, resolved| {
+            let context = context.clone();
+            Box::pin(async move {
+                let (storage, index_store, name, own) = &*context;
+                let read = SourceRecord::read(storage, index_store, name, None);
+                if let Ok(Ok(Some(record))) = timeout(SOURCE_RECORD_TIMEOUT, read).await {
+                    record.check_not_retired(own, &resolved, &table_uuid)?;
+                }
+                Ok(())
+            })
+        })
     }
 
     /// Connects to the configuration's catalog `name`, which shares the storage of this table's.
@@ -233,6 +240,7 @@ impl TargetTable {
 
     pub async fn open(&self) -> Result<TableWriter, CommitError> {
         let table = TableWriter::open(&self.catalog, &self.name).await?;
+        let table = table.with_address_check(self.build_address_check());
         match &self.branch {
             Some(branch) => table.with_branch(branch),
             None => Ok(table),
