@@ -103,6 +103,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks the active version of {{ $value }} shards of {{ $labels.index }}."
           runbook: docs/operating/runbook.md#lakeseekshardslagging
+      - alert: LakeseekPurgeOverdue
+        expr: lakeseek_purge_overdue_shards > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} shards of {{ $labels.index }} on {{ $labels.instance }} may keep erased keys beyond purge_deadline."
+          runbook: docs/operating/runbook.md#lakeseekpurgeoverdue
       - alert: LakeseekNodeOutOfService
         expr: avg_over_time(lakeseek_node_ejected[10m]) + avg_over_time(lakeseek_node_isolated[10m]) > 0.5
         for: 5m

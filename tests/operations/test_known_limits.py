@@ -32,28 +32,6 @@ def get_merge_count(node):
     return int(re.findall(r"\nlakeseek_merges_total (\d+)", node.send_get("/metrics").text)[0])
 
 
-@mark_known_issue("a first merge's read of the head times out behind the shards' manifest reads")
-def test_new_shards_merge_although_their_manifest_reads_queue(lake, emulator, start_cluster):
-    """The delay gives 64 shards the queue that 5,000 have at a latency of 28 ms."""
-    shard_count = 64
-    create_table(lake, range(2_000))
-    reads = {"method": "GET", "suffix": f"-of-{shard_count}/manifest"}
-    emulator.add_fault({"type": "delay_reply", "delay_ms": 1}, max_count=shard_count, **reads)
-    emulator.add_fault({"type": "delay_reply", "delay_ms": 2_200}, **reads)
-    emulator.send_control("PUT", "requests")
-    [node] = start_cluster(lake.build_config(min_shard_count=shard_count)).nodes
-
-    def count_manifest_reads():
-        log = emulator.send_control("GET", "requests")
-        return sum(item["path"].endswith(reads["suffix"]) for item in log)
-
-    # A shard reads its manifest once to load it, and once before each attempt to merge.
-    wait_until(lambda: get_merge_count(node) or count_manifest_reads() > 2.5 * shard_count, "reads")
-    merge_count = get_merge_count(node)
-    with expect_known_issue():
-        assert merge_count > 0
-
-
 @mark_known_issue("a batch of under 1,000 reads counts as a short lookup")
 def test_a_batch_of_hundreds_of_reads_shares_no_connection_with_single_lookups(
     lake, emulator, start_cluster

@@ -25,6 +25,7 @@ mod metadata;
 mod packing;
 mod page_selection;
 mod paged_writer;
+mod parts;
 mod position;
 mod probe;
 mod probe_meter;
@@ -49,6 +50,7 @@ pub use merge::{
 pub use metadata::{FORMAT_VERSION, SegmentInfo, SegmentRef};
 pub use page_selection::{PageLimit, SkippedRows};
 pub use paged_writer::{PagedEntry, PagedSegmentWriter};
+pub use parts::PartMerge;
 pub use position::{PositionRange, compute_position};
 pub use probe::{LiveFileSet, ProbeOutput, ProbeQuery, ProbeTarget, probe_segments, sort_hits};
 pub use probe_meter::ProbeLimits;

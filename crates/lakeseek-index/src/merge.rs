@@ -280,7 +280,7 @@ impl FileReferences {
 }
 
 /// Returns the items of each input's `referenced_files`, sorted and without duplicates.
-fn merge_file_tables<'a>(
+pub(crate) fn merge_file_tables<'a>(
     inputs: &'a [Segment],
     referenced_files: &'a [RoaringTreemap],
 ) -> impl Iterator<Item = Result<(ItemKey, Item)>> + 'a {

@@ -160,13 +160,20 @@ impl VersionLog {
         self.format_error.load_full()
     }
 
+    /// Returns the stored head at some instant after this call, or `None` if it is unreadable.
+    /// Concurrent callers share their reads.
+    pub async fn confirm_head(&self) -> Option<HeadState> {
+        let confirmation = tokio::time::timeout(FOLLOW_TIMEOUT, self.head.confirm_head());
+        confirmation.await.ok()
+    }
+
     /// Returns whether the stored head's version is `version`, or descends from it. A node that was
     /// paused through a restore of the index store knows versions that do not.
     pub async fn is_in_stored_history(
         self: &Arc<Self>,
         version: Version,
     ) -> Result<bool, VersionError> {
-        let Ok(head) = tokio::time::timeout(FOLLOW_TIMEOUT, self.head.confirm_head()).await else {
+        let Some(head) = self.confirm_head().await else {
             return Ok(false);
         };
         let Some(newest) = head.active.or_else(|| self.get_inherited_version(&head)) else {

@@ -1,4 +1,5 @@
-//! Tells a shard's other replicas of a commit, so that they need not poll its manifest often.
+//! Tells a shard's other replicas of a commit, so that they need not poll its manifest often, and
+//! abandon their own merges of it.
 //!
 //! A replica that misses an announcement stays exact. It adopts the manifest at its next poll.
 
@@ -42,6 +43,7 @@ pub(crate) async fn handle_commit_announcement(
     if let Some(active) = placement.active.as_deref()
         && let Some(local) = placement.local_shards.get(&(active.into(), shard))
     {
+        local.signals.is_superseded.send_replace(true);
         local.signals.refresh_requested.notify_one();
     }
     Ok(Bytes::new())

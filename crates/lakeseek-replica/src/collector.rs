@@ -271,7 +271,8 @@ async fn run_replica_pass(
 ) -> anyhow::Result<Collection> {
     let storage = &prober.resources.storage;
     let (index_store, name) = (&prober.resources.context.index_store, &prober.index_name);
-    let head = read_head(storage, index_store, name).await?;
+    // The read has a timeout, so it must not queue behind the shards' reads.
+    let head = read_head(&prober.resources.context.storage, index_store, name).await?;
     let Some((incarnation, version)) = head.and_then(|head| Some((head.incarnation, head.active?)))
     else {
         return Ok(Collection::default());

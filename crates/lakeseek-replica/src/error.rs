@@ -18,6 +18,8 @@ pub enum ReplicaError {
     Segment { url: String, cause: IndexError },
     #[error("cannot use the segment cache at {}: {cause}", path.display())]
     Cache { path: PathBuf, cause: IndexError },
+    #[error("another replica has committed the shard")]
+    Superseded,
     #[error("a merge task ended early: {0}")]
     Task(#[from] tokio::task::JoinError),
 }

@@ -140,6 +140,8 @@ pub(crate) struct Signals {
     pub state_changed: Notify,
     /// Makes the merger read the manifest now.
     pub refresh_requested: Notify,
+    /// Whether another replica has announced a commit since the merger began its current work.
+    pub is_superseded: watch::Sender<bool>,
     /// Value blocks that a lookup could not read.
     pub suspect_blocks: parking_lot::Mutex<Vec<ValueBlock>>,
     pub repair_order: parking_lot::Mutex<RepairOrder>,

@@ -32,6 +32,7 @@ pub(crate) struct Metrics {
     pub cache_corruptions: IntCounter,
     pub segment_bytes: IntGaugeVec,
     pub lagging_shards: IntGaugeVec,
+    pub overdue_shards: IntGaugeVec,
     pub retained_shards: IntGaugeVec,
     pub placement_changes: IntCounter,
     max_probed_segments_gauge: IntGauge,
@@ -100,6 +101,11 @@ impl Metrics {
             lagging_shards: register_int_gauge_vec!(
                 "lakeseek_lagging_shards",
                 "Shards placed on this node that lack the active version.",
+                &["index"]
+            )?,
+            overdue_shards: register_int_gauge_vec!(
+                "lakeseek_purge_overdue_shards",
+                "Shards on this node that are not purged up to a version after 75% of purge_deadline.",
                 &["index"]
             )?,
             retained_shards: register_int_gauge_vec!(

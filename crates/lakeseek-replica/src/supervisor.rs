@@ -8,7 +8,7 @@ use std::time::Duration;
 use lakeseek_cluster::FormatLevel;
 use lakeseek_metadata::{ListedVersions, VersionState};
 use lakeseek_runtime::exit_on_panic;
-use lakeseek_types::Shard;
+use lakeseek_types::{Shard, Version};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -34,6 +34,8 @@ struct ShardTask {
     last_needed: Instant,
     /// When the shard last had the active version.
     last_current: Option<Instant>,
+    /// The oldest version that awaits a purge, and when it was first seen as active.
+    unpurged: Option<(Version, Instant)>,
 }
 
 struct Supervisor {
@@ -162,6 +164,7 @@ impl Supervisor {
                 last_ranked: Instant::now(),
                 last_needed: Instant::now(),
                 last_current: None,
+                unpurged: None,
             }
         });
     }
@@ -229,6 +232,13 @@ impl Supervisor {
             if active.is_some_and(|active| local.covers_version(active.manifest.version)) {
                 task.last_current = Some(now);
             }
+            let base = local.base.borrow().clone().filter(|_| is_held);
+            let purged_version = base.map(|base| base.resolved.manifest.purged_version);
+            let awaits_purge = |(version, _): &(Version, _)| {
+                purged_version.is_some_and(|purged| purged < *version)
+            };
+            let latest = active.map(|active| (active.manifest.version, now));
+            task.unpurged = task.unpurged.into_iter().chain(latest).find(awaits_purge);
             let has_moved_unloaded = is_listed && !is_held && !has_copy;
             !has_moved_unloaded && now < task.last_needed + timings.release_delay
         });
@@ -299,7 +309,13 @@ impl Supervisor {
 
     fn update_metrics(&self) {
         let (labels, status) = ([&self.prober.index_name], self.prober.get_segment_status());
+        let alert_delay = self.prober.resources.timings.purge_alert_delay;
+        let unpurged = self.tasks.values().filter_map(|task| task.unpurged);
+        let overdue_count = unpurged
+            .filter(|(_, since)| since.elapsed() >= alert_delay)
+            .count();
         for (gauge, value) in [
+            (&METRICS.overdue_shards, overdue_count as u64),
             (&METRICS.segment_bytes, status.segment_bytes),
             (&METRICS.lagging_shards, status.lagging_shard_count),
             (&METRICS.retained_shards, status.retained_shard_count),

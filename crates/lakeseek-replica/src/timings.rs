@@ -19,6 +19,8 @@ pub(crate) struct Timings {
     pub empty_flush_interval: Duration,
     /// How often a changed shard is purged.
     pub purge_interval: Duration,
+    /// After how long a version that is not purged counts as overdue.
+    pub purge_alert_delay: Duration,
     /// How often a shard without commits looks for objects that interrupted work left behind.
     pub collection_interval: Duration,
     pub manifest_poll_interval: Duration,
@@ -53,6 +55,7 @@ impl Timings {
             flush_interval: scale(8, 120),
             empty_flush_interval: scale(8, 600),
             purge_interval: purge_deadline / 4,
+            purge_alert_delay: purge_deadline / 4 * 3,
             collection_interval: scale(8, 1800),
             manifest_poll_interval: scale(16, 30),
             max_poll_interval: purge_deadline / 16,

@@ -198,20 +198,28 @@ fn merge_policy_bounds_segment_count_and_write_amplification() {
     assert!(written_bytes < 20 * FLUSH_COUNT, "{written_bytes}");
 }
 
+/// Returns the parts, and how many were written, including the discarded ones.
+fn merge_into_parts(input: &Segment) -> (Vec<lakeseek_index::SegmentInfo>, usize) {
+    let (mut parts, mut written_count) = (Vec::new(), 0);
+    let mut merge = lakeseek_index::PartMerge::new(std::slice::from_ref(input), Default::default());
+    while let Some(part_index) = merge.get_next_index() {
+        let mut output = Vec::new();
+        parts.truncate(part_index);
+        parts.push(merge.write_next_part(&mut output).unwrap());
+        merge
+            .add_part(Segment::from_bytes(output.into()).unwrap())
+            .unwrap();
+        written_count += 1;
+    }
+    (parts, written_count)
+}
+
 #[test]
 fn a_segment_is_split_into_parts_unless_those_would_repeat_its_directories() {
-    let shard = Shard { bits: 0, index: 0 };
     let (bytes, info) = build_clustered_index(30_000, 3).finish().unwrap();
     let segment = Segment::from_bytes(bytes).unwrap();
-    let write_part = |part| segment.write_part(part, std::io::sink()).unwrap();
-    let parts = Vec::from_iter(
-        segment
-            .plan_parts(shard)
-            .unwrap()
-            .into_iter()
-            .map(write_part),
-    );
-    assert_eq!(parts.len(), 16);
+    let (parts, written_count) = merge_into_parts(&segment);
+    assert_eq!((parts.len(), written_count), (16, 16));
     assert!(parts.is_sorted_by(|left, right| left.last_position < right.first_position));
     let entry_counts = parts.iter().map(|part| part.entry_count);
     assert_eq!(entry_counts.sum::<u64>(), info.entry_count);
@@ -227,5 +235,5 @@ fn a_segment_is_split_into_parts_unless_those_would_repeat_its_directories() {
     }
     let segment = Segment::from_bytes(builder.finish().unwrap().0).unwrap();
     assert!(segment.info().size_bytes > 512 << 10);
-    assert_eq!(segment.plan_parts(shard).unwrap(), [shard]);
+    assert_eq!(merge_into_parts(&segment).0, [*segment.info()]);
 }

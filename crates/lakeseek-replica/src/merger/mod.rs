@@ -29,7 +29,7 @@ use tokio::time::{Instant, sleep, timeout};
 use self::purge::hash_kept_values;
 use crate::damage::Failures;
 use crate::disk::MergedFile;
-use crate::error::Result;
+use crate::error::{ReplicaError, Result};
 use crate::garbage::{ShardCollector, collect_ancestors, delete_uncommitted};
 use crate::local_shard::{Base, LocalShard, ShardState, list_sizes};
 use crate::manifest::ResolvedManifest;
@@ -145,6 +145,10 @@ impl<'a> Merger<'a> {
                 () = outage => return,
             };
             self.conversion_permit = None;
+            if let Err(ReplicaError::Superseded) = result {
+                self.next_poll = Instant::now();
+                continue;
+            }
             if let Err(error) = result {
                 self.shard
                     .handle_failure(error, self.attempted.as_ref(), &mut failures)
@@ -189,6 +193,7 @@ impl<'a> Merger<'a> {
         if self.shard.is_split() {
             return Ok(());
         }
+        self.shard.signals.is_superseded.send_replace(false);
         self.run_requested_repair().await?;
         // The other replicas collect less often, in case the first one lacks the store.
         let is_collection_due = self.get_merger_rank().is_some_and(|rank| {
@@ -548,6 +553,24 @@ impl<'a> Merger<'a> {
         Ok(true)
     }
 
+    /// Waits for this merge's turn, unless another replica commits meanwhile.
+    async fn acquire_merge_permit(&self) -> Result<Option<SemaphorePermit<'a>>> {
+        let mut is_superseded = self.shard.signals.is_superseded.subscribe();
+        tokio::select! {
+            biased;
+            _ = is_superseded.wait_for(|value| *value) => Err(ReplicaError::Superseded),
+            permit = self.shard.resources.merge_permits.acquire() => Ok(permit.ok()),
+        }
+    }
+
+    /// Precedes each upload, whose commit would fail after another replica's.
+    fn check_not_superseded(&self) -> Result<()> {
+        match *self.shard.signals.is_superseded.borrow() {
+            true => Err(ReplicaError::Superseded),
+            false => Ok(()),
+        }
+    }
+
     /// Merges the segments from index `start` on, then uploads and caches the result or its parts.
     /// Adds what it loses to the gaps of `manifest`, which is to list the result.
     async fn write_segments(
@@ -558,7 +581,7 @@ impl<'a> Merger<'a> {
         manifest: &mut ShardManifest,
     ) -> Result<Vec<(SegmentRef, Segment)>> {
         let (store, directory) = (self.shard.store(), &self.shard.directory);
-        let permit = self.shard.resources.merge_permits.acquire().await;
+        let permit = self.acquire_merge_permit().await?;
         let floor = Arc::new(OwnedFloor::from_state(&state.version));
         let merge = {
             let (shard, directory, state) = (store.shard, directory.clone(), state.clone());
@@ -572,12 +595,19 @@ impl<'a> Merger<'a> {
                     has_filter: start > 0,
                     runs,
                 };
-                directory.merge_to_file(&state.segments[start..], options)
+                match start == 0 && runs.is_some() {
+                    true => directory.merge_into_parts(&state.segments, options),
+                    false => Ok(vec![
+                        directory.merge_to_file(&state.segments[start..], options)?,
+                    ]),
+                }
             }
         };
-        let mut merged = spawn_blocking(merge).await??;
+        let mut files = spawn_blocking(merge).await??;
         let name = store.generate_segment_name(manifest.sequence);
-        if start == 0 && includes_values(&state) {
+        // A shard with included values has no parts.
+        if let Some(merged) = files.pop_if(|_| start == 0 && includes_values(&state)) {
+            self.check_not_superseded()?;
             let purged_version = state.base.resolved.manifest.purged_version;
             let usage = state.version.manifest.covering.included;
             let options = RewriteOptions {
@@ -611,16 +641,9 @@ impl<'a> Merger<'a> {
                 extents: None,
             });
             manifest.gaps.extend(gaps.filter(|_| file_id_limit > 0));
-            merged = directory.open_output(output, &info)?;
+            files.push(directory.open_output(output, &info)?);
         }
-        if merged.segment.info().is_empty() {
-            return Ok(Vec::new());
-        }
-        let mut files = vec![merged];
-        if start == 0 && self.select_run_options(&state).is_some() {
-            let (directory, shard, merged) = (directory.clone(), store.shard, files.remove(0));
-            files = spawn_blocking(move || directory.split_into_parts(merged, shard)).await??;
-        }
+        files.retain(|file| !file.segment.info().is_empty());
         drop(permit);
         // Value objects are named after the first segment.
         let other_names = std::iter::repeat_with(|| store.generate_segment_name(manifest.sequence));
@@ -637,6 +660,7 @@ impl<'a> Merger<'a> {
         merged: MergedFile,
         name: String,
     ) -> Result<(SegmentRef, Segment)> {
+        self.check_not_superseded()?;
         let (store, directory) = (self.shard.store(), &self.shard.directory);
         let segment = SegmentRef {
             name,

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use lakeseek_index::{MergeOptions, PendingDeletes, RunOptions, Segment, SegmentRef};
+use lakeseek_index::{MergeOptions, PartMerge, PendingDeletes, RunOptions, Segment, SegmentRef};
 use lakeseek_metadata::ShardManifest;
 use lakeseek_types::Shard;
 use tokio::task::spawn_blocking;
@@ -49,7 +49,7 @@ impl Merger<'_> {
             directory: self.shard.directory.clone(),
             runs: self.select_run_options(state),
         };
-        let permit = self.shard.resources.merge_permits.acquire().await;
+        let permit = self.acquire_merge_permit().await?;
         let (segments, part_count) = spawn_blocking(move || purger.purge(start)).await??;
         drop(permit);
         (manifest.segments, manifest.part_count) = (Vec::new(), part_count);
@@ -90,6 +90,7 @@ impl Purger {
         let deletes =
             PendingDeletes::collect(&state.segments, self.shard).map_err(convert_error)?;
         let floor = OwnedFloor::from_state(&state.version);
+        let earlier_part_count = state.base.resolved.manifest.count_extra_parts() + 1;
         let merge = |inputs: &[Segment], is_part: bool| {
             let options = MergeOptions {
                 shard: Some(self.shard),
@@ -98,55 +99,55 @@ impl Purger {
                 runs: self.runs,
             };
             let inputs = [inputs, std::slice::from_ref(&deletes.segment)].concat();
-            let merged = directory
-                .select_kind(is_part)
-                .merge_to_file(&inputs, options)?;
-            Result::<_>::Ok(Some(merged).filter(|it| !it.segment.info().is_empty()))
+            let mut files = match is_part && earlier_part_count == 1 {
+                true => directory.merge_into_parts(&inputs, options)?,
+                false => vec![
+                    directory
+                        .select_kind(is_part)
+                        .merge_to_file(&inputs, options)?,
+                ],
+            };
+            files.retain(|file| !file.segment.info().is_empty());
+            Result::<_>::Ok(files.into_iter().map(PurgedSegment::Written))
         };
-        let earlier_part_count = state.base.resolved.manifest.count_extra_parts() + 1;
         let (mut segments, mut part_count) = (Vec::new(), 0);
         for (index, segment) in state.segments[..start].iter().enumerate() {
             let is_part = index < earlier_part_count;
             let needs_purge = deletes.needs_purge(segment, &*floor.live_files);
             if !needs_purge.map_err(convert_error)? {
                 segments.push(PurgedSegment::Kept(index));
-            } else if let Some(merged) = merge(std::slice::from_ref(segment), is_part)? {
-                let files = match is_part && earlier_part_count == 1 {
-                    true => directory.split_into_parts(merged, self.shard)?,
-                    false => vec![merged],
-                };
-                segments.extend(files.into_iter().map(PurgedSegment::Written));
+            } else {
+                segments.extend(merge(std::slice::from_ref(segment), is_part)?);
             }
             if is_part {
                 part_count = segments.len();
             }
         }
-        segments.extend(merge(&state.segments[start..], false)?.map(PurgedSegment::Written));
+        segments.extend(merge(&state.segments[start..], false)?);
         Ok((segments, part_count))
     }
 }
 
 impl ShardDirectory {
-    /// Returns the parts of the oldest segment of `shard`, none of which is empty.
-    pub(super) fn split_into_parts(
+    /// Merges `inputs` into the parts of a shard's oldest segment, in temporary files.
+    pub(super) fn merge_into_parts(
         &self,
-        merged: MergedFile,
-        shard: Shard,
+        inputs: &[Segment],
+        options: MergeOptions,
     ) -> Result<Vec<MergedFile>> {
-        let convert_error = |cause| self.convert_error(cause);
-        let parts = merged.segment.plan_parts(shard).map_err(convert_error)?;
-        if parts.len() == 1 {
-            return Ok(vec![merged]);
-        }
         let (directory, mut files) = (self.select_kind(true), Vec::new());
-        for part in parts {
+        let convert_error = |cause| self.convert_error(cause);
+        let mut merge = PartMerge::new(inputs, options);
+        while let Some(part_index) = merge.get_next_index() {
+            files.truncate(part_index);
             let output = directory.create_output()?;
-            let info = merged
-                .segment
-                .write_part(part, directory.create_writer(&output));
-            files.push(directory.open_output(output, &info.map_err(convert_error)?)?);
+            let info = merge.write_next_part(directory.create_writer(&output));
+            let file = directory.open_output(output, &info.map_err(convert_error)?)?;
+            merge
+                .add_part(file.segment.clone())
+                .map_err(convert_error)?;
+            files.push(file);
         }
-        files.retain(|file| !file.segment.info().is_empty());
         Ok(files)
     }
 }

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use lakeseek_cluster::read_head;
 use lakeseek_metadata::{DamageReport, Gap, ShardManifest, VersionError, VersionState};
 use lakeseek_types::Version;
 use tokio::time::{Instant, timeout};
@@ -135,14 +134,8 @@ impl Merger<'_> {
 
     /// Returns the version that the stored head names as active, if it is of the shard's generation.
     async fn read_active_version(&self) -> Result<Option<Arc<VersionState>>> {
-        let (shard, resources) = (self.shard, &self.shard.resources);
-        let head = read_head(
-            &resources.storage,
-            &resources.context.index_store,
-            &shard.index_name,
-        )
-        .await;
-        let Some(version) = head.ok().flatten().and_then(|head| head.active) else {
+        let shard = self.shard;
+        let Some(version) = shard.log.confirm_head().await.and_then(|head| head.active) else {
             return Ok(None);
         };
         match shard.log.load(version).await {

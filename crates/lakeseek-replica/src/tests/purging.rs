@@ -79,3 +79,29 @@ async fn an_erasure_rewrites_one_part_and_a_short_lived_file_none() {
     assert_eq!(removed.segments.len(), 1);
     replica.check_local_probes(&leader.model).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_queued_merge_ends_when_another_replica_commits() {
+    let mut leader = TestLeader::start(0).await;
+    let replicas = [leader.start_replica(1).await, leader.start_replica(2).await];
+    let [first, second] = (replicas.each_ref()).map(|node| &node.prober.resources.merge_permits);
+    let [first_permits, _second_permits] = [first, second].map(|permits| {
+        permits
+            .try_acquire_many(permits.available_permits() as u32)
+            .unwrap()
+    });
+    leader.publish_changes(&[ADD_SMALL_FILE]).await;
+    // In virtual time, the merges of both replicas become due.
+    tokio::time::sleep(4 * replicas[0].prober.resources.timings.flush_interval).await;
+    drop(first_permits);
+    leader.wait_until_merged().await;
+    wait_until("the second replica adopts the commit", async || {
+        let placement = replicas[1].prober.placement.load();
+        let mut bases = placement
+            .local_shards
+            .values()
+            .filter_map(|it| it.base.borrow().clone());
+        bases.any(|base| Some(base.resolved.manifest.floor) == leader.model.version)
+    })
+    .await;
+}
