@@ -725,3 +725,24 @@ def test_a_node_whose_record_was_lost_is_listed_until_it_is_forgotten(
     assert verify_key(cluster, KEY)["result"] == "unknown"
     for arguments in (["--forget-node", node_id], []):
         assert [item["url"] for item in verify_key(cluster, KEY, *arguments)["nodes"]] == [node.url]
+
+
+def test_a_running_node_cannot_be_forgotten(local_lake, local_table, start_cluster, tmp_path):
+    cluster = start_cluster(local_lake.build_config(), node_count=2)
+    node_id = cluster.nodes[1].get_json("/v1/status")["node_id"]
+
+    def is_node_reported():
+        return node_id in [node["id"] for node in verify_key(cluster, "99")["nodes"]]
+
+    wait_until(is_node_reported, "a report with both nodes")
+    options = ["--config", cluster.config_path, "--url", cluster.nodes[0].url, "--json"]
+    result = run_command("verify", "--key", 99, "--forget-node", node_id, *options, check=False)
+    assert result.returncode != 0 and str(node_id) in result.stderr, result.stdout
+    assert is_node_reported()
+    # It was forgotten by release 0.4.0, or while it was paused.
+    [record_path] = tmp_path.glob(f"**/cluster/nodes/{node_id}")
+    marker_path = record_path.parent.with_name("forgotten-nodes") / str(node_id)
+    marker_path.parent.mkdir(exist_ok=True)
+    marker_path.touch()
+    record_path.unlink()
+    assert is_node_reported()

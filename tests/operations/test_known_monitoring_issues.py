@@ -6,9 +6,9 @@ import signal
 
 import pytest
 import yaml
-from harness.erasure import read_files, verify_key
+from harness.erasure import read_files
 from harness.known_issues import expect_known_issue, mark_known_issue
-from harness.processes import REPOSITORY, run_command, run_tool, wait_until
+from harness.processes import REPOSITORY, run_tool, wait_until
 
 
 @pytest.mark.skipif(not shutil.which("promtool"), reason="promtool is not on PATH")
@@ -61,19 +61,3 @@ def test_counters_include_the_download_of_shards(
 
     with expect_known_issue():
         wait_until(are_all_reads_counted, "the count of all segment reads", 3)
-
-
-@mark_known_issue("--forget-node does not check whether the node is running")
-def test_a_running_node_cannot_be_forgotten(local_lake, local_table, start_cluster):
-    cluster = start_cluster(local_lake.build_config(), node_count=2)
-    node_id = cluster.nodes[1].get_json("/v1/status")["node_id"]
-
-    def is_node_reported():
-        return node_id in [node["id"] for node in verify_key(cluster, "99")["nodes"]]
-
-    wait_until(is_node_reported, "a report with both nodes")
-    options = ["--config", cluster.config_path, "--url", cluster.nodes[0].url, "--json"]
-    result = run_command("verify", "--key", 99, "--forget-node", node_id, *options, check=False)
-    with expect_known_issue():
-        assert result.returncode != 0 and node_id in result.stderr, result.stdout
-    assert is_node_reported()

@@ -13,7 +13,7 @@ mod table_scan;
 
 pub use column_search::plan_column_search;
 pub use namesakes::{IndexCopies, Namesakes};
-pub use nodes::{NodeCounts, count_node_copies};
+pub use nodes::{NodeCounts, count_node_copies, forget_stopped_nodes};
 pub use retention::Retention;
 pub use store::{StoreSearch, StoredCopies, StoredIndex, list_generations};
 pub use table_copies::{KeySearch, TableCopies};

@@ -13,7 +13,7 @@ use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
 use lakeseek_client::{Client, LookupRequest};
 use lakeseek_indexer::IndexConfig;
-use lakeseek_metadata::{VersionManifest, forget_node};
+use lakeseek_metadata::VersionManifest;
 use lakeseek_runtime::{MemoryBudget, MemoryShares};
 use lakeseek_server::Config;
 use lakeseek_server::config::has_same_key;
@@ -26,7 +26,7 @@ use self::erasure::{ErasureRequest, RequestedKey};
 use self::keys_file::read_keys_file;
 use super::config_file::ConfigFile;
 use super::connection::ConnectionArguments;
-use crate::evidence::StoredIndex;
+use crate::evidence::{StoredIndex, forget_stopped_nodes};
 use crate::memory::enforce_command_limit;
 
 const MIN_MEMORY: ByteSize = ByteSize::mib(128);
@@ -112,9 +112,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         );
     }
     let storage = Storage::new(config.storage.clone())?;
-    for node_id in &arguments.forget_node {
-        forget_node(&storage, &config.index_store, *node_id).await?;
-    }
+    forget_stopped_nodes(&storage, &config.index_store, &arguments.forget_node).await?;
     let connection = arguments.connection.with_recorded_nodes(&config).await?;
     let client = connection.create_client()?;
     let erasure = keys.map(|keys| ErasureRequest {
