@@ -5,7 +5,6 @@ import pytest
 from deltalake import CommitProperties
 from harness.delta_lake import DeltaLake
 from harness.erasure import verify_key
-from harness.known_issues import expect_known_issue, mark_known_issue
 
 COMPOSITE_KEY = {"key_columns": ["tenant_id", "listener_id"], "order_column": "played_at"}
 
@@ -35,7 +34,6 @@ def test_a_row_with_a_null_part_is_no_copy_of_another_key(tmp_path, start_cluste
     assert verify_key(cluster, "acme", "--key", 5)["result"] == "erased"
 
 
-@mark_known_issue("only the log has the partition value of a change data file")
 def test_a_change_data_file_is_searched_after_a_log_cleanup(tmp_path, start_cluster):
     lake = DeltaLake(tmp_path)
     rows = pa.table({"tenant_id": ["acme"] * 2, "listener_id": [1, 5], "played_at": [1, 2]})
@@ -45,6 +43,8 @@ def test_a_change_data_file_is_searched_after_a_log_cleanup(tmp_path, start_clus
     lake.open_table().vacuum(0, dry_run=False, enforce_retention_duration=False)
     lake.write_rows(rows)
     lake.clean_log()
-    result = verify_key(start_with_composite_key(lake, start_cluster), "other", "--key", 123456)
-    with expect_known_issue():
-        assert result["result"] == "erased"
+    cluster = start_with_composite_key(lake, start_cluster)
+    for parts in [("other", 123456), ("other", 5), ("acme", 123456)]:
+        assert verify_key(cluster, parts[0], "--key", parts[1])["table_result"] == "erased"
+    files = verify_key(cluster, "acme", "--key", 5)["table_copies"]["files"]
+    assert any("/_change_data/" in file["path"] for file in files)

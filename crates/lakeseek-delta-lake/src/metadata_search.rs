@@ -54,8 +54,11 @@ pub(crate) fn classify_object(url: &str) -> Option<ObjectKind> {
     if is_hadoop_checksum || name.starts_with("deletion_vector_") && name.ends_with(".bin") {
         return Some(ObjectKind::NoValues);
     }
-    url.contains(&format!("/{LOG_DIRECTORY}/"))
-        .then_some(ObjectKind::Metadata)
+    if url.contains(&format!("/{LOG_DIRECTORY}/")) {
+        return Some(ObjectKind::Metadata);
+    }
+    // No checkpoint lists such a file, so it outlasts the record of its partition values.
+    url.rfind("/_change_data/").map(ObjectKind::PartitionedRows)
 }
 
 pub(crate) async fn search_file(

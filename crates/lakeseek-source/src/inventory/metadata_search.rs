@@ -15,6 +15,8 @@ pub enum ObjectKind {
     /// Bounds, partition values or paths.
     Metadata,
     NoValues,
+    /// Rows, whose partition values are the `NAME=VALUE` directories from this offset of the URL on.
+    PartitionedRows(usize),
 }
 
 /// A data or delete file, as a metadata file describes it.
@@ -97,6 +99,31 @@ impl MetadataSearcher {
             }
         }
         keys
+    }
+
+    /// Returns the key column's value in the directories of `path`, if its text has only one meaning.
+    pub(super) fn parse_partition_value(&self, path: &str) -> Option<Scalar> {
+        let field = &self.key_field;
+        let name = self.state.schema.find_mapped_name(field.id)?;
+        let mut directories = path.split('/').rev().skip(1);
+        let text = directories.find_map(|it| it.strip_prefix(name.as_str())?.strip_prefix('='))?;
+        let text = percent_decode_str(text).decode_utf8().ok()?;
+        match field.key_type()? {
+            _ if text == "__HIVE_DEFAULT_PARTITION__" => Some(Scalar::Null),
+            // Writers differ in how often they escape a character, and in what `+` means.
+            _ if text.contains(['%', '+']) => None,
+            KeyType::String => Some(Scalar::Bytes(text.as_bytes().into())),
+            key_type @ (KeyType::Int | KeyType::Long | KeyType::Date) => {
+                let key = key_type.parse_key(&text).ok()?;
+                Some(Scalar::Long(i64::from_le_bytes(
+                    key.as_bytes().try_into().ok()?,
+                )))
+            }
+            key_type @ KeyType::Decimal { .. } => {
+                (key_type.parse_key(&text).ok()?.to_decimal()).map(Scalar::Decimal)
+            }
+            _ => None,
+        }
     }
 
     pub fn convert_value(&self, value: &Scalar) -> Option<Key> {

@@ -390,7 +390,7 @@ impl Inventory {
             urls.filter_map(|url| get_parent_url(url)).collect();
         let configured_url = state.layout_properties.get("write.metadata.path");
         metadata_directories.extend(configured_url.filter(|url| !url.is_empty()).cloned());
-        let mut copies = Vec::new();
+        let (mut copies, mut path_values) = (Vec::new(), Vec::new());
         while !(locations.is_empty() && metadata_urls.is_empty() && listing.pending.is_empty()) {
             let metadata_prefixes =
                 Vec::from_iter(metadata_directories.iter().map(|url| build_prefix(url)));
@@ -420,6 +420,10 @@ impl Inventory {
                 {
                     metadata_urls.push(url);
                 } else {
+                    if let Some(ObjectKind::PartitionedRows(start)) = kind {
+                        let value = searcher.parse_partition_value(&url[start..]);
+                        path_values.extend(value.map(|value| (hash_location(&url), value)));
+                    }
                     self.files.push(build_orphan(url, size_bytes));
                 }
             }
@@ -458,6 +462,9 @@ impl Inventory {
                 metadata_directories.extend(urls.filter_map(|url| get_parent_url(url)));
             }
             listing.add_siblings(storage, &external_urls).await;
+        }
+        for (hash, value) in path_values {
+            self.partition_values.entry(hash).or_insert(value);
         }
         for (key, url, source) in copies {
             let source = source.filter(|file| listing.has_unchanged_file(file, &url));
