@@ -190,7 +190,7 @@ impl IndexModel {
         }
         for task in change.tasks {
             match task {
-                FileTask::IndexFile { file_id, scan } => {
+                FileTask::IndexFile { file_id, scan, .. } => {
                     let path = &scan.file.path;
                     assert!(
                         self.indexed_paths.insert(path.clone()),

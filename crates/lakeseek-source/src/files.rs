@@ -7,7 +7,7 @@ use lakeseek_types::{FileId, FileRecord, KeyDelete, KeySpec, RowSet, Version};
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
-use crate::TableError;
+use crate::{DeleteGroup, TableError};
 
 /// A live data file.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -134,7 +134,13 @@ pub struct FileScan {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FileTask {
     /// Index a new file, without the rows of `TableReader::load_deleted_positions`.
-    IndexFile { file_id: FileId, scan: FileScan },
+    IndexFile {
+        file_id: FileId,
+        scan: FileScan,
+        /// Further deletes, for `TableReader::match_delete_groups`. See `Retries::groups_deletes`.
+        #[serde(skip)]
+        delete_groups: Vec<Arc<DeleteGroup>>,
+    },
     /// Record `TableReader::resolve_row_deletes` for an indexed file.
     ResolveDeletes {
         file_id: FileId,
@@ -200,7 +206,14 @@ impl FileTask {
         matches!(self, Self::IndexFile { .. })
     }
 
-    /// Returns the deletes that the task applies to its data file.
+    pub fn get_delete_groups(&self) -> &[Arc<DeleteGroup>] {
+        match self {
+            Self::IndexFile { delete_groups, .. } => delete_groups,
+            _ => &[],
+        }
+    }
+
+    /// Returns the deletes that the task applies to its data file, apart from those of its groups.
     pub fn get_deletes(&self) -> &[Arc<DeleteFile>] {
         match self {
             Self::IndexFile { scan, .. } => &scan.deletes,

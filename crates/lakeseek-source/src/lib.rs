@@ -7,6 +7,7 @@
 pub mod avro;
 mod bucket;
 pub mod calendar;
+mod delete_group;
 mod error;
 mod extent;
 pub mod file_identity;
@@ -25,6 +26,7 @@ pub mod tracker;
 mod value_range;
 
 pub use bucket::KeyBucket;
+pub use delete_group::{DeleteGroup, DeleteGroups};
 pub use error::{LoadFailure, SchemaError, TableError};
 pub use extent::FileExtent;
 pub use file_identity::{DeleteId, FileFingerprint, PathHash};

@@ -96,7 +96,7 @@ fn add_fingerprints(
 ) -> Result<TrackerChange> {
     let (table, mut fingerprints) = (&synthesizer.table, BTreeMap::new());
     for task in change.tasks {
-        let FileTask::IndexFile { file_id, scan } = task else {
+        let FileTask::IndexFile { file_id, scan, .. } = task else {
             bail!("the base snapshot needs {task:?}");
         };
         let listed = DataFile {

@@ -99,7 +99,9 @@ impl IndexModel {
     async fn run_task(&mut self, state: &TableState, task: FileTask) -> Result<(), TableError> {
         let (reader, schema, spec) = (self.create_reader(), &state.schema, self.options.key);
         match task {
-            FileTask::IndexFile { file_id, mut scan } => {
+            FileTask::IndexFile {
+                file_id, mut scan, ..
+            } => {
                 let deleted = reader.load_deleted_positions(schema, &scan).await?;
                 scan.deletes.clear();
                 assert!(self.files.insert(file_id, (scan, deleted)).is_none());

@@ -312,7 +312,7 @@ impl BuildState {
         }
         included.estimated_bytes = retained_bytes.saturating_add(found.added_bytes);
         for task in &plan.tasks {
-            if let FileTask::IndexFile { file_id, scan } = task
+            if let FileTask::IndexFile { file_id, scan, .. } = task
                 && output.unclustered_files.0.contains(*file_id)
             {
                 self.unclustered_files

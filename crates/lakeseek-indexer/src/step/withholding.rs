@@ -107,6 +107,8 @@ impl<'a> WithholdingPlanner<'a> {
     pub fn select_files(&self, retries: &mut Retries) {
         retries.unindexed_files.extend(&self.reindexed_ids);
         retries.pinned_files.extend(&self.reindexed_ids);
+        // `plan_change` searches only each task's own deletes.
+        (retries.ungrouped_deletes).extend(self.overdue.keys().copied().cloned());
         for &path in &self.new_paths {
             retries
                 .overdue_deletes
@@ -129,7 +131,10 @@ impl<'a> WithholdingPlanner<'a> {
             }
         }
         for task in &change.tasks {
-            let &FileTask::IndexFile { file_id, ref scan } = task else {
+            let &FileTask::IndexFile {
+                file_id, ref scan, ..
+            } = task
+            else {
                 continue;
             };
             for failure in scan

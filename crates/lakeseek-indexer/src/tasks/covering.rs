@@ -31,7 +31,7 @@ impl CoveringPlan {
         let mut candidates: Vec<_> = tasks
             .iter()
             .filter_map(|task| match task {
-                FileTask::IndexFile { file_id, scan } => Some((*file_id, &scan.file)),
+                FileTask::IndexFile { file_id, scan, .. } => Some((*file_id, &scan.file)),
                 _ => None,
             })
             .filter(|(_, file)| {

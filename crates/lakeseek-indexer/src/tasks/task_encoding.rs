@@ -7,10 +7,14 @@ use std::collections::HashMap;
 use std::fmt;
 use std::sync::Arc;
 
-use lakeseek_source::{DeleteFile, FileTask};
+use lakeseek_source::{DeleteFile, DeleteGroup, FileTask};
 use serde::de::value::{MapAccessDeserializer, SeqAccessDeserializer};
 use serde::de::{Error, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+/// Precedes the start and the length of a group in `delete_files`, in the first list of a task. For
+/// release 0.4.0 it is an invalid index, so that release cannot run the task without the group.
+const GROUP_MARKER: u32 = u32::MAX;
 
 #[derive(Default, Serialize, Deserialize)]
 struct EncodedTasks {
@@ -21,6 +25,7 @@ struct EncodedTasks {
 
 pub fn serialize<S: Serializer>(tasks: &[FileTask], serializer: S) -> Result<S::Ok, S::Error> {
     let (mut encoded, mut indexes) = (EncodedTasks::default(), HashMap::new());
+    let mut group_starts = HashMap::new();
     for mut task in tasks.iter().cloned() {
         let mut encode_file = |file: Arc<DeleteFile>| {
             *indexes.entry(Arc::as_ptr(&file)).or_insert_with(|| {
@@ -30,7 +35,15 @@ pub fn serialize<S: Serializer>(tasks: &[FileTask], serializer: S) -> Result<S::
         };
         let lists = task.get_delete_lists_mut().into_iter().map(std::mem::take);
         let lists = lists.map(|list| list.into_iter().map(&mut encode_file).collect());
-        let lists = lists.collect();
+        let mut lists: Vec<Vec<_>> = lists.collect();
+        for group in task.get_delete_groups() {
+            let files = group.get_files();
+            let start = *group_starts.entry(Arc::as_ptr(group)).or_insert_with(|| {
+                encoded.delete_files.extend_from_slice(files);
+                encoded.delete_files.len() - files.len()
+            });
+            lists[0].extend([GROUP_MARKER, start as u32, files.len() as u32]);
+        }
         encoded.tasks.push((task, lists));
     }
     encoded.serialize(serializer)
@@ -41,7 +54,20 @@ pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Fil
         delete_files,
         tasks,
     } = EncodedTasks::deserialize(deserializer)?;
-    let tasks = tasks.into_iter().map(|(mut task, index_lists)| {
+    let mut groups = HashMap::new();
+    let tasks = tasks.into_iter().map(|(mut task, mut index_lists)| {
+        if let (FileTask::IndexFile { delete_groups, .. }, [indexes]) =
+            (&mut task, &mut index_lists[..])
+        {
+            while let [.., GROUP_MARKER, start, length] = indexes[..] {
+                indexes.truncate(indexes.len() - 3);
+                let group = groups.entry((start, length)).or_insert_with(|| {
+                    let files = delete_files.get(start as usize..)?.get(..length as usize)?;
+                    DeleteGroup::new(files.to_vec()).map(Arc::new)
+                });
+                delete_groups.insert(0, group.clone()?);
+            }
+        }
         for (list, indexes) in task.get_delete_lists_mut().into_iter().zip(index_lists) {
             let files = indexes
                 .iter()
@@ -50,7 +76,8 @@ pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Fil
         }
         Some(task)
     });
-    (tasks.collect::<Option<_>>()).ok_or_else(|| Error::custom("an index exceeds delete_files"))
+    (tasks.collect::<Option<_>>())
+        .ok_or_else(|| Error::custom("an index exceeds delete_files, or a group is invalid"))
 }
 
 /// The encoding in a stored plan. Releases up to 0.3.2 stored most plans as a plain list.
@@ -123,10 +150,21 @@ mod tests {
             file,
             deletes: (0..100).map(build_delete).map(Arc::new).collect(),
         };
+        let build_group = |field_id| {
+            let files = (0..200).rev().map(|sequence_number| DeleteFile {
+                kind: DeleteKind::Equality {
+                    field_ids: vec![field_id],
+                },
+                ..build_delete(sequence_number)
+            });
+            Arc::new(DeleteGroup::new(files.map(Arc::new).collect()).unwrap())
+        };
+        let delete_groups = [1, 2].map(build_group);
         for task_count in [2, 1_000] {
             let build_task = |file_id| FileTask::IndexFile {
                 file_id,
                 scan: scan.clone(),
+                delete_groups: delete_groups.to_vec(),
             };
             let plan = Plan {
                 tasks: (0..task_count).map(build_task).collect(),

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use lakeseek_source::{DeleteFile, FileScan, FileTask, TableReader};
+use lakeseek_source::{DeleteFile, DeleteGroup, FileScan, FileTask, TableReader};
 use lakeseek_types::FileId;
 use parking_lot::Mutex;
 use roaring::RoaringTreemap;
@@ -47,20 +47,23 @@ impl DeleteFailures {
     }
 
     /// Removes the unreadable deletes from `scan`, as if they had been committed after the file was
-    /// indexed. Returns the rows that the others remove, and a failure if row deletes are missing.
+    /// indexed. Returns the rows that the others and `groups` remove, and a failure if row deletes
+    /// are missing.
     pub async fn load_readable_deletes(
         &self,
         reader: &TableReader,
         context: &TaskContext,
         file_id: FileId,
         scan: &mut FileScan,
+        groups: &[Arc<DeleteGroup>],
     ) -> Result<(RoaringTreemap, Option<TaskFailure>), TaskError> {
-        let mut row_error = None;
+        let search = reader.match_delete_groups(&context.schema, scan, groups);
+        let (group_positions, mut row_error) = (Box::pin(search).await?, None);
         let positions = loop {
             let load = reader.load_deleted_positions(&context.schema, scan);
             match self.read_deletes(scan, load).await {
                 Err(error) if find_failed_delete(scan, &error).is_some() => {}
-                result => break result?,
+                result => break result? | group_positions,
             }
             let errors = self.errors.lock();
             for file in scan

@@ -32,7 +32,8 @@ use lakeseek_parquet::{FileScanner, StorageSource};
 use lakeseek_replica::{IndexingPriority, select_run_options};
 use lakeseek_runtime::{MemoryBudget, Reservation};
 use lakeseek_source::{
-    FileFingerprint, FileScan, FileTask, NewDeletes, TableReader, estimate_delete_memory,
+    DeleteGroup, FileFingerprint, FileScan, FileTask, NewDeletes, TableReader,
+    estimate_delete_memory,
 };
 use lakeseek_storage::{ReadPurpose, Storage, TransferFlow};
 use lakeseek_types::{FileId, RowDelete};
@@ -73,6 +74,8 @@ const MAX_LARGE_READS_PER_CORE: usize = 48;
 /// Reads of smaller files are bound by latency, and limited only by `MAX_CONCURRENT_MIB`.
 const MIN_LARGE_FILE_BYTES: u64 = 2 << 20;
 const MAX_CONCURRENT_COMPARISONS: usize = 16;
+/// The indexes of equality deletes get this part of the memory limit, at 20 bytes for each record.
+const GROUP_INDEX_DIVISOR: u64 = 16;
 
 static INDEXED_BYTES: LazyLock<IntCounter> = LazyLock::new(|| {
     register_int_counter!(
@@ -252,7 +255,7 @@ impl Worker {
         flow: Arc<TransferFlow>,
     ) -> Result<BatchOutput, TaskError> {
         let cost_bytes = estimate_cost_bytes(&request.tasks).min(SLOT_MEMORY_BYTES);
-        let delete_bytes: u64 = request.tasks.iter().map(estimate_task_delete_memory).sum();
+        let delete_bytes: u64 = request.tasks.iter().map(estimate_delete_memory).sum();
         let _memory = self
             .reserve_memory(MIN_BATCH_MEMORY_BYTES + 3 * cost_bytes + delete_bytes)
             .await;
@@ -267,6 +270,7 @@ impl Worker {
         let usage = find_read_usage(request.context.paths.url(), ReadPurpose::Indexing);
         let mut table_reader = self.table_reader.clone();
         table_reader.storage = table_reader.storage.with_pacing(flow.clone());
+        table_reader.max_group_index_bytes = self.memory.get_limit_bytes() / GROUP_INDEX_DIVISOR;
         let file_storage = &self.storage.with_usage(usage).with_pacing(flow);
         let slot_count = usize::from(self.slots.lock().count);
         let large_file_storage =
@@ -292,7 +296,7 @@ impl Worker {
                     FileTask::IndexFile { scan, .. } => scan.file.size_bytes,
                     _ => estimate_cost_bytes(std::slice::from_ref(&task)),
                 };
-                let total_bytes = memory_bytes.saturating_add(estimate_task_delete_memory(&task));
+                let total_bytes = memory_bytes.saturating_add(estimate_delete_memory(&task));
                 let _permits = budget
                     .acquire_many(total_bytes.div_ceil(1 << 20).clamp(1, MAX_TASK_MIB) as u32)
                     .await;
@@ -326,9 +330,23 @@ impl Worker {
         let check_file =
             |file_id, file| check_fingerprint(storage, file, fingerprints.get(file_id).copied());
         let result = match task {
-            FileTask::IndexFile { file_id, scan } => {
+            FileTask::IndexFile {
+                file_id,
+                scan,
+                delete_groups,
+            } => {
                 check_file(file_id, &scan.file).await?;
-                return self.index_file(*file_id, scan, storage, sink, batch).await;
+                let (mut scan, mut groups) = (scan.clone(), &delete_groups[..]);
+                // A comparison with the index needs the list of all deletes.
+                if batch.previous_ids.contains_key(file_id) {
+                    for group in std::mem::take(&mut groups) {
+                        scan.deletes
+                            .extend_from_slice(group.select_deletes(&scan.file));
+                    }
+                }
+                return self
+                    .index_file(*file_id, &scan, groups, storage, sink, batch)
+                    .await;
             }
             FileTask::ResolveDeletes { file_id, deletes } => {
                 let resolution = async {
@@ -468,6 +486,7 @@ impl Worker {
         &self,
         file_id: FileId,
         scan: &FileScan,
+        delete_groups: &[Arc<DeleteGroup>],
         storage: &Storage,
         sink: &RecordSink<'_>,
         batch: &BatchState<'_>,
@@ -481,7 +500,8 @@ impl Worker {
                 &batch.table_reader,
                 sink.context,
                 file_id,
-                &mut readable_scan
+                &mut readable_scan,
+                delete_groups
             )
         );
         let scanner = scanner?;
@@ -573,8 +593,4 @@ async fn resolve_deletes(
         .await?;
     }
     Ok(())
-}
-
-fn estimate_task_delete_memory(task: &FileTask) -> u64 {
-    estimate_delete_memory(task.get_deletes())
 }

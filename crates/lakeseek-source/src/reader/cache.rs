@@ -9,9 +9,9 @@ use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
 
 use crate::TableError;
 
-const CAPACITY_BYTES: u64 = 64 << 20;
+pub(super) const CAPACITY_BYTES: u64 = 64 << 20;
 /// Equality deletes hold erased keys, which must not stay in memory on an idle node.
-const TIME_TO_LIVE: Duration = Duration::from_secs(60);
+pub(super) const TIME_TO_LIVE: Duration = Duration::from_secs(60);
 
 #[derive(Clone)]
 struct SizeWeighter;

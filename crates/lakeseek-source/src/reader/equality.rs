@@ -20,7 +20,7 @@ use super::parquet_file::{ParquetFile, ProjectedBatches};
 use super::row_group_filter::{RowGroupFilter, find_excluded_row_groups};
 use super::{TableReader, run_concurrently};
 use crate::schema::get_leaf;
-use crate::{DataFile, DeleteFile, Field, FieldIds, TableError, TableSchema};
+use crate::{DataFile, DeleteFile, Field, FieldIds, FileTask, TableError, TableSchema};
 
 /// The records of the delete files that are in memory together.
 const MAX_GROUP_RECORD_COUNT: u64 = 200_000;
@@ -31,14 +31,21 @@ const MIN_LARGE_FILE_BYTES: u64 = 64 << 10;
 const MAX_CHUNK_BYTES: u64 = 48 << 20;
 const HASH_ENTRY_BYTES: usize = 40;
 
-/// Returns about how much memory matching `deletes` against one data file takes.
-pub fn estimate_delete_memory(deletes: &[Arc<DeleteFile>]) -> u64 {
-    let equality_deletes = deletes
+/// Returns about how much memory matching the deletes of `task` against its data file takes. Those of
+/// its groups count, because they may not fit in an index.
+pub fn estimate_delete_memory(task: &FileTask) -> u64 {
+    let equality_deletes = task
+        .get_deletes()
         .iter()
         .filter(|delete| delete.equality_field_ids().is_some());
-    let record_count = equality_deletes.fold(0, |sum: u64, delete| {
-        sum.saturating_add(delete.record_count)
-    });
+    let record_counts = equality_deletes.map(|delete| delete.record_count);
+    let group_counts = task
+        .get_delete_groups()
+        .iter()
+        .map(|it| it.get_record_count());
+    let record_count = record_counts
+        .chain(group_counts)
+        .fold(0, u64::saturating_add);
     record_count.min(MAX_GROUP_RECORD_COUNT) * MAX_BYTES_PER_RECORD
 }
 
@@ -290,7 +297,10 @@ async fn read_chunk(
 }
 
 /// The encoding of primitives depends only on their types, so rows of two converters compare equal.
-fn build_converter(file_path: &str, paths: &[Field]) -> Result<RowConverter, TableError> {
+pub(super) fn build_converter(
+    file_path: &str,
+    paths: &[Field],
+) -> Result<RowConverter, TableError> {
     let fields: Result<_, _> = paths
         .iter()
         .map(|path| {

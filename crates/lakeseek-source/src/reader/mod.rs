@@ -5,6 +5,7 @@ mod cache;
 mod delete_file;
 mod deletion_vector;
 mod equality;
+mod group_index;
 mod key_set;
 mod page_source;
 mod parquet_file;
@@ -33,6 +34,7 @@ use roaring::RoaringTreemap;
 use cache::DeleteCache;
 use equality::EqualityDeletes;
 pub use equality::estimate_delete_memory;
+use group_index::GroupIndexCache;
 pub use key_set::{KeySet, SearchedKeys};
 use parquet_file::ParquetFile;
 pub use position::{PositionSource, PositionsByFile, VECTOR_PATH_HASH};
@@ -59,6 +61,9 @@ pub struct TableReader {
     pub storage: Storage,
     position_cache: Arc<DeleteCache<DeleteFile, PositionsByFile>>,
     equality_cache: Arc<EqualityCache>,
+    group_indexes: Arc<GroupIndexCache>,
+    /// Bounds the indexes of [`Self::match_delete_groups`] together.
+    pub max_group_index_bytes: u64,
     pub reference_budget: Option<MemoryBudget>,
     position_copies: Option<Arc<dyn PositionSource>>,
     copy_cache: Arc<DeleteCache<DeleteId, PositionsByFile>>,
@@ -75,6 +80,8 @@ impl TableReader {
             storage: storage.with_verified_reads(),
             position_cache: DeleteCache::new().into(),
             equality_cache: DeleteCache::new().into(),
+            group_indexes: Arc::default(),
+            max_group_index_bytes: cache::CAPACITY_BYTES,
             reference_budget: None,
             position_copies: None,
             copy_cache: DeleteCache::new().into(),

@@ -11,13 +11,14 @@ use lakeseek_types::{FileId, KeySpec};
 use super::data_diff::{ChangedDeletes, DataDiff};
 use super::delete_diff::DeleteDiff;
 use super::delete_index::DeleteIndex;
-use super::retained::{FileAction, RetainedFilePlanner};
+use super::retained::{FileAction, RetainedFilePlanner, list_files};
 use super::state::{DataManifest, TrackedDelete, TrackedManifest};
 use super::{FileTracker, TrackerChange};
+use crate::delete_group::DeleteGroups;
 use crate::manifest::{FileBounds, ManifestEntry, ManifestFile};
 use crate::reader::run_concurrently;
 use crate::{
-    DeleteFile, FileExtent, FileFingerprint, FileTask, Snapshot, TableError, TableReader,
+    DeleteFile, FileExtent, FileFingerprint, FileScan, FileTask, Snapshot, TableError, TableReader,
     TableState, TaskId,
 };
 
@@ -50,6 +51,10 @@ pub struct Retries {
     pub outdated_manifest_ids: HashSet<u128>,
     /// The paths of delete files whose targets and bounds are read again.
     pub mistargeted_deletes: HashSet<Arc<str>>,
+    /// Whether `IndexFile` tasks may share equality deletes in groups, which release 0.4.0 rejects.
+    pub groups_deletes: bool,
+    /// The paths of the deletes that each task lists itself nonetheless.
+    pub ungrouped_deletes: HashSet<Arc<str>>,
     /// The key bounds of some delete files, by path. Each file that one of them may remove rows from
     /// counts as unindexed and pinned.
     pub overdue_deletes: HashMap<Arc<str>, FileExtent>,
@@ -255,6 +260,7 @@ impl DiffContext<'_> {
         }
         self.plan_affected_files(&planner, &mut data, &mut plan)
             .await?;
+        let (groups, ungrouped) = self.group_equality_deletes(&deletes, &data.added);
         let added = data
             .added_file_ids
             .clone()
@@ -275,11 +281,41 @@ impl DiffContext<'_> {
                 false => self.build_extent(bounds, partition),
             };
             plan.extents.insert(TaskId::DataFile(file_id), extent);
-            let scan = planner.build_scan(&entry);
-            delete_count += scan.deletes.len();
-            plan.tasks.push(FileTask::IndexFile { file_id, scan });
+            let mut deletes = planner.current.find_position_deletes(&entry.file);
+            deletes.extend(ungrouped.iter_equality_deletes(&entry.file));
+            delete_count += deletes.len();
+            plan.tasks.push(FileTask::IndexFile {
+                file_id,
+                delete_groups: groups.find_groups(&entry.file),
+                scan: FileScan {
+                    file: entry.file,
+                    deletes: list_files(&deletes),
+                },
+            });
         }
         Ok(self.assemble_change(deletes, data, plan))
+    }
+
+    /// Returns the equality deletes that may apply to `added`: those in groups, and the others.
+    fn group_equality_deletes<'a>(
+        &self,
+        deletes: &'a DeleteDiff,
+        added: &[ManifestEntry],
+    ) -> (DeleteGroups, DeleteIndex<'a>) {
+        let oldest = added.iter().map(|it| it.file.sequence_number).min();
+        let manifests = deletes.live_manifests.iter();
+        let (mut groupable, others): (Vec<_>, Vec<_>) = manifests
+            .flat_map(|manifest| manifest.iter_since(oldest.unwrap_or(i64::MAX)))
+            .filter(|delete| delete.file.equality_field_ids().is_some())
+            .partition(|delete| {
+                self.retries.groups_deletes
+                    && !self.retries.ungrouped_deletes.contains(&delete.file.path)
+            });
+        let groups = DeleteGroups::extract_groups(&mut groupable, |delete| &delete.file);
+        (
+            groups,
+            DeleteIndex::new(others.into_iter().chain(groupable)),
+        )
     }
 
     /// Indexes only the deletes that are new enough to apply to a file of the diff, which after an

@@ -160,7 +160,7 @@ pub(super) async fn reject_overwritten_files(
     let overwritten_ids = Vec::from_iter(results.into_iter().flatten());
     output.has_wrong_bounds = overwritten_ids.len() < file_ids.len();
     for task in &plan.tasks {
-        if let FileTask::IndexFile { file_id, scan } = task
+        if let FileTask::IndexFile { file_id, scan, .. } = task
             && overwritten_ids.binary_search(file_id).is_ok()
         {
             let error = TaskError::in_file(&scan.file.path, BOUNDS_MISMATCH_CAUSE);

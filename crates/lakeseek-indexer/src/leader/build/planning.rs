@@ -10,7 +10,7 @@ use super::{Build, Phase};
 use crate::error::Result;
 use crate::leader::included::{check_budget, plan_removal_scans};
 use crate::leader::publication::IndexWriter;
-use crate::leader::reindexing::ReindexingPlanner;
+use crate::leader::reindexing::{ReindexingPlanner, has_earlier_indexer};
 use crate::leader::table_poll::TablePoll;
 use crate::step::withholding::{WithholdingPlan, WithholdingPlanner};
 use crate::step::{ReindexingProgress, StepPlan};
@@ -45,6 +45,7 @@ impl Build {
             .extend(pending_files | &self.state.unverified_files.0);
         retries.ignores_bounds = self.state.reindexing.has_wrong_bounds;
         retries.overwritten_paths = Box::pin(load_overwritten_paths(writer, &self.state)).await?;
+        retries.groups_deletes = !has_earlier_indexer(writer);
         let withholding = WithholdingPlanner::new(&writer.context, &self.state.unreadable_files);
         withholding.select_files(&mut retries);
         let retries_unchecked_files = self.is_audit_retry_due();

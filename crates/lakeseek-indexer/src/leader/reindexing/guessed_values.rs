@@ -30,7 +30,8 @@ fn is_search_complete(audit: &Audit) -> bool {
     (audit.guessed_value_ids.as_ref()).is_some_and(|ids| ids.is_empty())
 }
 
-fn has_earlier_indexer(writer: &IndexWriter) -> bool {
+/// Returns whether an indexer runs release 0.4.0 or an earlier one.
+pub(crate) fn has_earlier_indexer(writer: &IndexWriter) -> bool {
     let cluster = &writer.context.cluster;
     let members = cluster.subscribe_members().borrow().clone();
     let mut indexers = members.iter().filter(|node| node.roles.index);

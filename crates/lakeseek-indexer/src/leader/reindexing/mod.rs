@@ -17,6 +17,7 @@ use lakeseek_source::{DataFile, FileTracker, InspectedFile, InspectionCause, Ret
 use lakeseek_types::FileId;
 use rand::seq::IteratorRandom;
 
+pub(crate) use self::guessed_values::has_earlier_indexer;
 use self::inspection::{FileInspector, MAX_INSPECTED_FILE_COUNT, build_inspection, list_first_ids};
 pub(crate) use self::local_audit::run_local_audit;
 use crate::error::Result;
