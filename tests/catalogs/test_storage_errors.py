@@ -21,6 +21,7 @@ from harness.table_files import (
     write_file,
 )
 
+ROWS_PATH = "/v1/indexes/history/rows"
 INCLUDED_COLUMNS = {"included_columns": ["track_id", "ms_played"], "max_included_percent": 1_000}
 
 
@@ -355,3 +356,25 @@ def test_lookups_follow_a_temporary_redirect(emulator, lake, history_table, star
     with MockServer(redirect_reads) as gateway:
         config = lake.build_config() | {"storage": lake.storage_config | {"endpoint": gateway.url}}
         assert_table_is_served(start_cluster(config).nodes, history_table)
+
+
+def test_lookups_resume_soon_after_a_503_with_retry_after(
+    lake, history_table, emulator, start_cluster
+):
+    is_failing, has_failed = threading.Event(), threading.Event()
+
+    def fail_data_reads(request):
+        if is_failing.is_set() and request.path.endswith(".parquet"):
+            has_failed.set()
+            return 503, b"<Error><Code>SlowDown</Code></Error>", {"retry-after": "60"}
+        return forward_request(request, emulator.url)
+
+    with MockServer(fail_data_reads) as proxy:
+        [node] = start_cluster(build_proxied_config(lake, proxy) | {"cache_size": "0B"}).nodes
+        node.get_rows(7, timeout_ms=30_000)
+        is_failing.set()
+        while not has_failed.is_set():
+            assert not node.send_get(ROWS_PATH, key=7, timeout_ms=3_000).ok
+        is_failing.clear()
+        response = node.send_get(ROWS_PATH, key=7, timeout_ms=8_000)
+    assert response.ok, response.text

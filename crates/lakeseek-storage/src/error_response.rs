@@ -8,8 +8,9 @@ use chrono::DateTime;
 
 use crate::{RejectionKind, StorageError, signing_clock};
 
-/// Bounds the effect of a wrong header.
-const MAX_RETRY_AFTER: Duration = Duration::from_secs(30);
+/// MinIO asks for 60 s with every 503, however brief its fault is. Lookups, leases and terms cannot
+/// wait that long, and one request a second for each read does not keep a store overloaded.
+const MAX_RETRY_AFTER: Duration = Duration::from_secs(1);
 /// Codes that come with status 400 or 403, and ask for a lower rate.
 const THROTTLING_CODES: [&str; 7] = [
     "KMS.ThrottlingException",
@@ -178,9 +179,10 @@ mod tests {
     #[test]
     fn retry_after_is_seconds_or_a_date_and_has_a_maximum() {
         for (value, expected_seconds) in [
-            ("2", Some(2)),
-            ("Fri, 01 Jan 2021 00:00:07 GMT", Some(7)),
-            ("86400", Some(30)),
+            ("0", Some(0)),
+            ("Fri, 01 Jan 2021 00:00:00 GMT", Some(0)),
+            ("Fri, 01 Jan 2021 00:00:07 GMT", Some(1)),
+            ("60", Some(1)),
             ("soon", None),
         ] {
             let headers = ErrorHeaders::collect([

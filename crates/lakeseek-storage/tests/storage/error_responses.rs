@@ -187,7 +187,7 @@ async fn bucket_region_is_read_from_a_redirect_or_a_denial() {
 async fn no_request_is_sent_before_retry_after() {
     let cases = URLS.into_iter().flat_map(|url| [(url, true), (url, false)]);
     futures::future::join_all(cases.map(async |(url, is_lookup)| {
-        let reply = build_error(503, "SlowDown", "retry-after: 2\r\n");
+        let reply = build_error(503, "SlowDown", "retry-after: 1\r\n");
         let store = ScriptedStore::start(vec![reply; 1]).await;
         store
             .read_object(url, is_lookup, "retry-after")
@@ -196,7 +196,7 @@ async fn no_request_is_sent_before_retry_after() {
         let requests = store.requests.lock();
         // A lower bound, which a slow machine cannot break.
         assert!(
-            requests[1].0 - requests[0].0 >= Duration::from_secs(2),
+            requests[1].0 - requests[0].0 >= Duration::from_secs(1),
             "{url} {is_lookup}"
         );
     }))
