@@ -55,7 +55,7 @@ A lookup that waits can still be answered if the outage is short, so the early r
 
 ### The backlog after an outage
 
-With `--rate 2400`, one run refused 60% of those 10 s, and also in the 3 s after the store had returned. A client has 256 connections to a node, so most waiting lookups are in its queue. They reach the node as a burst of new ones, which it shed. Now nothing is shed for 5 s after a stall.
+With `--rate 2400`, one run refused 60% of those 10 s, and also in the 3 s after the store had returned. A client has 256 connections to a node, so most waiting lookups are in its queue. They reach the node as a burst of new ones, which it shed. Nothing was then shed for 5 s after a stall, which was [later bounded](../bugs/waiting-lookup-disables-shedding.md).
 
 | Refused, of the 10 s | Before | After |
 |---|---|---|

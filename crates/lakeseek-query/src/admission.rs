@@ -37,7 +37,8 @@ const SHEDDING_PERIOD: Duration = Duration::from_millis(300);
 /// For this long, a backlog of one limit restarts it. Clients lift their windows meanwhile.
 const QUICK_SHEDDING_PERIOD: Duration = Duration::from_millis(1_500);
 /// During a stall, clients queue the lookups that their connections cannot take. That backlog is no
-/// overload, and ends within the default timeout, so nothing is shed for this long after a stall.
+/// overload, and ends within the default timeout. It arrives on the connections of the stalled lookups,
+/// so for this long, as many waiters as were stalled at once do not count toward the start of shedding.
 const CATCH_UP_PERIOD: Duration = Duration::from_secs(5);
 /// A late lookup goes before all others once less than this remains of its timeout. Otherwise it would
 /// wait for the whole backlog of the clients, which is younger.
@@ -75,7 +76,15 @@ struct State {
     shedding_since: Instant,
     shedding_until: Instant,
     quick_shedding_until: Instant,
-    catching_up_until: Instant,
+    /// Those of the last `CATCH_UP_PERIOD`, oldest first.
+    stalls: VecDeque<Stall>,
+}
+
+/// Lookups that have waited at the same time for something other than admission.
+struct Stall {
+    /// When the first one resumed.
+    ended_at: Instant,
+    lookup_count: usize,
 }
 
 /// What the load controller has observed.
@@ -122,7 +131,7 @@ impl Admission {
                 shedding_since: Instant::now(),
                 shedding_until: Instant::now(),
                 quick_shedding_until: Instant::now(),
-                catching_up_until: Instant::now(),
+                stalls: VecDeque::new(),
             }),
             thread_count: thread_count as u32,
             latency_target,
@@ -161,15 +170,20 @@ impl Admission {
         }
     }
 
-    /// Admits a lookup that has waited for something else, once the node has capacity to spare or
-    /// `deadline` is near.
-    pub async fn admit_late_lookup(self: &Arc<Self>, flow: Flow, deadline: Instant) -> Permit {
+    /// Admits a lookup that has waited for something else since `wait_start`, once the node has capacity
+    /// to spare or `deadline` is near.
+    pub async fn admit_late_lookup(
+        self: &Arc<Self>,
+        flow: Flow,
+        wait_start: Instant,
+        deadline: Instant,
+    ) -> Permit {
         let (sender, receiver) = oneshot::channel();
         {
             let mut state = self.state.lock();
             let index = state.late_waiters.partition_point(|it| it.0 <= deadline);
             state.late_waiters.insert(index, (deadline, flow, sender));
-            state.catching_up_until = Instant::now() + CATCH_UP_PERIOD;
+            state.record_stall(wait_start);
         }
         self.admit_waiters();
         receiver.await.expect("a late waiter is never shed")
@@ -234,10 +248,12 @@ impl Admission {
         self.state.lock().limit = limit;
         self.admit_waiters();
         let (now, mut state) = (Instant::now(), self.state.lock());
+        let stalled_count = state.count_stalled_lookups(now);
         let waiters = &mut state.waiters;
         waiters.remove_waiters(|waiters| waiters.retain(|(_, sender)| !sender.is_closed()));
         let max_wait = waiters.find_earliest_arrival().map(|time| now - time);
-        let backlog_cost = waiters.count_waiters() as u64 * state.mean_cost as u64;
+        let backlog_count = waiters.count_waiters().saturating_sub(stalled_count);
+        let backlog_cost = backlog_count as u64 * state.mean_cost as u64;
         let backlog_factor = if now < state.quick_shedding_until {
             1
         } else if now - state.drained_at > STANDING_BACKLOG_TIME {
@@ -250,8 +266,8 @@ impl Admission {
         }
         let is_overloaded = now < state.shedding_until
             || backlog_cost > limit.saturating_mul(backlog_factor)
-            || max_wait > Some(2 * MAX_BACKLOG_WAIT);
-        if is_overloaded && now >= state.catching_up_until {
+            || backlog_count > 0 && max_wait > Some(2 * MAX_BACKLOG_WAIT);
+        if is_overloaded {
             let (shedding_since, mut shed_count) = (state.shedding_since, 0);
             state.waiters.remove_waiters(|waiters| {
                 let late_count =
@@ -308,6 +324,30 @@ impl State {
         !self.waiters.is_empty() || now < self.shedding_until
     }
 
+    /// Adds a lookup that has waited since `wait_start` to each stall during which it waited.
+    fn record_stall(&mut self, wait_start: Instant) {
+        let index = self.stalls.partition_point(|it| it.ended_at < wait_start);
+        if index == self.stalls.len() {
+            self.stalls.push_back(Stall {
+                ended_at: Instant::now(),
+                lookup_count: 0,
+            });
+        }
+        for stall in self.stalls.range_mut(index..) {
+            stall.lookup_count += 1;
+        }
+    }
+
+    /// Returns the size of the largest recent stall, and forgets the older ones.
+    fn count_stalled_lookups(&mut self, now: Instant) -> usize {
+        self.stalls.retain(|it| now - it.ended_at < CATCH_UP_PERIOD);
+        self.stalls
+            .iter()
+            .map(|it| it.lookup_count)
+            .max()
+            .unwrap_or(0)
+    }
+
     fn pop_waiter(&mut self, now: Instant) -> Option<(Flow, oneshot::Sender<Permit>)> {
         let is_overdue = |arrival| now - arrival > MAX_BACKLOG_WAIT;
         let is_urgent = (self.late_waiters.front())
@@ -341,8 +381,12 @@ impl Permit {
         wait: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         self.replace_charge(Charge::Estimated(0));
+        let wait_start = Instant::now();
         let output = wait.await?;
-        let permit = self.admission.admit_late_lookup(self.flow, deadline).await;
+        let permit = self
+            .admission
+            .admit_late_lookup(self.flow, wait_start, deadline)
+            .await;
         std::mem::swap(&mut *self.charge.lock(), &mut *permit.charge.lock());
         Ok(output)
     }
@@ -358,9 +402,8 @@ impl Permit {
 
     /// Charges the lookup for its next reads and their decoding, in place of the earlier charge.
     /// Refuses a long lookup that would wait too long for `deadline`.
-    pub fn charge_work(&self, deadline: Instant, cost: Cost) -> Result<()> {
-        let admission = &self.admission;
-        let (is_short, cost) = (admission.is_short(cost), cost.estimate_cpu_time());
+    pub fn charge_work(&self, deadline: Instant, cost: Cost, is_short: bool) -> Result<()> {
+        let (admission, cost) = (&self.admission, cost.estimate_cpu_time());
         let own_cost = cost.as_micros() as u64;
         let previous_charge = self.replace_charge(match is_short {
             true => Charge::Short(own_cost),
@@ -448,6 +491,16 @@ mod tests {
         (admission, permit)
     }
 
+    /// Resumes `count` lookups that have waited together for 100 ms.
+    async fn resume_lookups(admission: &Arc<Admission>, count: usize) {
+        let wait_start = Instant::now() + Duration::from_millis(1);
+        advance(Duration::from_millis(100)).await;
+        for _ in 0..count {
+            let lookup = admission.admit_late_lookup(Flow::default(), wait_start, Instant::now());
+            assert!(lookup.now_or_never().is_none());
+        }
+    }
+
     fn build_cost(decode_time: Duration) -> Cost {
         Cost {
             read_count: 1,
@@ -474,8 +527,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn the_backlog_of_a_stall_is_not_shed_until_its_timeouts_have_passed() {
         let (admission, _permit) = fill_node().await;
-        let late_lookup = admission.admit_late_lookup(Flow::default(), Instant::now());
-        assert!(late_lookup.now_or_never().is_none());
+        resume_lookups(&admission, 11).await;
         for (idle_time, is_shed) in [(Duration::ZERO, false), (CATCH_UP_PERIOD, true)] {
             advance(idle_time).await;
             let lookups = start_lookups(&admission, 11).await;
@@ -484,6 +536,23 @@ mod tests {
             for lookup in lookups {
                 let refusal = lookup.now_or_never().and_then(Result::err);
                 assert_eq!(refusal.is_some_and(|error| error.is_shedding), is_shed);
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stall_exempts_no_more_waiters_than_were_stalled_at_once() {
+        for (stall_sizes, is_shed) in [(&[1][..], true), (&[5; 8], true), (&[40, 1], false)] {
+            let (admission, _permit) = fill_node().await;
+            for size in stall_sizes {
+                resume_lookups(&admission, *size).await;
+            }
+            let lookups = start_lookups(&admission, 40).await;
+            advance(Duration::from_millis(20)).await;
+            admission.apply_limit(LIMIT, Pressure::None);
+            for lookup in lookups {
+                let refusal = lookup.now_or_never().and_then(Result::err);
+                assert_eq!(refusal.is_some(), is_shed, "{stall_sizes:?}");
             }
         }
     }
@@ -545,7 +614,7 @@ mod tests {
             Duration::from_millis(20),
         );
         first
-            .charge_work(deadline, build_cost(Duration::from_secs(2)))
+            .charge_work(deadline, build_cost(Duration::from_secs(2)), false)
             .unwrap();
         let second = admission
             .admit_lookup(Flow::default(), deadline)
@@ -553,7 +622,7 @@ mod tests {
             .unwrap()
             .unwrap();
         let error = second
-            .charge_work(deadline, build_cost(second_time))
+            .charge_work(deadline, build_cost(second_time), false)
             .unwrap_err();
         assert!(error.code == ErrorCode::Overloaded && !error.is_shedding);
     }
@@ -571,7 +640,11 @@ mod tests {
             drop(second);
             let other = other.now_or_never().unwrap().unwrap();
             let charge = |permit: &Permit, milliseconds| {
-                permit.charge_work(deadline, build_cost(Duration::from_millis(milliseconds)))
+                permit.charge_work(
+                    deadline,
+                    build_cost(Duration::from_millis(milliseconds)),
+                    false,
+                )
             };
             charge(&first, 2_000).unwrap();
             charge(&other, 20).unwrap();
@@ -605,7 +678,7 @@ mod tests {
         let (admission, mut permit) = fill_node().await;
         let [mut distant, mut later, mut earlier] = [5_000, 900, 500].map(|remaining_ms| {
             let deadline = Instant::now() + Duration::from_millis(remaining_ms);
-            let lookup = admission.admit_late_lookup(Flow::default(), deadline);
+            let lookup = admission.admit_late_lookup(Flow::default(), Instant::now(), deadline);
             lookup.map(Ok).boxed()
         });
         for lookup in [&mut distant, &mut later, &mut earlier] {
@@ -623,7 +696,11 @@ mod tests {
         let (admission, first) = fill_node().await;
         let deadline = Instant::now() + Duration::from_secs(5);
         let charge = |permit: &Permit, milliseconds| {
-            permit.charge_work(deadline, build_cost(Duration::from_millis(milliseconds)))
+            permit.charge_work(
+                deadline,
+                build_cost(Duration::from_millis(milliseconds)),
+                false,
+            )
         };
         charge(&first, 600).unwrap();
         let second = admission

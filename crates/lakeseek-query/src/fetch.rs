@@ -36,6 +36,9 @@ use crate::prepare::PreparedLookup;
 use crate::probing::IndexReader;
 use crate::{Operation, Query, QueryLimits, QuerySettings};
 
+/// The connections that short lookups can always spare. A batch of more reads would make them wait for
+/// handshakes, so it counts as long, and uses the connections and threads of long lookups.
+const MAX_SHORT_BATCH_READ_COUNT: usize = 32;
 /// A turn on a serving thread starts no task after this time. I/O and timers wait for the turn.
 const TIME_SLICE: Duration = Duration::from_micros(300);
 /// A longer task would delay the hedges of other lookups too much, and runs in the background. There
@@ -279,10 +282,12 @@ impl Fetcher {
         size: RoundSize,
         kept_bytes: u64,
     ) -> Result<RoundMemory> {
-        let is_short = self.admission.is_short(cost);
+        let is_short = self.admission.is_short(cost)
+            && (query.operation != Operation::Batch
+                || cost.read_count <= MAX_SHORT_BATCH_READ_COUNT);
         query.charge_large_slot(cost.estimate_cpu_time(), is_short)?;
         if let Some(permit) = query.permit.get() {
-            permit.charge_work(query.deadline, cost)?;
+            permit.charge_work(query.deadline, cost, is_short)?;
         }
         let max_wait = self.admission.get_max_wait(query.deadline, is_short);
         query.memory.reserve_round(size, kept_bytes, max_wait).await

@@ -224,6 +224,11 @@ impl Query {
         self.permit.get().is_some_and(Permit::is_long)
     }
 
+    /// Returns whether the lookup has been admitted, and names a joined index.
+    pub fn has_joins(&self) -> bool {
+        self.joins.get().is_some()
+    }
+
     /// Reports the estimated CPU time of the lookup's next work to its slot, if it holds one.
     pub(crate) fn charge_large_slot(&self, cost: Duration, is_short: bool) -> Result<()> {
         let mut slot = self.large_slot.lock();

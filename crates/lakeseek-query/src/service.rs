@@ -44,7 +44,9 @@ impl IndexService {
         }
         let flow = self.get_flow(query);
         let permit = if is_late {
-            let wait = admission.admit_late_lookup(flow, query.deadline).map(Ok);
+            let wait = admission
+                .admit_late_lookup(flow, query.arrival, query.deadline)
+                .map(Ok);
             box_future(|| {
                 query.limit_to_deadline(ErrorCode::Overloaded, "waiting behind others", wait)
             })
