@@ -8,9 +8,7 @@ use std::io::{self, BufWriter, Seek};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use lakeseek_index::{
-    IndexError, MergeOptions, ProbedFile, Segment, SegmentInfo, SegmentRef, merge_segments,
-};
+use lakeseek_index::{IndexError, MergeOptions, Segment, SegmentInfo, SegmentRef, merge_segments};
 use lakeseek_storage::Storage;
 use lakeseek_types::{Key, Shard};
 use tempfile::{NamedTempFile, TempPath};
@@ -20,6 +18,7 @@ use crate::downloader::Downloader;
 use crate::error::{ReplicaError, Result, retry_corrupt_read};
 use crate::manifest::{ShardStore, get_file_name, list_ancestors};
 use crate::pressure::{Pressure, YieldingWriter};
+use crate::segment_file::open_segment_file;
 
 pub const WRITE_BUFFER_BYTES: usize = 256 << 10;
 
@@ -181,8 +180,7 @@ impl ShardDirectory {
         file: Arc<File>,
         info: &SegmentInfo,
     ) -> lakeseek_index::Result<Segment> {
-        let source = ProbedFile::new(file, self.pressure.is_cache_scarce.clone());
-        Segment::open(Arc::new(source), info)
+        open_segment_file(file, info, self.pressure.is_cache_scarce.clone())
     }
 
     pub async fn upload_segment(

@@ -27,6 +27,7 @@ use tokio::task::spawn_blocking;
 use crate::disk::create_unlinked_file;
 use crate::error::{ReplicaError, Result, retry_corrupt_read};
 use crate::manifest::list_ancestors;
+use crate::segment_file::open_segment_file;
 
 /// A larger slice of a large segment goes to an unlinked file.
 const MAX_IN_MEMORY_SLICE_BYTES: u64 = 256 << 10;
@@ -241,7 +242,10 @@ impl SegmentFetcher {
         let create_file = || -> lakeseek_index::Result<(Arc<File>, Segment)> {
             let file = Arc::new(create_unlinked_file(directory)?);
             file.write_all_at(&plan.metadata, plan.info.metadata_offset)?;
-            Ok((file.clone(), Segment::open(file, &plan.info)?))
+            Ok((
+                file.clone(),
+                open_segment_file(file, &plan.info, Arc::default())?,
+            ))
         };
         let (file, slice) = create_file().map_err(convert_error)?;
         let copy_part = |(offset, range)| {

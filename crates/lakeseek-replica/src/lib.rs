@@ -41,6 +41,7 @@ mod remote_cache;
 mod repair;
 mod replica_latencies;
 mod resident;
+mod segment_file;
 mod service;
 mod store_probe;
 mod store_probe_limit;

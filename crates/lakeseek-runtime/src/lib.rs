@@ -16,6 +16,8 @@ mod allocator;
 mod boot_time;
 mod boxed_future;
 mod cpu;
+#[cfg(target_os = "linux")]
+mod mapped_file;
 mod memory;
 mod prefetch;
 mod retry;
@@ -37,6 +39,8 @@ pub use allocator::{CachingAllocator, enable_thread_cache};
 pub use boot_time::BootTime;
 pub use boxed_future::{BoxedFuture, box_future};
 pub use cpu::{CpuLoad, CpuTimes};
+#[cfg(target_os = "linux")]
+pub use mapped_file::MappedFile;
 pub use memory::{Consumer, MemoryBudget, MemoryShares, Reservation};
 pub use prefetch::{poll_with_prefetch, prefetch_value};
 pub use retry::RetryPolicy;

@@ -1,11 +1,37 @@
-//! The shares of the open-file limit that connections to stores may take.
+//! The budget of a process's file descriptors.
 //!
-//! A node gives a third to its clients, and also needs descriptors for segments and peers.
+//! Each use has a fixed share of the open-file limit, so that a fault in one cannot starve the others.
+//! The shares leave a tenth for peers, catalogs, logs and the files that are being written.
 
 use rustix::process::{Resource, getrlimit};
 
-/// Returns the open-file limit divided by `divisor`, and at least 1.
-pub(crate) fn get_descriptor_share(divisor: u64) -> usize {
-    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-    (limit / divisor).clamp(1, u32::MAX.into()) as usize
+#[derive(Clone, Copy)]
+pub enum DescriptorUse {
+    /// The connections of the HTTP API.
+    Clients,
+    /// The requests of lookups to all stores, each with a connection or a handshake.
+    LookupRequests,
+    /// Their idle connections, and their slow handshakes that no request waits for.
+    SpareLookupConnections,
+    /// The requests of one `object_store` client.
+    TransferRequests,
+    IdleTransferConnections,
+    /// The segment files that are open for probes.
+    Segments,
+}
+
+impl DescriptorUse {
+    /// Returns the descriptors that this use may hold, and at least 1.
+    pub fn get_share(self) -> usize {
+        let divisor = match self {
+            Self::Clients => 3,
+            Self::LookupRequests
+            | Self::SpareLookupConnections
+            | Self::TransferRequests
+            | Self::Segments => 8,
+            Self::IdleTransferConnections => 16,
+        };
+        let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        (limit / divisor).clamp(1, u32::MAX.into()) as usize
+    }
 }

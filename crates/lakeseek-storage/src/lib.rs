@@ -41,6 +41,7 @@ mod usage;
 pub use aws_partitions::{get_aws_domain, is_aws_endpoint};
 pub use config::{AzureConfig, GcsConfig, PathMapping, Secret, StorageConfig};
 pub use credentials::delegated::DelegatedCredential;
+pub use descriptors::DescriptorUse;
 pub use error::{RejectionKind, Result, StorageError};
 pub use hedge::{HedgeCause, run_hedged};
 pub use hedging::{LatencyPrediction, LookupClass, LookupShape, predict_latency};

@@ -13,8 +13,8 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use lakeseek_runtime::{absorb_self_wakes, box_future, poll_with_prefetch, read_round_trip_time};
+use lakeseek_storage::DescriptorUse;
 use prometheus::{IntCounter, IntGauge, register_int_counter, register_int_gauge};
-use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, timeout};
@@ -28,8 +28,6 @@ use super::tls::accept_tls_stream;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
-/// Clients get this fraction of the descriptors. A lookup needs several more for its reads.
-const DESCRIPTOR_DIVISOR: u64 = 3;
 
 static CONNECTIONS: LazyLock<IntGauge> = LazyLock::new(|| {
     register_int_gauge!("lakeseek_http_connections", "Open client connections")
@@ -80,12 +78,12 @@ async fn accept_connections(
     connections: &Arc<ConnectionSet>,
 ) {
     let context = api.load().context.clone();
-    let max_descriptor_count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let max_descriptor_count = DescriptorUse::Clients.get_share() as u64;
     let get_max_count = || {
         let api = api.load();
         u64::from(api.config.limits.max_connections.get())
             .min(api.memory_plan.max_connection_count)
-            .min(max_descriptor_count / DESCRIPTOR_DIVISOR) as usize
+            .min(max_descriptor_count) as usize
     };
     loop {
         let stream = match accept_stream(&listener).await {

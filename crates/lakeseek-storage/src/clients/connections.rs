@@ -19,9 +19,8 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
 
-use crate::descriptors::get_descriptor_share;
 use crate::http::parse_date;
-use crate::{JumpDetector, MISSED_TIME};
+use crate::{DescriptorUse, JumpDetector, MISSED_TIME};
 
 /// A request has stalled if it ends without a response after this long.
 const MIN_STALL_DURATION: Duration = Duration::from_millis(3500);
@@ -82,12 +81,12 @@ impl Connections {
     pub fn new(options: &ClientOptions, generation: PoolGeneration) -> object_store::Result<Self> {
         let options = options
             .clone()
-            .with_pool_max_idle_per_host(get_descriptor_share(16));
+            .with_pool_max_idle_per_host(DescriptorUse::IdleTransferConnections.get_share());
         Ok(Self {
             pool: Pool::new(&options, generation.load(Relaxed))?.into(),
             options,
             generation,
-            request_permits: Semaphore::new(get_descriptor_share(8)),
+            request_permits: Semaphore::new(DescriptorUse::TransferRequests.get_share()),
             jump_detector: Mutex::default(),
         })
     }

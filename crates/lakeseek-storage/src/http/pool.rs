@@ -12,7 +12,8 @@
 //!
 //! A hedge or retry prefers another of the host's addresses than its read has used.
 //!
-//! All pools of a process share a quarter of its open-file limit.
+//! All pools of a process share a quarter of its open-file limit. A handshake stands in for the
+//! connection of a waiting request, or else takes the permit of an idle one.
 //!
 //! Dropping a request closes its connection.
 
@@ -34,7 +35,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::address_health::AddressHealth;
 use super::connector::{Connector, Stream, delay_acknowledgements};
 use super::response::{BodyTarget, Response, read_response};
-use crate::descriptors::get_descriptor_share;
+use crate::DescriptorUse;
 
 const MAX_ACTIVE_CONNECTIONS: usize = 8192;
 /// Further requests wait for a connection that opens or is released.
@@ -45,6 +46,8 @@ const TURNS_PER_HANDSHAKE: usize = 4;
 /// A longer handshake no longer counts as in progress, so that an address that does not answer holds
 /// up no handshake with the others.
 const MAX_COUNTED_HANDSHAKE_TIME: Duration = Duration::from_millis(200);
+/// Without a spare descriptor, a handshake counts for up to this long, and then gives way to another.
+const MAX_SCARCE_HANDSHAKE_TIME: Duration = Duration::from_secs(2);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The slow connections that are replaced in one maintenance interval, per request in flight.
 const MAX_REPLACED_SHARE: f64 = 0.02;
@@ -74,10 +77,10 @@ const STANDBY_PERIOD: Duration = Duration::from_secs(40);
 
 /// Bounds the requests in flight of all pools.
 static REQUEST_PERMITS: LazyLock<Semaphore> =
-    LazyLock::new(|| Semaphore::new(get_descriptor_share(8)));
-/// Bounds the idle connections of all pools.
+    LazyLock::new(|| Semaphore::new(DescriptorUse::LookupRequests.get_share()));
+/// Bounds the idle connections and the uncounted handshakes of all pools.
 static IDLE_PERMITS: LazyLock<Semaphore> =
-    LazyLock::new(|| Semaphore::new(get_descriptor_share(8)));
+    LazyLock::new(|| Semaphore::new(DescriptorUse::SpareLookupConnections.get_share()));
 
 struct Connection {
     stream: Stream,
@@ -96,6 +99,7 @@ pub(super) struct ConnectionPool {
     /// Wakes `run_opener`.
     demand_changed: Arc<Notify>,
     permits: Semaphore,
+    permit_count: usize,
     /// The slow connections that may still be replaced in this maintenance interval.
     replacement_count: AtomicUsize,
 }
@@ -120,11 +124,15 @@ struct PoolState {
 impl ConnectionPool {
     /// Creates a pool, with background tasks that end when the pool is dropped.
     pub fn start(connector: Connector) -> Arc<Self> {
+        // A store that stalls leaves some of `REQUEST_PERMITS` to the others.
+        let shared_count = DescriptorUse::LookupRequests.get_share();
+        let permit_count = (shared_count - shared_count / 4).min(MAX_ACTIVE_CONNECTIONS);
         let pool = Arc::new(Self {
             connector: Arc::new(connector),
             state: Mutex::default(),
             demand_changed: Arc::default(),
-            permits: Semaphore::new(MAX_ACTIVE_CONNECTIONS),
+            permits: Semaphore::new(permit_count),
+            permit_count,
             replacement_count: AtomicUsize::new(1),
         });
         tokio::spawn(exit_on_panic(maintain_pool(Arc::downgrade(&pool))));
@@ -168,6 +176,7 @@ impl ConnectionPool {
             let response = match exchange.await {
                 // The server closed the connection while it was idle.
                 Err(_) if may_be_stale => {
+                    drop(connection);
                     connection = box_future(|| open_connection(&self.connector)).await?;
                     continue;
                 }
@@ -250,7 +259,7 @@ impl ConnectionPool {
     }
 
     fn count_active_requests(&self) -> usize {
-        MAX_ACTIVE_CONNECTIONS - self.permits.available_permits()
+        self.permit_count - self.permits.available_permits()
     }
 
     fn is_below_target(&self, state: &PoolState) -> bool {
@@ -280,27 +289,48 @@ impl ConnectionPool {
 
     fn start_handshake(self: &Arc<Self>, state: &mut PoolState) {
         state.handshake_count += 1;
-        let pool = self.clone();
-        tokio::spawn(async move {
-            let mut opening = pin!(async {
-                match open_connection(&pool.connector).await {
-                    Ok(connection) => pool.add_connection(connection, Instant::now()),
-                    Err(error) => {
-                        let mut state = pool.state.lock();
-                        state.has_failed = true;
-                        state.send_to_waiter(Err(error));
-                    }
-                }
-            });
-            let is_slow = timeout(MAX_COUNTED_HANDSHAKE_TIME, &mut opening)
-                .await
-                .is_err();
-            pool.state.lock().handshake_count -= 1;
-            pool.demand_changed.notify_one();
-            if is_slow {
-                opening.await;
+        tokio::spawn(self.clone().run_handshake());
+    }
+
+    async fn run_handshake(self: Arc<Self>) {
+        let (mut opening, started_at) = (pin!(open_connection(&self.connector)), Instant::now());
+        let spare_permit = loop {
+            if let Ok(result) = timeout(MAX_COUNTED_HANDSHAKE_TIME, &mut opening).await {
+                self.deliver_handshake(result);
+                break None;
             }
-        });
+            // Half of the permits stay for the idle connections to other stores.
+            let share = DescriptorUse::SpareLookupConnections.get_share();
+            if IDLE_PERMITS.available_permits() > share / 2
+                && let Ok(permit) = IDLE_PERMITS.try_acquire()
+            {
+                break Some(permit);
+            }
+            let state = self.state.lock();
+            if state.handshake_count > state.waiters.len()
+                || started_at.elapsed() >= MAX_SCARCE_HANDSHAKE_TIME
+            {
+                break None;
+            }
+        };
+        self.state.lock().handshake_count -= 1;
+        self.demand_changed.notify_one();
+        if let Some(permit) = spare_permit {
+            let result = opening.await;
+            drop(permit);
+            self.deliver_handshake(result);
+        }
+    }
+
+    fn deliver_handshake(&self, result: io::Result<Connection>) {
+        match result {
+            Ok(connection) => self.add_connection(connection, Instant::now()),
+            Err(error) => {
+                let mut state = self.state.lock();
+                state.has_failed = true;
+                state.send_to_waiter(Err(error));
+            }
+        }
     }
 
     /// Closes a bounded number, so that the thread is not blocked after a burst.
@@ -532,5 +562,31 @@ mod tests {
         };
         let (response, ()) = tokio::join!(send_one_byte(&pool), serve);
         assert_eq!(response.status, 206);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stalled_handshakes_take_at_most_half_of_the_spare_descriptors() {
+        const WAITER_COUNT: usize = 10;
+        const SPARE_COUNT: usize = 4;
+        let share = DescriptorUse::SpareLookupConnections.get_share();
+        let _taken = IDLE_PERMITS
+            .try_acquire_many((share - share / 2 - SPARE_COUNT) as u32)
+            .unwrap();
+        let (pool, _listener) = start_pool("https").await;
+        let waiters =
+            Vec::from_iter((0..WAITER_COUNT).map(|_| pool.take_connection(Instant::now(), 0)));
+        let count_handshakes = || Arc::strong_count(&pool) - 1;
+        let run_for = async |duration: Duration| {
+            for _ in 0..duration.as_millis() / 5 {
+                tokio::time::advance(Duration::from_millis(5)).await;
+                // The tasks of the pool briefly hold it too.
+                assert!(count_handshakes() <= WAITER_COUNT + SPARE_COUNT + 1);
+            }
+        };
+        run_for(3 * MAX_SCARCE_HANDSHAKE_TIME).await;
+        assert!(count_handshakes() >= WAITER_COUNT);
+        drop(waiters);
+        run_for(4 * MAX_COUNTED_HANDSHAKE_TIME).await;
+        assert!(count_handshakes() <= SPARE_COUNT + 1);
     }
 }
