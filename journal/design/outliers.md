@@ -36,7 +36,7 @@ A node that fails `/ready` gets no lookups, and so no evidence of recovery.
 
 Forwarding goes to any of the 8 peers, not to the key's replica: that costs a remote probe, but needs no loaded version, which a starting node lacks. A lookup that fails locally is forwarded too. Without that, the 0.8 s before an ejection would be refusals.
 
-The first version kept an ejection for its full time. On an overloaded machine, that removed a quarter of the capacity while the others were shedding. It now ends at once if the peers miss over 10% and the node is no worse.
+The first version kept an ejection for its full time. On an overloaded machine, that removed a quarter of the capacity while the others were shedding. It now ends early if [most peers keep missing over 10%](../bugs/ejections-flap.md) and the node is no worse.
 
 ## Zones
 

@@ -6,6 +6,7 @@ import json
 import time
 from types import SimpleNamespace
 
+import lakeseek
 import pytest
 from harness.clients import NO_HEDGING, PythonDriver, TypeScriptDriver
 from harness.processes import REPOSITORY, wait_until
@@ -226,3 +227,19 @@ def test_a_late_node_is_ejected_but_none_if_all_are_late(create_client):
 
         cluster.answer_lookup = lambda lookup: time.sleep(0.25 * (lookup.node_index == 1))
         wait_until(is_late_node_avoided, "no lookup for the late node")
+
+
+def test_refusals_at_a_short_timeout_eject_no_node(create_client):
+    def refuse_at_timeout(lookup):
+        if lookup.node_index == 1:
+            time.sleep(0.02)
+            return build_refusal(503, "storage_unavailable")
+
+    with ScriptedCluster(3, REPLICAS[:1], zones=ZONES) as cluster:
+        client = create_client(cluster.urls[0], zone="zone-1", **NO_HEDGING)
+        wait_for_nodes(cluster, client, {1})
+        cluster.answer_lookup = refuse_at_timeout
+        for key in itertools.islice(COLD_KEYS, 80):
+            with contextlib.suppress(lakeseek.LakeseekError):
+                client.call_method("get_rows", "history", key, timeout_ms=10)
+            assert cluster.list_tried_nodes(key)[:1] in ([1], [])

@@ -14,7 +14,11 @@ import pytest
 from harness.clients import NO_HEDGING, TIMEOUT_MS
 from harness.processes import REPOSITORY, reserve_port, wait_until
 from harness.scripted_cluster import ScriptedCluster, build_empty_answer, build_refusal
-from lakeseek._connections import HANDSHAKE_STALL_SECONDS, MAX_HANDSHAKE_COUNT
+from lakeseek._connections import (
+    HANDSHAKE_STALL_SECONDS,
+    MAX_HANDSHAKE_COUNT,
+    WAITERS_PER_HANDSHAKE,
+)
 from lakeseek._node import IDENTITY_LIFETIME_SECONDS
 
 VECTORS = json.loads((REPOSITORY / "clients/routing-vectors.json").read_text())
@@ -174,12 +178,17 @@ def test_an_attempt_that_loses_to_a_hedge_keeps_its_connection(cluster, create_c
     wait_until(is_connection_reused, "a lookup on the first attempt's connection")
 
 
-def test_handshakes_are_limited_but_stalled_ones_admit_others(create_client):
+@pytest.mark.parametrize(
+    ("lookup_count", "handshake_count"), [(WAITERS_PER_HANDSHAKE, 1), (100, MAX_HANDSHAKE_COUNT)]
+)
+def test_handshakes_are_limited_but_stalled_ones_admit_others(
+    create_client, lookup_count, handshake_count
+):
     with ThreadPoolExecutor(1) as executor, contextlib.ExitStack() as sockets:
         listener = sockets.enter_context(socket.create_server(("127.0.0.1", 0), backlog=256))
         url = f"https://127.0.0.1:{listener.getsockname()[1]}"
         client = create_client(url, routing=False, max_attempts=1, **NO_HEDGING)
-        start_time, keys = time.monotonic(), list(range(100))
+        start_time, keys = time.monotonic(), list(range(lookup_count))
         lookups = executor.submit(client.call_method, "get_rows_concurrently", "long", keys)
         connections = []
         listener.setblocking(False)
@@ -189,8 +198,8 @@ def test_handshakes_are_limited_but_stalled_ones_admit_others(create_client):
                 while True:
                     connections.append(sockets.enter_context(listener.accept()[0]))
             round_count = 2 + (time.monotonic() - start_time) // HANDSHAKE_STALL_SECONDS
-            assert len(connections) <= MAX_HANDSHAKE_COUNT * round_count
-            return len(connections) > 2 * MAX_HANDSHAKE_COUNT
+            assert len(connections) <= handshake_count * round_count
+            return len(connections) > 2 * handshake_count
 
         wait_until(has_third_round_started, "handshakes beside the stalled ones")
     assert isinstance(lookups.exception(), lakeseek.UnavailableError)

@@ -104,3 +104,29 @@ def test_starting_node_forwards_instead_of_waiting_for_the_head(
     assert_table_is_served([node], history_table)
     assert count_forwarded_lookups(node, "starting") > 0
     assert not node.send_get("/ready").ok
+
+
+def test_short_timeouts_eject_a_slow_node_but_no_healthy_one(
+    cluster: Cluster, emulator: Emulator
+) -> None:
+    node = cluster.add_node("--roles", "serve")
+    cluster.wait_until_ready()
+
+    def is_ejected_after_lookups(timeout_ms: int, peer_timeout_ms: int) -> bool:
+        def send_lookup(key: int) -> None:
+            target = cluster.nodes[key % len(cluster.nodes)]
+            timeout = timeout_ms if target is node else peer_timeout_ms
+            target.send_get(ROWS_PATH, key=key, timeout_ms=timeout)
+
+        with ThreadPoolExecutor(9) as executor:
+            list(executor.map(send_lookup, range(18)))
+        return "ejected" in node.send_get("/ready").text
+
+    emulator.add_fault({"type": "delay_reply", "delay_ms": 50}, suffix=".parquet")
+    for _ in range(40):
+        assert not is_ejected_after_lookups(10, 30_000)
+
+    emulator.clear_faults()
+    fault = {"type": "delay_reply", "delay_ms": 1_500}
+    emulator.add_fault(fault, suffix=".parquet", access_key_id=FAULTY_KEY_ID)
+    wait_until(lambda: is_ejected_after_lookups(300, 300), "the ejection")

@@ -1,7 +1,5 @@
 """Promises that break at a limit of time or resources. docs/known-issues.md describes each."""
 
-import re
-
 import pyarrow as pa
 from harness.erasure import list_holders
 from harness.known_issues import expect_known_issue, mark_known_issue
@@ -23,10 +21,6 @@ def create_table(lake, *key_lists):
     files = [write_file(table, add_field_ids(table, build_rows(keys))) for keys in key_lists]
     commit_files(table, files)
     return table
-
-
-def get_merge_count(node):
-    return int(re.findall(r"\nlakeseek_merges_total (\d+)", node.send_get("/metrics").text)[0])
 
 
 @mark_known_issue("a delete is stored unless a probe shows within 5 s that its key has no rows")

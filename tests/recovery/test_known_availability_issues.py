@@ -2,9 +2,6 @@
 
 import shutil
 import signal
-import threading
-import time
-from concurrent.futures import ThreadPoolExecutor
 
 from harness.gateways import forward_request
 from harness.known_issues import expect_known_issue, mark_known_issue
@@ -12,35 +9,9 @@ from harness.lake import generate_history
 from harness.mock_server import MockServer
 from harness.processes import run_command, wait_until
 
-ROWS_PATH = "/v1/indexes/history/rows"
-
 
 def build_proxied_config(lake, proxy):
     return lake.build_config() | {"storage": lake.storage_config | {"endpoint": proxy.url}}
-
-
-@mark_known_issue("one Retry-After delays all reads of the object for up to 30 s")
-def test_lookups_resume_soon_after_a_503_with_retry_after(
-    lake, history_table, emulator, start_cluster
-):
-    is_failing, has_failed = threading.Event(), threading.Event()
-
-    def fail_data_reads(request):
-        if is_failing.is_set() and request.path.endswith(".parquet"):
-            has_failed.set()
-            return 503, b"<Error><Code>SlowDown</Code></Error>", {"retry-after": "60"}
-        return forward_request(request, emulator.url)
-
-    with MockServer(fail_data_reads) as proxy:
-        [node] = start_cluster(build_proxied_config(lake, proxy) | {"cache_size": "0B"}).nodes
-        node.get_rows(7, timeout_ms=30_000)
-        is_failing.set()
-        while not has_failed.is_set():
-            assert not node.send_get(ROWS_PATH, key=7, timeout_ms=3_000).ok
-        is_failing.clear()
-        response = node.send_get(ROWS_PATH, key=7, timeout_ms=8_000)
-    with expect_known_issue():
-        assert response.ok, response.text
 
 
 @mark_known_issue("a leader keeps its term for as long as it can renew it")
@@ -59,25 +30,6 @@ def test_a_leader_that_cannot_write_segments_steps_down(
         # A term that expires on a loaded machine also changes the leader, but without this line.
         wait_until(lambda: "transferring leadership" in leader.read_log(), "the transfer", 20)
     cluster.wait_for_snapshot(history_table, node=follower)
-
-
-@mark_known_issue("a lookup that exceeds its caller's short timeout counts as the node's failure")
-def test_short_timeouts_of_one_caller_do_not_eject_a_node(
-    lake, history_table, emulator, start_cluster
-):
-    config = lake.build_config() | {"cache_size": "0B", "latency_target": "1s"}
-    nodes = start_cluster(config, node_count=3).nodes
-    emulator.add_fault({"type": "delay_reply", "delay_ms": 50}, suffix=".parquet")
-
-    def send_lookup(key):
-        node = nodes[key % len(nodes)]
-        node.send_get(ROWS_PATH, key=key, timeout_ms=10 if node is nodes[0] else 30_000)
-
-    end_time = time.monotonic() + 60
-    with ThreadPoolExecutor(6) as executor, expect_known_issue():
-        while time.monotonic() < end_time:
-            list(executor.map(send_lookup, range(18)))
-            assert "ejected" not in nodes[0].send_get("/ready").text
 
 
 @mark_known_issue("a corrupted reply is taken for a damaged object")

@@ -24,7 +24,7 @@ import {
   refuseUnserializableOptions,
   RENAMED_PARAMETERS,
 } from "./settings.js";
-import { parseJson } from "./transport.js";
+import { parseJson, TIMEOUT_MARGIN_MS } from "./transport.js";
 import type {
   AggregateOptions,
   AllRowsOptions,
@@ -45,8 +45,6 @@ import type {
 /** The page size after `response_too_large`. Each further refusal divides it by 8. */
 const FALLBACK_PAGE_SIZE = 32_768;
 const MAX_PAGING_RESTARTS = 5;
-/** Added to `timeoutMs`, so that the service's refusal arrives before the client gives up. */
-const TIMEOUT_MARGIN_MS = 250;
 
 /** A client for one cluster. Create one and share it. */
 export class Client {

@@ -2,6 +2,7 @@
 
 // crates/lakeseek-client/src/transport.rs and transport/pool.rs explain these constants.
 const MAX_HANDSHAKE_COUNT = 4;
+const WAITERS_PER_HANDSHAKE = 4;
 const HANDSHAKE_STALL_MS = 250;
 const DRAIN_MS = 1_000;
 
@@ -10,7 +11,7 @@ export class ConnectionGate {
   #openCount = 0;
   #activeCount = 0;
   /** Grows while requests wait, because handshakes may have stalled. */
-  #handshakeLimit = MAX_HANDSHAKE_COUNT;
+  #stalledCount = 0;
   #hasStallTimer = false;
   /** In the order of their arrival. */
   readonly #waiters = new Set<() => void>();
@@ -63,22 +64,29 @@ export class ConnectionGate {
     });
   }
 
+  #getHandshakeLimit(): number {
+    const requestCount = this.#waiters.size + this.#activeCount - this.#openCount;
+    const count = Math.ceil(requestCount / WAITERS_PER_HANDSHAKE);
+    return Math.min(Math.max(count, 1), MAX_HANDSHAKE_COUNT);
+  }
+
   #admitWaiters(): void {
+    const limit = this.#openCount + this.#stalledCount + this.#getHandshakeLimit();
     for (const admit of this.#waiters) {
-      if (this.#activeCount >= this.#openCount + this.#handshakeLimit) break;
+      if (this.#activeCount >= limit) break;
       this.#waiters.delete(admit);
       this.#activeCount += 1;
       admit();
     }
     if (this.#waiters.size === 0) {
-      this.#handshakeLimit = MAX_HANDSHAKE_COUNT;
+      this.#stalledCount = 0;
       return;
     }
     if (this.#hasStallTimer) return;
     this.#hasStallTimer = true;
     setTimeout(() => {
       this.#hasStallTimer = false;
-      this.#handshakeLimit += MAX_HANDSHAKE_COUNT;
+      this.#stalledCount += this.#getHandshakeLimit();
       this.#admitWaiters();
     }, HANDSHAKE_STALL_MS).unref();
   }

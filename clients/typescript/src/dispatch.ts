@@ -16,7 +16,13 @@ import {
 import { MIN_TRACKED_BODY_BYTES } from "./progress.js";
 import { Router, type Topology } from "./routing.js";
 import type { Settings } from "./settings.js";
-import { parseJson, type Request, type Response, Transport } from "./transport.js";
+import {
+  parseJson,
+  type Request,
+  type Response,
+  Transport,
+  TIMEOUT_MARGIN_MS,
+} from "./transport.js";
 
 const TOPOLOGY_REFRESH_MS = 3_000;
 // crates/lakeseek-client/src/dispatch.rs explains these constants.
@@ -66,12 +72,14 @@ export class Dispatcher {
     const delayMs = sendTimeMs - performance.now();
     if (delayMs > 0) await sleep(Math.ceil(delayMs), undefined, { signal });
     const lateTimeMs = performance.now() + LATE_DELAY_RATIO * this.settings.minHedgeDelayMs;
+    const timeoutTimeMs = performance.now() + request.timeoutMs - TIMEOUT_MARGIN_MS;
     const response = await node.sendRequest(request, signal).catch((error: unknown) => {
       const isMiss = !signal.aborted || performance.now() > lateTimeMs;
       if (isComparable && isMiss) this.#recordOutcome(node, true);
       throw error;
     });
-    if (isComparable && !isExcluded(response)) {
+    const hasEarlyTimeout = timeoutTimeMs <= performance.now() && performance.now() < lateTimeMs;
+    if (isComparable && !isExcluded(response, hasEarlyTimeout)) {
       this.#recordOutcome(node, response.status !== 200 || performance.now() > lateTimeMs);
     }
     if (response.status !== 200) return response;
@@ -143,8 +151,8 @@ function wouldEjectionHelp(node: Node, nodes: Node[]): boolean {
 }
 
 /** A cached or large answer, or the caller's error, says little about the node. */
-function isExcluded({ status, headers, body }: Response): boolean {
-  const isCallerError = status >= 400 && status < 500;
+function isExcluded({ status, headers, body }: Response, hasEarlyTimeout: boolean): boolean {
+  const isCallerError = status >= 400 && (status < 500 || hasEarlyTimeout);
   return (
     isCallerError || headers["lakeseek-cache"] === "hit" || body.length >= MIN_TRACKED_BODY_BYTES
   );

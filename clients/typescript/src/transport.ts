@@ -11,6 +11,8 @@ export const ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream";
 export const JSON_CONTENT_TYPE = "application/json";
 /** Needs no token, and gets none, because the server may not be the expected one. */
 export const HEALTH_PATH = "/health";
+/** Added to `timeoutMs`, so that the service's refusal arrives before the client gives up. */
+export const TIMEOUT_MARGIN_MS = 250;
 
 export interface Request {
   path: string;

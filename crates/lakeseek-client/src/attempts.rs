@@ -315,7 +315,7 @@ impl<'a> AttemptGroup<'a> {
             }
             let response = node.send_request(request, &progress);
             let result = match is_comparable {
-                true => record_outcome(dispatcher, &node, response).await,
+                true => record_outcome(dispatcher, &node, request.timeout, response).await,
                 false => response.await,
             };
             if matches!(&result, Ok(response) if response.status().is_success()) {

@@ -26,7 +26,7 @@ use crate::{ClientConfig, ClientError, Format, LookupRequest, RawResponse, Resul
 const FALLBACK_PAGE_ROWS: u64 = 32_768;
 const MAX_PAGING_RESTARTS: usize = 5;
 /// Added to `timeout_ms`, so that the service's refusal arrives before the client gives up.
-const TIMEOUT_MARGIN: Duration = Duration::from_millis(250);
+pub(crate) const TIMEOUT_MARGIN: Duration = Duration::from_millis(250);
 /// The highest `timeout_ms` that the service accepts.
 const MAX_LOOKUP_TIMEOUT: Duration = Duration::from_secs(600);
 /// Longer than the time for which a node tries to end a hold.

@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use crate::Result;
+use crate::client::TIMEOUT_MARGIN;
 use crate::dispatch::Dispatcher;
 use crate::node::Node;
 use crate::random::draw_fraction;
@@ -121,7 +122,8 @@ enum AttemptOutcome {
     Cancelled,
     Answered,
     Failed,
-    /// Says little about the node: a cached or large answer, or the caller's error.
+    /// Says little about the node: a cached or large answer, the caller's error, or a refusal at
+    /// a timeout that ends before the lookup is late.
     Excluded,
 }
 
@@ -129,6 +131,7 @@ enum AttemptOutcome {
 pub(crate) async fn record_outcome(
     dispatcher: &Dispatcher,
     node: &Node,
+    timeout: Duration,
     attempt: impl Future<Output = Result<Response<Bytes>>>,
 ) -> Result<Response<Bytes>> {
     let mut recorder = OutcomeRecorder {
@@ -138,9 +141,13 @@ pub(crate) async fn record_outcome(
         outcome: AttemptOutcome::Cancelled,
     };
     let result = attempt.await;
+    let late_delay = dispatcher.config.min_hedge_delay.mul_f64(LATE_DELAY_RATIO);
+    let lookup_timeout = timeout.saturating_sub(TIMEOUT_MARGIN);
+    let has_early_timeout = (lookup_timeout..late_delay).contains(&recorder.start_time.elapsed());
     let is_excluded = |response: &Response<Bytes>| {
         let cache = response.headers().get(headers::CACHE);
         response.status().is_client_error()
+            || has_early_timeout && response.status().is_server_error()
             || cache.is_some_and(|value| value == "hit")
             || response.body().len() as u64 >= MIN_TRACKED_BODY_BYTES
     };

@@ -29,13 +29,11 @@ from ._results import (
     decode_page,
     decode_summary,
 )
-from ._transport import ARROW_CONTENT_TYPE, JSON_CONTENT_TYPE, Request, Response
+from ._transport import ARROW_CONTENT_TYPE, JSON_CONTENT_TYPE, TIMEOUT_MARGIN_MS, Request, Response
 
 # The page size after `response_too_large`. Each further refusal divides it by 8.
 FALLBACK_PAGE_SIZE = 32_768
 MAX_PAGING_RESTARTS = 5
-# Added to `timeout_ms`, so that the service's refusal arrives before the client gives up.
-TIMEOUT_MARGIN_MS = 250
 
 
 class AsyncClient:

@@ -29,7 +29,7 @@ from ._outliers import (
 from ._progress import MIN_TRACKED_BODY_BYTES
 from ._results import convert_decoding_errors, decode_json
 from ._routing import Router, Topology
-from ._transport import Request, Response, Transport, parse_refusal
+from ._transport import TIMEOUT_MARGIN_MS, Request, Response, Transport, parse_refusal
 
 # crates/lakeseek-client/src/attempts.rs and dispatch.rs explain these constants.
 TOPOLOGY_REFRESH_SECONDS = 3.0
@@ -90,6 +90,7 @@ class Dispatcher:
         if (delay_seconds := send_time - time.monotonic()) > 0:
             await asyncio.sleep(delay_seconds)
         late_time = time.monotonic() + LATE_DELAY_RATIO * self.settings.min_hedge_delay_ms / 1000
+        timeout_time = time.monotonic() + request.timeout_seconds - TIMEOUT_MARGIN_MS / 1000
         try:
             async with node.connection_permits:
                 response = await node.send_request(request)
@@ -101,7 +102,8 @@ class Dispatcher:
             if is_comparable and time.monotonic() > late_time:
                 self._record_outcome(node, is_miss=True)
             raise
-        if is_comparable and not _is_excluded(response):
+        has_early_timeout = timeout_time <= time.monotonic() < late_time
+        if is_comparable and not _is_excluded(response, has_early_timeout):
             self._record_outcome(node, response.status != 200 or time.monotonic() > late_time)
         if response.status != 200:
             return response
@@ -162,10 +164,11 @@ def _would_ejection_help(node: Node, nodes: Sequence[Node]) -> bool:
     )
 
 
-def _is_excluded(response: Response) -> bool:
-    """A cached or large answer, or the caller's error, says little about the node."""
+def _is_excluded(response: Response, has_early_timeout: bool) -> bool:
+    """A cached or large answer, or the caller's error or timeout, says little about the node."""
     return (
         400 <= response.status < 500
+        or (has_early_timeout and response.status >= 500)
         or response.headers.get("lakeseek-cache") == "hit"
         or len(response.body) >= MIN_TRACKED_BODY_BYTES
     )

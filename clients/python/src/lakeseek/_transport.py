@@ -20,6 +20,8 @@ from ._progress import BodyProgress
 
 ARROW_CONTENT_TYPE = "application/vnd.apache.arrow.stream"
 JSON_CONTENT_TYPE = "application/json"
+# Added to `timeout_ms`, so that the service's refusal arrives before the client gives up.
+TIMEOUT_MARGIN_MS = 250
 
 
 @dataclass(frozen=True, slots=True)

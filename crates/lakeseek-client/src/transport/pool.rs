@@ -23,6 +23,9 @@ use super::BoxError;
 /// Shorter than that of common load balancers, so that a request does not race with their close.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(50);
 const MAX_HANDSHAKE_COUNT: usize = 4;
+/// When a node slows down, each of hundreds of clients has a few waiting requests, most of which get a
+/// freed connection. A handshake for each would slow the node further.
+const WAITERS_PER_HANDSHAKE: usize = 4;
 /// A handshake that takes longer may have lost a packet, and no longer delays the others.
 const HANDSHAKE_STALL_TIMEOUT: Duration = Duration::from_millis(250);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -92,8 +95,10 @@ impl<C: Send + 'static> ConnectionPool<C> {
 
     fn start_handshakes(self: &Arc<Self>, state: &mut PoolState<C>) {
         state.waiters.retain(|waiter| !waiter.is_closed());
+        let max_count =
+            (state.waiters.len().div_ceil(WAITERS_PER_HANDSHAKE)).min(MAX_HANDSHAKE_COUNT);
         while state.handshake_count < state.waiters.len()
-            && state.handshake_count - state.stalled_count < MAX_HANDSHAKE_COUNT
+            && state.handshake_count - state.stalled_count < max_count
         {
             state.handshake_count += 1;
             tokio::spawn(self.clone().run_handshake());
@@ -193,5 +198,18 @@ mod tests {
         let requests = join_all((0..6).map(|_| pool.acquire_connection(false)));
         assert!(timeout(Duration::from_secs(4), requests).await.is_err());
         assert_eq!(handshake_count.load(Relaxed), 6);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_few_waiting_requests_share_one_handshake() {
+        let (pool, handshake_count) = create_pool(200);
+        pool.release_connection(u32::MAX);
+        let send_request = async |_| {
+            let (connection, _) = pool.acquire_connection(false).await.unwrap();
+            sleep(Duration::from_millis(30)).await;
+            pool.release_connection(connection);
+        };
+        join_all((0..=WAITERS_PER_HANDSHAKE).map(send_request)).await;
+        assert_eq!(handshake_count.load(Relaxed), 1);
     }
 }

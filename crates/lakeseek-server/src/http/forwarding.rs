@@ -40,7 +40,7 @@ const MAX_PEER_ATTEMPT_COUNT: usize = 3;
 const MAX_FORWARDED_BODY_BYTES: usize = 4 << 20;
 /// Lets the peer's refusal arrive before the call times out.
 const TIMEOUT_MARGIN: Duration = Duration::from_millis(100);
-const SAMPLE_TIMEOUT_MS: u64 = 1_000;
+const MIN_SAMPLE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_BUDGET: f64 = 100.0;
 const BUDGET_PER_SECOND: f64 = 20.0;
 
@@ -207,15 +207,24 @@ impl Lookup<'_> {
             poll
         })
         .await;
+        let latency_target = api.health.get_latency_target();
+        let encode_sample = || {
+            let timeout = MIN_SAMPLE_TIMEOUT.max(2 * latency_target);
+            self.encode_lookup(timeout.as_millis() as u64, Vetoes::new())
+        };
         match &result {
             Ok(answer) if answer.is_cached => measurement.exclude_lookup(),
-            Ok(_) if measurement.is_timely() => {
-                api.health
-                    .offer_sample(|| self.encode_lookup(SAMPLE_TIMEOUT_MS, Vetoes::new()));
-            }
+            Ok(_) if measurement.is_timely() => api.health.offer_sample(encode_sample),
             Ok(_) => {}
-            Err(error) if is_node_failure(error) => measurement.record_failure(),
-            Err(_) => measurement.exclude_lookup(),
+            Err(error) if !is_node_failure(query, error) => measurement.exclude_lookup(),
+            // The caller's timeout may be the cause. A copy with a longer one counts in its place.
+            Err(error) if !error.is_shedding && query.deadline - query.arrival < latency_target => {
+                if measurement.is_counted() {
+                    api.health.offer_repetition(encode_sample);
+                }
+                measurement.exclude_lookup();
+            }
+            Err(_) => measurement.record_failure(),
         }
         result
     }
@@ -352,9 +361,10 @@ fn list_joins(index: &ServedIndex) -> Vec<JoinConfig> {
     joins.iter().map(|join| join.config.clone()).collect()
 }
 
-/// Throttling and lag affect all nodes alike.
-fn is_node_failure(error: &LookupError) -> bool {
+/// Throttling, lag and the hold of a joined index affect all nodes alike.
+fn is_node_failure(query: &Query, error: &LookupError) -> bool {
     match error.code {
+        ErrorCode::IndexUnavailable => !query.has_joins(),
         ErrorCode::StorageUnavailable => !error.is_shedding,
         ErrorCode::LagExceeded => false,
         code => get_status(code).is_server_error(),
@@ -463,7 +473,7 @@ async fn handle_forwarded_lookup(api: Arc<Api>, request: Bytes) -> Result<Bytes,
     Ok([&head[..], b"\n", &body].concat().into())
 }
 
-/// Runs a copy of a peer's lookup after `delay`, only so that it is counted.
+/// Runs a copy of a lookup after `delay`, only so that it is counted.
 pub(super) async fn run_sample_lookup(api: Arc<Api>, lookup: Vec<u8>, delay: Duration) {
     sleep(delay).await;
     if let Ok(lookup) = serde_json::from_slice::<ForwardedLookup>(&lookup) {

@@ -12,6 +12,7 @@ use arc_swap::ArcSwap;
 use lakeseek_storage::build_crypto_provider;
 use prometheus::{IntCounter, IntGauge, register_int_counter, register_int_gauge};
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::yield_now;
 use tokio::time::Instant;
@@ -34,8 +35,9 @@ static EXPIRY: LazyLock<IntGauge> = LazyLock::new(|| {
     .expect("the metric name is unique")
 });
 
-/// The handshakes that one round of the scheduler computes.
-const MAX_HANDSHAKE_COUNT: usize = 4;
+/// The turns of the event loop between two handshakes of a thread. A turn takes microseconds on an idle
+/// thread, and over a millisecond on a saturated one, where handshakes then get about 5% of the time.
+const TURNS_PER_HANDSHAKE: usize = 8;
 /// An ejected node closes a connection whose handshake has waited longer. The client has sent no
 /// request yet, so even a load balancer that repeats none then tries another node.
 const MAX_EJECTED_HANDSHAKE_WAIT: Duration = Duration::from_millis(250);
@@ -57,9 +59,10 @@ impl ResolvesServerCert for CertificateResolver {
     }
 }
 
-/// Computes few handshakes at a time, and lets every other runnable task run before the next. After a
-/// failover, hundreds arrive at once, and would delay the lookups on open connections. A permit is
-/// never held while the client is awaited, so a slow client delays no other.
+/// Computes one handshake at a time for each thread, in the time that lookups leave. After a failover,
+/// hundreds arrive at once. If they delayed the lookups on open connections, clients would open more, and
+/// the node would shed lookups. A permit is never held while the client is awaited, so a slow client
+/// delays no other.
 pub(super) async fn accept_tls_stream<S>(
     tls: &TlsAcceptor,
     stream: S,
@@ -68,7 +71,8 @@ pub(super) async fn accept_tls_stream<S>(
 where
     S: AsyncRead + AsyncWrite + Unpin,
 {
-    static PERMITS: Semaphore = Semaphore::const_new(MAX_HANDSHAKE_COUNT);
+    static PERMITS: LazyLock<Semaphore> =
+        LazyLock::new(|| Semaphore::new(Handle::current().metrics().num_workers()));
     let hello = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
     DELAYED_HANDSHAKES.inc_by((PERMITS.available_permits() == 0).into());
     let (wait_start, permit) = (Instant::now(), PERMITS.acquire().await);
@@ -77,7 +81,9 @@ where
     }
     let handshake = hello.into_stream(tls.config().clone());
     let release_permit = async {
-        yield_now().await;
+        for _ in 0..TURNS_PER_HANDSHAKE {
+            yield_now().await;
+        }
         drop(permit);
     };
     tokio::join!(handshake, release_permit).0
@@ -151,7 +157,7 @@ mod tests {
 
     use super::*;
 
-    const HELLO_COUNT: usize = 5 * MAX_HANDSHAKE_COUNT;
+    const HELLO_COUNT: usize = 20;
 
     /// Counts the handshakes that have been computed.
     #[derive(Debug)]
@@ -175,8 +181,8 @@ mod tests {
     }
 
     /// Returns the handshakes that are computed for `HELLO_COUNT` silent clients, if each round of the
-    /// scheduler takes `round_ms`.
-    async fn count_handshakes(round_ms: u64, is_ejected: bool) -> anyhow::Result<usize> {
+    /// scheduler takes `round_us`.
+    async fn count_handshakes(round_us: u64, is_ejected: bool) -> anyhow::Result<usize> {
         let identity = rcgen::generate_simple_self_signed(["localhost".into()])?;
         let key = PrivateKeyDer::Pkcs8(identity.signing_key.serialize_der().into());
         let chain = vec![identity.cert.der().clone()];
@@ -198,10 +204,10 @@ mod tests {
             );
         }
         let mut computed_count = 0;
-        for _ in 0..10 * HELLO_COUNT {
-            tokio::time::advance(Duration::from_millis(round_ms)).await;
-            let earlier_count = std::mem::replace(&mut computed_count, resolver.1.load(Relaxed));
-            assert!(computed_count - earlier_count <= MAX_HANDSHAKE_COUNT);
+        for turn_count in 0..2 * TURNS_PER_HANDSHAKE * HELLO_COUNT {
+            tokio::time::advance(Duration::from_micros(round_us)).await;
+            computed_count = resolver.1.load(Relaxed);
+            assert!(computed_count <= 1 + turn_count / TURNS_PER_HANDSHAKE);
         }
         Ok(computed_count)
     }
@@ -209,9 +215,9 @@ mod tests {
     /// One test, because the permits belong to the process.
     #[tokio::test(start_paused = true)]
     async fn handshakes_take_turns_and_only_an_ejected_node_drops_their_backlog() {
-        assert_eq!(count_handshakes(1, true).await.unwrap(), HELLO_COUNT);
-        assert_eq!(count_handshakes(200, false).await.unwrap(), HELLO_COUNT);
-        let computed_count = count_handshakes(200, true).await.unwrap();
-        assert!((MAX_HANDSHAKE_COUNT..HELLO_COUNT).contains(&computed_count));
+        assert_eq!(count_handshakes(100, true).await.unwrap(), HELLO_COUNT);
+        assert_eq!(count_handshakes(20_000, false).await.unwrap(), HELLO_COUNT);
+        let computed_count = count_handshakes(20_000, true).await.unwrap();
+        assert!((1..HELLO_COUNT).contains(&computed_count));
     }
 }

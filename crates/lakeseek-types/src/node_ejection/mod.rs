@@ -44,8 +44,14 @@ const HEALTHY_MISS_SHARE: f64 = 0.05;
 /// A busy node with less than this multiple of its peers' cost for a lookup has too many lookups. They
 /// would overload the peers in turn.
 const SLOW_COST_RATIO: f64 = 1.3;
-/// Above either, the peers need the ejected node, so it does not wait out its time.
+/// A node with few lookups reaches the score with 4 misses, which one slow file or key can cause.
+const MIN_EJECTION_MISS_COUNT: u64 = 16;
+/// The peers need an ejected node at once if most of them miss over this share. It exceeds
+/// `HEALTHY_MISS_SHARE`, so that the state that starts an ejection cannot end it.
 const OVERLOAD_MISS_SHARE: f64 = 0.1;
+/// Such intervals must outnumber the others by this, because a brief delay of the store causes some.
+const OVERLOAD_INTERVAL_COUNT: u32 = 8;
+/// If the peers are busier, a node returns after its least time even if it still stalls.
 const OVERLOAD_UTILIZATION: f64 = 88.0;
 
 /// Moving averages of how busy a node is.
@@ -95,6 +101,7 @@ pub struct PeerSummary {
     load: NodeLoad,
     report_count: usize,
     healthy_count: usize,
+    overloaded_count: usize,
 }
 
 impl PeerSummary {
@@ -106,6 +113,7 @@ impl PeerSummary {
         self.load.loss_share += load.loss_share;
         self.report_count += 1;
         self.healthy_count += usize::from(counts.get_miss_share() <= HEALTHY_MISS_SHARE);
+        self.overloaded_count += usize::from(counts.get_miss_share() > OVERLOAD_MISS_SHARE);
     }
 
     fn compute_mean(&self, sum: f64) -> f64 {
@@ -149,6 +157,10 @@ pub struct NodeEjection {
     /// Moving sums over the intervals since then.
     recent_counts: OutcomeCounts,
     recent_peer_counts: OutcomeCounts,
+    /// All misses since then.
+    miss_count: u64,
+    /// The intervals of this ejection in which most peers were overloaded, less the others.
+    overload_count: u32,
 }
 
 impl NodeEjection {
@@ -187,7 +199,9 @@ impl NodeEjection {
         self.detector.record_interval(own_counts, peers.counts);
         self.recent_counts = self.recent_counts.reduce_weight() + own_counts;
         self.recent_peer_counts = self.recent_peer_counts.reduce_weight() + peers.counts;
+        self.miss_count += own_counts.miss_count;
         if self.get_score() == 0.0 {
+            self.miss_count = 0;
             self.last_healthy_time = now;
             (self.recent_counts, self.recent_peer_counts) = Default::default();
         }
@@ -195,6 +209,7 @@ impl NodeEjection {
         match self.phase {
             Phase::Serving { probation_end }
                 if self.detector.is_outlier()
+                    && self.miss_count >= MIN_EJECTION_MISS_COUNT
                     && peers.ejected_count < max_count
                     && self.would_ejection_help(own_load, peers, now) =>
             {
@@ -204,16 +219,22 @@ impl NodeEjection {
                 } else {
                     0
                 };
+                self.overload_count = 0;
                 self.phase = Phase::Ejected {
                     earliest_end: now + compute_ejection_duration(self.ejection_count),
                 };
             }
             Phase::Ejected { earliest_end } => {
-                let has_recovered =
-                    now >= earliest_end && (is_idle || has_spare_cpu(own_load, peers));
-                let is_needed = peers.counts.get_miss_share() > OVERLOAD_MISS_SHARE
-                    || peers.get_utilization() > OVERLOAD_UTILIZATION;
-                if (has_recovered || is_needed) && self.get_score() == 0.0
+                self.overload_count = match 2 * peers.overloaded_count > peers.report_count {
+                    true => (self.overload_count + 1).min(OVERLOAD_INTERVAL_COUNT),
+                    false => self.overload_count.saturating_sub(1),
+                };
+                let is_due = now >= earliest_end
+                    && (is_idle
+                        || has_spare_cpu(own_load, peers)
+                        || peers.get_utilization() > OVERLOAD_UTILIZATION);
+                let is_needed = self.overload_count == OVERLOAD_INTERVAL_COUNT;
+                if (is_due || is_needed) && self.get_score() == 0.0
                     || peers.preceding_ejected_count >= max_count
                 {
                     self.phase = Phase::Serving {

@@ -24,7 +24,11 @@ impl Simulation {
 
     /// Gives each node `lookup_count` lookups an interval. Returns the ejected nodes at the end.
     fn run_seconds(&mut self, seconds: u32, lookup_count: u64, misses: &[u64]) -> Vec<usize> {
-        for _ in 0..5 * seconds {
+        self.run_intervals(5 * seconds, lookup_count, misses)
+    }
+
+    fn run_intervals(&mut self, count: u32, lookup_count: u64, misses: &[u64]) -> Vec<usize> {
+        for _ in 0..count {
             self.now += INTERVAL;
             let (ejected, reports) = (self.list_ejected(), self.counts.clone());
             for (index, node) in self.nodes.iter_mut().enumerate() {
@@ -170,4 +174,33 @@ fn at_most_a_third_of_the_nodes_stay_ejected() {
     let mut cluster = Simulation::new(6);
     assert_eq!(cluster.run_seconds(1, 100, &[90, 0, 0, 0, 0, 0]), [0]);
     assert_eq!(cluster.run_seconds(2, 100, &[90, 0, 0, 90, 90, 0]), [0, 3]);
+}
+
+#[test]
+fn brief_misses_of_all_peers_lasting_misses_of_one_and_busy_peers_shorten_no_ejection() {
+    for (burst_misses, other_misses, percent) in [
+        ([0, 70, 70, 70], [0; 4], 30.0),
+        ([0, 60, 0, 0], [0, 60, 0, 0], 30.0),
+        ([0; 4], [0; 4], 90.0),
+    ] {
+        let mut cluster = Simulation::new(4);
+        cluster.set_utilizations(&[percent; 4]);
+        assert_eq!(cluster.run_seconds(1, 100, &[90, 0, 0, 0]), [0]);
+        for _ in 0..3 {
+            assert_eq!(cluster.run_intervals(2, 100, &burst_misses), [0]);
+            assert_eq!(cluster.run_intervals(4, 100, &other_misses), [0]);
+        }
+        assert!(!cluster.run_seconds(1, 100, &[0; 4]).contains(&0));
+    }
+}
+
+#[test]
+fn a_node_with_few_lookups_is_ejected_only_after_many_misses() {
+    let mut cluster = Simulation::new(6);
+    let misses = [2, 0, 0, 0, 0, 0];
+    for _ in 0..10 {
+        assert_eq!(cluster.run_intervals(6, 5, &misses), [0; 0]);
+        assert_eq!(cluster.run_seconds(20, 5, &[0; 6]), [0; 0]);
+    }
+    assert_eq!(cluster.run_seconds(2, 5, &misses), [0]);
 }

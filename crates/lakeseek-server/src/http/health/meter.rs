@@ -70,8 +70,12 @@ impl Measurement {
         self.interval = None;
     }
 
+    pub fn is_counted(&self) -> bool {
+        self.interval.is_some()
+    }
+
     pub fn is_timely(&self) -> bool {
-        self.interval.is_some() && Instant::now() <= self.late_time
+        self.is_counted() && Instant::now() <= self.late_time
     }
 }
 

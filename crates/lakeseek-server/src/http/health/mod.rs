@@ -32,6 +32,9 @@ pub(super) use self::startup::StartupPhase;
 const MAX_PEER_COUNT: usize = 8;
 /// The copies of lookups that one report can have.
 const MAX_SAMPLE_COUNT: usize = 6;
+/// The copies of lookups that a node runs in one interval. Enough to show a share of misses of a few
+/// percent, and little load for a slow node.
+const MAX_SAMPLES_PER_INTERVAL: usize = 16;
 const LIST_EJECTED_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// Why a peer should get no forwarded lookups.
@@ -53,6 +56,8 @@ pub struct NodeHealth {
     /// The number of lookups that are still to be copied into `samples`.
     sample_demand: AtomicUsize,
     samples: Mutex<Samples>,
+    /// Copies of this interval's lookups that failed with a timeout below the latency target.
+    repetitions: Mutex<Vec<Vec<u8>>>,
     /// Set by a forwarded lookup, so that `peer_faults` is kept current.
     has_forwarded: AtomicBool,
     pub(super) peer_faults: watch::Sender<BTreeMap<NodeId, PeerFault>>,
@@ -85,6 +90,7 @@ impl NodeHealth {
             last_counts: Mutex::default(),
             sample_demand: 0.into(),
             samples: Mutex::default(),
+            repetitions: Mutex::default(),
             has_forwarded: false.into(),
             peer_faults: watch::Sender::default(),
         }
@@ -126,6 +132,18 @@ impl NodeHealth {
         if demand.is_ok() {
             self.samples.lock().lookups.push(encode_lookup());
         }
+    }
+
+    /// Keeps the result of `encode_lookup` for the next interval, unless that has enough.
+    pub(super) fn offer_repetition(&self, encode_lookup: impl FnOnce() -> Vec<u8>) {
+        let mut repetitions = self.repetitions.lock();
+        if repetitions.len() < MAX_SAMPLES_PER_INTERVAL {
+            repetitions.push(encode_lookup());
+        }
+    }
+
+    pub(super) fn get_latency_target(&self) -> Duration {
+        self.meter.latency_target
     }
 
     fn build_report(&self, needs_samples: bool, load: NodeLoad) -> HealthReport {

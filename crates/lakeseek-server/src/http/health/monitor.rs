@@ -19,7 +19,10 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, timeout_at};
 
-use super::{HealthReport, NodeHealth, PeerFault, Samples, StartupPhase, select_peers};
+use super::{
+    HealthReport, MAX_SAMPLES_PER_INTERVAL, NodeHealth, PeerFault, Samples, StartupPhase,
+    select_peers,
+};
 use crate::http::SharedApi;
 use crate::http::forwarding::run_sample_lookup;
 use crate::http::status::check_indexes;
@@ -30,8 +33,6 @@ const REPORT_WAIT: Duration = Duration::from_millis(50);
 const FIRST_REPORT_WAIT: Duration = Duration::from_millis(300);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(1);
-/// Enough to show a share of misses of a few percent, and little load for a slow node.
-const MAX_SAMPLES_PER_INTERVAL: usize = 16;
 
 static IS_EJECTED: LazyLock<IntGauge> = LazyLock::new(|| {
     register_int_gauge!(
@@ -146,6 +147,7 @@ impl HealthMonitor {
             }
             self.advance_startup(peers.counts).await;
             self.publish_state(counts, load, &peers);
+            self.start_repetitions();
             self.drop_old_samples();
         }
     }
@@ -220,11 +222,7 @@ impl HealthMonitor {
             let engine = &self.api.load().engine;
             engine.prepare_for_load(summary.get_lookups_per_second());
         }
-        for (lookup, step) in sample_lookups.into_iter().zip(0..MAX_SAMPLES_PER_INTERVAL) {
-            // Together, they would queue behind each other.
-            let delay = INTERVAL.mul_f64(step as f64 / MAX_SAMPLES_PER_INTERVAL as f64);
-            tokio::spawn(run_sample_lookup(self.api.load_full(), lookup, delay));
-        }
+        self.start_samples(sample_lookups);
         let faults = self.peer_faults.iter();
         let ejected_ids = faults.filter(|(_, fault)| **fault == PeerFault::Ejected);
         let own_id = self.cluster.node().id;
@@ -233,6 +231,24 @@ impl HealthMonitor {
         summary.ejected_count = ejected_ids.clone().count();
         summary.preceding_ejected_count = ejected_ids.filter(|(id, _)| **id < own_id).count();
         summary
+    }
+
+    fn start_samples(&self, sample_lookups: Vec<Vec<u8>>) {
+        for (lookup, step) in sample_lookups.into_iter().zip(0..MAX_SAMPLES_PER_INTERVAL) {
+            // Together, they would queue behind each other.
+            let delay = INTERVAL.mul_f64(step as f64 / MAX_SAMPLES_PER_INTERVAL as f64);
+            tokio::spawn(run_sample_lookup(self.api.load_full(), lookup, delay));
+        }
+    }
+
+    /// A node without peers is never ejected, so it needs no repetitions.
+    fn start_repetitions(&self) {
+        let lookups = std::mem::take(&mut *self.health.repetitions.lock());
+        if !lookups.is_empty()
+            && !select_peers(&self.members.borrow(), self.cluster.node()).is_empty()
+        {
+            self.start_samples(lookups);
+        }
     }
 
     fn publish_state(&self, own_counts: OutcomeCounts, own_load: NodeLoad, peers: &PeerSummary) {

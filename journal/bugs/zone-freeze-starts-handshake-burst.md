@@ -1,0 +1,18 @@
+# A zone's freeze started a burst of handshakes, and nodes refused lookups
+
+**Found by** the run at 9 PB with a lost zone, and reproduced on six nodes with 135 clients.
+
+**Symptom.** A surviving node went from 315 to 1,205 connections, and refused a third of the lookups. A second freeze, with those connections open, refused none.
+
+**Cause.** More load raised the latency. Each client then opened a connection for every waiting request, up to 4 at a time. A node computed 4 handshakes in each turn of its event loop, so they lengthened every turn. That raised the latency again, and the load controller answered the delay by shedding lookups.
+
+**Fix.** A node's thread computes one handshake in 8 turns. Idle turns take microseconds, so handshakes get whatever lookups leave, and never lengthen consecutive turns. The three clients run one handshake for each 4 waiting requests. In Python, a waiting request now also takes a freed connection while the handshakes are slow.
+
+| Rejected | Why |
+|---|---|
+| A fixed 5% of the node's time | It would limit an idle node behind a proxy without keep-alive |
+| A request waits a mean latency before it opens a connection | That lookup is late, and small pools run empty without any fault |
+
+**Tests.** `handshakes_take_turns_and_only_an_ejected_node_drops_their_backlog`, `a_few_waiting_requests_share_one_handshake`, `test_handshakes_are_limited_but_stalled_ones_admit_others`.
+
+**Cost.** None on an open connection. On a saturated node, a new connection waits longer. A client that suddenly needs up to 12 more connections opens them in more rounds.
