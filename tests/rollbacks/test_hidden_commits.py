@@ -206,7 +206,7 @@ def test_any_two_lost_commits_with_an_erasure_hold_on_new_disks(history, scenari
         scenario.delete_disks()
         for seed in range(6 if has_later_commits else 0):
             table.append(generate_history(seed, listener_count=3))
-            # A file that is replaced within 2 s counts as the loser of a race.
+            # Below the log, the newest file of a number counts as the committed one.
             path = table.metadata_location.removeprefix("file://")
             os.utime(path, (os.path.getmtime(path) + 3,) * 2)
     scenario.assert_held("a metadata file shows")

@@ -10,7 +10,7 @@ use lakeseek_source::{SnapshotPosition, TableError};
 
 use crate::Hold;
 use crate::history::{Head, History, LogEntry, Parent, SnapshotInfo, TableHistory};
-use crate::ledger::Header;
+use crate::ledger::{Header, Ledger};
 
 /// What a commit was built on.
 #[derive(Clone, Copy, PartialEq)]
@@ -36,6 +36,25 @@ pub(crate) struct Plan {
     pub hold: Option<Hold>,
     /// Whether older evidence could change the plan.
     pub needs_evidence: bool,
+}
+
+impl Ledger {
+    /// Lists the snapshots that a replay up to the head of `table` passes, or on which those build.
+    pub async fn list_upcoming_ids(
+        &self,
+        table: &dyn TableHistory,
+    ) -> Result<HashSet<i64>, TableError> {
+        let head = table.get_head();
+        let history = load_history_since(table, &self.header, &head).await?;
+        let mut ids = HashSet::new();
+        for commit in plan_commits(&self.header, &head, &history, true).commits {
+            ids.insert(commit.snapshot.position.snapshot_id);
+            if let Parent::Id(id) = commit.snapshot.parent {
+                ids.insert(id);
+            }
+        }
+        Ok(ids)
+    }
 }
 
 /// Loads as much history as the plan from the cursor of `header` to `head` needs.

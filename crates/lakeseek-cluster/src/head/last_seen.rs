@@ -87,7 +87,7 @@ impl HeadWatcher {
     }
 
     /// Reads the records of [`Self::record_served`] that `data_directory` has for indexes of this
-    /// name, whatever their index store.
+    /// name, whatever their index store. If it has none, reads those of all other names.
     pub async fn read_served_of_all_stores(
         &self,
         storage: &Storage,
@@ -103,13 +103,21 @@ impl HeadWatcher {
             storage: storage.clone(),
             root_url,
         });
-        for object in objects {
-            if object.url.ends_with(&self.0.path) {
+        let (own, others): (Vec<_>, Vec<_>) =
+            (objects.iter()).partition(|object| object.url.ends_with(&self.0.path));
+        for objects in [own, others] {
+            for object in objects
+                .iter()
+                .filter(|object| object.url.ends_with("/head"))
+            {
                 let copy = disk
                     .read_record::<LastSeen>(&object.url[path_start..])
                     .await?;
                 let served = copy.into_parts().0.and_then(|last_seen| last_seen.served);
                 records.extend(served.map(|(_, record)| record));
+            }
+            if !records.is_empty() {
+                break;
             }
         }
         Ok(records)

@@ -45,12 +45,15 @@ pub(crate) async fn find_lost_commit(
     let reads = Vec::from_iter(
         dropped
             .iter()
-            .map(|it| read_state(storage, &it.url, &table)),
+            .map(|(file, _)| read_state(storage, &file.url, &table)),
     );
     let states = stream::iter(reads).buffered(READ_CONCURRENCY);
     let states: Vec<_> = states.try_collect().await?;
     let states = Vec::from_iter(states.into_iter().flatten());
     let (lost_names, table_ids) = (list_lost_files(&states, &table), list_history_ids(&table));
+    let known_ids = list_snapshot_ids(&table);
+    let race_losers = dropped.iter().filter(|(_, has_lost_race)| *has_lost_race);
+    let race_loser_urls = HashSet::<_>::from_iter(race_losers.map(|(file, _)| &file.url));
     let commits = states.iter().filter_map(|state| {
         let (snapshot, path) = (state.snapshot.as_ref()?, &state.metadata_location);
         let is_later = checked.is_none_or(|checked| match checked.sequence_number {
@@ -69,8 +72,10 @@ pub(crate) async fn find_lost_commit(
             || ancestor_ids.is_disjoint(&table_ids)
             || checked.is_some_and(|it| state_ids.contains(&it.snapshot_id))
             || (state.previous_metadata_locations).contains(&table.metadata_location);
-        let has_rollback =
-            (state_ids.intersection(&table_ids)).any(|id| !ancestor_ids.contains(id));
+        let lost_log_ids = (state.snapshot_log.iter().map(|entry| &entry.snapshot_id))
+            .filter(|id| !known_ids.contains(id) && state_ids.contains(id));
+        let mut former_ids = state_ids.intersection(&table_ids).chain(lost_log_ids);
+        let has_rollback = former_ids.any(|id| !ancestor_ids.contains(id));
         let lost_snapshots = state.iter_history().take_while(|it| {
             !table_ids.contains(&it.snapshot_id)
                 && checked.is_none_or(|checked| checked.snapshot_id != it.snapshot_id)
@@ -86,6 +91,8 @@ pub(crate) async fn find_lost_commit(
                 && names.any(|name| lost_names.contains(name)),
         })
     });
+    // A copy of the bucket resets the times, so a successor outweighs them.
+    let commits = commits.filter(|it| it.is_veto || !race_loser_urls.contains(&it.path));
     Ok(commits.max_by_key(|commit| commit.is_veto))
 }
 
@@ -168,12 +175,13 @@ async fn list_metadata_files(
     }
 }
 
-/// Selects the newest of `files` that are outside the history of `table` and have lost no race.
+/// Selects the newest of `files` that are outside the history of `table`, each with whether its time
+/// shows that it has lost a race. Those that have come last.
 fn select_dropped_files<'a>(
     files: &'a BTreeMap<u32, Vec<ObjectInfo>>,
     table: &TableState,
     min_unix_ms: i64,
-) -> Vec<&'a ObjectInfo> {
+) -> Vec<(&'a ObjectInfo, bool)> {
     let previous = &table.previous_metadata_locations;
     let logged = previous.iter().chain([&table.metadata_location]);
     let logged_names = HashSet::<_>::from_iter(logged.map(|it| get_file_name(it)));
@@ -192,10 +200,15 @@ fn select_dropped_files<'a>(
             false => rivals.iter().find(|file| is_logged(file)),
         };
         let max_unix_ms = winner.map_or(i64::MAX, |it| get_time_ms(it) - MIN_REPLACEMENT_DELAY_MS);
-        let period = min_unix_ms..=max_unix_ms;
-        dropped.extend(rivals.iter().filter(|it| period.contains(&get_time_ms(it))));
+        let losers = rivals
+            .iter()
+            .filter(|it| winner.is_none_or(|winner| winner.url != it.url));
+        let unwaived = losers.filter(|it| get_time_ms(it) >= min_unix_ms);
+        dropped.extend(unwaived.map(|it| (it, get_time_ms(it) > max_unix_ms)));
     }
-    dropped.sort_by_key(|file| std::cmp::Reverse(file.last_modified));
+    dropped.sort_by_key(|(file, has_lost_race)| {
+        (*has_lost_race, std::cmp::Reverse(file.last_modified))
+    });
     dropped.truncate(MAX_READ_FILE_COUNT);
     dropped
 }

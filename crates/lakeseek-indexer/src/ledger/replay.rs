@@ -25,6 +25,7 @@ impl IndexLedger {
         table: &Arc<TableState>,
         served: &[LedgerPosition],
     ) -> Result<bool> {
+        Box::pin(self.hold_for_lost_vetoes(state, table, served)).await?;
         let (Some(id), Some(ledger)) = (self.id, &mut state.ledger) else {
             return Err(IndexingError::MissingLedger);
         };
@@ -143,7 +144,7 @@ impl IndexLedger {
     }
 }
 
-fn describe_veto(served: &LedgerPosition) -> String {
+pub(super) fn describe_veto(served: &LedgerPosition) -> String {
     let snapshot = served
         .snapshot
         .map_or("an empty table".into(), |it| format!("snapshot {}", it.id));

@@ -240,6 +240,15 @@ impl LedgerRoot {
         }
     }
 
+    /// Returns the snapshot of `served` if it is later than the cursor, and not waived. The ledger has
+    /// then not passed it.
+    pub fn find_upcoming_snapshot(&self, served: &LedgerPosition) -> Option<SnapshotRef> {
+        let own = self.to_position(served.ledger_id);
+        let is_comparable = served.epoch >= own.epoch && served.table_hash == own.table_hash;
+        let snapshot = served.snapshot.filter(|_| is_comparable)?;
+        (own.snapshot.is_none_or(|cursor| is_later(snapshot, cursor))).then_some(snapshot)
+    }
+
     /// Returns whether the ledger, whose cursor is at `table`, has passed or waived `served`.
     pub fn covers_position(
         &self,
@@ -264,16 +273,23 @@ impl LedgerRoot {
         let Some(served) = served.snapshot else {
             return true;
         };
-        let is_later = |commit: SnapshotRef| match served.sequence_number {
-            0 => commit.timestamp_ms > served.timestamp_ms,
-            number => commit.sequence_number > number,
-        };
-        let was_passed = |detached| detached == served || is_later(detached);
+        let was_passed = |detached| detached == served || is_later(detached, served);
         // A history that spans `served` without it is that of a rollback or a restored catalog.
         table.has_ancestor(served.id)
             || self.detached_snapshot.is_some_and(was_passed)
-            || table.iter_history().all(|commit| is_later(commit.into()))
+            || is_history_later(table, served)
     }
+}
+
+fn is_later(snapshot: SnapshotRef, other: SnapshotRef) -> bool {
+    match other.sequence_number {
+        0 if snapshot.sequence_number == 0 => snapshot.timestamp_ms > other.timestamp_ms,
+        number => snapshot.sequence_number > number,
+    }
+}
+
+pub(super) fn is_history_later(table: &TableState, served: SnapshotRef) -> bool {
+    (table.iter_history()).all(|commit| is_later(commit.into(), served))
 }
 
 pub(super) fn get_commit_order(cursor: &Cursor) -> Option<(i64, i64)> {

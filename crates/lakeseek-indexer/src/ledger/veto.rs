@@ -8,12 +8,16 @@ use std::time::Duration;
 
 use lakeseek_cluster::{Cluster, HeadWatcher};
 use lakeseek_metadata::{GateState, LedgerId, LedgerPosition, StoredFormat, VersionManifest, Veto};
-use lakeseek_source::TableSource;
 use lakeseek_source::table::LostCommit;
+use lakeseek_source::{TableSource, TableState};
+use lakeseek_source::snapshot::ManifestSource;
 use lakeseek_types::Version;
 use tokio::time::sleep;
 
 use super::IndexLedger;
+use super::replay::describe_veto;
+use super::root::{HoldCause, is_history_later};
+use super::store::LedgerState;
 use crate::error::Result;
 use crate::{IndexHandle, IndexerContext};
 
@@ -30,7 +34,8 @@ async fn load_veto(head: &HeadWatcher) -> Option<Veto> {
     Some(Veto { version, position })
 }
 
-/// Includes the vetoes that this node had under another `index_store`, which may have been a copy.
+/// Includes the vetoes that this node had under another `index_store`, which may have been a copy, and
+/// those of other indexes, of which this one may be a new name.
 async fn load_vetoes_of_all_stores(context: &IndexerContext, head: &HeadWatcher) -> Vec<Veto> {
     let read = head.read_served_of_all_stores(&context.storage, &context.data_directory);
     let records = read.await.unwrap_or_else(|error| {
@@ -67,6 +72,40 @@ pub(super) async fn list_vetoes(
 }
 
 impl IndexLedger {
+    /// Holds `state` if one of `vetoes` is later than its cursor, and the replay of `table` will not pass
+    /// it. That must precede the replay: afterwards, the cursor is later than a veto of another history.
+    pub(super) async fn hold_for_lost_vetoes(
+        &self,
+        state: &mut LedgerState,
+        table: &Arc<TableState>,
+        vetoes: &[LedgerPosition],
+    ) -> Result<()> {
+        let (root, Some(ledger)) = (&mut state.root, &state.ledger) else {
+            return Ok(());
+        };
+        if root.has_permanent_hold() || !root.has_table(table) {
+            return Ok(());
+        }
+        // A log of numbered commits has one history, also where it has been cleaned up.
+        let is_numbered =
+            (table.iter_history()).any(|it| matches!(it.manifests, ManifestSource::Derived));
+        let trusts_gaps = is_numbered || !root.requires_proof_of_descent;
+        let mut unlisted = Vec::from_iter(vetoes.iter().filter_map(|veto| {
+            let snapshot = root.find_upcoming_snapshot(veto)?;
+            let is_listed =
+                table.has_ancestor(snapshot.id) || trusts_gaps && is_history_later(table, snapshot);
+            (!is_listed).then_some((veto, snapshot.id))
+        }));
+        if !unlisted.is_empty() {
+            let upcoming_ids = ledger.list_upcoming_ids(&self.open_history(table)).await?;
+            unlisted.retain(|(_, id)| !upcoming_ids.contains(id));
+        }
+        if let Some((veto, _)) = unlisted.first() {
+            root.require_acceptance(HoldCause::new("veto", describe_veto(veto)));
+        }
+        Ok(())
+    }
+
     /// Searches for a commit after the stored cursor that `source` has lost and no operator has
     /// waived. Also returns the veto of a node that has served it.
     pub(crate) async fn find_lost_commit(
