@@ -12,8 +12,10 @@
 
 **A leader with an empty disk** can build the index before another node has announced its record. An independent check showed that the late node then overwrote its record and answered from the other column. Now a record is replaced only by a version that agrees with it, or whose column `field_ids` selects. The node's gate compares every version with the record, so no lookup precedes the comparison. That was not enough: the test got an answer from the starting node, which had forwarded the lookup. So a forwarded lookup carries the record, and the peer declines it. The node keeps announcing the record, and the leader reports the ambiguity and starts no generation. It still applies commits, so erasures continue.
 
-**Limit.** With a cleaned log and no disk of the earlier cluster, nothing distinguishes this from a first build. Nodes without the record keep answering from an index that was built before they heard of it: a refusal by all needs a field in the manifest. An index that 0.4.0 has built on the other column looks like one that was meant to be.
+The other nodes at first kept answering, and I thought that their refusal needed a field in the manifest. Instead, a node with a conflict sends its record to all members every 2 s. They store it in place of their own, so the refusal outlasts that node.
+
+**Limit.** With a cleaned log and no disk of the earlier cluster, nothing distinguishes this from a first build. An index that 0.4.0 has built on the other column looks like one that was meant to be.
 
 **Cost.** The first build of a table with column mapping reads every commit of the log, 32 at a time. One small file for each index on each disk. Each lookup takes one more atomic load, and a search of a map of at most five names for each key and order column; this was not measured.
 
-**Tests.** `test_a_reused_key_name_is_ambiguous_after_a_loss_of_the_index_store`, `test_a_node_refuses_an_index_that_was_rebuilt_from_another_key_column`, and the expected failure `test_every_node_refuses_an_index_that_was_rebuilt_from_another_key_column`.
+**Tests.** `test_a_reused_key_name_is_ambiguous_after_a_loss_of_the_index_store`, `test_a_node_refuses_an_index_that_was_rebuilt_from_another_key_column`, and `test_every_node_refuses_an_index_that_was_rebuilt_from_another_key_column`.

@@ -17,7 +17,6 @@ from harness.cluster import StartCluster
 from harness.delta_lake import get_block_message, wait_for_version
 from harness.delta_log import KEY, LogWriter
 from harness.erasure import verify_key
-from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.processes import wait_until
 
 
@@ -161,16 +160,23 @@ def test_a_node_refuses_an_index_that_was_rebuilt_from_another_key_column(
     assert old_node.get_rows(2)["row_count"] == 1
 
 
-@mark_known_issue("only the node that has the record refuses")
 def test_every_node_refuses_an_index_that_was_rebuilt_from_another_key_column(
     tmp_path: Path, start_cluster: StartCluster
 ) -> None:
     _, cluster = rebuild_from_other_column(tmp_path, start_cluster)
-    new_node = cluster.nodes[1]
+    old_node, new_node = cluster.nodes
+
+    def is_refused() -> bool:
+        with contextlib.suppress(requests.ConnectionError):
+            return "ambiguous" in new_node.send_get("/v1/indexes/history/rows", key=2).text
+        return False
+
+    wait_until(is_refused, "a refusal")
     wait_until(lambda: get_block_message(new_node, "ambiguous"), "an ambiguous name")
-    response = new_node.send_get("/v1/indexes/history/rows", key=2)
-    with expect_known_issue():
-        assert response.status_code == 503
+    for node in (old_node, new_node):
+        node.stop(signal.SIGTERM)
+    new_node.start()
+    wait_until(is_refused, "a refusal without the first node")
 
 
 def test_partition_values_come_from_the_log_and_can_be_widened(

@@ -59,6 +59,7 @@ impl Indexing {
                 context.shutdown.clone().run_until_cancelled_owned(task),
             ));
             poll_request::register_handler(&context.cluster, indexes.clone());
+            crate::sort_columns::served::register_handler(&context.cluster, indexes.clone());
             leadership_transfer::register_handler(&context, indexes.clone());
             let monitor =
                 leadership_transfer::monitor_table_access(context.clone(), indexes.clone());

@@ -31,3 +31,4 @@ pub const IS_NEW_LEDGER_METHOD: u8 = 60;
 pub const GET_TABLE_POSITION_METHOD: u8 = 61;
 pub const REQUEST_POLL_METHOD: u8 = 62;
 pub const READ_VALUES_METHOD: u8 = 63;
+pub const SHARE_COLUMNS_METHOD: u8 = 64;

@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use lakeseek_cluster::{Cluster, HeadWatcher};
 use lakeseek_metadata::{GateState, LedgerId, LedgerPosition, StoredFormat, VersionManifest, Veto};
-use lakeseek_source::table::LostCommit;
+use lakeseek_source::table::{LostCommit, ManifestSource};
 use lakeseek_source::{TableSource, TableState};
-use lakeseek_source::snapshot::ManifestSource;
+
 use lakeseek_types::Version;
 use tokio::time::sleep;
 

@@ -2,11 +2,16 @@
 //!
 //! After a loss of the index store, only the table's schemas show that a configured name has passed
 //! to another column, and a cleanup deletes those. The disks then make that name ambiguous, also
-//! if a leader has built the index from the other column before it heard of them.
+//! if a leader has built the index from the other column before it heard of them. A node that finds
+//! such an index shares its record with all members, so that they refuse it too.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::future::join_all;
+use lakeseek_cluster::Cluster;
+use lakeseek_cluster::rpc::methods::SHARE_COLUMNS_METHOD;
 use lakeseek_metadata::{
     ColumnCheck, IndexDefinition, StoredFormat, VersionManifest, read_intact_object, write_object,
 };
@@ -15,7 +20,10 @@ use serde::{Deserialize, Serialize};
 
 use super::load_column_names;
 use crate::error::{IndexingError, Result};
+use crate::node::StartedIndexes;
 use crate::{IndexConfig, IndexHandle, IndexerContext};
+
+const SHARING_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(PartialEq, Serialize, Deserialize)]
 struct ServedColumns {
@@ -67,59 +75,104 @@ fn build_status_key(index: &IndexHandle) -> String {
     format!("columns/{}", index.config.name)
 }
 
+async fn store_record(
+    context: &IndexerContext,
+    index: &IndexHandle,
+    record: &ServedColumns,
+) -> bool {
+    let url = build_url(context, index);
+    let result = write_object(&context.storage, &url, record).await;
+    if let Err(error) = &result {
+        tracing::warn!(url, %error, "cannot store the field ids of the served columns");
+    }
+    result.is_ok()
+}
+
+/// Makes a node replace its record by a peer's that contradicts the active version.
+pub(crate) fn register_handler(cluster: &Cluster, indexes: StartedIndexes) {
+    let handle_request = move |(index_name, record): (String, ServedColumns)| {
+        let started = indexes.lock().get(&index_name).cloned();
+        async move {
+            let Some((context, index)) = started else {
+                return Ok(());
+            };
+            let (gate, check) = (&index.versions.gate, record.to_check(&index.config));
+            if let Some(active) = index.versions.get_last_active()
+                && gate.find_column_conflict(&active).is_none()
+                && check.find_manifest_conflict(&active).is_some()
+            {
+                gate.set_column_check(check);
+                store_record(&context, &index, &record).await;
+            }
+            Ok(())
+        }
+    };
+    (cluster.rpc()).register_typed(SHARE_COLUMNS_METHOD, handle_request);
+}
+
 /// Runs on every node, and keeps its record on the disk, in the gate and in its status.
 pub(crate) struct ColumnRecorder {
     context: Arc<IndexerContext>,
     index: IndexHandle,
-    stored: Option<ServedColumns>,
 }
 
 impl ColumnRecorder {
     pub async fn open(context: Arc<IndexerContext>, index: IndexHandle) -> Self {
-        let record = ServedColumns::read(&context, &index).await;
-        let mut recorder = Self {
-            context,
-            index,
-            stored: None,
-        };
-        if let Some(record) = record {
-            recorder.set_record(record);
+        if let Some(record) = ServedColumns::read(&context, &index).await {
+            (index.versions.gate).set_column_check(record.to_check(&index.config));
         }
-        recorder
-    }
-
-    fn set_record(&mut self, record: ServedColumns) {
-        let check = record.to_check(&self.index.config);
-        self.index.versions.gate.set_column_check(check);
-        self.stored = Some(record);
+        Self { context, index }
     }
 
     /// Announces the record to the leader until the index has a version that agrees with it.
-    pub async fn record_versions(mut self) {
-        let (context, index) = (self.context.clone(), self.index.clone());
-        let (cluster, status_key) = (&context.cluster, build_status_key(&index));
+    pub async fn record_versions(self) {
+        let Self { context, index } = &self;
+        let (cluster, status_key) = (&context.cluster, build_status_key(index));
         let (gate, mut listed) = (&index.versions.gate, index.versions.subscribe());
         loop {
-            let served = (listed.borrow_and_update().active.as_ref())
+            let active = listed.borrow_and_update().active.clone();
+            let stored = gate.get_column_check().map(|check| ServedColumns {
+                table_id: check.table_id,
+                field_ids: check.served_ids,
+            });
+            let served = (active.as_ref())
                 .filter(|state| gate.find_column_conflict(&state.manifest).is_none())
                 .map(|state| ServedColumns::new(&state.manifest));
-            match self.stored.as_ref().filter(|_| served.is_none()) {
+            match stored.as_ref().filter(|_| served.is_none()) {
                 Some(stored) => cluster.set_status(&status_key, stored.encode()),
                 None => cluster.remove_status(&status_key),
             }
-            if let Some(served) = served.filter(|served| self.stored.as_ref() != Some(served)) {
-                let url = build_url(&context, &index);
-                match write_object(&context.storage, &url, &served).await {
-                    Ok(_) => self.set_record(served),
-                    Err(error) => {
-                        tracing::warn!(url, %error, "cannot store the field ids of the served columns");
-                    }
-                }
+            let has_conflict = active.is_some() && served.is_none();
+            if let Some(stored) = stored.as_ref().filter(|_| has_conflict) {
+                self.share_record(stored).await;
             }
-            if listed.changed().await.is_err() {
-                return;
+            if let Some(served) = served.filter(|served| stored.as_ref() != Some(served))
+                && store_record(context, index, &served).await
+            {
+                gate.set_column_check(served.to_check(&index.config));
+            }
+            tokio::select! {
+                biased;
+                result = listed.changed() => if result.is_err() { return },
+                () = tokio::time::sleep(SHARING_INTERVAL), if has_conflict => {}
             }
         }
+    }
+
+    async fn share_record(&self, record: &ServedColumns) {
+        let (cluster, request) = (&self.context.cluster, (&self.index.config.name, record));
+        let members = cluster.subscribe_members().borrow().clone();
+        let calls = members.iter().map(|member| async {
+            let address = &member.rpc_address;
+            let call = (cluster.rpc()).call_typed(
+                address,
+                SHARE_COLUMNS_METHOD,
+                &request,
+                SHARING_INTERVAL,
+            );
+            call.await.unwrap_or(());
+        });
+        join_all(calls).await;
     }
 }
 
