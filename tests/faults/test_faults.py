@@ -63,6 +63,16 @@ def test_promises_hold_for_delta_lake_and_composite_keys(tmp_path: Path, table_f
     assert set(report["answers"]) == set(KIND_WEIGHTS)
 
 
+@pytest.mark.long
+def test_promises_hold_while_steps_overlap_and_the_leader_changes(tmp_path: Path) -> None:
+    with Deployment(tmp_path, seed=1, rate=OPERATIONS_PER_SECOND) as deployment:
+        deployment.start_processes()
+        run_fault(deployment, processes.kill_leader_among_slow_workers)
+    report = check_history(tmp_path)
+    print(*report["lags"], sep="\n")
+    assert not report["first_violations"], report
+
+
 OVERLAPPED_FAULTS = {
     "nodes": [
         processes.kill_leader,

@@ -38,6 +38,17 @@ def kill_leader(deployment: Deployment) -> None:
         deployment.wait_for_new_commit(nodes)
 
 
+def kill_leader_among_slow_workers(deployment: Deployment) -> None:
+    """Steps outlast the interval between commits, so the leader dies while two of them overlap."""
+    for node, delay_ms in zip(deployment.indexers, (400, 700, 1_000), strict=True):
+        fault = {"type": "delay_reply", "delay_ms": delay_ms}
+        conditions = {"suffix": ".parquet", "access_key_id": node.data_directory.name}
+        deployment.emulator.add_fault(fault, method="GET", **conditions)
+    deployment.wait_for_new_commit()
+    kill_leader(deployment)
+    deployment.emulator.clear_faults()
+
+
 def pause_leader_and_server(deployment: Deployment) -> None:
     nodes = [deployment.find_leader(), deployment.servers[-1]]
     with pause_nodes(nodes):

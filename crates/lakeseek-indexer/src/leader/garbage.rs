@@ -11,7 +11,7 @@ use prometheus::{IntGaugeVec, register_int_gauge_vec};
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::leader::build_state::BuildState;
+use crate::leader::build::Build;
 use crate::leader::publication::IndexWriter;
 
 const MAX_INTERVAL: Duration = Duration::from_secs(60);
@@ -41,12 +41,12 @@ impl GarbageCollector {
     }
 
     /// Starts a pass. The caller has checked its fence since `is_due` returned true.
-    pub async fn start_pass(&mut self, writer: &IndexWriter, builds: &[&BuildState]) {
+    pub async fn start_pass(&mut self, writer: &IndexWriter, builds: &[&Build]) {
         let mut roots = Roots::new(writer.get_last_version());
         for build in builds {
-            roots.add_build(build.generation, build.iter_step_versions());
-            if build.may_be_stored() {
-                roots.add_url(build.get_url(writer));
+            roots.add_build(build.state.generation, build.iter_unpublished_versions());
+            if build.state.may_be_stored() {
+                roots.add_url(build.state.get_url(writer));
             }
         }
         let previous = match self.last_pass.take() {
@@ -56,7 +56,7 @@ impl GarbageCollector {
         let (storage, paths) = (writer.context.storage.clone(), writer.paths.clone());
         let log = writer.index.versions.clone();
         // An inherited version is needed only while a build continues it.
-        let parent = builds.iter().find_map(|build| build.parent);
+        let parent = builds.iter().find_map(|build| build.state.parent);
         let active_version = writer.get_active_version().or(parent);
         let has_pending_version = writer.has_pending_version();
         let pass = async move {

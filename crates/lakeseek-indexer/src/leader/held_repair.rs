@@ -19,6 +19,7 @@ pub(crate) async fn repair_held_index(
     build: &mut Build,
     poll: &TablePoll,
 ) -> Result<()> {
+    build.discard_lookahead();
     let Some(served) = writer.served.clone() else {
         return Ok(());
     };

@@ -163,6 +163,22 @@ impl IndexWriter {
         Ok((version, file_ids))
     }
 
+    /// Returns the version of a step that adds `file_ids`, or `None` if other ids were allocated.
+    pub async fn allocate_step(&mut self, file_ids: &Range<FileId>) -> Result<Option<Version>> {
+        let (version, allocated_ids) = self.allocate_version(file_ids.end - file_ids.start).await?;
+        Ok((allocated_ids == *file_ids).then_some(version))
+    }
+
+    /// Returns the version that publishes a build whose last step is `plan`.
+    pub async fn reserve_publication_version(&mut self, plan: &StepPlan) -> Result<Version> {
+        let mut version = *(plan.publication_version.get()).unwrap_or(&plan.context.version);
+        if !self.own_versions.contains(&version) {
+            // The leader that planned the step may have written a manifest with its number.
+            (version, _) = self.allocate_version(0).await?;
+        }
+        Ok(*plan.publication_version.get_or_init(|| version))
+    }
+
     /// Reports that `version` reflects a catalog read, which can end this node's hold on the index.
     pub fn record_catalog_read(&self, version: Version, started_at: BootTime) {
         let head = self.context.cluster.open_head(&self.index.config.name);
@@ -215,11 +231,7 @@ impl IndexWriter {
 
     /// Publishes `build`, whose last step was `plan`, and resets it to continue the new version.
     pub async fn publish_build(&mut self, build: &mut BuildState, plan: &StepPlan) -> Result<()> {
-        let mut version = plan.context.version;
-        if !self.own_versions.contains(&version) {
-            // The leader that planned the step may have written a manifest with its number.
-            (version, _) = self.allocate_version(0).await?;
-        }
+        let version = self.reserve_publication_version(plan).await?;
         self.check_publisher().await?;
         let manifest = self.build_manifest(build, plan, version).await?;
         write_object(&self.storage, &self.paths.manifest_url(version), &manifest).await?;

@@ -5,19 +5,20 @@
 //! lose progress but cannot list a record twice.
 
 pub(crate) mod delta_copy;
+pub(crate) mod early_batches;
 pub(crate) mod partitioning;
 pub(crate) mod purging;
 pub(crate) mod withholding;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use lakeseek_cluster::BootTime;
 use lakeseek_index::{Segment, SegmentRef, combine_segments};
 use lakeseek_metadata::{
@@ -36,6 +37,7 @@ use tokio::time::Instant;
 use crate::Thresholds;
 use crate::error::{Result, TaskError};
 use crate::step::delta_copy::DeltaCopy;
+use crate::step::early_batches::EarlyBatches;
 use crate::step::partitioning::{MergeGroup, plan_merge_round};
 use crate::step::purging::PurgePlan;
 use crate::step::withholding::WithholdingPlan;
@@ -118,6 +120,12 @@ pub(crate) struct StepPlan {
     /// The last delta that this leader has combined from inline segments. A small commit has no other.
     #[serde(skip)]
     pub delta_copy: Mutex<Option<DeltaCopy>>,
+    /// The first run of the step takes them.
+    #[serde(skip)]
+    pub early_batches: Mutex<Option<EarlyBatches>>,
+    /// See `IndexWriter::reserve_publication_version`.
+    #[serde(skip)]
+    pub publication_version: OnceLock<Version>,
 }
 
 /// What a step adds to `BuildState::reindexing`.
@@ -189,6 +197,8 @@ pub(crate) struct StepCounters {
     pub is_interrupted: AtomicBool,
     /// Makes it end without waiting for its deletes.
     pub is_overdue: AtomicBool,
+    /// Is set once `Schedule::is_in_tail` holds for all batches.
+    pub is_in_tail: AtomicBool,
 }
 
 struct StepRun {
@@ -324,12 +334,13 @@ impl StepPlan {
         };
         let has_deletes = !tasks.iter().all(FileTask::is_new_file);
         let build_base = self.build_base.as_ref().filter(|_| has_deletes);
+        let delete_base = self.delete_base.as_ref().filter(|_| has_deletes);
         let history = FileHistory {
             previous_ids: file_ids
                 .clone()
                 .filter_map(|id| Some((id, *self.withholding.previous_ids.get(&id)?)))
                 .collect(),
-            delete_base: self.delete_base.as_ref().map(|base| DeleteBase {
+            delete_base: delete_base.map(|base| DeleteBase {
                 version: base.version,
                 file_ids: select_ids(&base.file_ids),
             }),
@@ -364,7 +375,7 @@ impl StepPlan {
 
 impl StepRun {
     async fn run_batches(&mut self) -> Result<()> {
-        let (completed, remaining): (Vec<_>, Vec<_>) = (0..self.plan.batches.len())
+        let (completed, mut remaining): (Vec<_>, Vec<_>) = (0..self.plan.batches.len())
             .partition(|index| self.output.completed_batches.contains(index));
         for batch_index in completed {
             self.counters.resumed_bytes.fetch_add(
@@ -372,13 +383,24 @@ impl StepRun {
                 Ordering::Relaxed,
             );
         }
+        let (mut running, mut early_indexes) = (JoinSet::new(), HashSet::new());
+        let early_batches = self.plan.early_batches.lock().take();
+        let early_schedule = early_batches.map(|batches| {
+            for (batch_index, task) in batches.tasks {
+                early_indexes.insert(batch_index);
+                let task = task.unwrap_or_else(|error| Err(TaskError::transient(error)));
+                running.spawn(async move { (batch_index, task.await) });
+            }
+            batches.schedule
+        });
+        remaining.retain(|index| !early_indexes.contains(index));
         let batches = remaining.iter().map(|index| self.plan.get_batch(*index));
         let workload = batches.map(estimate_transfer_bytes).collect();
         let schedule = Arc::new(self.dispatcher.plan_schedule(workload, self.urgency));
         let mut remaining = remaining.into_iter();
-        let mut running = JoinSet::new();
         loop {
-            let free_slot_count = self.dispatcher.count_slots().saturating_sub(running.len());
+            let used_slot_count = running.len() - early_indexes.len();
+            let free_slot_count = (self.dispatcher.count_slots()).saturating_sub(used_slot_count);
             for batch_index in remaining.by_ref().take(free_slot_count) {
                 let (dispatcher, schedule) = (self.dispatcher.clone(), schedule.clone());
                 let request = self.plan.build_request(batch_index);
@@ -390,10 +412,14 @@ impl StepRun {
             match tokio::time::timeout(Duration::from_secs(1), running.join_next()).await {
                 Ok(Some(joined)) => {
                     let (batch_index, response) = joined?;
+                    early_indexes.remove(&batch_index);
                     self.record_batch(batch_index, response?);
                 }
                 Ok(None) => break,
                 Err(_) => {}
+            }
+            if schedule.is_in_tail() && early_schedule.iter().all(|it| it.is_in_tail()) {
+                self.counters.is_in_tail.store(true, Ordering::Relaxed);
             }
             if self.is_save_due() {
                 self.save_output().await?;
@@ -407,6 +433,10 @@ impl StepRun {
             {
                 break;
             }
+        }
+        self.counters.is_in_tail.store(true, Ordering::Relaxed);
+        if let Some(schedule) = early_schedule {
+            self.record_phase("early batches", &schedule);
         }
         self.record_phase("batches", &schedule);
         Ok(())

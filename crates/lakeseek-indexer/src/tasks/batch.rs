@@ -38,7 +38,7 @@ pub(crate) type Fingerprints = BTreeMap<FileId, FileFingerprint>;
 pub(crate) type WithheldKeys = HashMap<FileId, Vec<FileExtent>>;
 
 /// What all tasks of a step share.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct TaskContext {
     #[serde(rename = "layout")]
     pub paths: GenerationPaths,
@@ -63,7 +63,7 @@ impl TaskContext {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 pub(crate) struct BatchRequest {
     #[serde(with = "WorkerContext")]
     pub context: TaskContext,
@@ -78,7 +78,7 @@ pub(crate) struct BatchRequest {
 }
 
 /// What earlier versions hold of the files of a batch.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct FileHistory {
     /// As `TableChange::previous_ids`.
     pub previous_ids: HashMap<FileId, FileId>,
@@ -89,7 +89,7 @@ pub(crate) struct FileHistory {
 }
 
 /// A version that has every row to which the deletes of a step can apply.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct DeleteBase {
     pub version: Version,
     /// As `TableChange::ids_with_earlier_deletes`.
@@ -97,7 +97,7 @@ pub(crate) struct DeleteBase {
 }
 
 /// The objects of an unpublished build that have every row to which the deletes of a step can apply.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct BuildBase {
     pub parent: Option<Version>,
     /// The records that earlier steps have added to `parent`.
@@ -232,4 +232,16 @@ pub(crate) fn split_into_batches(
         }
     }
     batches
+}
+
+/// Appends the batches of those `tasks` that follow the last of `batches`.
+pub(crate) fn extend_batches(
+    batches: &mut Vec<Range<usize>>,
+    tasks: &[FileTask],
+    slot_count: usize,
+    cost_divisor: u64,
+) {
+    let offset = batches.last().map_or(0, |batch| batch.end);
+    let added = split_into_batches(&tasks[offset..], slot_count, cost_divisor).into_iter();
+    batches.extend(added.map(|batch| batch.start + offset..batch.end + offset));
 }

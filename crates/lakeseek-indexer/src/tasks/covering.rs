@@ -18,7 +18,7 @@ pub fn compute_budget_bytes(config: &IndexConfig, table_bytes: u64) -> u64 {
 }
 
 /// The quotas of one step. Together they do not exceed the budget.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct CoveringPlan {
     pub file_ids: FileIdSet,
     pub quota_ratio: u64,

@@ -142,6 +142,17 @@ impl Schedule {
         1.0 + queued_bytes / self.slot_count / byte_count.max(1) as f64
     }
 
+    /// Returns whether all requests have started, and only late ones run, on at most half of the slots.
+    /// The requests of another step then delay few of them.
+    pub fn is_in_tail(&self) -> bool {
+        let progress = self.progress.lock();
+        let running_count: usize = progress.running_counts.values().sum();
+        let is_late = self.started_at.elapsed() >= self.duration;
+        progress.started_transfer_bytes as f64 >= self.total_bytes
+            && (running_count == 0
+                || is_late && running_count as f64 <= (self.slot_count / 2.0).ceil())
+    }
+
     pub fn describe_progress(&self) -> String {
         format!(
             "planned for {:.1?}, {}",

@@ -6,6 +6,7 @@ mod catching_up;
 mod expired_files;
 mod layers;
 mod ledger;
+mod lookahead;
 mod node;
 mod purging;
 mod recovery;

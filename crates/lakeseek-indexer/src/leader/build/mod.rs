@@ -6,6 +6,7 @@
 
 mod expired_files;
 mod list_check;
+mod lookahead;
 pub(crate) mod overwrites;
 mod planning;
 mod progress;
@@ -15,12 +16,15 @@ mod value_estimate;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use lakeseek_metadata::{VersionManifest, read_intact_object};
 use lakeseek_replica::get_object_age;
 use lakeseek_source::{FileTracker, TrackerChange};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use self::lookahead::Lookahead;
 use self::overwrites::{load_overwritten_paths, preserve_refusals, reject_overwritten_files};
 use self::running_step::RunningStep;
 use self::value_estimate::ValueEstimate;
@@ -32,12 +36,15 @@ use crate::leader::failures::RetrySchedule;
 use crate::leader::publication::IndexWriter;
 use crate::leader::purging::PurgeSchedule;
 use crate::leader::table_poll::TablePoll;
+use crate::status::IndexingStatus;
 use crate::step::withholding::WithholdingPlanner;
 use crate::step::{StepOutput, StepPlan, has_all_deltas};
 
 const MAX_OUTDATED_STEP_FAILURES: u32 = 16;
 /// The longest wait for a build's task, after which the leader attends to its other work.
 const TASK_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same for the diff of a lookahead, while a step runs.
+const DIFF_WAIT_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// What a build does in the background.
 enum Phase {
@@ -76,6 +83,7 @@ pub(crate) struct Build {
     /// That of a manifest list whose manifests `tracker` was seen to have.
     list_directory: Option<String>,
     phase: Phase,
+    lookahead: Lookahead,
     /// When this leader opened the build.
     opened_at: Instant,
     /// The table bytes that the build had at `opened_at`.
@@ -113,6 +121,7 @@ impl Build {
             other_trackers: None,
             list_directory: None,
             phase: Phase::Idle,
+            lookahead: Lookahead::None,
             retry_schedule: RetrySchedule::default(),
             audit_retry_schedule: RetrySchedule::default(),
             failure_count: 0,
@@ -163,10 +172,21 @@ impl Build {
         if !has_all_deltas(&writer.storage, &paths, &state.deltas).await? {
             return Ok(None);
         }
+        // Commits wait for the step, whose batches need no tracker. A large one takes long to load.
+        let (tracker_sender, tracker) = oneshot::channel();
+        let plan = state.plan.as_ref().filter(|_| state.parent.is_some());
+        let step = plan.map(|plan| {
+            let head = writer.context.cluster.open_head(&writer.index.config.name);
+            let seconds = IndexingStatus::from_head(&head).snapshot_retention_seconds;
+            let retention = seconds.map_or(Duration::MAX, Duration::from_secs);
+            RunningStep::start(writer, retention, &state, tracker.map(|it| it.ok()), plan)
+        });
         match Self::open(writer, state).await {
             Err(error) if error.is_index_damage() => Ok(None),
             result => {
                 let mut build = result?;
+                let _ = tracker_sender.send(build.tracker.clone());
+                build.phase = step.map_or(Phase::Idle, Phase::Running);
                 build.purge_schedule.backdate_progress(idle_time);
                 Ok(Some(build))
             }
@@ -222,7 +242,8 @@ impl Build {
             PlanAction::KeepPlan => {}
             PlanAction::PlanPurge => self.plan_purge(writer, poll).await?,
             PlanAction::PlanStep => {
-                self.plan_step(writer, poll).await?;
+                let next_step = self.take_next_step(writer, poll);
+                Box::pin(self.plan_step(writer, poll, next_step)).await?;
                 let removes_nothing = self.state.plan.iter().any(|plan| !plan.removes_values);
                 if is_purge_due && removes_nothing && !self.state.needs_purge {
                     self.purge_schedule.skip_purge();
@@ -235,7 +256,7 @@ impl Build {
     /// Starts `plan` unless it is running. Returns its output if it ends within `TASK_WAIT_TIMEOUT`.
     async fn run_step(
         &mut self,
-        writer: &IndexWriter,
+        writer: &mut IndexWriter,
         poll: &TablePoll,
         plan: &Arc<StepPlan>,
     ) -> Result<Option<StepOutput>> {
@@ -244,8 +265,9 @@ impl Build {
             match &mut self.phase {
                 Phase::Running(step) => break step,
                 phase => {
-                    let step =
-                        RunningStep::start(writer, &poll.table, &self.state, &self.tracker, plan);
+                    let retention = poll.table.estimate_retention();
+                    let tracker = std::future::ready(Some(self.tracker.clone()));
+                    let step = RunningStep::start(writer, retention, &self.state, tracker, plan);
                     *phase = Phase::Running(step);
                 }
             }
@@ -267,13 +289,22 @@ impl Build {
         if step.take_progress() {
             self.purge_schedule.record_indexed_files();
         }
+        // After a short step, the next one has more commits if it is planned after the publication.
+        let is_long = plan.is_durable || step.started_at.elapsed() >= TASK_WAIT_TIMEOUT;
         let Ok(joined) = joined else {
+            if step.is_in_tail() {
+                Box::pin(self.advance_lookahead(writer, poll, plan, DIFF_WAIT_TIMEOUT)).await?;
+            }
             return Ok(None);
         };
         self.phase = Phase::Idle;
         let result = joined?;
-        if result.is_err() {
-            self.record_failure(writer, poll, plan).await?;
+        match &result {
+            Err(_) => self.record_failure(writer, poll, plan).await?,
+            Ok(output) if is_long && output.failures.is_empty() => {
+                Box::pin(self.advance_lookahead(writer, poll, plan, TASK_WAIT_TIMEOUT)).await?
+            }
+            Ok(_) => {}
         }
         result.map(Some)
     }

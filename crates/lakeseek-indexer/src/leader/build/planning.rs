@@ -5,6 +5,7 @@ use lakeseek_source::{DiffOptions, FileTask, FileTracker, Retries, TableChange, 
 use lakeseek_types::Version;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::lookahead::NextStep;
 use super::overwrites::{load_other_trackers, load_overwritten_paths};
 use super::{Build, Phase};
 use crate::error::Result;
@@ -15,7 +16,7 @@ use crate::leader::table_poll::TablePoll;
 use crate::step::withholding::{WithholdingPlan, WithholdingPlanner};
 use crate::step::{ReindexingProgress, StepPlan};
 use crate::tasks::batch::{
-    BuildBase, DeleteBase, TaskContext, estimate_cost_bytes, split_into_batches,
+    BuildBase, DeleteBase, TaskContext, estimate_cost_bytes, extend_batches, split_into_batches,
 };
 use crate::tasks::covering::CoveringPlan;
 
@@ -25,7 +26,11 @@ impl Build {
         &mut self,
         writer: &mut IndexWriter,
         poll: &TablePoll,
+        next_step: Option<Box<NextStep>>,
     ) -> Result<()> {
+        let (early_poll, early_batches) = next_step.map(|it| (it.poll, it.batches)).unzip();
+        let poll = early_poll.as_ref().unwrap_or(poll);
+        let forecast = early_batches.as_ref().map(|batches| &batches.forecast);
         let served = writer.served.clone();
         let served = served.filter(|served| served.table_uuid == self.state.table_uuid);
         self.state.reindexing.has_wrong_bounds |=
@@ -34,7 +39,7 @@ impl Build {
         let max_file_count = writer.context.thresholds.max_step_file_count;
         let options = DiffOptions {
             key: self.state.definition.key,
-            next_file_id: writer.get_next_file_id(),
+            next_file_id: forecast.map_or(writer.get_next_file_id(), |it| it.added_file_ids.start),
             max_new_file_count: max_file_count.saturating_sub(pending_files.len() as usize),
         };
         let mut retries = self
@@ -99,27 +104,28 @@ impl Build {
         }
         let withholding = withholding.plan_change(&change);
         self.record_checked_list();
-        let file_count = change.added_file_ids.end - change.added_file_ids.start;
-        let (version, file_ids) = writer.allocate_version(file_count).await?;
-        if file_ids.start != options.next_file_id {
+        let version = match forecast {
+            Some(it) => (it.added_file_ids == change.added_file_ids).then_some(it.context.version),
+            None => writer.allocate_step(&change.added_file_ids).await?,
+        };
+        let Some(version) = version else {
             return Ok(());
+        };
+        let mut plan = StepPlan {
+            reindexing,
+            withholding,
+            ..self.assemble_plan(writer, poll, &self.tracker, change, &retries, version)?
+        };
+        if let Some(batches) = early_batches {
+            batches.attach_to(&mut plan, writer.dispatcher.count_slots());
         }
-        let plan = self.assemble_plan(writer, poll, change, &retries, version)?;
         if plan.is_complete {
             (self
                 .value_estimate
                 .sample_if_outdated(writer, &self.state.definition, &poll.table))
             .await;
         }
-        self.adopt_plan(
-            writer,
-            StepPlan {
-                reindexing,
-                withholding,
-                ..plan
-            },
-        )
-        .await
+        self.adopt_plan(writer, plan).await
     }
 
     fn needs_budget_check(&self) -> bool {
@@ -149,7 +155,14 @@ impl Build {
     ) -> Result<()> {
         let (version, _) = writer.allocate_version(0).await?;
         let change = self.tracker.build_empty_change();
-        let plan = self.assemble_plan(writer, poll, change, &Retries::default(), version)?;
+        let plan = self.assemble_plan(
+            writer,
+            poll,
+            &self.tracker,
+            change,
+            &Retries::default(),
+            version,
+        )?;
         let purge = Some(self.state.plan_purge());
         self.adopt_plan(writer, StepPlan { purge, ..plan }).await
     }
@@ -165,7 +178,14 @@ impl Build {
             is_complete: true,
             ..self.tracker.build_empty_change()
         };
-        let plan = self.assemble_plan(writer, poll, change, &Retries::default(), version)?;
+        let plan = self.assemble_plan(
+            writer,
+            poll,
+            &self.tracker,
+            change,
+            &Retries::default(),
+            version,
+        )?;
         self.adopt_plan(writer, plan).await
     }
 
@@ -178,15 +198,17 @@ impl Build {
         Ok(())
     }
 
-    fn assemble_plan(
+    /// `change` is a diff of `base_tracker`.
+    pub(super) fn assemble_plan(
         &self,
         writer: &IndexWriter,
         poll: &TablePoll,
+        base_tracker: &FileTracker,
         change: TableChange,
         retries: &Retries,
         version: Version,
     ) -> Result<StepPlan> {
-        let mut tracker = self.tracker.clone();
+        let mut tracker = base_tracker.clone();
         tracker.apply(&change.tracker_change)?;
         let table_bytes = tracker.get_totals().size_bytes;
         // With included columns, every entry has covering rows of just those.
@@ -207,11 +229,7 @@ impl Build {
             .parent
             .map_or(self.purge_schedule.batch_cost_divisor, |_| 1);
         let mut batches = split_into_batches(&tasks[..delete_count], slot_count, 1);
-        let other_batches =
-            split_into_batches(&tasks[delete_count..], slot_count, divisor).into_iter();
-        batches.extend(
-            other_batches.map(|batch| batch.start + delete_count..batch.end + delete_count),
-        );
+        extend_batches(&mut batches, &tasks, slot_count, divisor);
         let removed_files = self.state.select_indexed_files(removed_file_ids.0.clone());
         let removes_values =
             delete_count > 0 || !removed_files.is_empty() || self.state.schema != poll.table.schema;
@@ -222,7 +240,7 @@ impl Build {
             .collect();
         let later_reads = tasks.iter().filter(|task| !task.is_new_file());
         let file_ids = later_reads.filter_map(FileTask::get_file_id).collect();
-        let mut fingerprints = self.tracker.find_fingerprints(&file_ids);
+        let mut fingerprints = base_tracker.find_fingerprints(&file_ids);
         if !removed_file_ids.0.is_empty() || self.state.parent.is_none() {
             let added_ids = change.added_file_ids.clone().collect();
             fingerprints.extend(change.tracker_change.find_fingerprints(&added_ids));
@@ -271,6 +289,8 @@ impl Build {
             purge: None,
             nonce: lakeseek_runtime::random(),
             delta_copy: Default::default(),
+            early_batches: Default::default(),
+            publication_version: Default::default(),
         })
     }
 }

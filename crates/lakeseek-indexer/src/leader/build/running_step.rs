@@ -5,7 +5,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
-use lakeseek_source::{FileTracker, TableState};
+use futures::future::join;
+use lakeseek_source::FileTracker;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -26,12 +27,12 @@ pub(super) struct RunningStep {
 }
 
 impl RunningStep {
-    /// `state` and `tracker` are those before `plan`.
+    /// `state` and `tracker` are those before `plan`. The table keeps replaced files for `retention`.
     pub fn start(
         writer: &IndexWriter,
-        table: &TableState,
+        retention: Duration,
         state: &BuildState,
-        tracker: &FileTracker,
+        tracker: impl Future<Output = Option<FileTracker>> + Send + 'static,
         plan: &Arc<StepPlan>,
     ) -> Self {
         let (context, counters) = (&writer.context, Arc::<StepCounters>::default());
@@ -44,15 +45,16 @@ impl RunningStep {
             },
             false => Urgency::Commit {
                 lag: writer.get_lag().min(active_age),
-                retention: table.estimate_retention(),
+                retention,
             },
         };
-        let copy = writer.position_copies.clone().copy_deletes(
-            writer.table_reader.clone(),
-            tracker.clone(),
-            plan.tracker_change.clone(),
-            !plan.retried_tasks.is_empty(),
-        );
+        let (copies, reader) = (writer.position_copies.clone(), writer.table_reader.clone());
+        let (change, has_retries) = (plan.tracker_change.clone(), !plan.retried_tasks.is_empty());
+        let copy = async move {
+            if let Some(tracker) = tracker.await {
+                (copies.copy_deletes(reader, tracker, change, has_retries)).await;
+            }
+        };
         let step = run_step(
             plan.clone(),
             writer.dispatcher.clone(),
@@ -62,12 +64,16 @@ impl RunningStep {
             urgency,
         );
         Self {
-            task: AbortOnDropHandle::new(tokio::spawn(copy.then(|()| step))),
+            task: AbortOnDropHandle::new(tokio::spawn(join(copy, step).map(|((), output)| output))),
             counters,
             started_at: Instant::now(),
             recorded_bytes: 0,
             interrupted_at: None,
         }
+    }
+
+    pub fn is_in_tail(&self) -> bool {
+        self.counters.is_in_tail.load(Ordering::Relaxed)
     }
 
     pub fn is_interrupted(&self) -> bool {

@@ -46,12 +46,7 @@ fn find_version_cause(
         VersionCause::UnfinishedSteps
     } else if writer.has_replacement_head() || !poll.passage.continues_position(served.ledger) {
         VersionCause::ReplacedHistory
-    } else if build.needs_checkpoint
-        || build.is_retry_due(writer)
-        || build.is_audit_retry_due()
-        || state.can_advance_reindexing(writer)
-        || state.must_search_guessed_values(writer, &poll.table)
-    {
+    } else if build.needs_repair(writer, &poll.table) {
         VersionCause::Repair
     } else if served.bucket_view.is_some() {
         VersionCause::PartialBackfill
@@ -103,6 +98,8 @@ impl Session {
                 );
                 self.writer.publish_build(&mut build.state, &plan).await?;
             }
+        } else {
+            build.discard_lookahead();
         }
         self.synchronize_position_copies();
         Ok(())

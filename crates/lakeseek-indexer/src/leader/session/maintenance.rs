@@ -69,10 +69,10 @@ impl Session {
         }
         self.check_damage_report().await?;
         if is_collection_due {
-            let states = Vec::from_iter(self.builds.iter().map(|build| &build.state));
+            let builds = Vec::from_iter(self.builds.iter());
             self.maintenance
                 .collector
-                .start_pass(&self.writer, &states)
+                .start_pass(&self.writer, &builds)
                 .await;
         }
         Ok(())

@@ -78,8 +78,17 @@ impl Session {
         let config = self.writer.index.config.clone();
         loop {
             let check = self.poller.get_latest_check().await?;
+            let version = self.writer.get_active_version();
             let delay = match self.follow_check(&check).await {
                 Ok(()) if self.builds.is_building() => Some(Duration::ZERO),
+                // The published step may be from an earlier poll than `check`.
+                Ok(())
+                    if version != self.writer.get_active_version()
+                        && self.lacks_snapshot(&check) =>
+                {
+                    self.report.record_success(&config.name);
+                    Some(Duration::ZERO)
+                }
                 Ok(()) => {
                     self.report.record_success(&config.name);
                     self.builds
@@ -106,6 +115,11 @@ impl Session {
                 self.handle_error(error.into())?;
             }
         }
+    }
+
+    fn lacks_snapshot(&self, check: &TableCheck) -> bool {
+        let snapshot = self.writer.served.as_ref().map(|served| served.snapshot);
+        matches!(check, TableCheck::Passed(poll) if snapshot != Some(poll.get_snapshot()))
     }
 
     /// Waits until `next_attempt_at`, or else for the next poll. Returns true if a replica's report

@@ -1,14 +1,10 @@
-"""Known issues of indexing. docs/known-issues.md describes each."""
+"""Scans do not wait for the end of the preceding step."""
 
-import time
-
-from harness.known_issues import expect_known_issue, mark_known_issue
-from harness.lake import generate_history
+from harness.lake import assert_table_is_served, generate_history
 from harness.processes import wait_until
 from harness.table_files import add_field_ids, commit_files, write_file
 
 
-@mark_known_issue("a step is planned only after the previous one is published")
 def test_later_commits_are_scanned_while_a_step_waits_for_its_last_file(
     lake, history_table, emulator, start_cluster
 ):
@@ -17,20 +13,20 @@ def test_later_commits_are_scanned_while_a_step_waits_for_its_last_file(
     slow_file, later_file = (
         write_file(table, add_field_ids(table, generate_history(seed))) for seed in (2, 3)
     )
+
+    def has_scanned_files(file_count):
+        return f"\nlakeseek_indexed_files_total {file_count}\n" in node.send_get("/metrics").text
+
     emulator.add_fault({"type": "hold_reply"}, suffix=slow_file.file_path[-50:])
     commit_files(table, [slow_file])
     wait_until(lambda: emulator.send_control("GET", "held")["count"], "the scan")
+    assert has_scanned_files(1)
     commit_files(table, [later_file])
-
-    def has_scanned_later_file():
-        return "\nlakeseek_indexed_files_total 2\n" in node.send_get("/metrics").text
-
-    assert "\nlakeseek_indexed_files_total 1\n" in node.send_get("/metrics").text
-    end_time = time.monotonic() + 5
-    while not (is_scanned := has_scanned_later_file()) and time.monotonic() < end_time:
-        time.sleep(0.1)
+    wait_until(lambda: has_scanned_files(2), "the scan of the later file")
+    # A second scan of it would never end.
     emulator.clear_faults()
+    emulator.add_fault({"type": "hold_reply"}, suffix=later_file.file_path[-50:])
     emulator.send_control("DELETE", "held")
     cluster.wait_for_snapshot(table)
-    with expect_known_issue():
-        assert is_scanned
+    emulator.clear_faults()
+    assert_table_is_served([node], table)
