@@ -20,8 +20,12 @@ const REFERENCE_DURATION: Duration = Duration::from_secs(11);
 const DURATION_EXPONENT: f64 = 0.75;
 /// A commit can wait for two steps, and must still be served within 3 minutes.
 const MAX_DURATION: Duration = Duration::from_secs(60);
-/// After an outage or a change of leader, scans end at this lag, which leaves time to publish.
-const MAX_LAG: Duration = Duration::from_secs(160);
+/// A busy cluster stretches a commit's step to at most this. Steps overlap, so under steady commits a
+/// longer one has more files, and no lower rate.
+const MAX_STRETCHED_DURATION: Duration = Duration::from_secs(30);
+/// After an outage or a change of leader, scans end at this lag. That leaves 20 s to publish within
+/// 2 minutes, and another minute for nodes that grant a lower rate.
+const MAX_LAG: Duration = Duration::from_secs(100);
 /// A lag removes the stretch of a busy cluster, and raises the rate by at most this factor beyond that.
 /// Each node's budget decides how much of that rate it grants.
 const MAX_SPEEDUP: f64 = 1.5;
@@ -91,7 +95,7 @@ impl Schedule {
                 let max_lag = MAX_LAG.min(retention.saturating_sub(EXPIRY_MARGIN));
                 let min_duration = REFERENCE_DURATION.mul_f64(scale).min(MAX_DURATION);
                 let duration = (max_lag.saturating_sub(lag))
-                    .min(duration.min(MAX_DURATION))
+                    .min(duration.min(MAX_STRETCHED_DURATION.max(min_duration)))
                     .max(min_duration.div_f64(MAX_SPEEDUP));
                 (duration, capacity.commit_slot_count)
             }
@@ -202,9 +206,10 @@ mod tests {
         for (node_bytes, base_load_share, urgency, expected_seconds) in [
             (3_000_000, 0.5, COMMIT, 0.3),
             (FILE_BYTES, 0.5, COMMIT, 11.0),
-            (FILE_BYTES, 0.9, COMMIT, 44.0),
+            (FILE_BYTES / 4, 0.9, COMMIT, 15.6),
+            (FILE_BYTES, 0.9, COMMIT, 30.0),
             (100 * FILE_BYTES, 0.9, COMMIT, 60.0),
-            (100 * FILE_BYTES, 0.9, build_commit(110), 50.0),
+            (100 * FILE_BYTES, 0.9, build_commit(50), 50.0),
             (100 * FILE_BYTES, 0.9, build_commit(1_000), 40.0),
             (100 * FILE_BYTES, 0.5, BACKFILL, 1_100.0),
         ] {
@@ -221,11 +226,23 @@ mod tests {
     #[test]
     fn an_expiry_shortens_scans_without_a_burst() {
         for (lag_seconds, retention_seconds, expected_seconds) in
-            [(5, 10, 7), (110, 120, 7), (5, 120, 44), (65, 120, 35)]
+            [(5, 10, 7), (110, 120, 7), (5, 120, 30), (25, 70, 25)]
         {
             let urgency = build_expiring_commit(lag_seconds, retention_seconds);
             let duration = build_schedule(FILE_BYTES, 0.9, urgency).compute_duration(FILE_BYTES);
             assert_eq!(duration.as_secs(), expected_seconds);
+        }
+    }
+
+    /// A commit can just miss one step, and then waits for the next, its tail and its publication.
+    #[test]
+    fn overlapping_steps_of_a_busy_cluster_serve_commits_within_two_minutes() {
+        let (node_bytes_per_second, tail_seconds, mut step_seconds) = (31e6, 20.0, 11.0);
+        for _ in 0..20 {
+            let node_bytes = (node_bytes_per_second * step_seconds) as u64;
+            let schedule = build_schedule(node_bytes, 0.9, build_commit(step_seconds as u64));
+            step_seconds = schedule.duration.as_secs_f64();
+            assert!(2.0 * step_seconds + tail_seconds <= 120.0, "{step_seconds}");
         }
     }
 
