@@ -15,6 +15,8 @@ const SETTLING_DURATION: Duration = Duration::from_secs(30);
 /// Returns a node whose step hangs at the returned file, which has all keys.
 async fn start_hanging_step(file_count: usize) -> (TestTable, TestNode, String) {
     let mut table = TestTable::create().await;
+    // A step of several tasks is stored, and gets a version of its own.
+    table.config.min_durable_cost_bytes = Some(700 << 10);
     table.append_files(1, 0..KEY_COUNT).await;
     let node = TestNode::start(&table, 1, "serve,index").await;
     node.check_snapshot(&table.model).await;
@@ -58,7 +60,7 @@ async fn a_snapshot_that_is_rolled_back_after_its_early_scan_is_not_published() 
     let (mut table, node, slow_path) = start_hanging_step(1).await;
     let target = table.model.clone();
     table
-        .replace_files(std::slice::from_ref(&slow_path), 1, 0..1)
+        .replace_files(std::slice::from_ref(&slow_path), 4, 0..1)
         .await;
     sleep(SETTLING_DURATION).await;
     let abandoned_id = table.model.snapshot_id;

@@ -22,7 +22,7 @@ use super::replay::{run_seed, simulate_seeds};
 use super::table::{CATALOG_URL, KEY_COUNT, SnapshotModel, TestTable};
 use crate::LedgerPresence;
 
-const DEFAULT_SEEDS: std::ops::Range<u64> = 0..12;
+const DEFAULT_SEEDS: std::ops::Range<u64> = 0..15;
 const STEPS_PER_SEED: usize = 30;
 const ROLES: [&str; 5] = ["serve,index", "serve,index", "serve", "index", "serve"];
 
@@ -321,6 +321,8 @@ async fn simulate_seed(seed: u64) -> u64 {
         let index = &mut table.config.indexes[0];
         (index.included_columns, index.max_included_percent) = (vec!["time".into()], 1_000.0);
     }
+    // All steps of these seeds are stored, and overlap with the next one.
+    table.config.min_durable_cost_bytes = (seed / 12 % 2 == 1).then_some(0);
     let world = table.world.clone();
     let mut simulation = Simulation {
         world: world.clone(),

@@ -108,6 +108,8 @@ async fn simulate_overlapping_steps(seed: u64) -> u64 {
         let index = &mut table.config.indexes[0];
         (index.included_columns, index.max_included_percent) = (vec!["time".into()], 1_000.0);
     }
+    // A step of one file is small, and one of several is stored and gets its own version.
+    table.config.min_durable_cost_bytes = Some(512 << 10);
     let (world, auditor) = (table.world.clone(), Mutex::<Auditor>::default());
     table.append_files(1, 0..KEY_COUNT).await;
     auditor.lock().commits.push(table.model.clone());
@@ -122,14 +124,10 @@ async fn simulate_overlapping_steps(seed: u64) -> u64 {
             1 => table.delete_equal(0, key).await,
             2 => drop(table.replace_files(&[path], 1, key / 2..key + 1).await),
             3 if paths.len() > 2 => table.compact_files(&paths[..2]).await,
-            count => drop(
-                table
-                    .append_files(count * count / 4 + 1, key..key + 1)
-                    .await,
-            ),
+            _ => drop(table.append_files(1, key..key + 1).await),
         }
         auditor.lock().commits.push(table.model.clone());
-        sleep(world.sample_duration(1..2_000)).await;
+        sleep(world.sample_duration(1..4_000)).await;
         if round == failover_round {
             kill_leader(&mut nodes);
         }

@@ -289,10 +289,10 @@ impl Build {
         if step.take_progress() {
             self.purge_schedule.record_indexed_files();
         }
-        // After a short step, the next one has more commits if it is planned after the publication.
-        let is_long = plan.is_durable || step.started_at.elapsed() >= TASK_WAIT_TIMEOUT;
+        // A small step is short unless it stalls, and the next one then includes the later commits.
+        let min_tail_duration = TASK_WAIT_TIMEOUT * u32::from(!plan.is_durable);
         let Ok(joined) = joined else {
-            if step.is_in_tail() {
+            if step.measure_tail() >= Some(min_tail_duration) {
                 Box::pin(self.advance_lookahead(writer, poll, plan, DIFF_WAIT_TIMEOUT)).await?;
             }
             return Ok(None);
@@ -301,7 +301,7 @@ impl Build {
         let result = joined?;
         match &result {
             Err(_) => self.record_failure(writer, poll, plan).await?,
-            Ok(output) if is_long && output.failures.is_empty() => {
+            Ok(output) if plan.is_durable && output.failures.is_empty() => {
                 Box::pin(self.advance_lookahead(writer, poll, plan, TASK_WAIT_TIMEOUT)).await?
             }
             Ok(_) => {}

@@ -24,6 +24,7 @@ pub(super) struct RunningStep {
     /// The value of `counters.indexed_bytes` at the last `take_progress`.
     recorded_bytes: u64,
     interrupted_at: Option<Instant>,
+    tail_seen_at: Option<Instant>,
 }
 
 impl RunningStep {
@@ -69,11 +70,14 @@ impl RunningStep {
             started_at: Instant::now(),
             recorded_bytes: 0,
             interrupted_at: None,
+            tail_seen_at: None,
         }
     }
 
-    pub fn is_in_tail(&self) -> bool {
-        self.counters.is_in_tail.load(Ordering::Relaxed)
+    /// Returns the time since the first call that has found the step in its tail.
+    pub fn measure_tail(&mut self) -> Option<Duration> {
+        let is_in_tail = self.counters.is_in_tail.load(Ordering::Relaxed);
+        is_in_tail.then(|| self.tail_seen_at.get_or_insert_with(Instant::now).elapsed())
     }
 
     pub fn is_interrupted(&self) -> bool {
