@@ -187,6 +187,8 @@ class Deployment(contextlib.ExitStack):
 
     def find_leader(self) -> ProxiedNode:
         def is_leader(node: ProxiedNode) -> bool:
+            if node.process.returncode is not None:
+                return False
             status = node.get_json("/v1/status")
             return status["leader_id"] == status["node_id"]
 

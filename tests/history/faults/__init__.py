@@ -82,7 +82,7 @@ EXTRA_LAG_SECONDS: dict[Fault, float] = {
         [*index_store.FAULTS, index_store.damage_value_objects, *long_outages.FAULTS],
         RESTART_SECONDS + lag.REPAIR_SECONDS,
     ),
-    # Two steps each have up to four dependent reads of a data file, and each read is delayed by 1 s.
+    # Two steps each have up to four dependent reads of a data file, each delayed by 1 s.
     processes.kill_leader_among_slow_workers: FAILOVER_SECONDS + 2 * 4,
     processes.add_and_remove_node: lag.UNREACHABLE_NODE_SECONDS,
     network.partition_server: lag.UNREACHABLE_NODE_SECONDS,

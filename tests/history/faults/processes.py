@@ -38,14 +38,23 @@ def kill_leader(deployment: Deployment) -> None:
         deployment.wait_for_new_commit(nodes)
 
 
-def kill_leader_among_slow_workers(deployment: Deployment) -> None:
-    """Steps outlast the interval between commits, so the leader dies while two of them overlap."""
-    for node, delay_ms in zip(deployment.indexers, (400, 700, 1_000), strict=True):
-        fault = {"type": "delay_reply", "delay_ms": delay_ms}
+def delay_reads_of_workers(deployment: Deployment) -> None:
+    """The leader is exempt, because its check of each commit also reads data files."""
+    leader = deployment.find_leader()
+    deployment.emulator.clear_faults()
+    for node in set(deployment.indexers) - {leader}:
         conditions = {"suffix": ".parquet", "access_key_id": node.data_directory.name}
+        fault = {"type": "delay_reply", "delay_ms": 1_000}
         deployment.emulator.add_fault(fault, method="GET", **conditions)
+
+
+def kill_leader_among_slow_workers(deployment: Deployment) -> None:
+    """Steps outlast the interval between commits, which are scanned during their tails."""
+    delay_reads_of_workers(deployment)
     deployment.wait_for_new_commit()
-    kill_leader(deployment)
+    with stop_nodes(nodes := [deployment.find_leader()]):
+        delay_reads_of_workers(deployment)
+        deployment.wait_for_new_commit(nodes)
     deployment.emulator.clear_faults()
 
 
