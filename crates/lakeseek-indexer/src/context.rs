@@ -70,6 +70,9 @@ pub struct Thresholds {
     pub max_step_file_count: usize,
     /// Smaller steps are cheaper to repeat than to store.
     pub min_durable_cost_bytes: u64,
+    /// A smaller step overlaps with the next only if it stalls. Its own early scans are discarded after
+    /// a further commit, because its version would delay that commit by more than they save.
+    pub min_overlapping_cost_bytes: u64,
     /// Smaller live-file changes stay in the manifest.
     pub min_live_file_change_bytes: usize,
     /// The file tracker's log holds at least this many changes before a checkpoint replaces it.
@@ -116,6 +119,7 @@ impl Default for Thresholds {
         Self {
             max_step_file_count: 100_000,
             min_durable_cost_bytes: 1 << 30,
+            min_overlapping_cost_bytes: 128 << 20,
             min_live_file_change_bytes: 16 << 10,
             min_changes_per_checkpoint: 32,
             max_run_buffer_bytes: 96 << 20,

@@ -39,7 +39,7 @@ def kill_leader(deployment: Deployment) -> None:
 
 
 def delay_reads_of_workers(deployment: Deployment) -> None:
-    """The leader is exempt, because its check of each commit also reads data files."""
+    """The leader's reads are exempt, because its check of each commit also reads data files."""
     leader = deployment.find_leader()
     deployment.emulator.clear_faults()
     for node in set(deployment.indexers) - {leader}:

@@ -93,7 +93,7 @@ pub(crate) struct StepPlan {
     pub commit_hash: Option<u64>,
     #[serde(default)]
     pub column_comments: lakeseek_source::ColumnComments,
-    /// Whether the index matches `snapshot` after this step, and is to be published.
+    /// Whether the index matches `snapshot` after this step.
     pub is_complete: bool,
     pub is_durable: bool,
     /// When the catalog poll that found `snapshot` started.

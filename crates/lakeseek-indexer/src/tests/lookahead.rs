@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use lakeseek_metadata::VersionState;
 use lakeseek_test_support::wait_until;
 use tokio::time::sleep;
 
@@ -15,8 +16,6 @@ const SETTLING_DURATION: Duration = Duration::from_secs(30);
 /// Returns a node whose step hangs at the returned file, which has all keys.
 async fn start_hanging_step(file_count: usize) -> (TestTable, TestNode, String) {
     let mut table = TestTable::create().await;
-    // A step of several tasks is stored, and gets a version of its own.
-    table.config.min_durable_cost_bytes = Some(700 << 10);
     table.append_files(1, 0..KEY_COUNT).await;
     let node = TestNode::start(&table, 1, "serve,index").await;
     node.check_snapshot(&table.model).await;
@@ -45,7 +44,7 @@ async fn a_file_that_is_scanned_during_the_preceding_step_is_not_scanned_again()
 #[tokio::test(start_paused = true)]
 async fn deletes_apply_to_the_files_of_both_overlapping_steps() {
     let (mut table, node, slow_path) = start_hanging_step(1).await;
-    let early_path = table.append_files(1, 0..KEY_COUNT).await.remove(0);
+    let early_path = table.append_files(4, 0..KEY_COUNT).await.remove(0);
     table.delete_positions(&slow_path, &[0]).await;
     table.delete_equal(0, 1).await;
     sleep(SETTLING_DURATION).await;
@@ -53,6 +52,26 @@ async fn deletes_apply_to_the_files_of_both_overlapping_steps() {
     table.delete_equal(0, 3).await;
     table.delay_reads(&slow_path, Duration::ZERO);
     node.check_snapshot(&table.model).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_large_step_that_was_scanned_early_is_published_before_later_commits() {
+    for (file_count, expected) in [(1, false), (4, true)] {
+        let (mut table, node, slow_path) = start_hanging_step(1).await;
+        let stalled_id = table.model.snapshot_id;
+        table.append_files(file_count, 0..1).await;
+        let early_id = table.model.snapshot_id;
+        sleep(SETTLING_DURATION).await;
+        table.append_files(1, 0..1).await;
+        table.delay_reads(&slow_path, Duration::ZERO);
+        let get_id = |state: &VersionState| state.manifest.snapshot.map(|snapshot| snapshot.id);
+        for is_active in [true, false] {
+            let condition = |state: &VersionState| (get_id(state) == stalled_id) == is_active;
+            node.wait_for_state("the next version", condition).await;
+        }
+        let state = node.get_active_state().unwrap();
+        assert_eq!(get_id(&state) == early_id, expected);
+    }
 }
 
 #[tokio::test(start_paused = true)]

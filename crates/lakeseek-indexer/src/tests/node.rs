@@ -81,7 +81,8 @@ impl TestNode {
             memory: memory.with_consumer(Consumer::Indexing),
             thresholds: crate::Thresholds {
                 max_step_file_count: 8,
-                min_durable_cost_bytes: config.min_durable_cost_bytes.unwrap_or(2 << 20),
+                min_durable_cost_bytes: 2 << 20,
+                min_overlapping_cost_bytes: config.min_overlapping_cost_bytes.unwrap_or(1 << 20),
                 min_live_file_change_bytes: 64,
                 min_changes_per_checkpoint: 2,
                 max_run_buffer_bytes: 1 << 20,

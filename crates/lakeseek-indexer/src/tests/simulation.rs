@@ -321,8 +321,8 @@ async fn simulate_seed(seed: u64) -> u64 {
         let index = &mut table.config.indexes[0];
         (index.included_columns, index.max_included_percent) = (vec!["time".into()], 1_000.0);
     }
-    // All steps of these seeds are stored, and overlap with the next one.
-    table.config.min_durable_cost_bytes = (seed / 12 % 2 == 1).then_some(0);
+    // All steps of these seeds overlap with the next one.
+    table.config.min_overlapping_cost_bytes = (seed / 12 % 2 == 1).then_some(0);
     let world = table.world.clone();
     let mut simulation = Simulation {
         world: world.clone(),

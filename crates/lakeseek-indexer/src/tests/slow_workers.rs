@@ -108,8 +108,7 @@ async fn simulate_overlapping_steps(seed: u64) -> u64 {
         let index = &mut table.config.indexes[0];
         (index.included_columns, index.max_included_percent) = (vec!["time".into()], 1_000.0);
     }
-    // A step of one file is small, and one of several is stored and gets its own version.
-    table.config.min_durable_cost_bytes = Some(512 << 10);
+    table.config.min_overlapping_cost_bytes = Some(0);
     let (world, auditor) = (table.world.clone(), Mutex::<Auditor>::default());
     table.append_files(1, 0..KEY_COUNT).await;
     auditor.lock().commits.push(table.model.clone());

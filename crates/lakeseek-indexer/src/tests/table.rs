@@ -75,7 +75,7 @@ pub struct TestConfig {
     pub indexes: Vec<IndexConfig>,
     pub reindexed_bytes_per_slot: Option<u64>,
     pub purge_deadline: Option<Duration>,
-    pub min_durable_cost_bytes: Option<u64>,
+    pub min_overlapping_cost_bytes: Option<u64>,
 }
 
 impl TestConfig {

@@ -22,6 +22,7 @@ use crate::leader::table_poll::TablePoll;
 use crate::status::get_unix_time_ms;
 use crate::step::StepPlan;
 use crate::step::early_batches::EarlyBatches;
+use crate::tasks::batch::estimate_cost_bytes;
 use crate::tasks::schedule::Urgency;
 
 #[derive(Default)]
@@ -43,6 +44,10 @@ pub(super) struct NextStep {
     pub batches: EarlyBatches,
     /// The version that publishes the preceding step.
     parent: Version,
+}
+
+pub(super) fn is_large(writer: &IndexWriter, plan: &StepPlan) -> bool {
+    estimate_cost_bytes(&plan.tasks) >= writer.context.thresholds.min_overlapping_cost_bytes
 }
 
 impl Build {
@@ -165,6 +170,8 @@ impl Build {
             && self.can_follow_plan(writer, forecast, latest_poll);
         if forecast.snapshot == latest_poll.get_snapshot() {
             step.poll = latest_poll.clone();
+        } else if !is_large(writer, forecast) {
+            return None;
         }
         is_next.then_some(step)
     }

@@ -290,7 +290,8 @@ impl Build {
             self.purge_schedule.record_indexed_files();
         }
         // A small step is short unless it stalls, and the next one then includes the later commits.
-        let min_tail_duration = TASK_WAIT_TIMEOUT * u32::from(!plan.is_durable);
+        let is_large = lookahead::is_large(writer, plan);
+        let min_tail_duration = TASK_WAIT_TIMEOUT * u32::from(!is_large);
         let Ok(joined) = joined else {
             if step.measure_tail() >= Some(min_tail_duration) {
                 Box::pin(self.advance_lookahead(writer, poll, plan, DIFF_WAIT_TIMEOUT)).await?;
@@ -301,7 +302,7 @@ impl Build {
         let result = joined?;
         match &result {
             Err(_) => self.record_failure(writer, poll, plan).await?,
-            Ok(output) if plan.is_durable && output.failures.is_empty() => {
+            Ok(output) if is_large && output.failures.is_empty() => {
                 Box::pin(self.advance_lookahead(writer, poll, plan, TASK_WAIT_TIMEOUT)).await?
             }
             Ok(_) => {}

@@ -25,11 +25,11 @@ impl Build {
     pub(super) async fn plan_step(
         &mut self,
         writer: &mut IndexWriter,
-        latest_poll: &TablePoll,
+        poll: &TablePoll,
         next_step: Option<Box<NextStep>>,
     ) -> Result<()> {
         let (early_poll, early_batches) = next_step.map(|it| (it.poll, it.batches)).unzip();
-        let poll = early_poll.as_ref().unwrap_or(latest_poll);
+        let poll = early_poll.as_ref().unwrap_or(poll);
         let forecast = early_batches.as_ref().map(|batches| &batches.forecast);
         let served = writer.served.clone();
         let served = served.filter(|served| served.table_uuid == self.state.table_uuid);
@@ -119,8 +119,6 @@ impl Build {
         if let Some(batches) = early_batches {
             batches.attach_to(&mut plan, writer.dispatcher.count_slots());
         }
-        // A version of its own would delay the later commits by more than a small step takes.
-        plan.is_complete &= plan.is_durable || plan.snapshot == latest_poll.get_snapshot();
         if plan.is_complete {
             (self
                 .value_estimate
