@@ -18,6 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::Build;
 use crate::error::Result;
 use crate::leader::publication::IndexWriter;
+use crate::leader::reindexing::has_earlier_indexer;
 use crate::leader::table_poll::TablePoll;
 use crate::status::get_unix_time_ms;
 use crate::step::StepPlan;
@@ -114,9 +115,12 @@ impl Build {
             next_file_id: writer.get_next_file_id(),
             max_new_file_count: writer.context.thresholds.max_step_file_count,
         };
+        let retries = Retries {
+            groups_deletes: !has_earlier_indexer(writer),
+            ..Retries::default()
+        };
         let task = tokio::spawn(async move {
             tracker.apply(&TrackerChange::decode(&tracker_change)?)?;
-            let retries = Retries::default();
             let diff = tracker.diff_with_retries(&reader, &table, options, None, &retries);
             let change = diff.await?;
             Ok((tracker, change))
