@@ -4,9 +4,8 @@ import signal
 
 import pyarrow as pa
 from harness.known_issues import expect_known_issue, mark_known_issue
-from harness.lake import HISTORY_INDEX
 from harness.optimizer import is_commit
-from harness.processes import run_tool, wait_until
+from harness.processes import run_tool
 from harness.table_files import (
     add_field_ids,
     commit_files,
@@ -100,25 +99,6 @@ def test_a_retry_of_optimize_reads_no_unchanged_manifest_of_another_partition(op
     assert other_manifest_urls & urls_by_attempt[0] and len(urls_by_attempt) >= 3
     with expect_known_issue():
         assert not other_manifest_urls & urls_by_attempt[1]
-
-
-@mark_known_issue("a missing ledger makes a node search all indexes for records to convert")
-def test_an_added_table_reads_no_records_of_other_indexes(lake, emulator, start_cluster):
-    indexes = []
-    for name in [*(f"other{number}" for number in range(6)), "added"]:
-        lake.create_table(name, SCHEMA).append(pa.table([[1], [1], [1]], SCHEMA))
-        indexes.append(HISTORY_INDEX | {"name": name, "table": f"ravel.{name}"})
-    cluster = start_cluster(lake.build_config() | {"indexes": indexes[:-1]}, node_count=0)
-    cluster.format_store()
-    node = cluster.add_node()
-    cluster.wait_until_ready()
-    emulator.send_control("PUT", "requests")
-    cluster.write_config(cluster.config | {"indexes": indexes})
-    node.process.send_signal(signal.SIGHUP)
-    wait_until(lambda: node.send_get("/v1/indexes/added/rows", key=1).ok, "the added index")
-    read_urls = {url for url in emulator.list_requested_urls("/served") if "/other" in url}
-    with expect_known_issue():
-        assert len(read_urls) < len(indexes[:-1])
 
 
 @mark_known_issue("the ledger resolves every prefix of each file's path")

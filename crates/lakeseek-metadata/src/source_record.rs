@@ -312,11 +312,12 @@ impl SourceRecord {
 
     /// Returns whether `other` has an address that this record has or had.
     pub(crate) fn is_related(&self, other: &Self) -> bool {
-        let retired = self.retired_addresses.iter().map(|(address, _)| address);
-        self.addresses
-            .iter()
-            .chain(retired)
-            .any(|address| other.addresses.contains(address))
+        (other.addresses.iter()).any(|address| self.has_had_address(address))
+    }
+
+    pub fn has_had_address(&self, address: &SourceAddress) -> bool {
+        let mut retired = self.retired_addresses.iter();
+        self.addresses.contains(address) || retired.any(|(other, _)| other == address)
     }
 
     /// Fails unless a node with the settings `own` could lead, given that it finds a table with

@@ -31,6 +31,9 @@ const EXISTING_INDEX_TIMEOUT: Duration = Duration::from_secs(2);
 const HEAD_TIMEOUT: Duration = Duration::from_secs(5);
 /// Of the indexes without a version, each of which can take `CHECK_TIMEOUT`.
 const CHECK_CONCURRENCY: usize = 8;
+/// For all of those together, because the node does not listen meanwhile. The indexer reports the
+/// failures of the remaining ones.
+const NEW_INDEXES_TIMEOUT: Duration = CHECK_TIMEOUT.saturating_mul(2);
 
 pub async fn build_table_check(
     config: &Config,
@@ -170,6 +173,7 @@ async fn run_table_checks(
 ) -> anyhow::Result<Failures> {
     let (mut failures, mut new_checks) = (Failures::new(), Vec::new());
     let mut existing_checks = FuturesUnordered::new();
+    let common_deadline = Instant::now() + NEW_INDEXES_TIMEOUT;
     for plan in plans {
         match build_table_check(config, plan.index, storage, Some(data_directory)).await {
             Err(error) => failures.push((plan.index.name.clone(), error)),
@@ -178,7 +182,11 @@ async fn run_table_checks(
                     allows_column_change: plan.allows_column_change,
                     ..check
                 };
-                let result = timeout(CHECK_TIMEOUT, check.run()).await;
+                let deadline = match (Instant::now() + CHECK_TIMEOUT, plan.must_pass) {
+                    (deadline, true) => deadline,
+                    (deadline, false) => deadline.min(common_deadline),
+                };
+                let result = timeout_at(deadline, check.run()).await;
                 (check.index.name, result.ok(), plan.must_pass)
             }),
             Ok(check) => existing_checks.push(background.spawn(check_existing_index(check))),

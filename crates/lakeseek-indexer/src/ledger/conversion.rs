@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use lakeseek_cluster::read_head;
 use lakeseek_ledger::{Cursor, ServedState, StateHistory};
 use lakeseek_metadata::{
@@ -16,6 +17,7 @@ use lakeseek_source::{FileTracker, Snapshot, SnapshotPosition, TableState};
 use lakeseek_types::Version;
 
 use super::attachment::find_return_to_cursor;
+use super::identity::READ_CONCURRENCY;
 use super::root::{HoldCause, LedgerRoot, get_commit_order};
 use super::served_records::{
     HoldFence, RemovedPathRun, ServedRecord, ServedRecords, TableRef, delete_served_files,
@@ -272,20 +274,27 @@ impl IndexLedger {
 
     /// Lists the earlier indexes of this one's address that hold for rollbacks, configured or not.
     async fn list_other_indexes(&self) -> Result<Vec<EarlierIndex>> {
-        let (storage, mut others) = (&self.storage, Vec::new());
         let indexes_url = build_indexes_url(&self.index_store);
-        for name in storage.list_subdirectories(&indexes_url).await? {
-            if name != self.config.name
-                && let Some(other) = self.read_earlier_index(&name).await?
-                && other.records.follows_rollbacks != Some(true)
-            {
-                let source = SourceRecord::read(storage, &self.index_store, &name, None).await?;
-                let has_address = other.records.address.as_ref() == Some(&self.address)
-                    || source.is_some_and(|source| source.check_address(&self.address).is_ok());
-                others.extend(has_address.then_some(other));
-            }
+        let mut names = self.storage.list_subdirectories(&indexes_url).await?;
+        names.retain(|name| *name != self.config.name);
+        stream::iter(names)
+            .map(|name| self.read_other_index(name))
+            .buffered(READ_CONCURRENCY)
+            .try_filter_map(|index| std::future::ready(Ok(index)))
+            .try_collect()
+            .await
+    }
+
+    async fn read_other_index(&self, name: String) -> Result<Option<EarlierIndex>> {
+        let source = SourceRecord::read(&self.storage, &self.index_store, &name, None).await?;
+        if (source.as_ref()).is_some_and(|source| !source.has_had_address(&self.address)) {
+            return Ok(None);
         }
-        Ok(others)
+        let is_accepted = source.is_some_and(|source| source.check_address(&self.address).is_ok());
+        Ok(self.read_earlier_index(&name).await?.filter(|other| {
+            other.records.follows_rollbacks != Some(true)
+                && (is_accepted || other.records.address.as_ref() == Some(&self.address))
+        }))
     }
 
     /// Returns the snapshots up to which `index` has checked the commits.

@@ -16,7 +16,7 @@ use super::store::{LedgerState, build_ledgers_url};
 use super::{IndexLedger, LedgerLink};
 use crate::error::Result;
 
-const READ_CONCURRENCY: usize = 64;
+pub(super) const READ_CONCURRENCY: usize = 64;
 
 /// The intact roots of an index store.
 pub(super) type LedgerRoots = BTreeMap<LedgerId, LedgerRoot>;
