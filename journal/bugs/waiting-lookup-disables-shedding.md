@@ -8,8 +8,10 @@
 
 **Fix.** A client holds a backlog only if its connections are all stalled, and then sends it on those. So for 5 s, as many waiters as were stalled at once do not count toward the start of shedding. Stalls that follow each other do not add up, and a shedding that has started goes on.
 
+The script then passed, but the second table's median was still 1.2 s. A resumed lookup got only spare capacity until its last 2 s, even beside another index's overload. It now goes first if its index has less work in progress than those that wait.
+
 Exempting only the stalled index, as the finder suggested, would be wrong: its lookups fill connections that all indexes share.
 
-**Tests.** `a_stall_exempts_no_more_waiters_than_were_stalled_at_once`, `the_backlog_of_a_stall_is_not_shed_until_its_timeouts_have_passed`.
+**Tests.** `a_late_lookup_overtakes_the_backlog_of_a_busier_index`, `a_stall_exempts_no_more_waiters_than_were_stalled_at_once`, `the_backlog_of_a_stall_is_not_shed_until_its_timeouts_have_passed`.
 
 **Cost.** None for a lookup that does not wait.

@@ -67,8 +67,8 @@ struct State {
     pressure: Pressure,
     is_saturated: bool,
     waiters: FairQueue<oneshot::Sender<Permit>>,
-    /// Lookups that are late already, by deadline. They get only spare capacity until
-    /// `URGENT_REMAINING_TIME`, and are never shed.
+    /// Lookups that are late already, by deadline. Until `URGENT_REMAINING_TIME`, they get only what new
+    /// lookups leave of their index's share. They are never shed.
     late_waiters: VecDeque<(Instant, Flow, oneshot::Sender<Permit>)>,
     /// When `waiters` was last empty.
     drained_at: Instant,
@@ -350,8 +350,10 @@ impl State {
 
     fn pop_waiter(&mut self, now: Instant) -> Option<(Flow, oneshot::Sender<Permit>)> {
         let is_overdue = |arrival| now - arrival > MAX_BACKLOG_WAIT;
-        let is_urgent = (self.late_waiters.front())
-            .is_some_and(|(deadline, ..)| *deadline - now < URGENT_REMAINING_TIME);
+        let is_urgent = (self.late_waiters.front()).is_some_and(|(deadline, flow, _)| {
+            *deadline - now < URGENT_REMAINING_TIME
+                || self.waiters.is_below_share(*flow, &self.short_costs)
+        });
         if !is_urgent && let Some(waiter) = self.waiters.pop_waiter(&self.short_costs, is_overdue) {
             return Some(waiter);
         }
@@ -689,6 +691,21 @@ mod tests {
             drop(permit);
             permit = lookup.now_or_never().unwrap().unwrap();
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_late_lookup_overtakes_the_backlog_of_a_busier_index() {
+        let (admission, _first) = fill_node().await;
+        admission.apply_limit(2 * LIMIT, Pressure::None);
+        let (now, deadline) = (Instant::now(), Instant::now() + Duration::from_secs(5));
+        let second = admission.admit_lookup(Flow::default(), deadline).await;
+        let _backlog = start_lookups(&admission, 10).await;
+        let mut late_lookup = admission
+            .admit_late_lookup(Flow::new(1, 0), now, deadline)
+            .boxed();
+        assert!((&mut late_lookup).now_or_never().is_none());
+        drop(second);
+        assert!(late_lookup.now_or_never().is_some());
     }
 
     #[tokio::test(start_paused = true)]

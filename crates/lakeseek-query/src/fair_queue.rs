@@ -95,6 +95,12 @@ impl<T> FairQueue<T> {
         self.queues.values().map(|waiters| waiters[0].0).min()
     }
 
+    /// Returns whether the index of `flow` has less work in progress than the index of every waiter.
+    pub fn is_below_share(&self, flow: Flow, costs: &FlowCosts) -> bool {
+        let (index_cost, _) = costs.get_costs(flow);
+        (self.queues.keys()).all(|other| index_cost < costs.get_costs(*other).0)
+    }
+
     pub fn push_waiter(&mut self, flow: Flow, now: Instant, waiter: T) {
         let waiters = self.queues.entry(flow).or_default();
         waiters.push_back((now, waiter));
