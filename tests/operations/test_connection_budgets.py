@@ -53,22 +53,22 @@ def test_segments_beyond_their_share_of_descriptors_are_served(local_lake, start
 def test_a_batch_of_a_hundred_reads_shares_no_connection_with_single_lookups(
     lake, emulator, start_cluster
 ):
-    keys = list(range(100))
-    create_table(lake, *([key] for key in keys))
-    [node] = start_cluster(lake.build_config() | {"cache_size": "0B"}).nodes
-
-    def list_connections(path, **body):
-        emulator.send_control("PUT", "requests")
-        body["timeout_ms"] = 60_000
-        wait_until(lambda: node.send_request("POST", path, json=body).ok, "an answer")
-        log = emulator.send_control("GET", "requests")
-        reads = [item for item in log if item["range"] != {"start": 0, "end": 1}]
-        return {item["connection_id"] for item in reads if item["path"].endswith(".parquet")}
+    batch_keys, single_key = list(range(100)), 100
+    create_table(lake, *([key] for key in [*batch_keys, single_key]))
+    config = lake.build_config() | {"cache_size": "0B", "latency_target": "1s"}
+    [node] = start_cluster(config).nodes
+    single_url = node.get_rows(single_key, explain="true")["explain"]["reads"][0]["path"]
+    emulator.send_control("PUT", "requests")
+    # A pool closes idle connections, so one round could miss the sharing.
+    for _ in range(5):
+        body = {"keys": batch_keys, "timeout_ms": 60_000}
+        assert node.send_request("POST", f"{ROWS_PATH}:batch", json=body).ok
+        node.get_rows(single_key)
 
     single_connections, batch_connections = set(), set()
-    # A pool closes idle connections, so one round could miss the sharing.
-    for key in range(5):
-        batch_connections |= list_connections(f"{ROWS_PATH}:batch", keys=keys)
-        single_connections |= list_connections(ROWS_PATH, key=key)
+    for read in emulator.send_control("GET", "requests"):
+        if read["path"].endswith(".parquet") and read["range"] != {"start": 0, "end": 1}:
+            is_single = single_url.endswith(read["path"])
+            (single_connections if is_single else batch_connections).add(read["connection_id"])
     assert single_connections and batch_connections
     assert not single_connections & batch_connections
