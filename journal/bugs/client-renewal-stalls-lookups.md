@@ -18,3 +18,12 @@ My first guess was the new budget for transfers, and my second that the connecti
 **Test.** None, because it would assert a speed.
 
 **Cost.** Requests of that client wait while it is built. The CPU time remains.
+
+**Measured afterwards**, in six alternating runs of `841d72e4` and `efc67813`. No difference exceeds the spread, and no answer was wrong.
+
+| | 0.4.0 | With the fix |
+|---|---|---|
+| CPU time of a lookup, `main` | 466 us | 461 us |
+| p99, `main` | 57.05 ms | 57.05 ms |
+| p99.9, `main` without TLS | 63.4 ms | 63.7 ms |
+| p99.9, `long-history` | 66.6 ms | 65.8 ms |

@@ -106,7 +106,8 @@ def test_a_hold_outlasts_its_evidence(scenario):
     assert scenario.list_restored_keys() == [ERASED_KEY]
     with scenario.stop_nodes():
         erase_history(scenario.table)
-    scenario.assert_held()
+    # The first dry run's snapshot has expired, so the acceptance needs another.
+    scenario.assert_held(keys=[])
 
 
 def test_a_hold_ends_when_the_table_returns_to_the_served_snapshot(scenario):
