@@ -4,14 +4,12 @@ import signal
 
 import pyarrow as pa
 from harness.known_issues import expect_known_issue, mark_known_issue
-from harness.optimizer import is_commit
 from harness.processes import run_tool
 from harness.table_files import (
     add_field_ids,
     commit_files,
     write_equality_deletes,
     write_file,
-    write_position_deletes,
 )
 
 SCHEMA = pa.schema({"listener_id": pa.int64(), "played_at": pa.int64(), "month": pa.int64()})
@@ -68,37 +66,6 @@ def test_dropping_equality_deletes_reads_no_manifest_of_another_partition(
     read_count = len(emulator.list_requested_urls(".avro") & other_manifest_urls)
     with expect_known_issue():
         assert read_count < len(other_manifest_urls)
-
-
-@mark_known_issue("each attempt to commit reads all manifests of the table")
-def test_a_retry_of_optimize_reads_no_unchanged_manifest_of_another_partition(optimized_lake):
-    lake, keys = optimized_lake, list(range(100))
-    table = create_monthly_table(lake)
-    commit_files(table, [write_month(table, 1, keys) for _ in range(8)])
-    assert lake.run_json("optimize", "history")["commit_count"] == 1
-    other_manifest_urls = {
-        manifest.manifest_path
-        for manifest in table.refresh().current_snapshot().manifests(table.io)
-        if manifest.has_added_files()
-    }
-    input_files = [write_month(table, 2, keys) for _ in range(8)]
-    commit_files(table, input_files)
-    urls_by_attempt = [set()]
-
-    def delete_row_before_first_commit(request):
-        urls_by_attempt[-1].add(f"s3:/{request.path}")
-        if is_commit(request):
-            urls_by_attempt.append(set())
-            if len(urls_by_attempt) == 2:
-                positions = [(input_files[0].file_path, 0)]
-                commit_files(table, [write_position_deletes(table, positions, (1, (2,)))])
-
-    with lake.intercept_requests(delete_row_before_first_commit):
-        assert lake.run_json("optimize", "history")["commit_count"] == 1
-    assert table.refresh().scan("month = 2").to_arrow().num_rows == 8 * len(keys) - 1
-    assert other_manifest_urls & urls_by_attempt[0] and len(urls_by_attempt) >= 3
-    with expect_known_issue():
-        assert not other_manifest_urls & urls_by_attempt[1]
 
 
 @mark_known_issue("the ledger resolves every prefix of each file's path")

@@ -1,12 +1,11 @@
 """What `accept-rollback` prints, and what an acceptance covers."""
 
-import contextlib
 import json
+from datetime import UTC, datetime
 
 import pyarrow as pa
 import pytest
 from harness.cluster import wait_until_blocked
-from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import generate_history
 from harness.processes import run_command, wait_until
 from harness.rollbacks import (
@@ -81,30 +80,59 @@ def test_a_dry_run_omits_the_keys_that_a_rewrite_had_only_moved(scenario):
     assert scenario.list_restored_keys() == [3, 5]
 
 
-TWO_COMMITS = pytest.param(
-    "two_commits", marks=mark_known_issue("it looks like a delete and an append")
-)
-
-
-@pytest.mark.parametrize("mode", ["merge_on_read", "copy_on_write", TWO_COMMITS])
-def test_a_dry_run_follows_restored_rows_to_another_key(mode, scenario):
-    table, positions, rows = scenario.table, scenario.list_positions(), generate_history(1)
-    first_id = scenario.erase_by_rewrite()
+def restore_erased_rows(scenario):
+    """Returns the rows of the table, and the positions of the restored ones."""
+    positions, first_id = scenario.list_positions(), scenario.erase_by_rewrite()
     scenario.start()
-    roll_back_table(table, first_id)
-    moved = {"listener_id": 30, "ms_played": 0}
-    updated = [row | moved if row["listener_id"] == ERASED_KEY else row for row in rows.to_pylist()]
-    updated = pa.Table.from_pylist(updated, rows.schema)
+    roll_back_table(scenario.table, first_id)
+    return generate_history(1), positions
+
+
+def update_rows(rows, changes_by_key):
+    updated = [row | changes_by_key.get(row["listener_id"], {}) for row in rows.to_pylist()]
+    return pa.Table.from_pylist(updated, rows.schema)
+
+
+@pytest.mark.parametrize(
+    "mode", ["merge_on_read", "copy_on_write", "equality", "delete_first", "append_first"]
+)
+def test_a_dry_run_follows_restored_rows_to_another_key(mode, scenario):
+    table, (rows, positions) = scenario.table, restore_erased_rows(scenario)
+    changes = {"listener_id": 30, "ms_played": 0}
+    if not mode.endswith("_first"):
+        # One commit is followed although it keeps no value.
+        changes |= {"played_at": datetime(2018, 1, 1, tzinfo=UTC), "track_id": "other"}
+    updated = update_rows(rows, {ERASED_KEY: changes})
     if mode == "copy_on_write":
         compact_table(table, updated)
     else:
         file = write_file(table, add_field_ids(table, updated.take([it for _, it in positions])))
         delete_file = write_position_deletes(table, positions)
-        for files in [[delete_file], [file]] if mode == "two_commits" else [[delete_file, file]]:
+        if mode == "equality":
+            delete_file = write_equality_deletes(table, [{"listener_id": ERASED_KEY}])
+        commits = {"delete_first": [[delete_file], [file]], "append_first": [[file], [delete_file]]}
+        for files in commits.get(mode, [[delete_file, file]]):
             commit_files(table, files)
-    keys = scenario.list_restored_keys()
-    with expect_known_issue() if mode == "two_commits" else contextlib.nullcontext():
-        assert keys == [30]
+    assert scenario.list_restored_keys() == [30]
+
+
+@pytest.mark.parametrize("last_key", [ERASED_KEY, 30], ids=["swap", "chain"])
+def test_a_dry_run_follows_restored_rows_to_a_key_that_loses_as_many(last_key, scenario):
+    rows, positions = restore_erased_rows(scenario)
+    other_indexes = [it for it, key in enumerate(rows["listener_id"].to_pylist()) if key == 5]
+    updated = rows.to_pylist()
+    updated[positions[0][1]]["listener_id"] = 5
+    updated[other_indexes[0]]["listener_id"] = last_key
+    compact_table(scenario.table, pa.Table.from_pylist(updated, rows.schema))
+    assert set(scenario.list_restored_keys()) == {ERASED_KEY, 5, last_key}
+
+
+def test_a_dry_run_lists_no_unrelated_row_after_a_repeated_delete(scenario):
+    rows, positions = restore_erased_rows(scenario)
+    commit_files(scenario.table, [write_position_deletes(scenario.table, positions)])
+    changes = {"played_at": datetime(2018, 1, 1, tzinfo=UTC), "track_id": "other", "ms_played": -1}
+    scenario.table.append(update_rows(rows, dict.fromkeys(range(20), changes | {"listener_id": 5})))
+    assert scenario.list_restored_keys() == []
 
 
 @pytest.mark.parametrize("order", ["delete_first", "append_first"])

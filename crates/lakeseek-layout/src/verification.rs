@@ -11,7 +11,7 @@ use arrow::datatypes::DataType;
 use arrow::row::{RowConverter, SortField};
 use futures::TryStreamExt;
 use iceberg::metadata_columns::row_id_field;
-use lakeseek_source::{DataFile, FileScan, Partition, TableReader, TableSchema, TableState};
+use lakeseek_source::{DataFile, ListedScan, Partition, TableReader, TableSchema, TableState};
 use tokio::task::JoinSet;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -101,7 +101,7 @@ fn hash_values(values: &ArrayRef) -> Result<Vec<u64>> {
 }
 
 pub(crate) struct DigestInput {
-    pub scan: FileScan,
+    pub scan: ListedScan,
     pub row_group_bytes: u64,
     /// Set if the file's rows inherit their lineage.
     pub first_row_id: Option<i64>,
@@ -155,7 +155,7 @@ impl Verifier {
     }
 
     async fn digest_file(&self, input: &DigestInput) -> Result<RowDigest> {
-        let scan = &input.scan;
+        let scan = &self.reader.prepare_scan(&self.schema, &input.scan).await?;
         let mut inherited_row_ids = None;
         if let Some(first_row_id) = input.first_row_id
             && self.schema.find_by_id(row_id_field().id).is_some()
@@ -198,10 +198,9 @@ impl Verifier {
                 sequence_number: 0,
                 partition_values: Partition::default().encode(),
             };
-            let deletes = Vec::new();
             // Clustered files have small row groups.
             DigestInput {
-                scan: FileScan { file, deletes },
+                scan: file.into(),
                 row_group_bytes: 0,
                 first_row_id: None,
             }

@@ -25,8 +25,10 @@ mod prefetch;
 mod relocation;
 mod removal_record;
 mod replay;
+mod restored_keys;
 mod restored_rows;
 mod reverted_updates;
+mod row_comparison;
 mod row_search;
 mod state_history;
 

@@ -3,24 +3,21 @@
 //! Any commit can copy a restored row, even an append. So a key is listed if one of the changes since
 //! the cursor has restored a row of it, and the head has a row of it that the cursor lacks. A restored
 //! file also has rows that a rewrite had only moved. They are cancelled against the rows of the files
-//! that it replaces. A later commit that takes rows from such a key may have moved them to each key that
-//! it gives rows.
+//! that it replaces. `restored_keys` reads the rows.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 
-use futures::TryStreamExt;
-use lakeseek_source::reader::RowSelection;
-use lakeseek_source::{DataFile, FileScan, SnapshotPosition, TableError, TableReader, TableSchema};
-use lakeseek_types::{Key, KeyColumns, KeySpec, RowDigest};
+use lakeseek_source::{DeleteGroups, FileScan, ListedScan, SnapshotPosition, TableError};
 use roaring::RoaringTreemap;
 
 use crate::check::find_restorations;
 use crate::commit::{FileChange, read_data_files, read_deletes};
 use crate::copied_rows::{CopyEvidence, find_copied_rows};
-use crate::equality::has_equality_scope;
+use crate::equality::is_equality;
 use crate::files::{FileEntry, FileSet, select_applied};
 use crate::history::{SnapshotFiles, TableHistory, catch_unreadable};
 use crate::plan::{Base, load_history_since, plan_commits};
+use crate::row_comparison::FileRows;
 use crate::{Head, Ledger};
 
 /// The rows that may return with an acceptance.
@@ -31,13 +28,16 @@ pub struct RestoredRows {
     /// The rows that each change since the cursor may have restored. `None` if they are unknown.
     pub restorations: Option<Vec<RowDifference>>,
     /// The commits since the first restoration that both remove and add rows, in order.
-    updates: Vec<ChangedFiles>,
+    pub(crate) updates: Vec<ChangedFiles>,
 }
 
 /// The data files in which a commit changes rows.
-struct ChangedFiles {
-    before: Vec<FileScan>,
-    after: Vec<FileScan>,
+#[derive(Default)]
+pub(crate) struct ChangedFiles {
+    pub removed: Vec<FileRows>,
+    pub added: Vec<FileRows>,
+    /// Files that remain, each with only the deletes that the commit adds.
+    pub new_deletes: Vec<FileScan>,
 }
 
 /// A state of the table, and what the change to it does.
@@ -47,15 +47,17 @@ struct ReplayedState {
     restored: Option<RowDifference>,
     /// Present if it follows a restoration, and may update rows.
     update: Option<ChangedFiles>,
+    /// The files to which it has restored or moved rows that may be restored ones.
+    traced_files: Vec<FileEntry>,
 }
 
 /// Rows that a snapshot has, and an earlier one lacks.
 #[derive(Default)]
 pub struct RowDifference {
     /// Each has the positions of those rows, unless any of its live rows may be one.
-    pub files: Vec<(FileScan, Option<RoaringTreemap>)>,
+    pub files: Vec<FileRows>,
     /// The files that only the earlier snapshot has, if it is readable.
-    replaced_files: Vec<FileScan>,
+    pub(crate) replaced_files: Vec<FileRows>,
 }
 
 impl Ledger {
@@ -86,7 +88,7 @@ impl Ledger {
         };
         Ok(RestoredRows {
             new_rows: ledger
-                .force_cursor(table, position, false, false)
+                .force_cursor(table, position, false, None)
                 .await?
                 .restored
                 .unwrap_or_default(),
@@ -145,12 +147,18 @@ impl Ledger {
         states.extend(head.snapshot.map(|position| (position, false)));
         let (mut restorations, mut is_previous_readable) = (Vec::<ReplayedState>::new(), true);
         let cursor = self.header.cursor.snapshot;
+        let mut traced_files = HashSet::new();
         for (position, has_parent) in states {
             let is_child = has_parent && is_previous_readable;
             let lists_update = restorations.iter().any(|it| it.restored.is_some());
             let state = catch_unreadable(
-                self.force_cursor(table, position, is_child, lists_update)
-                    .await,
+                self.force_cursor(
+                    table,
+                    position,
+                    is_child,
+                    lists_update.then_some(&traced_files),
+                )
+                .await,
             )?;
             is_previous_readable = state.is_ok();
             if let Ok(state) = state {
@@ -161,6 +169,7 @@ impl Ledger {
                     let kept_count = kept_count.or((Some(position) == cursor).then_some(0));
                     restorations.truncate(kept_count.unwrap_or(usize::MAX));
                 }
+                traced_files.extend(&state.traced_files);
                 restorations.push(state);
             }
             self.take_change();
@@ -169,13 +178,14 @@ impl Ledger {
     }
 
     /// Makes `position` the cursor, and returns that state. Its restored rows include those of
-    /// all new files, unless `is_child` and the commit has copied no deleted row.
+    /// all new files, unless `is_child` and the commit has copied no deleted row. `traced_files` are
+    /// those of the earlier states, if one of them has restored rows.
     async fn force_cursor(
         &mut self,
         table: &dyn TableHistory,
         position: SnapshotPosition,
         is_child: bool,
-        lists_update: bool,
+        traced_files: Option<&HashSet<FileEntry>>,
     ) -> Result<ReplayedState, TableError> {
         let snapshot = table.open_snapshot(position.snapshot_id).await?;
         let change = FileChange::load_with_evidence(self, table, &*snapshot).await?;
@@ -205,7 +215,8 @@ impl Ledger {
                     let snapshot = table.open_snapshot(cursor.snapshot_id).await?;
                     list_scans(&*snapshot, &self.files, &replaced).await
                 };
-                rows.replaced_files = catch_unreadable(list.await)?.unwrap_or_default();
+                let scans = catch_unreadable(list.await)?.unwrap_or_default();
+                rows.replaced_files = Vec::from_iter(scans.into_iter().map(|scan| (scan, None)));
             }
             let (mut files, entries) = (self.files.clone(), restored.keys().copied().collect());
             files.apply(&change.update);
@@ -214,13 +225,22 @@ impl Ledger {
                 rows.files.push((scan, positions));
             }
         }
-        let mut update = None;
-        if is_child && lists_update {
-            let list = self.list_updated_files(table, &*snapshot, &change, position.snapshot_id);
+        let (mut update, mut new_traced_files) = (None, Vec::from_iter(restored.into_keys()));
+        if is_child && let Some(traced_files) = traced_files {
+            let mut entries = self.find_changed_files(&change);
+            if !entries.is_disjoint(traced_files) {
+                new_traced_files.extend(change.added_files.iter().map(|file| file.entry));
+            }
+            // An equality delete applies to every older file, of which only these matter.
+            if change.added_deletes.iter().any(|it| is_equality(it)) {
+                entries.extend(traced_files);
+            }
+            let id = position.snapshot_id;
+            let list = self.list_updated_files(table, &*snapshot, &change, id, entries);
             match catch_unreadable(list.await)? {
                 Ok(files) => update = files,
                 // Each new row then counts as restored.
-                Err(_) => return Box::pin(self.force_cursor(table, position, false, false)).await,
+                Err(_) => return Box::pin(self.force_cursor(table, position, false, None)).await,
             }
         }
         let mut header = self.header.clone();
@@ -230,31 +250,35 @@ impl Ledger {
             snapshot_id: position.snapshot_id,
             restored: (!rows.files.is_empty()).then_some(rows),
             update,
+            traced_files: new_traced_files,
         })
     }
 
-    /// Returns `None` unless `change`, which leads to the cursor's child `snapshot`, can update a row.
+    /// Returns the files of the cursor that `change` removes, or from which it deletes by position.
+    fn find_changed_files(&self, change: &FileChange) -> HashSet<FileEntry> {
+        let targets = (change.added_deletes.iter()).flat_map(|it| it.iter_target_hashes());
+        let targets = self.files.find_files(&targets.collect()).into_values();
+        HashSet::from_iter(
+            targets
+                .flatten()
+                .chain(change.removed_files.iter().copied()),
+        )
+    }
+
+    /// Returns `None` unless `change`, which leads to the cursor's child `snapshot`, can update a row
+    /// of the files `entries`.
     async fn list_updated_files(
         &self,
         table: &dyn TableHistory,
         snapshot: &dyn SnapshotFiles,
         change: &FileChange,
         snapshot_id: i64,
+        mut entries: HashSet<FileEntry>,
     ) -> Result<Option<ChangedFiles>, TableError> {
         let cursor = self.header.cursor.snapshot;
         let Some(cursor) = cursor.filter(|_| !change.added_files.is_empty()) else {
             return Ok(None);
         };
-        let targets = change
-            .added_deletes
-            .iter()
-            .flat_map(|it| it.iter_target_hashes());
-        let targets = self
-            .files
-            .find_files(&targets.collect())
-            .into_values()
-            .flatten();
-        let mut entries = HashSet::from_iter(targets.chain(change.removed_files.iter().copied()));
         if entries.is_empty() || table.is_rewrite(snapshot_id).await? {
             return Ok(None);
         }
@@ -263,8 +287,24 @@ impl Ledger {
         let mut files = self.files.clone();
         files.apply(&change.update);
         entries.extend(change.added_files.iter().map(|it| it.entry));
-        let after = list_scans(snapshot, &files, &entries).await?;
-        Ok(Some(ChangedFiles { before, after }))
+        let mut after = HashMap::<_, Vec<_>>::new();
+        for scan in list_scans(snapshot, &files, &entries).await? {
+            after.entry(scan.file.clone()).or_default().push(scan);
+        }
+        let mut changed = ChangedFiles::default();
+        for earlier in before {
+            let later = after.get_mut(&earlier.file).and_then(Vec::pop);
+            match later.as_ref().and_then(|it| it.subtract_deletes(&earlier)) {
+                Some(added) if added.deletes.is_empty() => {}
+                Some(added) => changed.new_deletes.push(added),
+                None => {
+                    changed.removed.push((earlier, None));
+                    changed.added.extend(later.map(|scan| (scan, None)));
+                }
+            }
+        }
+        (changed.added).extend(after.into_values().flatten().map(|scan| (scan, None)));
+        Ok(Some(changed))
     }
 }
 
@@ -273,165 +313,38 @@ async fn list_scans(
     snapshot: &dyn SnapshotFiles,
     files: &FileSet,
     entries: &HashSet<FileEntry>,
-) -> Result<Vec<FileScan>, TableError> {
+) -> Result<Vec<ListedScan>, TableError> {
     let deletes = read_deletes(snapshot).await?.into_iter();
     let deletes =
         HashMap::<_, _>::from_iter(deletes.map(|(it, _)| (FileEntry::from_delete(&it), it)));
+    let mut ungrouped = Vec::from_iter(deletes.values());
+    let groups = DeleteGroups::extract_groups(&mut ungrouped, |delete| delete);
+    let mut by_partition = HashMap::<_, Vec<_>>::new();
+    for delete in ungrouped
+        .into_iter()
+        .filter(|it| it.equality_field_ids().is_some())
+    {
+        let partition = (!delete.is_global).then_some(&delete.partition_values[..]);
+        by_partition.entry(partition).or_default().push(delete);
+    }
     let data_files = read_data_files(snapshot, &files.groups, entries).await?;
     let scans = data_files.into_iter().map(|file| {
         let by_position = files.deletes.iter_candidates(FileEntry::from_data(&file));
         let by_position = select_applied(by_position).into_iter();
         let by_position = by_position.filter_map(|it| deletes.get(&it.entry));
-        let by_value = deletes.values().filter(|it| has_equality_scope(it, &file));
-        let deletes = by_position.chain(by_value).cloned().collect();
-        FileScan { file, deletes }
+        let partitions = [None, Some(&file.partition_values[..])];
+        let by_value = partitions
+            .iter()
+            .filter_map(|it| by_partition.get(it))
+            .flatten();
+        let by_value = by_value
+            .copied()
+            .filter(|it| it.sequence_number > file.sequence_number);
+        ListedScan {
+            ungrouped_deletes: by_position.chain(by_value).cloned().collect(),
+            delete_groups: groups.find_groups(&file),
+            file,
+        }
     });
     Ok(scans.collect())
-}
-
-impl RestoredRows {
-    /// Lists too many keys if deletes, replaced files or restored files are unreadable.
-    pub async fn list_keys(
-        &self,
-        reader: &TableReader,
-        schema: &TableSchema,
-        key: KeySpec,
-    ) -> Result<BTreeSet<Key>, TableError> {
-        let reader = KeyReader {
-            reader,
-            schema,
-            key,
-        };
-        let Some(restorations) = &self.restorations else {
-            return reader.list_keys(&self.new_rows).await;
-        };
-        let mut restored_keys = BTreeSet::new();
-        for rows in restorations {
-            match catch_unreadable(reader.list_keys(rows).await)? {
-                Ok(keys) => restored_keys.extend(keys),
-                Err(_) => return reader.list_keys(&self.new_rows).await,
-            }
-        }
-        for update in &self.updates {
-            match catch_unreadable(reader.list_receiving_keys(update, &restored_keys).await)? {
-                Ok(keys) => restored_keys.extend(keys),
-                Err(_) => return reader.list_keys(&self.new_rows).await,
-            }
-        }
-        let mut keys = BTreeSet::new();
-        for (scan, positions) in &self.new_rows.files {
-            if restored_keys.is_empty() {
-                break;
-            }
-            let visit = |key, _| keys.extend(restored_keys.take(&key));
-            reader.visit_rows(scan, positions, &[], visit).await?;
-        }
-        Ok(keys)
-    }
-}
-
-struct KeyReader<'a> {
-    reader: &'a TableReader,
-    schema: &'a TableSchema,
-    key: KeySpec,
-}
-
-impl KeyReader<'_> {
-    /// Lists the keys of the rows of `difference` that its replaced files do not cancel.
-    async fn list_keys(&self, difference: &RowDifference) -> Result<BTreeSet<Key>, TableError> {
-        let mut value_ids = self.schema.list_readable_field_ids();
-        value_ids.retain(|id| self.key.find_part(*id).is_none());
-        let (mut keys, mut counts) = (BTreeSet::new(), HashMap::<_, i64>::new());
-        for (scan, positions) in &difference.files {
-            if positions.is_some() || difference.replaced_files.is_empty() {
-                let visit = |key, _| _ = keys.insert(key);
-                self.visit_rows(scan, positions, &[], visit).await?;
-            } else {
-                let visit = |key, digest| *counts.entry((key, digest)).or_default() += 1;
-                self.visit_rows(scan, &None, &value_ids, visit).await?;
-            }
-        }
-        for scan in &difference.replaced_files {
-            if counts.is_empty() {
-                break;
-            }
-            let cancel = async {
-                let deleted = self
-                    .reader
-                    .load_deleted_positions(self.schema, scan)
-                    .await?;
-                let visit = |key, digest| _ = counts.entry((key, digest)).and_modify(|it| *it -= 1);
-                let selection = RowSelection::Except(deleted);
-                self.visit_selection(&scan.file, selection, &value_ids, visit)
-                    .await
-            };
-            catch_unreadable(cancel.await)?.ok();
-        }
-        let restored = counts.into_iter().filter(|(_, count)| *count > 0);
-        keys.extend(restored.map(|((key, _), _)| key));
-        Ok(keys)
-    }
-
-    /// Lists the keys that gain rows in `update`, if one of `restored_keys` loses rows in it.
-    async fn list_receiving_keys(
-        &self,
-        update: &ChangedFiles,
-        restored_keys: &BTreeSet<Key>,
-    ) -> Result<Vec<Key>, TableError> {
-        let mut counts = HashMap::<_, i64>::new();
-        for (scans, increment) in [(&update.before, -1), (&update.after, 1)] {
-            for scan in scans {
-                let visit = |key, _| *counts.entry(key).or_default() += increment;
-                self.visit_rows(scan, &None, &[], visit).await?;
-            }
-        }
-        let has_loss = counts
-            .iter()
-            .any(|(key, count)| *count < 0 && restored_keys.contains(key));
-        counts.retain(|_, count| has_loss && *count > 0);
-        Ok(counts.into_keys().collect())
-    }
-
-    /// Visits the live rows at `positions`, or all of them. Unreadable deletes remove no row.
-    async fn visit_rows(
-        &self,
-        scan: &FileScan,
-        positions: &Option<RoaringTreemap>,
-        value_ids: &[i32],
-        visit: impl FnMut(Key, RowDigest),
-    ) -> Result<(), TableError> {
-        let deleted = self.reader.load_deleted_positions(self.schema, scan).await;
-        let deleted = catch_unreadable(deleted)?.unwrap_or_default();
-        let selection = match positions {
-            Some(positions) => RowSelection::Only(positions - deleted),
-            None => RowSelection::Except(deleted),
-        };
-        self.visit_selection(&scan.file, selection, value_ids, visit)
-            .await
-    }
-
-    /// Passes the key of each row that has one, and the digest of that key and of `value_ids`.
-    async fn visit_selection(
-        &self,
-        file: &DataFile,
-        selection: RowSelection,
-        value_ids: &[i32],
-        mut visit: impl FnMut(Key, RowDigest),
-    ) -> Result<(), TableError> {
-        let field_ids = [self.key.field_ids(), value_ids].concat();
-        let read = self
-            .reader
-            .read_rows(self.schema, file, &field_ids, selection);
-        let mut batches = read.await?;
-        while let Some((_, batch)) = batches.try_next().await? {
-            let keys = KeyColumns::new(&batch.columns()[..self.key.part_count()])
-                .map_err(|error| TableError::corrupt(&file.path, error))?;
-            for index in 0..batch.num_rows() {
-                if let Some(key) = keys.get(index) {
-                    visit(key, RowDigest::from_row(&batch, index));
-                }
-            }
-        }
-        Ok(())
-    }
 }

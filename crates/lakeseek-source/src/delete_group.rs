@@ -24,22 +24,30 @@ pub struct DeleteGroup {
     /// Hashes the files.
     pub(crate) id: u128,
     files: Vec<Arc<DeleteFile>>,
-    record_count: u64,
+    /// For each number of first files, the sum of their record counts, and the wrapping sum of their
+    /// hashes.
+    totals: Vec<(u64, u128)>,
 }
 
 impl DeleteGroup {
     /// Returns `None` unless `files` are such deletes, in that order.
     pub fn new(files: Vec<Arc<DeleteFile>>) -> Option<Self> {
         let first_key = get_group_key(files.first()?)?;
-        let mut hasher = Xxh3Default::new();
-        for file in &files {
+        let (mut hasher, mut totals) = (Xxh3Default::new(), vec![(0_u64, 0_u128)]);
+        for (index, file) in files.iter().enumerate() {
             get_group_key(file).filter(|key| *key == first_key)?;
-            std::hash::Hash::hash(file, &mut hasher);
+            let mut file_hasher = Xxh3Default::new();
+            std::hash::Hash::hash(file, &mut file_hasher);
+            let (hash, (record_count, hash_sum)) = (file_hasher.digest128(), totals[index]);
+            hasher.update(&hash.to_le_bytes());
+            totals.push((
+                record_count.saturating_add(file.record_count),
+                hash_sum.wrapping_add(hash),
+            ));
         }
-        let record_counts = files.iter().map(|file| file.record_count);
         (files.is_sorted_by_key(|file| Reverse(file.sequence_number))).then(|| Self {
             id: hasher.digest128(),
-            record_count: record_counts.fold(0, u64::saturating_add),
+            totals,
             files: files.clone(),
         })
     }
@@ -49,13 +57,30 @@ impl DeleteGroup {
     }
 
     pub fn get_record_count(&self) -> u64 {
-        self.record_count
+        self.totals[self.files.len()].0
     }
 
     /// Returns the deletes that apply to `file`, which must be in the group's partition.
     pub fn select_deletes(&self, file: &DataFile) -> &[Arc<DeleteFile>] {
         let is_newer = |delete: &Arc<DeleteFile>| delete.sequence_number > file.sequence_number;
         &self.files[..self.files.partition_point(is_newer)]
+    }
+
+    /// Returns the sum of the record counts of [`Self::select_deletes`].
+    pub(crate) fn count_records(&self, file: &DataFile) -> u64 {
+        self.totals[self.select_deletes(file).len()].0
+    }
+
+    /// Returns the deletes of `file` that `earlier` lacks, if those of `earlier` are its oldest ones.
+    pub(crate) fn subtract_group(
+        &self,
+        earlier: &Self,
+        file: &DataFile,
+    ) -> Option<&[Arc<DeleteFile>]> {
+        let [count, earlier_count] = [self, earlier].map(|group| group.select_deletes(file).len());
+        let added_count = count.checked_sub(earlier_count)?;
+        let hash_sum = (self.totals[count].1).wrapping_sub(self.totals[added_count].1);
+        (hash_sum == earlier.totals[earlier_count].1).then(|| &self.files[..added_count])
     }
 }
 
@@ -83,7 +108,7 @@ impl DeleteGroups {
             files.sort_by_key(|file| Reverse(file.sequence_number));
             let group = DeleteGroup::new(files).expect("the files are sorted and have one key");
             let file_count = group.files.len();
-            if (file_count >= MIN_FILE_COUNT || group.record_count > MIN_RECORD_COUNT)
+            if (file_count >= MIN_FILE_COUNT || group.get_record_count() > MIN_RECORD_COUNT)
                 && total_count + file_count <= MAX_TOTAL_FILE_COUNT
             {
                 total_count += file_count;

@@ -15,6 +15,7 @@ mod file_name;
 pub mod files;
 pub mod frames;
 pub mod inventory;
+mod listed_scan;
 pub mod manifest;
 pub mod overwrites;
 mod partition;
@@ -32,6 +33,7 @@ pub use extent::FileExtent;
 pub use file_identity::{DeleteId, FileFingerprint, PathHash};
 pub use file_name::{format_file_name, parse_file_name};
 pub use files::{DataFile, DeleteFile, DeleteKind, FileScan, FileTask, NewDeletes, TaskId};
+pub use listed_scan::{AppliedDeletes, ListedScan};
 pub use partition::{Partition, PartitionValue, Scalar};
 pub use reader::{
     KeySet, PositionSource, PositionsByFile, SearchedKeys, TableReader, estimate_delete_memory,
@@ -40,8 +42,8 @@ pub use schema::{ColumnComments, Field, FieldIds, FieldType, Projection, TableSc
 pub use snapshot::SnapshotPosition;
 pub use table::{BucketView, PartitionField, Snapshot, TableFormat, TableSource, TableState};
 pub use tracker::{
-    AuditProgress, AuditedVersion, BoundColumns, DiffOptions, FileTracker, IndexedFiles,
-    InspectedFile, Inspection, InspectionCause, LiveFile, Retries, StatisticsAudit, TableChange,
-    TableTotals, TrackerChange, plan_scan, visit_files,
+    AuditProgress, AuditedVersion, BoundColumns, DiffOptions, FileLister, FileTracker,
+    IndexedFiles, InspectedFile, Inspection, InspectionCause, LiveFile, Retries, StatisticsAudit,
+    TableChange, TableTotals, TrackerChange, plan_scan, visit_files,
 };
 pub use value_range::ValueRange;

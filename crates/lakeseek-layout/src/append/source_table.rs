@@ -82,8 +82,8 @@ impl ClusteredAppend<'_> {
             let (reader, schema) = (reader.clone(), source.state.schema.clone());
             let batches = async move {
                 let field_ids = select_stored_fields(&schema).field_ids();
-                let scan = reader.scan_file(&schema, &file.scan, &field_ids, FieldIds::Include);
-                scan.await
+                let scan = reader.prepare_scan(&schema, &file.scan).await?;
+                (reader.scan_file(&schema, &scan, &field_ids, FieldIds::Include)).await
             };
             let batches = batches.try_flatten_stream().map_err(LayoutError::from);
             self.add_source(batches, read_bytes);

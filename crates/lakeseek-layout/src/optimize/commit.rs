@@ -9,16 +9,15 @@
 //!
 //! The table writer validates the result against commits that are later still.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use lakeseek_source::{FileScan, TableReader};
+use lakeseek_source::TableReader;
 use roaring::RoaringTreemap;
 
 use super::OptimizeReport;
 use super::rewrite::{InputFile, Rewrite};
-use super::view::InputView;
+use super::view::{InputView, InputViewLoader};
 use crate::clustering::OutputFile;
 use crate::commit::{
     CommitError, DefinitionVersion, EncodedFile, NewFile, SnapshotChange, TableWriter,
@@ -39,15 +38,12 @@ pub(super) async fn commit_rewrites(
     rewrites: Vec<Rewrite>,
     definition: &DefinitionVersion,
 ) -> Result<OptimizeReport> {
-    let inputs: Vec<_> = rewrites
-        .iter()
-        .flat_map(|rewrite| &rewrite.inputs)
-        .map(|input| &input.file.scan)
-        .collect();
+    let inputs = rewrites.iter().flat_map(|rewrite| &rewrite.inputs);
+    let mut loader = InputViewLoader::new(inputs.map(|input| &input.file.scan.file));
     for _ in 0..MAX_ATTEMPTS {
         table.refresh().await?;
         definition.check_current(table.metadata())?;
-        let view = InputView::load(table, reader, &inputs).await?;
+        let view = loader.load_view(table, reader).await?;
         let (mut change, mut report) = ChangeBuilder {
             view: &view,
             reader,
@@ -133,7 +129,10 @@ impl ChangeBuilder<'_> {
                 report.added_bytes += output.file.summary.size_bytes;
             }
         }
-        let obsolete_paths = self.view.list_obsolete_deletes(&change.removed_paths);
+        let obsolete_paths = (self
+            .view
+            .list_obsolete_deletes(self.reader, &change.removed_paths))
+        .await;
         change.removed_paths.extend(obsolete_paths);
         Ok((change, report))
     }
@@ -167,21 +166,14 @@ impl ChangeBuilder<'_> {
         let (Some(current), Some(omitted)) = (current, input.omitted_positions.get()) else {
             return Ok(None);
         };
-        let [applied, live] =
-            [original, current].map(|file| HashSet::<_>::from_iter(&file.scan.deletes));
-        let only_adds_deletes = applied.is_subset(&live);
-        let deletes = live
-            .into_iter()
-            .filter(|delete| !only_adds_deletes || !applied.contains(delete));
-        let scan = FileScan {
-            file: current.scan.file.clone(),
-            deletes: deletes.cloned().collect(),
+        let added = current.scan.subtract_deletes(&original.scan);
+        let only_adds_deletes = added.is_some();
+        let schema = &self.view.state.schema;
+        let scan = match added {
+            Some(scan) => scan,
+            None => self.reader.prepare_scan(schema, &current.scan).await?,
         };
-        let deleted = Box::pin(
-            self.reader
-                .load_deleted_positions(&self.view.state.schema, &scan),
-        )
-        .await?;
+        let deleted = Box::pin(self.reader.load_deleted_positions(schema, &scan)).await?;
         if !only_adds_deletes && !omitted.is_subset(&deleted) {
             return Ok(None);
         }

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 
 use iceberg::spec::{DataContentType, ManifestContentType};
-use lakeseek_source::{BoundColumns, LiveFile};
+use lakeseek_source::{AppliedDeletes, BoundColumns, LiveFile};
 
 use super::division::Divisions;
 use super::window::RunClassifier;
@@ -51,7 +51,7 @@ impl Optimizer {
                 && classifier.compute_key(&file).is_some()
             {
                 file_count += 1;
-                if !file.scan.deletes.is_empty() {
+                if file.scan.count_deletes() > 0 {
                     path_with_deletes = Some(file.scan.file.path);
                 }
             }
@@ -95,15 +95,17 @@ impl Optimizer {
 
     async fn plan_delete_removal(&self) -> Result<SnapshotChange> {
         let (state, mut oldest_number) = (self.table.parse_state()?, i64::MAX);
-        // A commit removes every entry of a path, and deletion vectors share theirs.
-        let (mut dangling_paths, mut used_paths) = (HashSet::new(), HashSet::new());
+        let mut applied = AppliedDeletes::default();
         let add_file = |_: &str, file: LiveFile| {
             oldest_number = oldest_number.min(file.scan.file.sequence_number);
-            used_paths.extend(file.scan.deletes.iter().map(|delete| delete.path.clone()));
+            applied.add_scan(&file.scan);
         };
         let data_manifests =
             lakeseek_source::visit_files(&self.reader, &state, BoundColumns::default(), add_file)
                 .await?;
+        // A commit removes every entry of a path, and deletion vectors share theirs.
+        let mut used_paths = HashSet::from_iter(applied.iter_deletes().map(|it| it.path.clone()));
+        let mut dangling_paths = HashSet::new();
         let visit = self
             .table
             .visit_live_files(&[ManifestContentType::Deletes], |_, entry| {

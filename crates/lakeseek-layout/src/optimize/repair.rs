@@ -4,7 +4,7 @@
 //! manifests of several specs, even empty ones. Engines that match deletes by partition, such as
 //! PyIceberg, ignore those deletes, and their next copy-on-write delete restores the rows.
 
-use lakeseek_source::{DeleteFile, FileScan};
+use lakeseek_source::{DeleteFile, ListedScan};
 
 use crate::commit::{SnapshotChange, TableWriter};
 use crate::error::Result;
@@ -12,8 +12,8 @@ use crate::job::{Job, build_summary_properties};
 
 /// Returns the deletes by position whose recorded partition is not that of their data file. The
 /// optimizer repairs them by rewriting the data file without the deleted rows.
-pub fn find_mispartitioned_deletes(scan: &FileScan) -> impl Iterator<Item = &DeleteFile> {
-    scan.deletes
+pub fn find_mispartitioned_deletes(scan: &ListedScan) -> impl Iterator<Item = &DeleteFile> {
+    scan.ungrouped_deletes
         .iter()
         .map(|delete| &**delete)
         .filter(|delete| {

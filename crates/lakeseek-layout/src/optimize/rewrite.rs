@@ -162,7 +162,7 @@ impl Rewriter {
         let (batches, mut deleted) = futures::try_join!(
             self.reader
                 .scan_file(&self.schema, &all_rows, &field_ids, FieldIds::Include),
-            self.reader.load_deleted_positions(&self.schema, scan),
+            self.reader.load_listed_positions(&self.schema, scan),
         )?;
         deleted.remove_range(input.row_count..);
         input.omitted_positions.get_or_init(|| deleted);

@@ -295,8 +295,7 @@ impl TableTotals {
         if key.is_some_and(|key| matches!(key.scope, Scope::EarlierSpec(_))) {
             self.earlier_spec_row_count += row_count;
         }
-        let mut deletes = file.scan.deletes.iter();
-        self.has_equality_deletes |= deletes.any(|delete| delete.equality_field_ids().is_some());
+        self.has_equality_deletes |= file.scan.has_equality_deletes();
         let partition_hash = xxh3_64(&file.scan.file.partition_values);
         let partition = self.partitions.entry(partition_hash).or_default();
         partition.size_bytes += file.scan.file.size_bytes;
@@ -338,10 +337,9 @@ impl TableTotals {
 }
 
 fn has_many_deletes(file: &LiveFile) -> bool {
-    let delete_row_counts = file.scan.deletes.iter().map(|delete| delete.record_count);
     let further_split_count = u64::from(file.row_group_count.saturating_sub(1));
-    file.scan.deletes.len() >= MAX_DELETE_FILE_COUNT
-        || further_split_count.saturating_mul(delete_row_counts.fold(0, u64::saturating_add))
+    file.scan.count_deletes() >= MAX_DELETE_FILE_COUNT
+        || further_split_count.saturating_mul(file.scan.count_delete_records())
             >= MAX_CHARGED_DELETE_ROWS
         || file.estimated_deleted_count.saturating_mul(100)
             >= file
@@ -353,7 +351,7 @@ fn has_many_deletes(file: &LiveFile) -> bool {
 
 #[cfg(test)]
 pub(super) mod tests {
-    use lakeseek_source::{DataFile, DeleteFile, DeleteKind, FileScan};
+    use lakeseek_source::{DataFile, DeleteFile, DeleteKind};
     use rand::prelude::*;
 
     use super::*;
@@ -367,10 +365,7 @@ pub(super) mod tests {
             partition_values: Bytes::new(),
         };
         LiveFile {
-            scan: FileScan {
-                file,
-                deletes: Vec::new(),
-            },
+            scan: file.into(),
             key_bounds: None,
             order_bounds: None,
             first_row_id: None,
@@ -384,7 +379,7 @@ pub(super) mod tests {
     #[test]
     fn large_deletes_cause_a_rewrite_only_of_a_file_with_many_splits() {
         let mut file = build_file();
-        file.scan.deletes.push(Arc::new(DeleteFile {
+        file.scan.ungrouped_deletes.push(Arc::new(DeleteFile {
             path: Arc::default(),
             record_count: 1_000_000,
             sequence_number: 2,

@@ -33,7 +33,7 @@ use std::sync::Arc;
 pub use audit_progress::AuditProgress;
 pub use diff::{DiffOptions, Retries, TableChange};
 pub use inspection::{InspectedFile, Inspection, InspectionCause};
-pub use listing::{BoundColumns, LiveFile, plan_scan, visit_files};
+pub use listing::{BoundColumns, FileLister, LiveFile, plan_scan, visit_files};
 pub use reconstruction::IndexedFiles;
 use serde::{Deserialize, Serialize};
 pub use served_files::{ListedDelete, ServedFiles};

@@ -386,7 +386,7 @@ impl KeySearch {
         };
         lakeseek_source::visit_files(reader, table, BoundColumns::default(), visit).await?;
         let mut results = stream::iter(scans)
-            .map(async |(scan, rows)| (reader.load_deleted_positions(schema, &scan).await, rows))
+            .map(async |(scan, rows)| (reader.load_listed_positions(schema, &scan).await, rows))
             .buffer_unordered(DELETE_CONCURRENCY);
         let mut counts = HashMap::new();
         while let Some((deleted, rows)) = results.next().await {

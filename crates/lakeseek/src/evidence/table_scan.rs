@@ -1,16 +1,19 @@
 //! The rows that a table holds for some keys, found without the index or the lookup decoder.
 //!
 //! Digests are kept for each file, so following the table to a newer snapshot reads only the files
-//! that were added or whose deletes changed.
+//! that were added, or whose selected rows a change of their deletes can affect.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::num::NonZero;
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use lakeseek_metadata::VersionManifest;
-use lakeseek_source::{BoundColumns, FileScan, LiveFile, TableReader, TableSource, TableState};
+use lakeseek_source::{
+    BoundColumns, DataFile, DeleteFile, FileScan, ListedScan, LiveFile, TableReader, TableSource,
+    TableState,
+};
 use lakeseek_types::{Key, KeyColumns, RowDigest, Shard};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -25,7 +28,7 @@ pub struct TableScan {
     shard: Shard,
     version: Option<Arc<VersionManifest>>,
     /// A table can list one file several times.
-    files: HashMap<FileScan, Vec<FileDigests>>,
+    files: HashMap<DataFile, Vec<(ListedScan, FileDigests)>>,
     totals: HashMap<Key, RowDigest>,
     /// Of all rows that were decoded.
     scanned_row_count: u64,
@@ -61,8 +64,8 @@ impl TableScan {
     }
 
     /// Iterates over the scanned data files with their deletes.
-    pub fn iter_files(&self) -> impl Iterator<Item = &FileScan> {
-        self.files.keys()
+    pub fn iter_files(&self) -> impl Iterator<Item = &ListedScan> {
+        self.files.values().flatten().map(|(scan, _)| scan)
     }
 
     /// Moves to the snapshot and schema of `version`. After a failure the scan cannot be used.
@@ -78,19 +81,33 @@ impl TableScan {
         }
         let scans = self.plan_scans(version).await?;
         let mut unmatched = std::mem::take(&mut self.files);
-        let mut new_scans = Vec::new();
+        let (mut new_scans, mut deleted_keys) = (Vec::new(), HashMap::new());
         for scan in scans {
-            match unmatched.get_mut(&scan).and_then(Vec::pop) {
-                Some(digests) => self.files.entry(scan).or_default().push(digests),
-                None => new_scans.push(scan),
+            let Some((earlier, digests)) = unmatched.get_mut(&scan.file).and_then(Vec::pop) else {
+                new_scans.push(scan);
+                continue;
+            };
+            let added = scan.subtract_deletes(&earlier);
+            let may_change = match added {
+                Some(added) => {
+                    (self.may_remove_rows(version, added, &digests, &mut deleted_keys)).await?
+                }
+                None => true,
+            };
+            if may_change {
+                self.subtract_digests(digests);
+                new_scans.push(scan);
+            } else {
+                self.insert_file(scan, digests);
             }
         }
-        for (key, digest) in unmatched.into_values().flatten().flatten() {
-            *self.totals.entry(key).or_default() -= digest;
+        for (_, digests) in unmatched.into_values().flatten() {
+            self.subtract_digests(digests);
         }
         let progress = Progress::start(new_scans.len(), "files scanned");
+        let (reader, shard) = (self.reader.clone(), self.shard);
         let tasks = new_scans.into_iter().map(|scan| {
-            let task = digest_file(self.reader.clone(), version.clone(), self.shard, scan);
+            let task = digest_file(reader.clone(), version.clone(), shard, scan);
             AbortOnDropHandle::new(tokio::spawn(task))
         });
         let thread_count = std::thread::available_parallelism().map_or(1, NonZero::get);
@@ -103,12 +120,57 @@ impl TableScan {
                 *self.totals.entry(key.clone()).or_default() += *digest;
                 self.scanned_row_count += digest.row_count;
             }
-            self.files.entry(scan).or_default().push(digests);
+            self.insert_file(scan, digests);
         }
         Ok(())
     }
 
-    async fn plan_scans(&self, version: &VersionManifest) -> anyhow::Result<Vec<FileScan>> {
+    fn insert_file(&mut self, scan: ListedScan, digests: FileDigests) {
+        let entry = self.files.entry(scan.file.clone());
+        (entry.or_insert_with(|| Vec::with_capacity(1))).push((scan, digests));
+    }
+
+    fn subtract_digests(&mut self, digests: FileDigests) {
+        for (key, digest) in digests {
+            *self.totals.entry(key).or_default() -= digest;
+        }
+    }
+
+    /// Returns false only if the deletes of `added` remove none of the rows of `digests`. An erasure
+    /// applies to every older file. `deleted_keys` caches the shard's keys of each delete on the key.
+    async fn may_remove_rows(
+        &self,
+        version: &VersionManifest,
+        added: FileScan,
+        digests: &FileDigests,
+        deleted_keys: &mut HashMap<Arc<DeleteFile>, HashSet<Key>>,
+    ) -> anyhow::Result<bool> {
+        if digests.is_empty() {
+            return Ok(false);
+        }
+        let (schema, spec, shard) = (&version.schema, version.definition.key, self.shard);
+        for delete in added.deletes {
+            if !delete.is_key_delete(spec) {
+                return Ok(true);
+            }
+            if !deleted_keys.contains_key(&delete) {
+                let mut batches = self.reader.load_key_deletes(schema, spec, &delete).await?;
+                let mut keys = HashSet::new();
+                while let Some(batch) = batches.try_next().await? {
+                    let is_selected = |key: &Key| Shard::from_key(key, shard.bits) == shard;
+                    keys.extend(batch.into_iter().filter(is_selected));
+                }
+                deleted_keys.insert(delete.clone(), keys);
+            }
+            let keys = &deleted_keys[&delete];
+            if !keys.is_empty() && digests.iter().any(|(key, _)| keys.contains(key)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    async fn plan_scans(&self, version: &VersionManifest) -> anyhow::Result<Vec<ListedScan>> {
         let Some(table) = select_served_snapshot(&*self.source.load().await?, version)? else {
             return Ok(Vec::new());
         };
@@ -151,15 +213,16 @@ async fn digest_file(
     reader: TableReader,
     version: Arc<VersionManifest>,
     shard: Shard,
-    scan: FileScan,
-) -> anyhow::Result<(FileScan, FileDigests, u64)> {
+    scan: ListedScan,
+) -> anyhow::Result<(ListedScan, FileDigests, u64)> {
     let (schema, spec) = (&version.schema, version.definition.key);
     let mut field_ids = schema.list_readable_field_ids();
     let column_count = field_ids.len();
     field_ids.extend(spec.field_ids());
     let is_selected = move |key: &Key| Shard::from_key(key, shard.bits) == shard;
+    let file_scan = reader.prepare_scan(schema, &scan).await?;
     let mut batches = reader
-        .scan_with_reference_reader(schema, &scan, &field_ids, spec, is_selected)
+        .scan_with_reference_reader(schema, &file_scan, &field_ids, spec, is_selected)
         .await?;
     let (mut digests, mut byte_count) = (HashMap::<Key, RowDigest>::new(), 0);
     while let Some(batch) = batches.try_next().await? {
