@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use lakeseek_metadata::VersionManifest;
 use lakeseek_source::inventory::{
-    FileRole, InventoryCursor, InventoryFile, MetadataCopy, ObjectSet, list_inventory,
+    FileRole, InventoryCursor, InventoryFile, MetadataCopy, ObjectSet, SnapshotSet, list_inventory,
     select_current_files,
 };
 use lakeseek_source::{
@@ -19,7 +19,7 @@ use lakeseek_source::{
 use lakeseek_types::redaction::redact_urls;
 use lakeseek_types::{Key, KeySpec};
 use roaring::RoaringTreemap;
-use serde::Serialize;
+use serde::{Serialize, Serializer};
 
 use super::Namesakes;
 use super::file_search::{FileOutcome, FileSearcher};
@@ -58,7 +58,17 @@ pub struct FileCopies {
     pub kind: &'static str,
     /// Includes the rows that deletes hide. Zero if only a dictionary page has the key.
     pub row_count: u64,
-    pub snapshot_ids: Vec<String>,
+    /// Thousands of files can share thousands of snapshots, so only the output repeats their ids.
+    #[serde(serialize_with = "serialize_snapshot_ids")]
+    pub snapshot_ids: Arc<SnapshotSet>,
+}
+
+fn serialize_snapshot_ids<S: Serializer>(set: &SnapshotSet, output: S) -> Result<S::Ok, S::Error> {
+    output.collect_seq(
+        BTreeSet::from_iter(set.iter_ids())
+            .iter()
+            .map(i64::to_string),
+    )
 }
 
 #[derive(Serialize)]
@@ -409,9 +419,7 @@ impl KeySearch {
                 FileRole::Orphan => "orphan",
             },
             row_count: positions.len(),
-            snapshot_ids: (BTreeSet::from_iter(item.snapshots.iter_ids()).iter())
-                .map(i64::to_string)
-                .collect(),
+            snapshot_ids: item.snapshots.clone(),
         });
         let iter_holders = || holders.iter().map(|(item, _)| &**item);
         let holder_paths: HashSet<_> = iter_holders().map(|item| &*item.file.path).collect();

@@ -103,10 +103,22 @@ struct NodeReport<'a> {
 }
 
 /// The results for lakeseek's copies, for the table's, and for both.
+#[derive(Serialize)]
 struct Results {
+    #[serde(rename = "lakeseek_result")]
     lakeseek: &'static str,
+    #[serde(rename = "table_result")]
     table: &'static str,
+    #[serde(rename = "result")]
     combined: &'static str,
+}
+
+#[derive(Serialize)]
+struct JsonReport<'a> {
+    #[serde(flatten)]
+    report: &'a Report<'a>,
+    #[serde(flatten)]
+    results: &'a Results,
 }
 
 impl Verifier<'_> {
@@ -123,7 +135,7 @@ impl Verifier<'_> {
             .collect_evidence(&keys, &texts, request.skips_scan)
             .await?;
         let (mut output, mut summary_lines, mut is_erased) =
-            (io::stdout().lock(), Vec::new(), true);
+            (io::BufWriter::new(io::stdout().lock()), Vec::new(), true);
         for (key_index, key) in keys.iter().enumerate() {
             let report =
                 self.build_erasure_report(request, &evidence, key_index, key, &texts[key_index]);
@@ -131,11 +143,12 @@ impl Verifier<'_> {
             let is_key_erased = matches!(results.combined, "erased" | "purged");
             is_erased &= is_key_erased;
             if is_json {
-                let mut object = serde_json::to_value(&report)?;
-                object["result"] = results.combined.into();
-                object["lakeseek_result"] = results.lakeseek.into();
-                object["table_result"] = results.table.into();
-                writeln!(output, "{object}")?;
+                let object = JsonReport {
+                    report: &report,
+                    results: &results,
+                };
+                serde_json::to_writer(&mut output, &object)?;
+                writeln!(output)?;
                 continue;
             }
             // The last report shows what was searched, which is the same for all keys.
@@ -154,6 +167,7 @@ impl Verifier<'_> {
                 summary_lines,
             )?;
         }
+        output.flush()?;
         Ok(is_erased)
     }
 
