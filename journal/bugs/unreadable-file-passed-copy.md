@@ -18,4 +18,4 @@ Delta Lake has no proof: `VACUUM` takes any retention, and need not write a comm
 
 The review also found that the model could not have shown this: it omitted faulty rewrites of unreadable files, and waived all copied rows at any expiry. It now waives a rewrite's rows only if that rewrite's own files were lost before a poll that had not held it. Each focused set of actions has 2,500 seeds again.
 
-**Open.** A later independent check let the file stay missing until its snapshot expired, which ends the hold. The ledger should count as held once a load that began after the failed read still retains that snapshot. The same check found that an overwrite with another column type counts as unreadable evidence, that a merge which reverts an update can hold, and that a copy can pass as a reverted update. Each has an expected failure, and no fix has been tried.
+A later independent check let the file stay missing until its snapshot expired, which [ended the hold](expiry-ends-hold-for-missing-file.md). That also replaced the exception for missing files above.

@@ -23,7 +23,7 @@
 | The replaced row has the same key | Not built: indexes with different keys share a ledger, and a key does not identify a row |
 | A later version of the row is replaced | Chosen. See `reverted_updates.rs` |
 
-Two rows of one file are not versions of each other, so the later version must be in a newer file. The shared values must be non-null, and occur once among the replaced rows and once among the added ones. A faulty update then fails, because it adds both the copy and the new version. A faulty delete has a net loss of rows, since otherwise it has no reason to rewrite the old file, so such a commit needs stronger evidence. This reads all columns of the commit's files, but only after a copy was found and a newer file has a match for each copied row.
+Two rows of one file are not versions of each other, so the later version must be in a newer file. The shared values must be non-null, and occur once among the replaced rows and once among the added ones. A faulty update then fails, because it adds both the copy and the new version. A faulty delete has a net loss of rows, since otherwise it has no reason to rewrite the old file, so such a commit [reverts no update](../bugs/copy-passes-as-reverted-update.md). This reads all columns of the commit's files, but only after a copy was found and a newer file has a match for each copied row.
 
 **A commit's recorded operation** tells only one case. Delta Lake's `MERGE` states how many rows it has inserted and deleted. A writer that ignores a vector counts those rows as copied or updated, so the table grows by more than it states. Agreeing counts therefore pass, with the same trust as a compaction's. Iceberg's summaries count the records of files, and an overwrite states nothing about its source.
 
@@ -49,4 +49,5 @@ Hashing the probe column directly, instead of through the general row digest, to
 | An overwrite whose old or new files have expired or were vacuumed before it is checked | The same, and it has copied deleted rows | Served |
 | A compaction whose row counts agree | It loses as many live rows as it restores. Only reading every compaction would tell | Served |
 | A `DELETE`, then an overwrite from a source that still has those rows. The same for an Iceberg `MERGE` that inserts one again and rewrites its old file | The same `DELETE`, then an overwrite from the table itself, read without its deletes. The operation, the metrics and the files are equal | Held. `test_an_overwrite_may_load_deleted_rows_again` is an expected failure |
-| An update is reverted | A commit deletes the row's later version, and copies the earlier one | Served |
+| An update is reverted, and the commit loses no rows | A commit deletes the row's later version, copies the earlier one, and inserts as many rows as it deletes | Served |
+| An Iceberg merge reverts an update and deletes a row | A delete of the row's later version and of another row copies the earlier version | Held |

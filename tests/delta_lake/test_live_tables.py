@@ -237,7 +237,7 @@ def test_the_follow_policy_notices_a_replaced_commit_with_the_same_time(
     erased_lake.wait_until_served(node)
 
 
-def test_a_cleanup_holds_only_if_it_removes_the_last_checked_version(
+def test_a_cleanup_holds_only_if_it_removes_an_unchecked_commit(
     erased_lake: DeltaLake, start_cluster: StartCluster
 ) -> None:
     cluster = start_cluster(erased_lake.build_config())
@@ -248,8 +248,8 @@ def test_a_cleanup_holds_only_if_it_removes_the_last_checked_version(
     node.start()
     erased_lake.wait_until_served(node)
     node.stop(signal.SIGTERM)
-    # The log then has no evidence that this commit follows the checked one, and not a namesake.
     erased_lake.open_table().delete("listener_id = 2")
+    erased_lake.open_table().delete("listener_id = 4")
     erased_lake.clean_log()
     node.start()
     wait_until_blocked(node, "rollback")

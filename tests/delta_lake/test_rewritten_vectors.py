@@ -8,9 +8,8 @@ import pyarrow.parquet as pq
 import pytest
 from deltalake import write_deltalake
 from harness.cluster import wait_until_blocked
-from harness.delta_lake import DeltaLake, start_sail, wait_for_version
+from harness.delta_lake import DeltaLake, start_sail, wait_for_hold_or_head, wait_for_version
 from harness.known_issues import expect_known_issue, mark_known_issue
-from harness.processes import wait_until
 from harness.rollbacks import run_accept_rollback
 
 ERASED_KEY = 7
@@ -78,18 +77,6 @@ def liked_lake(tmp_path, sail):
     return lake
 
 
-def wait_for_hold_or_head(node, lake):
-    """Return whether the index holds."""
-
-    def get_decision():
-        status = node.get_index_status()
-        if (status["blocked"] or {}).get("reason") == "rollback":
-            return "hold"
-        return status.get("snapshot_id") == str(lake.open_table().version())
-
-    return wait_until(get_decision, "a hold or the table's version") == "hold"
-
-
 @pytest.mark.parametrize("columns", [["is_liked"], ["is_liked", "rating"]], ids=len)
 def test_an_update_may_revert_an_earlier_one(columns, liked_lake, sail, start_cluster):
     [node] = start_cluster(liked_lake.build_config()).nodes
@@ -141,19 +128,16 @@ def test_an_overwrite_may_load_deleted_rows_again(liked_lake, sail, start_cluste
         assert not is_held
 
 
-@mark_known_issue("the removed file is read with the new schema")
-def test_an_overwrite_may_change_a_column_type(liked_lake, sail, start_cluster):
+@pytest.mark.parametrize("played_at", [500, 5], ids=["new_row", "deleted_row"])
+def test_an_overwrite_may_change_a_column_type(played_at, liked_lake, sail, start_cluster):
     [node] = start_cluster(liked_lake.build_config()).nodes
     sail.run_statement("DELETE FROM history WHERE played_at = 5")
     wait_for_version(node, liked_lake.open_table().version())
-    rows = pa.table({"listener_id": [7], "played_at": [500], "is_liked": [0], "rating": ["high"]})
-    write_deltalake(liked_lake.directory, rows, mode="overwrite", schema_mode="overwrite")
-    is_held = wait_for_hold_or_head(node, liked_lake)
-    with expect_known_issue():
-        assert not is_held
+    rows = {"listener_id": [7], "played_at": [played_at], "is_liked": [0], "rating": ["high"]}
+    write_deltalake(liked_lake.directory, pa.table(rows), mode="overwrite", schema_mode="overwrite")
+    assert wait_for_hold_or_head(node, liked_lake) == (played_at == 5)
 
 
-@mark_known_issue("the counts of a merge without inserts are not read")
 def test_a_merge_may_revert_an_update_and_delete_a_row(liked_lake, sail, start_cluster):
     [node] = start_cluster(liked_lake.build_config()).nodes
     sail.run_statement(
@@ -166,9 +150,7 @@ def test_a_merge_may_revert_an_update_and_delete_a_row(liked_lake, sail, start_c
     merge = liked_lake.open_table().merge(pa.table({"l": [7, 8]}), condition, "s", "t")
     merge = merge.when_matched_delete("s.l = 8")
     merge.when_matched_update({"is_liked": "0", "rating": "0"}).execute()
-    is_held = wait_for_hold_or_head(node, liked_lake)
-    with expect_known_issue():
-        assert not is_held
+    assert not wait_for_hold_or_head(node, liked_lake)
 
 
 def test_a_vacuum_may_precede_the_check_of_a_rewrite(liked_lake, sail, start_cluster):

@@ -71,6 +71,18 @@ def wait_for_version(node: Node, version: int, index: str = "history") -> None:
     wait_until(is_served, f"version {version} of {index}")
 
 
+def wait_for_hold_or_head(node: Node, lake: DeltaLake) -> bool:
+    """Return whether the index holds."""
+
+    def get_decision() -> str | bool:
+        status = node.get_index_status()
+        if (status["blocked"] or {}).get("reason") == "rollback":
+            return "hold"
+        return bool(status.get("snapshot_id") == str(lake.open_table().version()))
+
+    return bool(wait_until(get_decision, "a hold or the table's version") == "hold")
+
+
 def get_block_message(node: Node, text: str) -> str | None:
     """Return why the index is blocked, if that message has `text`."""
     with contextlib.suppress(requests.ConnectionError):

@@ -6,10 +6,9 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
-from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import generate_history
 from harness.processes import wait_until
-from harness.rollbacks import ERASED_KEY, is_snapshot_checked, wait_for_decision
+from harness.rollbacks import ERASED_KEY, is_snapshot_checked
 from harness.table_files import (
     add_field_ids,
     commit_files,
@@ -144,7 +143,9 @@ def test_an_updated_row_may_equal_its_deleted_version(update, scenario):
     updated_file = write_rows(table, updated)
     commit_files(table, [delete_file, updated_file])
     scenario.start()
-    added, removed = [write_rows(table, omit_keys(rows, 7))], [scenario.input_url]
+    # Beside a delete, an update that is set back has the files of a faulty rewrite.
+    rows = rows if update == "set_back" else omit_keys(rows, 7)
+    added, removed = [write_rows(table, rows)], [scenario.input_url]
     if update == "moved_again":
         positions = [(updated_file.file_path, index) for index in range(len(updated))]
         added.append(write_position_deletes(table, positions))
@@ -197,7 +198,6 @@ def test_a_denied_read_holds_a_rewrite_even_after_an_expiry(emulator, s3_scenari
     scenario.assert_held(UNKNOWN_CAUSE)
 
 
-@mark_known_issue("a missing file alone does not mark the ledger as held")
 def test_a_missing_file_holds_a_rewrite_even_after_an_expiry(scenario):
     scenario.erase_by_delete_file("position")
     scenario.start()
@@ -209,12 +209,10 @@ def test_a_missing_file_holds_a_rewrite_even_after_an_expiry(scenario):
     with scenario.stop_nodes():
         path.touch()  # The expiry deletes it.
         expire_old_snapshots(scenario.table)
-        restored_keys = scenario.list_restored_keys()
-    with expect_known_issue():
-        assert ERASED_KEY in restored_keys
+        assert ERASED_KEY in scenario.list_restored_keys()
+    scenario.assert_held(UNKNOWN_CAUSE)
 
 
-@mark_known_issue("the copy looks like an update that is set back")
 def test_the_erasure_of_a_moved_row_restores_no_earlier_version(scenario):
     table = scenario.recreate_table()
     rows = generate_history(1, row_count=20, listener_count=1)
@@ -227,9 +225,7 @@ def test_the_erasure_of_a_moved_row_restores_no_earlier_version(scenario):
     commit_files(table, [write_equality_deletes(table, [{"listener_id": ERASED_KEY}]), new_file])
     scenario.wait_until_served()
     table.delete("listener_id = 7")
-    is_held = wait_for_decision(scenario.node, table)
-    with expect_known_issue():
-        assert is_held
+    scenario.assert_held(CAUSE, keys=[ERASED_KEY])
 
 
 @pytest.mark.parametrize("shared_value", ["time", "null"])

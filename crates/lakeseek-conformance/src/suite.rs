@@ -332,10 +332,7 @@ pub async fn a_removed_file_holds_if_it_is_added_again<T: TestTable>() {
 pub async fn an_expiry_holds_only_if_it_hides_commits<T: TestTable>() {
     let mut scenario = Scenario::<T>::start(1).await;
     let mut ledger = scenario.create_ledger().await;
-    // If ids are reused, only its files show that an expired parent was the checked snapshot.
-    let reuses_ids = scenario.load_state().await.format.reuses_snapshot_ids();
-    let gap = Some("gap");
-    for (commit_count, expected_code) in [(0, None), (1, gap.filter(|_| reuses_ids)), (4, gap)] {
+    for (commit_count, expected_code) in [(0, None), (1, None), (4, Some("gap"))] {
         for _ in 0..commit_count {
             scenario
                 .replace_files(scenario.files.keys().cloned().collect(), 1)

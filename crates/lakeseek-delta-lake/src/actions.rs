@@ -173,6 +173,28 @@ impl Commit {
         Ok(changes)
     }
 
+    /// Reads the files of the `remove` actions. Returns `None` if one lacks its size or its partition.
+    pub fn read_removed_files(
+        &self,
+        engine: &LogEngine,
+    ) -> Result<Option<Vec<FileAction>>, LogError> {
+        let mut files = Vec::new();
+        for data in self.decode_actions(engine, &["remove"])? {
+            let rows = convert_data(data?)?;
+            let removed = get_struct(&rows, "remove")?;
+            for row in (0..rows.len()).filter(|row| removed.is_valid(*row)) {
+                if ["size", "partitionValues"]
+                    .iter()
+                    .any(|name| get_column(removed, name).is_ok_and(|column| column.is_null(row)))
+                {
+                    return Ok(None);
+                }
+                files.push(read_file(engine.get_log(), removed, removed, row)?);
+            }
+        }
+        Ok(Some(files))
+    }
+
     /// Fails if one of `metric_names` exceeds `action_count`.
     fn check_action_count(
         &self,
@@ -269,6 +291,19 @@ fn read_added_file(
     constants: &StructArray,
     row: usize,
 ) -> KernelResult<FileAction> {
+    Ok(FileAction {
+        modification_time_ms: require_value(files, "modificationTime", row, read_long)?,
+        ..read_file(log, files, constants, row)?
+    })
+}
+
+/// Reads all that an `add` and an extended `remove` have in common.
+fn read_file(
+    log: &DeltaLog,
+    files: &StructArray,
+    constants: &StructArray,
+    row: usize,
+) -> KernelResult<FileAction> {
     let statistics = read_value(files, "stats", row, read_string)?;
     let statistics = statistics.and_then(|json| serde_json::from_str::<Stats>(&json).ok());
     let read_size = |array: &dyn Array, row| read_long(array, row)?.try_into().ok();
@@ -276,7 +311,6 @@ fn read_added_file(
     partition_values.sort_unstable();
     Ok(FileAction {
         size_bytes: require_value(files, "size", row, read_size)?,
-        modification_time_ms: require_value(files, "modificationTime", row, read_long)?,
         record_count: statistics.map_or(0, |statistics| statistics.num_records),
         partition_values,
         ..read_file_identity(log, files, row)?

@@ -37,7 +37,7 @@ impl DeltaLog {
         };
         let inserted = find_count(["numTargetRowsInserted", "num_target_rows_inserted"]);
         let deleted = find_count(["numTargetRowsDeleted", "num_target_rows_deleted"]);
-        let counts = inserted.filter(|count| *count > 0).zip(deleted);
+        let counts = inserted.zip(deleted);
         Ok(counts.and_then(|(inserted, deleted)| inserted.checked_sub(deleted)))
     }
 }

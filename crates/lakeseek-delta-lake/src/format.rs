@@ -22,10 +22,11 @@ use crate::actions::{read_definition, visit_live_files};
 use crate::checkpoint::Checkpoint;
 use crate::definition::TableDefinition;
 use crate::log::{CommitFiles, DeltaLog};
-use crate::manifests::{FileGroup, FileGroups};
+use crate::manifests::FileGroup;
 use crate::metadata_search;
+use crate::replay::VersionGroups;
 use crate::schema_history::SchemaHistory;
-use crate::versions::{LISTED_VERSION_COUNT, VersionCache};
+use crate::versions::{LISTED_VERSION_COUNT, VersionCache, build_missing_checkpoint_error};
 
 /// Each listing of older commits goes this many times as far back as the one before it.
 const HISTORY_GROWTH_FACTOR: u64 = 16;
@@ -112,7 +113,7 @@ impl DeltaFormat {
         })
     }
 
-    async fn load_version(&self, version: Version) -> Result<FileGroups, TableError> {
+    async fn load_version(&self, version: Version) -> Result<VersionGroups, TableError> {
         // The first poll joins the queue, so that the versions are read in the order of the calls.
         let lock = unconstrained(self.shared.versions.clone().lock_owned());
         let mut lock = Box::pin(maybe_done(lock));
@@ -189,8 +190,20 @@ impl TableFormat for DeltaFormat {
     ) -> Result<Vec<ManifestFile>, TableError> {
         // A writer may have changed the table id since. The ledger needs those files too.
         let version = snapshot.snapshot_id.cast_unsigned();
-        let groups = self.load_version(version).await?;
-        Ok(groups.iter().flat_map(FileGroup::iter_manifests).collect())
+        let files = self.load_version(version).await?;
+        if files.is_inferred {
+            return Err(build_missing_checkpoint_error(&self.log, version));
+        }
+        Ok(files.list_manifests())
+    }
+
+    async fn infer_manifests(
+        &self,
+        _: &Storage,
+        snapshot: &Snapshot,
+    ) -> Result<Vec<ManifestFile>, TableError> {
+        let version = snapshot.snapshot_id.cast_unsigned();
+        Ok(self.load_version(version).await?.list_manifests())
     }
 
     fn stream_manifests(

@@ -89,7 +89,10 @@ impl LiveFile {
     }
 
     fn build_data_entry(&self) -> ManifestEntry {
-        ManifestEntry::new(self.data.clone())
+        ManifestEntry {
+            recorded_time_ms: Some(self.sort_key.0),
+            ..ManifestEntry::new(self.data.clone())
+        }
     }
 
     fn build_vector_entry(&self) -> Option<ManifestEntry> {
@@ -241,6 +244,30 @@ impl LiveFiles {
                 conflict_version: Some(version),
             });
         }
+    }
+
+    /// Reverses a commit that has added `added_files` and removed `removed_files`. Returns false, and
+    /// changes nothing, unless these files can be its result.
+    pub fn undo_changes(
+        &mut self,
+        engine: &LogEngine,
+        added_files: &[FileAction],
+        removed_files: Vec<FileAction>,
+    ) -> bool {
+        let is_live = |action: &FileAction| {
+            let mut files = self.iter_files(hash_path(&action.path));
+            files.any(|file| file.identity == action.hash_identity())
+        };
+        if !added_files.iter().all(is_live) || removed_files.iter().any(is_live) {
+            return false;
+        }
+        for action in added_files {
+            self.remove_file(hash_path(&action.path), action.hash_identity());
+        }
+        for action in removed_files {
+            self.add_file(engine, action);
+        }
+        true
     }
 
     /// Replaces a file with the same identity.

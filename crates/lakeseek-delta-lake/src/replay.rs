@@ -2,7 +2,8 @@
 //!
 //! The kernel reads only checkpoints. Every later commit passes the same validation, so a version
 //! has the same files wherever the replay began. A missing or truncated commit ends the replay, and
-//! only a checkpoint can start another one.
+//! only a checkpoint can start another one. If a log cleanup has left no earlier checkpoint, the
+//! remaining commits before the first one are undone.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -10,15 +11,29 @@ use bytes::Bytes;
 use delta_kernel::Version;
 use delta_kernel::actions::{Metadata, Protocol};
 use lakeseek_source::TableError;
+use lakeseek_source::manifest::ManifestFile;
 
 use crate::actions::Commit;
 use crate::checkpoint::Checkpoint;
 use crate::definition::TableDefinition;
 use crate::engine::{LogEngine, LogError};
 use crate::log::{DeltaLog, LogListing};
-use crate::manifests::{Defect, FileGroups, LiveFiles};
+use crate::manifests::{Defect, FileGroup, FileGroups, LiveFiles};
 
-pub(crate) type VersionFiles = Result<FileGroups, Defect>;
+pub(crate) type VersionFiles = Result<VersionGroups, Defect>;
+
+#[derive(Clone)]
+pub(crate) struct VersionGroups {
+    pub groups: FileGroups,
+    /// Whether they come from [`Replay::undo_commits`], and so may differ from the version's files.
+    pub is_inferred: bool,
+}
+
+impl VersionGroups {
+    pub fn list_manifests(&self) -> Vec<ManifestFile> {
+        Vec::from_iter(self.groups.iter().flat_map(FileGroup::iter_manifests))
+    }
+}
 
 /// A position in the log. The default precedes the first commit.
 #[derive(Default)]
@@ -29,6 +44,8 @@ pub(crate) struct Replay {
     /// Those of the versions from `matched_checkpoint` on.
     digests: BTreeMap<Version, u64>,
     files: LiveFiles,
+    /// The versions before this one are inferred.
+    first_exact_version: Version,
     /// `None` while the last such action is missing or invalid.
     protocol: Option<Protocol>,
     metadata: Option<Metadata>,
@@ -59,10 +76,38 @@ impl Replay {
         let replay = checkpoint.fold_files(log, start, add_file).await?;
         Ok(Self {
             next_version: checkpoint.version + 1,
+            first_exact_version: checkpoint.version,
             matched_checkpoint: Some(checkpoint.clone()),
             digests: [(checkpoint.version, replay.files.digest)].into(),
             ..replay
         })
+    }
+
+    /// Returns to the version before the commits that `contents` has read, which are the last applied
+    /// ones, newest first. Returns `None` if one of them does not record what it has replaced.
+    ///
+    /// A removed file gets the time zero. A file that a commit has added while it was live is omitted.
+    pub async fn undo_commits(
+        mut self,
+        log: &DeltaLog,
+        contents: Vec<Bytes>,
+    ) -> Result<Option<Self>, TableError> {
+        let undo = move |engine: &LogEngine| {
+            for bytes in contents {
+                self.next_version -= 1;
+                let commit = Commit::parse(engine, self.next_version, bytes)?;
+                let added_files = commit.read_file_changes(engine)?.added_files;
+                if !(commit.read_removed_files(engine)?)
+                    .is_some_and(|removed| self.files.undo_changes(engine, &added_files, removed))
+                {
+                    return Ok(None);
+                }
+            }
+            // The earlier partition columns are unknown, and those of the checkpoint may not fit.
+            Ok(self.files.build_groups().is_ok().then_some(self))
+        };
+        log.run_kernel(&log.location, &LogListing::default(), HashMap::new(), undo)
+            .await
     }
 
     /// Returns whether this replay has passed `checkpoint`, and is not known to match it.
@@ -88,7 +133,10 @@ impl Replay {
     pub fn build_files(&mut self) -> VersionFiles {
         match &self.definition_defect {
             Some(defect) => Err(defect.clone()),
-            None => self.files.build_groups(),
+            None => Ok(VersionGroups {
+                groups: self.files.build_groups()?,
+                is_inferred: self.next_version <= self.first_exact_version,
+            }),
         }
     }
 

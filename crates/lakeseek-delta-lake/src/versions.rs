@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use delta_kernel::Version;
 use futures::FutureExt;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use lakeseek_source::TableError;
 use lakeseek_storage::StorageError;
 use tokio::time::timeout;
@@ -23,8 +23,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::checkpoint::Checkpoint;
 use crate::format::{DeltaFormat, HeadCommit, build_changed_log_error};
 use crate::log::{CommitFiles, DeltaLog, LogListing};
-use crate::manifests::FileGroups;
-use crate::replay::{Replay, VersionFiles};
+use crate::replay::{Replay, VersionFiles, VersionGroups};
 
 /// How many commits are requested at once, and read ahead of the caller.
 pub(crate) const COMMIT_BATCH_COUNT: u64 = 32;
@@ -61,7 +60,7 @@ impl VersionCache {
         &mut self,
         format: &DeltaFormat,
         version: Version,
-    ) -> Result<FileGroups, TableError> {
+    ) -> Result<VersionGroups, TableError> {
         self.verify_head(&format.log).await?;
         self.cache_version(format, version).await?;
         let checkpoint = format.shared.newest_checkpoint.lock().clone();
@@ -267,16 +266,52 @@ async fn start_replay(
     let (first, last) = versions.into_inner();
     let readable = listing.find_first_readable_version();
     let Some(version) = readable.map(|it| it.max(first)).filter(|it| *it <= last) else {
-        let url = format!("a checkpoint for version {last}");
-        return Err(TableError::storage(
-            &log.build_commit_url(last),
-            StorageError::NotFound { url },
-        ));
+        let error = build_missing_checkpoint_error(log, last);
+        return match infer_replay(log, listing, first..=last).await {
+            Err(cause) if cause.blocking_file().is_none() => Err(cause),
+            result => result.ok().flatten().ok_or(error),
+        };
     };
     match listing.find_last_checkpoint(..=version) {
         Some(checkpoint) => Replay::load(log, checkpoint).await,
         None => Ok(Replay::default()),
     }
+}
+
+pub(crate) fn build_missing_checkpoint_error(log: &DeltaLog, version: Version) -> TableError {
+    let url = format!("a checkpoint for version {version}");
+    TableError::storage(
+        &log.build_commit_url(version),
+        StorageError::NotFound { url },
+    )
+}
+
+/// Infers one of `versions`, which precede the first checkpoint, from that and the commits up to it.
+async fn infer_replay(
+    log: &DeltaLog,
+    listing: &LogListing,
+    versions: RangeInclusive<Version>,
+) -> Result<Option<Replay>, TableError> {
+    let Some((_, checkpoint)) = listing.checkpoints.first_key_value() else {
+        return Ok(None);
+    };
+    let undone = (versions.start() + 1..=checkpoint.version).rev();
+    let undone = undone.take_while(|it| listing.commits.contains_key(it));
+    let undone = Vec::from_iter(undone.take(MAX_APPLIED_COMMIT_COUNT as usize));
+    if !(undone.last()).is_some_and(|oldest| versions.contains(&(oldest - 1))) {
+        return Ok(None);
+    }
+    let mut replay = Replay::load(log, checkpoint).await?;
+    for batch in undone.chunks(COMMIT_BATCH_COUNT as usize) {
+        let reads = batch
+            .iter()
+            .map(|it| log.fetch_commit(*it, &listing.commits));
+        match replay.undo_commits(log, try_join_all(reads).await?).await? {
+            Some(earlier) => replay = earlier,
+            None => return Ok(None),
+        }
+    }
+    Ok(Some(replay))
 }
 
 /// Advances a replay, and collects the versions from `first_kept_version` on.

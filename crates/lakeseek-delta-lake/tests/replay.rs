@@ -377,3 +377,27 @@ async fn a_caller_that_is_not_polled_blocks_no_other() {
     let result = tokio::time::timeout(Duration::from_secs(60), list_manifests()).await;
     assert!(result.unwrap().unwrap().is_empty());
 }
+
+/// Undoing the second `add` of `a` gives a version 1 without that file.
+#[tokio::test(start_paused = true)]
+async fn an_inferred_version_is_never_scanned() {
+    let mut log = Log::create().await;
+    for _ in 0..2 {
+        log.commit_actions(&[build_action("add", "a", 0)]).await;
+    }
+    log.write_checkpoint(2, &build_files(&["a"])).await;
+    let first_url = format!("{LOCATION}/_delta_log/{:020}.json", 0);
+    log.storage.delete(&first_url).await.unwrap();
+    let source = log.open_source();
+    let state = source.load().await.unwrap();
+    let infer = (state.format).infer_manifests(&log.storage, state.find_snapshot(1).unwrap());
+    assert!(infer.await.unwrap().is_empty());
+    assert!(
+        log.read_files(&source, Some(1))
+            .await
+            .unwrap_err()
+            .is_deleted()
+    );
+    let files = log.read_files(&source, None).await.unwrap();
+    assert_eq!(files, build_files(&["a"]));
+}

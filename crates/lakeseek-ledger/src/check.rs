@@ -12,6 +12,7 @@ use roaring::RoaringTreemap;
 use crate::commit::{AddedFile, Commit, FileChange};
 use crate::files::{DeleteType, EntryPool, FileEntry, select_applied};
 use crate::history::Origin;
+use crate::missing_files::Deferral;
 use crate::{Hold, Ledger};
 
 const UNKNOWN_POSITIONS_REASON: &str = "a delete that no longer applies was never readable";
@@ -22,9 +23,12 @@ pub(crate) struct Restoration {
     /// `None` if they are unknown.
     pub positions: Option<RoaringTreemap>,
     pub hold: Hold,
+    /// Present if later commits can show that no row has returned.
+    pub deferral: Option<Deferral>,
 }
 
-pub(crate) fn check(ledger: &Ledger, commit: &Commit) -> Result<(), Hold> {
+/// Returns the restorations that have a deferral.
+pub(crate) fn check(ledger: &Ledger, commit: &Commit) -> Result<Vec<Restoration>, Hold> {
     let snapshot_id = commit.snapshot.snapshot_id;
     if let (Some(base), Some(cursor)) = (&commit.base_change, ledger.header.cursor.snapshot) {
         let mut added_files = base.added_files.iter();
@@ -41,11 +45,18 @@ pub(crate) fn check(ledger: &Ledger, commit: &Commit) -> Result<(), Hold> {
         };
         hold.map_or(Ok(()), Err)?;
     }
-    if let Some(restoration) = find_restorations(ledger, &commit.change, snapshot_id).pop() {
-        return Err(restoration.hold);
+    let restorations = find_restorations(ledger, &commit.change, snapshot_id);
+    // Several commits can have changed a file in a gap.
+    let is_final = |it: &&Restoration| it.deferral.is_none() || !commit.gap.is_empty();
+    let hold = restorations
+        .iter()
+        .rfind(is_final)
+        .map(|it| it.hold.clone());
+    if let Some(hold) = hold.or_else(|| ledger.find_rewritten_lost_file(commit)) {
+        return Err(hold);
     }
     match is_harmless_gap(commit) {
-        true => Ok(()),
+        true => Ok(restorations),
         false => Err(Hold::Gap {
             snapshot_id,
             reason: "they have expired, and the remaining files do not account for them".into(),
@@ -61,21 +72,23 @@ pub(crate) fn find_restorations(
 ) -> Vec<Restoration> {
     let mut restorations = Vec::new();
     let mut compare = |before, after, hold| {
-        let (positions, hold) = match find_lost_positions(ledger, change, before, after) {
+        let (positions, hold, deferral) = match find_lost_positions(ledger, change, before, after) {
             Ok(positions) if positions.is_empty() => return,
-            Ok(positions) => (Some(positions), hold),
-            Err(reason) => (
+            Ok(positions) => (Some(positions), hold, None),
+            Err((reason, deferral)) => (
                 None,
                 Hold::UnreadableEvidence {
                     snapshot_id,
                     reason,
                 },
+                deferral,
             ),
         };
         restorations.push(Restoration {
             file: after,
             positions,
             hold,
+            deferral,
         });
     };
     for file in list_affected_files(ledger, change) {
@@ -93,10 +106,14 @@ pub(crate) fn find_restorations(
     let new_files = change.added_files.iter();
     let new_files = new_files.filter(|file| file.live_entries.is_empty());
     restorations.extend(new_files.filter_map(|file| {
+        let hold = check_new_file(ledger, file, snapshot_id).err()?;
+        let is_missing = matches!(&file.modified_time_ms, Some(Err(error)) if error.is_deleted());
+        let is_deferrable = is_missing && matches!(hold, Hold::UnreadableEvidence { .. });
         Some(Restoration {
             file: file.entry,
             positions: None,
-            hold: check_new_file(ledger, file, snapshot_id).err()?,
+            hold,
+            deferral: is_deferrable.then_some(Deferral::Age),
         })
     }));
     restorations
@@ -108,9 +125,9 @@ fn check_new_file(ledger: &Ledger, file: &AddedFile, snapshot_id: i64) -> Result
         Some(Ok(time_ms)) if Some(*time_ms) <= ledger.header.watermark_ms => {
             Err(Hold::OldFile { snapshot_id })
         }
-        Some(Err(reason)) => Err(Hold::UnreadableEvidence {
+        Some(Err(error)) => Err(Hold::UnreadableEvidence {
             snapshot_id,
-            reason: reason.clone(),
+            reason: error.to_string(),
         }),
         _ => Ok(()),
     }
@@ -137,23 +154,42 @@ fn list_affected_files(ledger: &Ledger, change: &FileChange) -> BTreeSet<FileEnt
 
 /// Returns the positions that are deleted in `before` at the cursor, and not in `after` once `change`
 /// is applied. Fails with the reason if they are unknown.
+///
+/// A writer only extends a file's vector, and a `RESTORE` returns to a smaller one. So a vacuumed
+/// vector is compared by its cardinality.
 fn find_lost_positions(
     ledger: &Ledger,
     change: &FileChange,
     before: FileEntry,
     after: FileEntry,
-) -> Result<RoaringTreemap, String> {
+) -> Result<RoaringTreemap, (String, Option<Deferral>)> {
     let deletes = &ledger.files.deletes;
     let remaining = change.list_applied(deletes, after);
-    let equality_loss = change.equality_losses.get(&after).cloned();
-    let mut lost = equality_loss.transpose()?.unwrap_or_default();
+    let equality_loss = change.equality_losses.get(&after).cloned().transpose();
+    let mut lost = equality_loss.map_err(|it| (it, None))?.unwrap_or_default();
+    let next_vector = match remaining[..] {
+        [vector] if change.may_be_vacuumed && before == after => Some(vector),
+        _ => None,
+    };
+    let is_extended = |cardinality| {
+        next_vector.and_then(|it| it.find_cardinality(after.path_hash)) > Some(cardinality)
+    };
     for delete in select_applied(deletes.iter_candidates(before)) {
         let still_applies = before.path_hash == after.path_hash
             && remaining.iter().any(|other| other.entry == delete.entry);
         if !still_applies {
             let delete = change.reloaded_deletes.get(&delete.entry).unwrap_or(delete);
-            let positions = delete.find_positions(before.path_hash);
-            lost |= positions.ok_or(UNKNOWN_POSITIONS_REASON)?;
+            match (
+                delete.find_positions(before.path_hash),
+                &delete.missing_vector,
+            ) {
+                (Some(positions), _) => lost |= positions,
+                (None, Some(missing)) if is_extended(missing.cardinality) => {}
+                (None, _) => return Err((UNKNOWN_POSITIONS_REASON.into(), None)),
+            }
+            if let Some(positions) = ledger.find_deferred_positions(&delete.entry) {
+                lost |= positions;
+            }
         }
     }
     let mut read_error = None;
@@ -164,10 +200,19 @@ fn find_lost_positions(
         lost -= delete.find_positions(after.path_hash).unwrap_or_default();
         read_error = read_error.or(change.read_errors.get(&delete.entry));
     }
-    match read_error {
-        Some(reason) if !lost.is_empty() => Err(reason.clone()),
-        _ => Ok(lost),
-    }
+    let Some(reason) = read_error.filter(|_| !lost.is_empty()) else {
+        return Ok(lost);
+    };
+    let deferral = next_vector
+        .filter(|_| is_extended(lost.len()))
+        .and_then(|vector| {
+            Some(Deferral::Vector {
+                entry: vector.entry,
+                path: vector.missing_vector.as_ref()?.path.clone(),
+                positions: lost,
+            })
+        });
+    Err((reason.clone(), deferral))
 }
 
 /// One expired commit is an ordinary change between two known states. Between several, a restored

@@ -16,7 +16,7 @@ use crate::files::{
 };
 use crate::history::{
     FileReader, GroupId, GroupRef, ListedFile, ListedKind, Origin, SnapshotFiles, SnapshotInfo,
-    TableHistory, catch_unreadable, collect_unreadable, hash_literal_path,
+    TableHistory, collect_unreadable, hash_literal_path,
 };
 
 const HEAD_CONCURRENCY: usize = 64;
@@ -40,7 +40,9 @@ pub(crate) struct AddedFile {
     /// The additions of the same file that are live at the cursor.
     pub live_entries: Vec<FileEntry>,
     /// Read only if the ledger has a watermark, and the file is not live at the cursor.
-    pub modified_time_ms: Option<Result<i64, String>>,
+    pub modified_time_ms: Option<Result<i64, TableError>>,
+    /// Replaces the store's time if the file is missing.
+    recorded_time_ms: Option<i64>,
 }
 
 #[derive(Default)]
@@ -61,6 +63,8 @@ pub(crate) struct FileChange {
     /// The dropped deletes that are readable now, but were not when they were added.
     pub reloaded_deletes: DeleteSet,
     pub equality_losses: EqualityLosses,
+    /// See `TableHistory::deletes_files_before_expiry`.
+    pub may_be_vacuumed: bool,
 }
 
 impl FileChange {
@@ -98,6 +102,7 @@ impl FileChange {
                             file: data,
                             live_entries: Vec::new(),
                             modified_time_ms: None,
+                            recorded_time_ms: file.recorded_time_ms,
                         }));
                         is_added
                     }
@@ -147,6 +152,7 @@ impl FileChange {
     ) -> Result<Self, TableError> {
         let reader = table.get_file_reader();
         let mut change = Self::load(&ledger.files, snapshot, reader).await?;
+        change.may_be_vacuumed = table.deletes_files_before_expiry();
         change.find_live_entries(ledger);
         if ledger.header.watermark_ms.is_some() {
             change.load_modified_times(reader, snapshot).await?;
@@ -187,7 +193,11 @@ impl FileChange {
                 Some(time_ms) => Ok(*time_ms),
                 None => reader.get_modified_time_ms(&file.file.path).await,
             };
-            file.modified_time_ms = Some(catch_unreadable(time_ms)?);
+            file.modified_time_ms = Some(match time_ms {
+                Err(error) if error.get_unreadable_file().is_none() => return Err(error),
+                Err(error) if error.is_deleted() => file.recorded_time_ms.ok_or(error),
+                result => result,
+            });
             Ok(())
         }));
         let results = stream::iter(loads).buffer_unordered(HEAD_CONCURRENCY);

@@ -7,16 +7,17 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt};
+use futures::StreamExt;
 use lakeseek_source::reader::{RowSelection, run_concurrently};
 use lakeseek_source::{DataFile, DeleteFile, FileScan, SnapshotPosition, TableError};
 use roaring::RoaringTreemap;
 
 use crate::Ledger;
 use crate::commit::{FileChange, read_data_files, read_deletes, read_files_of_groups};
-use crate::equality::{has_equality_scope, is_equality};
+use crate::equality::{EqualityScopes, is_equality};
 use crate::files::{Delete, DeleteSet, FileEntry, select_applied};
-use crate::history::{FileReader, ListedKind, SnapshotFiles, TableHistory, collect_unreadable};
+use crate::history::{FileReader, SnapshotFiles, TableHistory, collect_unreadable};
+use crate::missing_files::has_any_live_file;
 use crate::row_search::{RowComparison, SearchResult};
 
 /// Whether a commit has copied deleted rows. Each text says why that is unknown.
@@ -26,8 +27,6 @@ pub(crate) enum CopyEvidence {
     Found,
     /// The table's maintenance has deleted the files that would show it.
     Expired(String),
-    /// A file is missing that the loaded metadata retains. An expiry may have followed that load.
-    Missing(String),
     Unreadable(String),
 }
 
@@ -48,7 +47,12 @@ pub(crate) async fn find_copied_rows(
     {
         return Ok(evidence);
     }
-    errors.classify_errors(ledger, table, position).await
+    Ok(
+        match errors.classify_errors(ledger, table, position).await? {
+            CopyEvidence::Expired(_) if errors.has_excess_count => CopyEvidence::Found,
+            evidence => evidence,
+        },
+    )
 }
 
 /// The failed reads of a check.
@@ -58,6 +62,9 @@ struct ReadErrors {
     previous: Vec<TableError>,
     /// Of any other file.
     current: Vec<TableError>,
+    /// Whether the commit claims to change no row, and its counts show more rows. Some writers record
+    /// wrong counts, so the rows decide while they exist.
+    has_excess_count: bool,
 }
 
 impl ReadErrors {
@@ -76,53 +83,42 @@ impl ReadErrors {
             let reason = "no snapshot lists a file that it removes, or one of that file's deletes";
             return Ok(CopyEvidence::Unreadable(reason.into()));
         };
+        let mut lost = self.find_lost_file(ledger, table, position).await?;
+        if lost.is_some()
+            && let Some(later) = table.reload_table().await?
+        {
+            lost = self.find_lost_file(ledger, &*later, position).await?;
+        }
+        Ok(match lost {
+            Some(error) => CopyEvidence::Unreadable(error.to_string()),
+            None => CopyEvidence::Expired(reason),
+        })
+    }
+
+    /// Returns the error of a missing file that the maintenance of `table` keeps.
+    async fn find_lost_file(
+        &self,
+        ledger: &Ledger,
+        table: &dyn TableHistory,
+        position: SnapshotPosition,
+    ) -> Result<Option<&TableError>, TableError> {
         let cursor = ledger.header.cursor.snapshot;
         let is_cursor_retained = cursor.is_some_and(|it| table.retains_files(it.snapshot_id));
         if is_cursor_retained && !self.previous.is_empty() {
-            return Ok(CopyEvidence::Missing(reason));
+            return Ok(self.previous.first());
         }
         let Some(error) = self.current.first() else {
-            return Ok(CopyEvidence::Expired(reason));
+            return Ok(None);
         };
-        let paths = HashSet::from_iter(
-            self.current
-                .iter()
-                .filter_map(TableError::get_unreadable_file),
-        );
-        Ok(
-            match table.retains_files(position.snapshot_id)
-                || has_any_live_file(table, &paths).await?
-            {
-                true => CopyEvidence::Missing(error.to_string()),
-                false => CopyEvidence::Expired(reason),
-            },
-        )
-    }
-}
-
-/// Returns whether the head of `table` has a data file or delete file with one of `paths`.
-async fn has_any_live_file(
-    table: &dyn TableHistory,
-    paths: &HashSet<&str>,
-) -> Result<bool, TableError> {
-    let Some(head) = table.get_head().snapshot else {
-        return Ok(false);
-    };
-    let snapshot = table.open_snapshot(head.snapshot_id).await?;
-    let mut groups = snapshot.read_groups(snapshot.list_groups().iter().map(|it| it.id).collect());
-    while let Some((_, files)) = groups.try_next().await? {
-        if files
+        let paths = self
+            .current
             .iter()
-            .filter(|it| !it.is_removed)
-            .any(|it| match &it.kind {
-                ListedKind::Data(file) => paths.contains(&*file.path),
-                ListedKind::Delete { file, .. } => paths.contains(&*file.path),
-            })
-        {
-            return Ok(true);
-        }
+            .filter_map(TableError::get_unreadable_file);
+        let paths = HashSet::from_iter(paths);
+        let is_kept =
+            table.retains_files(position.snapshot_id) || has_any_live_file(table, &paths).await?;
+        Ok(is_kept.then_some(error))
     }
-    Ok(false)
 }
 
 /// Returns `None` if evidence is lacking, for the reasons in `errors`. `commit` is the position of
@@ -167,7 +163,13 @@ async fn search_commit(
     let reloaded = reload_deletes(ledger, table, snapshot, change, &unknown, errors).await?;
     let (mut removed, mut added) = (FileRows::default(), FileRows::default());
     for (entry, applied) in entries.iter().zip(removed_deletes) {
+        let vector = applied
+            .first()
+            .map(|it| reloaded.get(&it.entry).unwrap_or(it));
         removed.insert_file(files[entry].clone(), applied, &reloaded);
+        if let Some(vector) = vector.filter(|_| change.may_be_vacuumed) {
+            removed.add_vacuumed_vector(ledger, vector);
+        }
     }
     for (file, applied) in added_files.iter().zip(added_deletes) {
         added.insert_file(file.file.clone(), applied, &reloaded);
@@ -194,8 +196,7 @@ async fn search_commit(
     if added.has_unknown_deletes {
         return Ok(None);
     }
-    // Some writers record wrong counts, so the rows decide while they exist.
-    let has_excess_count = rewrite.is_some()
+    errors.has_excess_count = rewrite.is_some()
         && (removed.count_live_rows() + 1..=removed.count_rows()).contains(&added_count);
     let merge = commit.filter(|_| is_complete && removed.has_counts() && added.has_counts());
     let growth = added_count.cast_signed() - removed.count_live_rows().cast_signed();
@@ -217,7 +218,7 @@ async fn search_commit(
             return Ok(Some(CopyEvidence::Absent));
         }
     }
-    let comparison = build_comparison(ledger, removed, added, updated_rows);
+    let comparison = build_comparison(removed, added, updated_rows);
     Ok(
         match table
             .get_file_reader()
@@ -241,9 +242,7 @@ async fn search_commit(
                     read_errors.into_iter().partition(is_removed);
                 errors.previous.extend(previous);
                 errors.current.extend(current);
-                let is_count_decisive = matches!(rewrite, Some(commit) if has_excess_count
- && matches!(errors.classify_errors(ledger, table, commit).await?, CopyEvidence::Expired(_)));
-                is_count_decisive.then_some(CopyEvidence::Found)
+                None
             }
         },
     )
@@ -284,6 +283,8 @@ async fn reload_deletes(
 struct FileRows {
     files: Vec<(DataFile, RoaringTreemap)>,
     has_unknown_deletes: bool,
+    /// The further rows that vacuumed vectors delete, according to their cardinalities.
+    unlisted_delete_count: u128,
     /// The highest sequence number of the deletes by position.
     max_delete_number: Option<i64>,
 }
@@ -305,6 +306,18 @@ impl FileRows {
         self.files.push((file, deleted));
     }
 
+    /// Adds what is known of `vector`, which is that of the last file, if it was vacuumed.
+    fn add_vacuumed_vector(&mut self, ledger: &Ledger, vector: &Delete) {
+        let (file, deleted) = self.files.last_mut().expect("a file was inserted");
+        if let Some(positions) = ledger.find_deferred_positions(&vector.entry) {
+            *deleted |= positions;
+        }
+        if let Some(missing) = &vector.missing_vector {
+            let cardinality = missing.cardinality.min(file.record_count);
+            self.unlisted_delete_count += u128::from(cardinality.saturating_sub(deleted.len()));
+        }
+    }
+
     fn iter_files(&self) -> impl Iterator<Item = &DataFile> {
         self.files.iter().map(|(file, _)| file)
     }
@@ -324,7 +337,7 @@ impl FileRows {
             let last_position = file.record_count.checked_sub(1);
             file.record_count - last_position.map_or(0, |position| deleted.rank(position))
         });
-        counts.map(u128::from).sum()
+        counts.map(u128::from).sum::<u128>() - self.unlisted_delete_count
     }
 
     async fn add_equality_deletes(
@@ -333,10 +346,10 @@ impl FileRows {
         deletes: &[Arc<DeleteFile>],
         errors: &mut Vec<TableError>,
     ) -> Result<(), TableError> {
+        let scopes = &EqualityScopes::new(deletes);
         let matches = self.files.iter_mut().map(|(file, deleted)| async move {
-            let applied = deletes.iter().filter(|it| has_equality_scope(it, file));
             let scan = FileScan {
-                deletes: applied.cloned().collect(),
+                deletes: scopes.list_applied(file),
                 file: file.clone(),
             };
             if !scan.deletes.is_empty() {
@@ -459,7 +472,6 @@ async fn match_equality_deletes(
 }
 
 fn build_comparison(
-    ledger: &Ledger,
     removed: FileRows,
     added: FileRows,
     updated_rows: Vec<(DataFile, RoaringTreemap)>,
@@ -476,12 +488,6 @@ fn build_comparison(
         deleted,
         added: added.into_live_rows(),
         replaced,
-        delete_numbers: ledger
-            .files
-            .deletes
-            .iter()
-            .map(|it| it.entry.sequence_number)
-            .collect(),
     }
 }
 

@@ -145,8 +145,14 @@ impl Ledger {
         );
         header.policy = policy;
         header.cursor.table_id = served.cursor.table_id;
-        header.watermark_ms = (served.evicted_until_ms > 0)
-            .then_some(served.evicted_until_ms.cast_signed() + MAX_CLOCK_SKEW_MS);
+        if served.evicted_until_ms > 0 {
+            let evicted_until_ms = served.evicted_until_ms.cast_signed();
+            let watermark = search.convert_leader_time(evicted_until_ms, served.cursor.snapshot);
+            header.watermark_ms = Some(match is_same_table {
+                true => watermark.await?,
+                false => evicted_until_ms + MAX_CLOCK_SKEW_MS,
+            });
+        }
         if let Some(mut cursor) = served.cursor.snapshot {
             let listed = search.history.snapshots.get(&cursor.snapshot_id);
             let listed = listed
@@ -613,6 +619,20 @@ impl<'a> PathSearch<'a> {
             && commit
                 .stated_counts
                 .is_some_and(|it| it.added_file_count == file_count)
+    }
+
+    /// Returns a time by the store's clock until which all files were written that left the table until
+    /// `leader_time_ms`. The margin for clock skew ends at `cursor`, whose commit followed those files.
+    /// Otherwise every new file would count as old.
+    async fn convert_leader_time(
+        &self,
+        leader_time_ms: i64,
+        cursor: Option<SnapshotPosition>,
+    ) -> Result<i64, TableError> {
+        let listed = cursor.and_then(|it| self.history.snapshots.get(&it.snapshot_id));
+        let list_paths = Vec::from_iter(listed.and_then(|it| it.list_path.as_ref()));
+        let cursor_ms = (self.find_earliest_time(list_paths, &self.head.metadata_path)).await?;
+        Ok(cursor_ms.clamp(leader_time_ms, leader_time_ms + MAX_CLOCK_SKEW_MS))
     }
 
     /// Returns the modification time of the first of `list_paths` that exists, because an expiry may

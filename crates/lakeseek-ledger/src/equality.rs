@@ -3,6 +3,7 @@
 //! The ledger has no values, so this reads the deletes and the data files. It reads nothing if the
 //! dropped deletes are not newer than any remaining file, as after a full compaction.
 
+use std::cmp::Reverse;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
@@ -30,6 +31,35 @@ pub(crate) fn has_equality_scope(delete: &DeleteFile, file: &DataFile) -> bool {
     delete.equality_field_ids().is_some()
         && delete.sequence_number > file.sequence_number
         && (delete.is_global || delete.is_in_partition(&file.partition_values))
+}
+
+/// Finds the equality deletes of a data file without visiting any other.
+pub(crate) struct EqualityScopes<'a> {
+    /// By partition, or under `None` if they are global. Newest first.
+    by_partition: HashMap<Option<&'a [u8]>, Vec<&'a Arc<DeleteFile>>>,
+}
+
+impl<'a> EqualityScopes<'a> {
+    pub fn new(deletes: &'a [Arc<DeleteFile>]) -> Self {
+        let mut by_partition = HashMap::<_, Vec<_>>::new();
+        for delete in deletes {
+            let partition = (!delete.is_global).then_some(&delete.partition_values[..]);
+            by_partition.entry(partition).or_default().push(delete);
+        }
+        for deletes in by_partition.values_mut() {
+            deletes.sort_by_key(|delete| Reverse(delete.sequence_number));
+        }
+        Self { by_partition }
+    }
+
+    pub fn list_applied(&self, file: &DataFile) -> Vec<Arc<DeleteFile>> {
+        let partitions = [None, Some(&file.partition_values[..])];
+        let scopes = partitions.iter().filter_map(|it| self.by_partition.get(it));
+        let applied = scopes.flat_map(|deletes| {
+            (deletes.iter()).take_while(|delete| has_equality_scope(delete, file))
+        });
+        applied.map(|delete| Arc::clone(delete)).collect()
+    }
 }
 
 pub(crate) async fn find_equality_losses(
@@ -79,9 +109,10 @@ pub(crate) async fn find_equality_losses(
     let comparison = Comparison {
         reader: table.get_file_reader(),
         max_expired_number: expired.map(|entry| entry.sequence_number).max(),
-        dropped: dropped_files,
+        dropped: &dropped_files,
+        dropped_scopes: EqualityScopes::new(&dropped_files),
         kept,
-        after,
+        after: EqualityScopes::new(&after),
     };
     let added_files = change.added_files.iter();
     let live_entries =
@@ -113,10 +144,11 @@ struct Comparison<'a> {
     reader: &'a dyn FileReader,
     /// Of the dropped deletes that `dropped` lacks.
     max_expired_number: Option<i64>,
-    dropped: Vec<Arc<DeleteFile>>,
+    dropped: &'a [Arc<DeleteFile>],
+    dropped_scopes: EqualityScopes<'a>,
     /// Those of `after` that the cursor has too.
     kept: Vec<Arc<DeleteFile>>,
-    after: Vec<Arc<DeleteFile>>,
+    after: EqualityScopes<'a>,
 }
 
 impl Comparison<'_> {
@@ -140,13 +172,15 @@ impl Comparison<'_> {
                         || delete.is_in_partition(&file.partition_values))
             })
         };
-        let kept = self.kept.iter().take_while(|_| earlier_entries != [entry]);
-        let candidates = kept.filter(|delete| !has_equality_scope(delete, &file));
-        let lost = candidates.chain(&self.dropped).filter(applied_before);
-        let mut scan = FileScan {
-            deletes: lost.cloned().collect(),
-            file,
+        let deletes = match earlier_entries == [entry] {
+            true => self.dropped_scopes.list_applied(&file),
+            false => {
+                let unscoped = self.kept.iter().filter(|it| !has_equality_scope(it, &file));
+                let lost = unscoped.chain(self.dropped).filter(applied_before);
+                lost.cloned().collect()
+            }
         };
+        let mut scan = FileScan { deletes, file };
         let match_rows = async {
             if scan.deletes.is_empty() {
                 return Ok(RoaringTreemap::new());
@@ -155,8 +189,7 @@ impl Comparison<'_> {
             if positions.is_empty() {
                 return Ok(positions);
             }
-            scan.deletes = self.after.clone();
-            scan.deletes.retain(|it| has_equality_scope(it, &scan.file));
+            scan.deletes = self.after.list_applied(&scan.file);
             Ok(positions - self.reader.match_equality_deletes(&scan).await?)
         };
         Ok((entry, catch_unreadable(match_rows.await)?))

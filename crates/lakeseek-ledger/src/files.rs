@@ -88,6 +88,14 @@ pub(crate) struct Delete {
     pub targets: Box<[(PathHash, Option<Positions>)]>,
     /// Whether it is an unreadable position delete file, which may name any data file.
     pub has_unknown_targets: bool,
+    #[serde(skip)]
+    pub missing_vector: Option<Box<MissingVector>>,
+}
+
+/// What the table's metadata records of a deletion vector whose file did not exist.
+pub(crate) struct MissingVector {
+    pub path: String,
+    pub cardinality: u64,
 }
 
 impl Delete {
@@ -117,7 +125,14 @@ impl Delete {
             None => Vec::from_iter(target_hash.map(|hash| (hash, None))),
         };
         targets.sort_by_key(|(hash, _)| *hash);
+        let is_missing = read_error.as_ref().is_some_and(TableError::is_deleted);
         let delete = Self {
+            missing_vector: (is_missing && delete_type == DeleteType::Vector).then(|| {
+                Box::new(MissingVector {
+                    path: file.path.to_string(),
+                    cardinality: file.record_count,
+                })
+            }),
             entry: FileEntry::from_delete(file),
             delete_type,
             targets: targets.into(),
@@ -132,6 +147,12 @@ impl Delete {
             Ok(index) => self.targets[index].1.as_ref()?.decode(),
             Err(_) => (!self.has_unknown_targets).then(RoaringTreemap::new),
         }
+    }
+
+    /// Returns the number of deleted positions, as stated if this is a missing vector.
+    pub fn find_cardinality(&self, path_hash: PathHash) -> Option<u64> {
+        let stated = self.missing_vector.as_ref().map(|it| it.cardinality);
+        stated.or_else(|| Some(self.find_positions(path_hash)?.len()))
     }
 
     pub fn has_unknown_positions(&self) -> bool {

@@ -17,7 +17,7 @@ use crate::row_search::{RowComparison, SearchResult, search_deleted_rows};
 
 /// One loaded state of a table's ref, with access to its past.
 #[async_trait]
-pub trait TableHistory: Sync {
+pub trait TableHistory: Send + Sync {
     fn get_head(&self) -> Head;
 
     /// Reads ever older evidence, until `is_sufficient` returns true or none is left.
@@ -44,6 +44,16 @@ pub trait TableHistory: Sync {
 
     /// Returns whether the table's maintenance keeps every file of `snapshot_id`.
     fn retains_files(&self, snapshot_id: i64) -> bool;
+
+    /// See `lakeseek_source::TableFormat::deletes_files_before_expiry`.
+    fn deletes_files_before_expiry(&self) -> bool {
+        false
+    }
+
+    /// Loads the table again. Returns `None` unless the result is known to continue this state.
+    async fn reload_table(&self) -> Result<Option<Box<dyn TableHistory + '_>>, TableError> {
+        Ok(None)
+    }
 
     fn get_file_reader(&self) -> &dyn FileReader;
 }
@@ -102,6 +112,8 @@ pub struct ListedFile {
     pub origin: Origin,
     /// Whether the entry only records that the writer of its group removed the file.
     pub is_removed: bool,
+    /// See `ManifestEntry::recorded_time_ms`.
+    pub recorded_time_ms: Option<i64>,
 }
 
 #[derive(Clone, Debug)]

@@ -10,6 +10,7 @@ use crate::files::{FileSet, FileUpdate};
 use crate::history::LogEntry;
 use crate::hold::COPIED_ROWS_CAUSE;
 use crate::known_paths::KnownPaths;
+use crate::missing_files::DeferredChecks;
 
 /// Between a leader's clock and that of the table's store.
 pub(crate) const MAX_CLOCK_SKEW_MS: i64 = 60 * 60 * 1000;
@@ -141,6 +142,8 @@ pub struct Ledger {
     pub(crate) creation_watermark_ms: Option<Option<i64>>,
     /// Not stored. A list that is known to have the groups of the cursor, or of an earlier one.
     pub(crate) cursor_list_path: Option<String>,
+    /// Not stored. `None` outside a replay.
+    pub(crate) deferred_checks: Option<Box<DeferredChecks>>,
     pub(crate) pending_change: Option<LedgerChange>,
 }
 

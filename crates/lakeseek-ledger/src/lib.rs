@@ -20,6 +20,7 @@ mod history;
 mod hold;
 mod known_paths;
 mod ledger;
+mod missing_files;
 mod plan;
 mod prefetch;
 mod relocation;

@@ -2,12 +2,14 @@
 
 use futures::StreamExt;
 use lakeseek_source::{SnapshotPosition, TableError};
+use lakeseek_storage::StorageError;
 
-use crate::check::{check, find_restorations};
+use crate::check::{Restoration, check, find_restorations};
 use crate::commit::{AddedFile, Commit, FileChange, ParentFiles};
 use crate::copied_rows::{CopyEvidence, find_copied_rows};
 use crate::history::{Head, SnapshotFiles, TableHistory, catch_unreadable};
 use crate::ledger::Header;
+use crate::missing_files::{Deferral, TentativeReplay, confirm_retention};
 use crate::plan::{Base, PlannedCommit, load_history_since, plan_commits};
 use crate::prefetch::open_snapshots;
 use crate::{Cursor, Hold, Ledger, Policy};
@@ -18,8 +20,6 @@ const TIGHTENED_POLICY_REASON: &str =
 /// Why the replay of a commit ended without it becoming the cursor.
 enum Failure {
     Hold(Hold),
-    /// A hold that the next metadata may explain by an expiry, which must then be able to end it.
-    MissingEvidence(Hold),
     Read(TableError),
     Pause,
 }
@@ -83,7 +83,6 @@ impl Ledger {
         let hold = match self.replay_to_head(table, head, should_pause).await {
             Ok(hold) => hold,
             Err(Failure::Hold(hold)) => Some(hold),
-            Err(Failure::MissingEvidence(hold)) => return Ok(ReplayEnd::Complete(Some(hold))),
             Err(Failure::Read(error)) => return Err(error),
             Err(Failure::Pause) => return Ok(ReplayEnd::Paused),
         };
@@ -147,6 +146,17 @@ impl Ledger {
         }
         let cursor = header.cursor.snapshot;
         let listed = cursor.and_then(|cursor| history.snapshots.get(&cursor.snapshot_id));
+        // Its files were derived from a later checkpoint, and a cleanup must not end a hold.
+        if let Some(cursor) = cursor.filter(|it| is_cursor_listed(*it))
+            && table.reuses_snapshot_ids()
+            && header.is_held
+            && listed.is_none_or(|it| it.is_expired)
+        {
+            return Ok(Some(Hold::Gap {
+                snapshot_id: cursor.snapshot_id,
+                reason: "the last checked one has expired during a hold".into(),
+            }));
+        }
         let listed = listed.filter(|it| Some(it.position) == cursor);
         let list_path = listed.and_then(|it| it.list_path.as_ref());
         if let Some(hold) = self.follow_relocation(table, list_path).await? {
@@ -154,8 +164,12 @@ impl Ledger {
         }
         let header = &self.header;
         let plan = plan_commits(header, &head, &history, header.skips_gaps());
-        self.replay_commits(table, &plan.commits, should_pause)
-            .await?;
+        let replay = TentativeReplay(self);
+        (replay.0.replay_commits(table, &plan.commits, should_pause)).await?;
+        if let Some(hold) = replay.0.find_deferred_hold(table).await? {
+            return Ok(Some(hold));
+        }
+        drop(replay);
         if plan.hold.is_none() {
             if !plan.commits.is_empty() {
                 self.cursor_list_path = head.list_path;
@@ -248,29 +262,43 @@ impl Ledger {
             open_snapshots(table, ids, self.header.watermark_ms.is_some()).enumerate();
         let head = table.get_head().snapshot;
         // The unreadable commits start at this index.
-        let (mut gap_start, mut read_error) = (0, None);
+        let (mut gap_start, mut read_error, mut is_gap_deleted) = (0, None, true);
         while let Some((index, snapshot)) = snapshots.next().await {
-            let result = match snapshot {
+            let mut result = match snapshot {
                 Ok(files) => {
                     let commits = &commits[gap_start..=index];
-                    self.replay_commit(table, commits, &*files).await
+                    self.replay_commit(table, commits, &*files, is_gap_deleted)
+                        .await
                 }
                 Err(error) => Err(error.into()),
             };
+            let position = commits[index].snapshot.position;
+            // Its files may have expired after its groups were read.
+            if matches!(result, Err(Failure::Hold(Hold::UnreadableEvidence { .. })))
+                && self.header.skips_gaps()
+                && !table.deletes_files_before_expiry()
+                && !confirm_retention(table, &[position.snapshot_id]).await?
+            {
+                let url = format!("snapshot {}", position.snapshot_id);
+                let path = table.get_head().metadata_path;
+                result = Err(TableError::storage(&path, StorageError::NotFound { url }).into());
+            }
             match result {
                 // A cursor at the head could hide the commits that a rollback to it has undone.
                 Ok(())
                     if index + 1 < commits.len()
                         && self.header.cursor.snapshot != head
+                        && self.deferred_checks.is_none()
                         && should_pause() =>
                 {
                     return Err(Failure::Pause);
                 }
-                Ok(()) => (gap_start, read_error) = (index + 1, None),
+                Ok(()) => (gap_start, read_error, is_gap_deleted) = (index + 1, None, true),
                 Err(Failure::Read(error)) if error.get_unreadable_file().is_some() => {
-                    if Some(commits[index].snapshot.position) == head {
+                    if Some(position) == head {
                         return Err(error.into());
                     }
+                    is_gap_deleted &= error.is_deleted();
                     read_error = read_error.or(Some(error));
                     // The state of a gap's end may have become the cursor before the failure.
                     let cursor = self.header.cursor.snapshot;
@@ -297,12 +325,14 @@ impl Ledger {
         Ok(())
     }
 
-    /// `files` are those of the last of `commits`. The others are unreadable.
+    /// `files` are those of the last of `commits`. The others are unreadable, and `is_gap_deleted` is
+    /// whether a missing file is the cause for each.
     async fn replay_commit(
         &mut self,
         table: &dyn TableHistory,
         commits: &[PlannedCommit],
         files: &dyn SnapshotFiles,
+        is_gap_deleted: bool,
     ) -> Result<(), Failure> {
         let (last, gap) = commits.split_last().expect("there is a readable commit");
         let snapshot_id = last.snapshot.position.snapshot_id;
@@ -311,7 +341,12 @@ impl Ledger {
             child_id: snapshot_id,
         };
         let mut is_gap_skipped = false;
-        if self.header.skips_gaps() && gap.iter().all(|commit| commit.snapshot.is_expired) {
+        let listed = gap.iter().filter(|commit| !commit.snapshot.is_expired);
+        let listed_ids = Vec::from_iter(listed.map(|it| it.snapshot.position.snapshot_id));
+        if self.header.skips_gaps()
+            && (listed_ids.is_empty()
+                || is_gap_deleted && !confirm_retention(table, &listed_ids).await?)
+        {
             is_gap_skipped = !gap.is_empty() || last.base == Base::Unchecked;
             if is_gap_skipped {
                 // The last commit of a gap is evidence, although the others are skipped.
@@ -344,7 +379,7 @@ impl Ledger {
             })?;
             self.check_copies(table, &parent_files, &commit, gap)
                 .await?;
-            self.pass_commit(commit, gap);
+            self.pass_commit(commit, gap, Vec::new());
         }
         let mut change = FileChange::load_with_evidence(self, table, files).await?;
         if gap.is_empty()
@@ -365,13 +400,20 @@ impl Ledger {
             base_change: self.load_base_change(table, commits).await?,
             gap: Vec::new(),
         };
-        check(self, &commit).map_err(Failure::Hold)?;
+        let deferred = check(self, &commit).map_err(Failure::Hold)?;
+        // An expired file was readable, so any later commit can have copied its rows.
+        let has_unknown_age = |it: &&Restoration| matches!(it.deferral, Some(Deferral::Age));
+        if let Some(restoration) = deferred.iter().find(has_unknown_age)
+            && !confirm_retention(table, &[snapshot_id]).await?
+        {
+            return Err(Failure::Hold(restoration.hold.clone()));
+        }
         // Within a skipped gap, a deleted row may have been inserted again.
         if !is_gap_skipped {
             let planned = &commits[gap.len()..];
             self.check_copies(table, files, &commit, planned).await?;
         }
-        self.pass_commit(commit, commits);
+        self.pass_commit(commit, commits, deferred);
         Ok(())
     }
 
@@ -394,7 +436,6 @@ impl Ledger {
             CopyEvidence::Found => Err(Failure::Hold(Hold::CopiedRows { snapshot_id })),
             // The expiry of the evidence must not end a hold.
             CopyEvidence::Expired(_) if !self.header.is_held => Ok(()),
-            CopyEvidence::Missing(reason) => Err(Failure::MissingEvidence(build_hold(reason))),
             CopyEvidence::Expired(reason) | CopyEvidence::Unreadable(reason) => {
                 Err(Failure::Hold(build_hold(reason)))
             }
@@ -424,8 +465,14 @@ impl Ledger {
         change.map(Some)
     }
 
-    /// Makes `commit`, which has passed the checks, the cursor. It is the last of `planned`.
-    fn pass_commit(&mut self, commit: Commit, planned: &[PlannedCommit]) {
+    /// Makes `commit`, which has passed all checks but `deferred`, the cursor. It is the last of `planned`.
+    fn pass_commit(
+        &mut self,
+        commit: Commit,
+        planned: &[PlannedCommit],
+        deferred: Vec<Restoration>,
+    ) {
+        self.update_deferred_checks(&commit, deferred);
         let mut header = self.header.clone();
         for PlannedCommit {
             snapshot,

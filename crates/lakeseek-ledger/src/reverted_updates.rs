@@ -2,6 +2,9 @@
 //!
 //! The commit of such an update replaces a later version of the row. That version is in a newer file,
 //! and shares an *identity* with the row: values of some columns that no other replaced or added row has.
+//!
+//! A delete of the later version that copies the earlier one leaves the same rows. It rewrites the old
+//! file only to delete another row from it, so a commit with a net loss of rows reverts no update.
 
 use std::hash::BuildHasher;
 
@@ -37,10 +40,16 @@ pub(crate) struct UpdateCheck<'a> {
 /// The rows with one identity.
 struct IdentityCounts<'a> {
     deleted_file: &'a DataFile,
-    /// That of a replaced row, if it is newer than `deleted_file`.
-    later_number: Option<i64>,
+    /// Whether the last replaced row is newer than `deleted_file`.
+    has_later_version: bool,
     added_count: u32,
     replaced_count: u32,
+}
+
+impl IdentityCounts<'_> {
+    fn shows_update(&self) -> bool {
+        self.has_later_version && self.replaced_count == 1 && self.added_count <= 1
+    }
 }
 
 impl<'a> UpdateCheck<'a> {
@@ -96,7 +105,7 @@ impl<'a> UpdateCheck<'a> {
                 for identity in identities.iter().flatten() {
                     let empty = IdentityCounts {
                         deleted_file,
-                        later_number: None,
+                        has_later_version: false,
                         added_count: 0,
                         replaced_count: 0,
                     };
@@ -125,40 +134,21 @@ impl<'a> UpdateCheck<'a> {
                             counts.added_count = counts.added_count.saturating_add(1);
                         } else {
                             counts.replaced_count = counts.replaced_count.saturating_add(1);
-                            counts.later_number = self
-                                .is_newer(file, counts.deleted_file)
-                                .then_some(file.sequence_number);
+                            counts.has_later_version = self.is_newer(file, counts.deleted_file);
                         }
                     }
                 };
                 self.visit_rows(file, selection.clone(), count).await?;
             }
-            let has_loss = is_added && growth < 0;
             let is_reverted = |identities: &Vec<Option<u64>>| {
-                let mut identities = identities.iter().enumerate();
-                identities.any(|(index, it)| {
-                    it.is_some_and(|it| self.shows_update(index, &counts[&it], has_loss))
-                })
+                let mut identities = identities.iter().flatten();
+                identities.any(|identity| counts[identity].shows_update())
             };
             if !deleted_rows.iter().all(is_reverted) {
                 return Ok(false);
             }
         }
-        Ok(true)
-    }
-
-    /// `index` is that of the identity. A commit with a net loss of rows may have deleted a row whose
-    /// values only coincide, so the two versions must then differ in one column, and the later one must
-    /// have been committed with a delete.
-    fn shows_update(&self, index: usize, counts: &IdentityCounts, has_loss: bool) -> bool {
-        let Some(number) = counts.later_number else {
-            return false;
-        };
-        let is_update_file =
-            !self.are_files_ordered || self.comparison.delete_numbers.contains(&number);
-        counts.replaced_count == 1
-            && counts.added_count <= 1
-            && (!has_loss || index >= self.unique_sets.len() && is_update_file)
+        Ok(growth >= 0)
     }
 
     fn is_newer(&self, file: &DataFile, other: &DataFile) -> bool {

@@ -4,7 +4,6 @@
 //! reads one *probe column* of each file, and the others only in the row groups where that matches.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 
 use arrow::array::RecordBatch;
@@ -35,8 +34,14 @@ pub struct RowComparison {
     pub added: Vec<(DataFile, RowSelection)>,
     /// The rows that are live only before it.
     pub replaced: Vec<(DataFile, RowSelection)>,
-    /// The sequence numbers of the deletes before the commit.
-    pub delete_numbers: BTreeSet<i64>,
+}
+
+impl RowComparison {
+    fn find_file(&self, path: &str) -> Option<&DataFile> {
+        let moved = self.added.iter().chain(&self.replaced).map(|it| &it.0);
+        let mut files = self.deleted.iter().map(|it| &it.0).chain(moved);
+        files.find(|file| *file.path == *path)
+    }
 }
 
 /// Whether one of the deleted rows is more often among the added rows than among the replaced ones.
@@ -48,19 +53,69 @@ pub enum SearchResult {
     Found,
 }
 
+/// An overwrite can change the type of a column, so rows are compared in the columns that all files
+/// have with the current type.
 pub(crate) async fn search_deleted_rows(
     files: &TableFiles,
     comparison: &RowComparison,
 ) -> Result<SearchResult, TableError> {
-    let (field_ids, mut errors) = (files.schema.list_readable_field_ids(), Vec::new());
-    if let Some(sample) = read_sample(files, &field_ids, &comparison.deleted, &mut errors).await? {
+    let mut field_ids = files.schema.list_readable_field_ids();
+    loop {
+        let result = search_columns(files, &field_ids, comparison).await?;
+        let SearchResult::Unknown(errors) = &result else {
+            return Ok(result);
+        };
+        let mut paths = errors.iter().filter_map(|error| match error {
+            TableError::Schema { path, .. } => Some(path),
+            _ => None,
+        });
+        let Some(file) = paths.find_map(|path| comparison.find_file(path)) else {
+            return Ok(result);
+        };
+        let typed_ids = select_typed_fields(files, file, &field_ids).await?;
+        if typed_ids == field_ids {
+            return Ok(result);
+        }
+        field_ids = typed_ids;
+    }
+}
+
+/// Omits those of `field_ids` that `file` has with another type.
+async fn select_typed_fields(
+    files: &TableFiles,
+    file: &DataFile,
+    field_ids: &[i32],
+) -> Result<Vec<i32>, TableError> {
+    let mut typed_ids = Vec::new();
+    for field_id in field_ids {
+        let read = async {
+            let (ids, first) = ([*field_id], RowSelection::Only([0].into()));
+            let rows = files.reader.read_rows(&files.schema, file, &ids, first);
+            rows.await?.try_next().await
+        };
+        match read.await {
+            Err(TableError::Schema { .. }) => {}
+            Err(error) if error.get_unreadable_file().is_none() => return Err(error),
+            _ => typed_ids.push(*field_id),
+        }
+    }
+    Ok(typed_ids)
+}
+
+async fn search_columns(
+    files: &TableFiles,
+    field_ids: &[i32],
+    comparison: &RowComparison,
+) -> Result<SearchResult, TableError> {
+    let mut errors = Vec::new();
+    if let Some(sample) = read_sample(files, field_ids, &comparison.deleted, &mut errors).await? {
         let (probe_index, updates) = (
             choose_probe(&sample),
-            UpdateCheck::new(files, &field_ids, &sample, comparison),
+            UpdateCheck::new(files, field_ids, &sample, comparison),
         );
         drop(sample);
         for deleted in split_rows(&comparison.deleted, MAX_ROWS_PER_PASS) {
-            let pass = SearchPass::new(files, &field_ids, probe_index);
+            let pass = SearchPass::new(files, field_ids, probe_index);
             let find = async {
                 let excess = pass
                     .find_excess_rows(&deleted, comparison, &mut errors)

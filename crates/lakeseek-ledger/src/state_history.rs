@@ -7,7 +7,8 @@ use async_trait::async_trait;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use lakeseek_source::manifest::{ManifestEntry, ManifestFile};
-use lakeseek_source::{FileTracker, Snapshot, TableError, TableReader, TableState};
+use lakeseek_source::table::ManifestSource;
+use lakeseek_source::{FileTracker, Snapshot, TableError, TableReader, TableSource, TableState};
 use lakeseek_storage::{Storage, StorageError};
 use parking_lot::Mutex;
 
@@ -19,6 +20,7 @@ use crate::{
 pub struct StateHistory {
     files: TableFiles,
     state: Arc<TableState>,
+    source: Option<Arc<dyn TableSource>>,
     /// The snapshots that `load_history` has found, by id.
     snapshots: Mutex<HashMap<i64, Snapshot>>,
 }
@@ -29,19 +31,38 @@ impl StateHistory {
         Self {
             files: TableFiles { reader, schema },
             state,
+            source: None,
             snapshots: Mutex::default(),
         }
     }
 
+    /// Without the `source` of its state, a file that expires after the load counts as lost. So a
+    /// caller that stores holds must pass it.
+    pub fn with_source(self, source: Option<Arc<dyn TableSource>>) -> Self {
+        Self { source, ..self }
+    }
+
     fn find_snapshot(&self, snapshot_id: i64) -> Result<Snapshot, TableError> {
         let found = self.snapshots.lock().get(&snapshot_id).cloned();
-        let Some(snapshot) = found.or_else(|| self.state.find_snapshot(snapshot_id).cloned())
-        else {
+        let found = found.or_else(|| self.state.find_snapshot(snapshot_id).cloned());
+        let Some(snapshot) = found.or_else(|| self.derive_parent(snapshot_id)) else {
             let url = format!("snapshot {snapshot_id}");
             let path = &self.state.metadata_location;
             return Err(TableError::storage(path, StorageError::NotFound { url }));
         };
         Ok(snapshot)
+    }
+
+    /// A format that derives its manifests may have those of an unlisted snapshot, from its child.
+    fn derive_parent(&self, snapshot_id: i64) -> Option<Snapshot> {
+        let snapshots = self.snapshots.lock();
+        let mut all = snapshots.values().chain(self.state.iter_snapshots());
+        let child = all.find(|it| it.parent_snapshot_id == Some(snapshot_id))?;
+        matches!(child.manifests, ManifestSource::Derived).then(|| Snapshot {
+            snapshot_id,
+            manifests: ManifestSource::Derived,
+            ..Snapshot::default()
+        })
     }
 
     /// Creates a ledger at the snapshot that release 0.3.2 served. If that has expired, the ledger
@@ -103,7 +124,11 @@ impl TableHistory for StateHistory {
         let snapshot = self.find_snapshot(snapshot_id)?;
         let storage = self.files.reader.storage.clone();
         Ok(Box::new(SnapshotManifests {
-            manifests: self.state.list_manifests(&storage, Some(&snapshot)).await?,
+            manifests: self
+                .state
+                .format
+                .infer_manifests(&storage, &snapshot)
+                .await?,
             storage,
             state: self.state.clone(),
             snapshot_id,
@@ -123,6 +148,26 @@ impl TableHistory for StateHistory {
     fn retains_files(&self, snapshot_id: i64) -> bool {
         !self.state.format.deletes_files_before_expiry()
             && self.state.find_snapshot(snapshot_id).is_some()
+    }
+
+    fn deletes_files_before_expiry(&self) -> bool {
+        self.state.format.deletes_files_before_expiry()
+    }
+
+    async fn reload_table(&self) -> Result<Option<Box<dyn TableHistory + '_>>, TableError> {
+        let Some(source) = &self.source else {
+            return Ok(None);
+        };
+        let later = source.load().await?;
+        // A replica of the catalog that lags lacks snapshots that have not expired.
+        let get_order = |state: &TableState| {
+            let snapshot = state.snapshot.as_ref();
+            snapshot.map(|it| (it.sequence_number, it.timestamp_ms))
+        };
+        if later.table_uuid != self.state.table_uuid || get_order(&later) < get_order(&self.state) {
+            return Ok(None);
+        }
+        Ok(Some(Box::new(Self::new(self.files.reader.clone(), later))))
     }
 
     fn get_file_reader(&self) -> &dyn FileReader {
@@ -189,6 +234,7 @@ fn convert_entry(entry: ManifestEntry) -> ListedFile {
     ListedFile {
         origin,
         is_removed: entry.is_removed,
+        recorded_time_ms: entry.recorded_time_ms,
         kind: match entry.to_delete_file() {
             Some(file) => ListedKind::Delete {
                 file: file.into(),

@@ -265,6 +265,7 @@ impl EntryReader<'_> {
         raw.bounds
             .retain_columns(self.bounded_field_ids.unwrap_or(&raw.equality_ids));
         Ok(ManifestEntry {
+            recorded_time_ms: None,
             file: DataFile {
                 path: path.into(),
                 size_bytes: require_number(raw.size_bytes, "file_size_in_bytes")?,

@@ -191,12 +191,18 @@ impl IndexLedger {
         if let Some(cause) = find_return_to_cursor(table, &cursor, is_checked) {
             root.require_acceptance(cause);
         }
+        // The writers' clocks cover a leader whose clock was behind at the replacement.
+        let departures = root.departures.values().filter_map(|it| it.snapshot);
+        let commit_times_ms = departures.map(|it| it.timestamp_ms.max(0).cast_unsigned());
+        let retired_at_ms = root.retired_at_unix_ms;
         let served = ServedState {
             cursor,
             removed_paths: Vec::new(),
             checked_snapshots: Vec::new(),
             // The history of `table` shows its own removals, but not those of earlier tables.
-            evicted_until_ms: root.retired_at_unix_ms,
+            evicted_until_ms: commit_times_ms
+                .filter(|_| retired_at_ms > 0)
+                .fold(retired_at_ms, u64::max),
             retired_table_ids: root.retired_table_ids.clone(),
         };
         // The lost objects may have been the only evidence for the hold.

@@ -20,6 +20,7 @@ mod store;
 mod veto;
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 pub use acceptance::PendingRollback;
 pub(crate) use keeper::{LedgerKeepers, LedgerSession, Passage};
@@ -57,6 +58,8 @@ pub struct IndexLedger {
     paths: IndexPaths,
     storage: Storage,
     reader: TableReader,
+    /// `None` in a command, which stores no hold of a replay.
+    source: Option<Arc<dyn TableSource>>,
     temporary_directory: PathBuf,
 }
 
@@ -75,6 +78,7 @@ impl IndexLedger {
             index_store: index_store.into(),
             paths: IndexPaths::new(index_store, &config.name, 0),
             reader: TableReader::new(storage.clone()),
+            source: None,
             storage,
             temporary_directory: std::env::temp_dir(),
         };
@@ -86,6 +90,7 @@ impl IndexLedger {
         let (storage, index_store) = (&context.storage, &context.index_store);
         let mut ledger = Self::new(storage, index_store, &index.definition, &index.config);
         ledger.reader = context.limit_page_memory(ledger.reader);
+        ledger.source = Some(index.source.table_source.clone());
         ledger.temporary_directory = context.build_checkpoint_directory(&index.config.name);
         ledger
     }

@@ -140,7 +140,7 @@ impl IndexLedger {
     }
 
     pub(super) fn open_history(&self, table: &Arc<TableState>) -> StateHistory {
-        StateHistory::new(self.reader.clone(), table.clone())
+        StateHistory::new(self.reader.clone(), table.clone()).with_source(self.source.clone())
     }
 }
 

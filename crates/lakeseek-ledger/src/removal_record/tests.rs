@@ -88,6 +88,7 @@ impl SnapshotFiles for Table {
             }),
             origin: Origin::Unknown,
             is_removed: false,
+            recorded_time_ms: None,
         };
         let read = move |id| Ok((id, self.0[id as usize].iter().map(build_file).collect()));
         stream::iter(ids).map(read).boxed()

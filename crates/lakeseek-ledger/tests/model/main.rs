@@ -121,6 +121,57 @@ const FOCUSED_ACTIONS: [&[(Action, u32)]; 6] = [
     ],
 ];
 
+/// Files are lost, expire or are vacuumed between two polls, or between a load and its replay. Each
+/// set has whether the table has `VACUUM`.
+const MAINTENANCE_ACTIONS: [(bool, &[(Action, u32)]); 4] = [
+    (
+        false,
+        &[
+            (Action::Write(Write::PositionDelete), 3),
+            (Action::Write(Write::RewriteIgnoringDelete), 3),
+            (Action::Write(Write::LoseFile), 2),
+            (Action::Write(Write::RecoverFile), 1),
+            (Action::Write(Write::ExpireAll), 2),
+            (Action::PauseLeader, 1),
+            (Action::ResumeLeader, 1),
+        ],
+    ),
+    (
+        false,
+        &[
+            (Action::Write(Write::CopyOnWriteDelete), 3),
+            (Action::Write(Write::Update), 1),
+            (Action::Write(Write::Readd), 3),
+            (Action::Write(Write::LoseFile), 3),
+            (Action::Write(Write::RecoverFile), 1),
+            (Action::Write(Write::DropFile), 2),
+            (Action::Write(Write::ExpireAll), 2),
+        ],
+    ),
+    (
+        true,
+        &[
+            (Action::Write(Write::VectorDelete), 8),
+            (Action::Write(Write::RestoreFiles), 3),
+            (Action::Write(Write::CopyOnWriteDelete), 2),
+            (Action::Write(Write::Compact), 1),
+            (Action::Write(Write::RewriteIgnoringDelete), 1),
+            (Action::Write(Write::Vacuum), 3),
+            (Action::PauseLeader, 1),
+            (Action::ResumeLeader, 1),
+        ],
+    ),
+    (
+        true,
+        &[
+            (Action::Write(Write::CopyOnWriteDelete), 4),
+            (Action::Write(Write::Readd), 3),
+            (Action::Write(Write::Vacuum), 1),
+            (Action::Write(Write::ExpireAll), 2),
+        ],
+    ),
+];
+
 /// A checkpoint, and the changes since.
 #[derive(Clone)]
 struct StoredLedger(Vec<u8>, Vec<Vec<u8>>);
@@ -161,7 +212,7 @@ struct World {
     /// Whether the ledger may be older than the served snapshot.
     is_restored: bool,
     last_hold: Option<Hold>,
-    /// Of the last ledger that was held because of copied rows.
+    /// Of the last ledger that was held because of copied rows, or of a file that would show them.
     held_digest: Option<u64>,
     trace: Vec<String>,
 }
@@ -210,11 +261,10 @@ impl World {
 
     /// The documented assumption about a rewrite whose files expire before it is checked. It does not
     /// cover a rewrite that `ledger` holds, or whose files a retained snapshot has.
-    fn list_waived_rows(&self, ledger: &Ledger, metadata_index: usize) -> BTreeSet<RowId> {
+    fn list_waived_rows(&self, ledger: &Ledger) -> BTreeSet<RowId> {
         let table = &self.writer.table;
-        let retained = &table.metadata_files[metadata_index].snapshots;
         let is_lost = |id: usize| {
-            !retained.contains(&id)
+            (table.has_vacuum || !table.get_metadata().snapshots.contains(&id))
                 && (!table.snapshots[id].has_list
                     || table
                         .list_entries(Some(id))
@@ -318,7 +368,7 @@ impl World {
 
     fn run_leader(&mut self, (mut ledger, index): (Ledger, usize)) -> Result<(), &'static str> {
         let base_digest = ledger.get_digest();
-        let waived_rows = self.list_waived_rows(&ledger, index);
+        let waived_rows = self.list_waived_rows(&ledger);
         let (view, mut paused) = (self.build_view(index), ledger.clone());
         let result = block_on(ledger.advance(&view, self.get_policy()));
         if self.variant == Variant::Design {
@@ -353,13 +403,17 @@ impl World {
         if self
             .last_hold
             .as_ref()
-            .is_some_and(|it| it.get_code() == "copied_rows")
+            .is_some_and(|it| matches!(it.get_code(), "copied_rows" | "unreadable_evidence"))
         {
             self.held_digest = Some(ledger.get_digest());
         }
         self.waive_rows(waived_rows);
         let head_id = self.writer.table.metadata_files[index].current;
-        if result.is_err() && head_id.is_none_or(|id| self.writer.table.snapshots[id].has_list) {
+        let is_outdated = self.writer.table.has_vacuum && index != self.get_current_index();
+        if result.is_err()
+            && !is_outdated
+            && head_id.is_none_or(|id| self.writer.table.snapshots[id].has_list)
+        {
             return Err("a readable head caused an error in place of a hold");
         }
         if !matches!(result, Ok(None)) {
@@ -403,7 +457,7 @@ impl World {
         let rows = table.list_rows(current);
         let accepted = match ledger {
             Some(mut ledger) => {
-                let waived_rows = self.list_waived_rows(&ledger, self.get_current_index());
+                let waived_rows = self.list_waived_rows(&ledger);
                 let hold = block_on(ledger.advance(&view, policy));
                 if let (Ok(Some(_)), Ok(restored)) =
                     (hold, block_on(ledger.find_restored_rows(&view)))
@@ -461,11 +515,42 @@ fn find_violation(seed: u64, variant: Variant) -> Option<String> {
         ]
         .concat();
     }
+    run_actions(world, &actions)
+}
+
+fn find_maintenance_violation(seed: u64, variant: Variant) -> Option<String> {
+    let (has_vacuum, actions) = MAINTENANCE_ACTIONS[seed as usize % MAINTENANCE_ACTIONS.len()];
+    let mut world = World::new(seed, variant, true);
+    let table = &mut world.writer.table;
+    (table.has_vacuum, table.is_version_1) = (has_vacuum, table.is_version_1 && !has_vacuum);
+    // A watermark, a removed file that exists, or a served vector is rare at random.
+    let first_writes: &[Write] = match seed % 8 {
+        5 | 7 => &[
+            Write::Append,
+            Write::CopyOnWriteDelete,
+            Write::Append,
+            Write::ExpireAll,
+        ],
+        6 => &[Write::Append, Write::VectorDelete, Write::VectorDelete],
+        _ => &[],
+    };
+    for write in first_writes {
+        world.apply(Action::Write(*write)).unwrap();
+    }
+    if !first_writes.is_empty() {
+        world.apply(Action::Accept).unwrap();
+    }
+    let common = [(Action::Write(Write::Append), 1), (Action::Poll, 2)];
+    run_actions(world, &[actions, &common].concat())
+}
+
+fn run_actions(mut world: World, actions: &[(Action, u32)]) -> Option<String> {
+    let random = &mut world.writer.random;
     let (start_step, step_count) = (random.random_range(0..6), random.random_range(8..30));
     for step in 0..step_count {
         let action = match step == start_step {
             true => Action::Accept,
-            false => world.choose_action(&actions),
+            false => world.choose_action(actions),
         };
         if let Err(promise) = world.apply(action) {
             return Some(format!("{promise}:\n{}", world.trace.join("\n")));
@@ -474,18 +559,43 @@ fn find_violation(seed: u64, variant: Variant) -> Option<String> {
     None
 }
 
-#[test]
-fn no_history_restores_a_row_or_an_older_snapshot() {
-    let seeds = 0..get_history_count(30_000);
+type ViolationSearch = fn(u64, Variant) -> Option<String>;
+
+fn assert_no_violation(find_violation: ViolationSearch, default_count: u64) {
+    let seeds = 0..get_history_count(default_count);
     let traces = Vec::from_iter(seeds.filter_map(|seed| find_violation(seed, Variant::Design)));
     if let Some(shortest) = traces.iter().min_by_key(|trace| trace.len()) {
         panic!("{} histories fail; {shortest}", traces.len());
     }
 }
 
+fn assert_counterexamples(find_violation: ViolationSearch, variants: &[Variant]) {
+    for &variant in variants {
+        let fails_only_variant = |seed| {
+            find_violation(seed, variant)
+                .filter(|_| find_violation(seed, Variant::Design).is_none())
+        };
+        let trace = (0..200_000).find_map(fails_only_variant);
+        println!(
+            "{variant:?}: {}\n",
+            trace.unwrap_or_else(|| panic!("{variant:?} is safe"))
+        );
+    }
+}
+
+#[test]
+fn no_history_restores_a_row_or_an_older_snapshot() {
+    assert_no_violation(find_violation, 30_000);
+}
+
+#[test]
+fn no_missing_file_restores_a_row() {
+    assert_no_violation(find_maintenance_violation, 12_000);
+}
+
 #[test]
 fn each_weakened_variant_has_a_counterexample() {
-    for variant in [
+    let variants = [
         Variant::NoKnownPaths,
         Variant::NoWatermark,
         Variant::NoPositionComparison,
@@ -501,16 +611,98 @@ fn each_weakened_variant_has_a_counterexample() {
         Variant::AutomaticCreation,
         Variant::NoPathsOfEarlierTables,
         Variant::NoConditionalWrite,
+    ];
+    assert_counterexamples(find_violation, &variants);
+}
+
+#[test]
+fn each_weakened_rule_for_missing_files_has_a_counterexample() {
+    let variants = [
+        Variant::NoRetention,
+        Variant::NoCardinality,
+        Variant::NoRecordedTime,
+    ];
+    assert_counterexamples(find_maintenance_violation, &variants);
+}
+
+/// The ledger starts after an expiry, so it has a watermark.
+fn start_world_with_watermark(seed: u64, variant: Variant, has_vacuum: bool) -> World {
+    let mut world = World::new(seed, variant, false);
+    let table = &mut world.writer.table;
+    (
+        table.has_vacuum,
+        table.is_version_1,
+        table.has_shallow_expiry,
+    ) = (has_vacuum, false, false);
+    for write in [
+        Write::Append,
+        Write::Compact,
+        Write::Append,
+        Write::ExpireAll,
     ] {
-        let fails_only_variant = |seed| {
-            find_violation(seed, variant)
-                .filter(|_| find_violation(seed, Variant::Design).is_none())
-        };
-        let trace = (0..200_000).find_map(fails_only_variant);
-        println!(
-            "{variant:?}: {}\n",
-            trace.unwrap_or_else(|| panic!("{variant:?} is safe"))
-        );
+        world.apply(Action::Write(write)).unwrap();
+    }
+    world.apply(Action::Accept).unwrap();
+    world
+}
+
+fn apply_without_hold(world: &mut World, action: Action) {
+    let failure = world.apply(action).err().map(String::from);
+    let failure = failure.or(world.last_hold.as_ref().map(Hold::to_string));
+    assert_eq!(failure, None, "{}", world.trace.join("\n"));
+}
+
+#[test]
+fn a_vacuum_never_holds() {
+    let actions = [
+        (Action::Write(Write::Append), 2),
+        (Action::Write(Write::VectorDelete), 8),
+        (Action::Write(Write::CopyOnWriteDelete), 1),
+        (Action::Write(Write::Compact), 2),
+        (Action::Write(Write::Vacuum), 3),
+        (Action::Poll, 2),
+        (Action::PauseLeader, 1),
+        (Action::ResumeLeader, 1),
+    ];
+    for seed in 0..get_history_count(2_000) {
+        let mut world = start_world_with_watermark(seed, Variant::Design, true);
+        for _ in 0..30 {
+            let action = world.choose_action(&actions);
+            apply_without_hold(&mut world, action);
+        }
+        apply_without_hold(&mut world, Action::Poll);
+        assert_eq!(world.served_id, world.writer.table.get_metadata().current);
+    }
+}
+
+#[test]
+fn the_removal_of_a_lost_file_ends_its_hold() {
+    let mut world = start_world_with_watermark(0, Variant::Design, false);
+    world.apply(Action::Write(Write::AppendLostFile)).unwrap();
+    world.apply(Action::Poll).unwrap();
+    world.apply(Action::Write(Write::DropFile)).unwrap();
+    apply_without_hold(&mut world, Action::Poll);
+    assert_eq!(world.served_id, world.writer.table.get_metadata().current);
+}
+
+#[test]
+fn an_expiry_during_a_replay_never_holds_without_proof_of_descent() {
+    let actions = [
+        (Action::Write(Write::Append), 3),
+        (Action::Write(Write::CopyOnWriteDelete), 2),
+        (Action::Write(Write::PositionDelete), 2),
+        (Action::Write(Write::Compact), 2),
+        (Action::Write(Write::ExpireOne), 3),
+        (Action::Write(Write::ExpireAll), 1),
+        (Action::PauseLeader, 3),
+        (Action::ResumeLeader, 3),
+    ];
+    for seed in 0..get_history_count(2_000) {
+        let mut world = start_world_with_watermark(seed, Variant::NoGapCheck, false);
+        for _ in 0..30 {
+            let action = world.choose_action(&actions);
+            apply_without_hold(&mut world, action);
+        }
     }
 }
 

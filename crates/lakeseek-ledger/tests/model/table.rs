@@ -85,6 +85,8 @@ pub struct Table {
     pub is_version_1: bool,
     /// Whether expiry deletes no file, and only the expired entries of the log, as PyIceberg's does.
     pub has_shallow_expiry: bool,
+    /// Whether it has Delta Lake's `VACUUM`, and records the time of each file.
+    pub has_vacuum: bool,
     pub clock_ms: i64,
     /// Of the current writer.
     pub clock_skew_ms: i64,
@@ -346,7 +348,10 @@ impl Table {
             Some(kind) => ListedKind::Delete {
                 file: Arc::new(DeleteFile {
                     path,
-                    record_count: 0,
+                    record_count: match &file.content {
+                        Content::Vector(_, positions) => positions.len() as u64,
+                        _ => 0,
+                    },
                     sequence_number,
                     partition_values,
                     is_global: file.partition.is_none(),
@@ -365,6 +370,7 @@ impl Table {
             kind,
             origin,
             is_removed,
+            recorded_time_ms: self.has_vacuum.then_some(file.time_ms),
         }
     }
 }

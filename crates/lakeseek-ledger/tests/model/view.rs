@@ -1,13 +1,14 @@
 //! Presents the model's table to a ledger, possibly with evidence that disables one of its rules.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use async_trait::async_trait;
 use futures::stream::{self, BoxStream, StreamExt};
 use lakeseek_ledger::{
-    FileReader, GroupId, GroupRef, Head, History, ListedFile, Parent, RestoredRows, RowComparison,
-    RowDifference, SearchResult, SnapshotFiles, SnapshotInfo, TableHistory,
+    FileReader, GroupId, GroupRef, Head, History, ListedFile, ListedKind, Parent, RestoredRows,
+    RowComparison, RowDifference, SearchResult, SnapshotFiles, SnapshotInfo, TableHistory,
 };
 use lakeseek_source::files::hash_path;
 use lakeseek_source::reader::RowSelection;
@@ -49,6 +50,12 @@ pub enum Variant {
     NoPathsOfEarlierTables,
     /// A leader publishes although another one has changed the ledger.
     NoConditionalWrite,
+    /// Maintenance seems to explain every missing file.
+    NoRetention,
+    /// A vacuumed vector seems to be larger than the one that it replaces.
+    NoCardinality,
+    /// A vacuumed data file seems to be new.
+    NoRecordedTime,
 }
 
 pub struct View<'a> {
@@ -134,6 +141,18 @@ impl View<'_> {
             };
             history.snapshots.insert(*id as i64, info);
         }
+    }
+
+    fn weaken_file(&self, mut listed: ListedFile) -> ListedFile {
+        match (self.variant, &mut listed.kind) {
+            (Variant::NoRecordedTime, _) => listed.recorded_time_ms = Some(i64::MAX),
+            (Variant::NoCardinality, ListedKind::Delete { file, .. }) => {
+                let record_count = file.sequence_number.cast_unsigned();
+                Arc::make_mut(file).record_count = record_count;
+            }
+            _ => {}
+        }
+        listed
     }
 
     fn weaken_history(&self, mut history: History) -> History {
@@ -232,7 +251,10 @@ impl TableHistory for View<'_> {
             };
             let live = manifest.live.iter().map(|it| table.to_listed(*it, false));
             let removed = manifest.removed.iter().map(|it| table.to_listed(*it, true));
-            (group, live.chain(removed).collect())
+            (
+                group,
+                live.chain(removed).map(|it| self.weaken_file(it)).collect(),
+            )
         });
         Ok(Box::new(Groups(groups.collect())))
     }
@@ -243,9 +265,24 @@ impl TableHistory for View<'_> {
     }
 
     fn retains_files(&self, snapshot_id: i64) -> bool {
-        self.get_metadata()
-            .snapshots
-            .contains(&(snapshot_id as usize))
+        let snapshots = &self.get_metadata().snapshots;
+        !self.table.has_vacuum
+            && self.variant != Variant::NoRetention
+            && snapshots.contains(&(snapshot_id as usize))
+    }
+
+    fn deletes_files_before_expiry(&self) -> bool {
+        self.table.has_vacuum
+    }
+
+    async fn reload_table(&self) -> Result<Option<Box<dyn TableHistory + '_>>, TableError> {
+        let later = View {
+            metadata_index: self.table.metadata_files.len() - 1,
+            ..*self
+        };
+        let (own, current) = (self.get_metadata(), later.get_metadata());
+        let is_continued = own.table_id == current.table_id && own.current <= current.current;
+        Ok(is_continued.then(|| Box::new(later) as _))
     }
 
     fn get_file_reader(&self) -> &dyn FileReader {

@@ -41,6 +41,17 @@ pub enum Write {
     DeleteMetadataFiles,
     Recreate,
     ReturnToEarlierTable,
+    /// Deletes the files that the current snapshot lacks, and expires nothing.
+    Vacuum,
+    /// Commits the files of an earlier snapshot, as Delta Lake's `RESTORE` does.
+    RestoreFiles,
+    /// Deletes a file of the current snapshot from the store.
+    LoseFile,
+    /// Puts the last lost file back.
+    RecoverFile,
+    AppendLostFile,
+    /// Removes the newest data file.
+    DropFile,
 }
 
 pub struct Writer {
@@ -50,6 +61,7 @@ pub struct Writer {
     pub faulty_rewrites: Vec<(usize, Vec<RowId>)>,
     next_row: RowId,
     staged_ids: Vec<usize>,
+    lost_files: Vec<usize>,
     /// Whether every commit may also append a file, and expiry may leave data files.
     is_adversarial: bool,
 }
@@ -69,6 +81,7 @@ impl Writer {
             faulty_rewrites: Vec::new(),
             next_row: 0,
             staged_ids: Vec::new(),
+            lost_files: Vec::new(),
             is_adversarial,
         }
     }
@@ -130,6 +143,28 @@ impl Writer {
                 self.table.set_current(id);
                 vec![id]
             }
+            Write::Vacuum => {
+                let entries = self.table.list_entries(current);
+                for (index, file) in self.table.files.iter_mut().enumerate() {
+                    file.exists &= entries.iter().any(|it| it.file == index);
+                }
+                Vec::new()
+            }
+            Write::LoseFile => {
+                let file = self
+                    .table
+                    .list_entries(current)
+                    .choose(&mut self.random)?
+                    .file;
+                self.table.files[file].exists = false;
+                self.lost_files.push(file);
+                vec![file]
+            }
+            Write::RecoverFile => {
+                let file = self.lost_files.pop()?;
+                self.table.files[file].exists = true;
+                vec![file]
+            }
             Write::DeleteMetadataFiles => {
                 self.table.metadata_files.last_mut()?.previous = None;
                 Vec::new()
@@ -171,8 +206,10 @@ impl Writer {
     }
 
     fn write_new_rows(&mut self) -> usize {
-        self.next_row += 2;
-        let rows = Content::Rows(vec![self.next_row - 2, self.next_row - 1]);
+        // A file must be able to have several vectors in turn.
+        let first_row = self.next_row;
+        self.next_row += if self.table.has_vacuum { 5 } else { 2 };
+        let rows = Content::Rows((first_row..self.next_row).collect());
         self.table
             .write_file(rows, Some(self.random.random_range(0..2)))
     }
@@ -196,6 +233,27 @@ impl Writer {
                         .removed
                         .extend(data.iter().find(|it| it.file == file));
                 }
+            }
+            Write::AppendLostFile => {
+                let file = self.write_new_rows();
+                self.table.files[file].exists = false;
+                change.added.push(file);
+            }
+            Write::DropFile => change.removed.push(*data.iter().max_by_key(|it| it.file)?),
+            Write::RestoreFiles => {
+                let ids = Vec::from_iter(self.table.get_metadata().snapshots.iter().copied());
+                let restored = self
+                    .table
+                    .list_entries(Some(*ids.choose(&mut self.random)?));
+                let lacks_file = |entries: &[Entry], file| entries.iter().all(|it| it.file != file);
+                let added = restored.iter().filter(|it| lacks_file(entries, it.file));
+                change.added.extend(added.map(|it| it.file));
+                let removed = entries.iter().filter(|it| lacks_file(&restored, it.file));
+                change.removed.extend(removed);
+                let mut files = change.added.iter();
+                files
+                    .all(|file| self.table.files[*file].exists)
+                    .then_some(())?;
             }
             Write::DropDelete => change.removed.push(*deletes.choose(&mut self.random)?),
             Write::AppendCopy => {

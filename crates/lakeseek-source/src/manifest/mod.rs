@@ -75,6 +75,8 @@ pub struct ManifestEntry {
     pub row_group_count: u32,
     /// See `ManifestFile::includes_removed_entries`.
     pub is_removed: bool,
+    /// When the file was written, by its writer's clock. Only Delta Lake records it.
+    pub recorded_time_ms: Option<i64>,
 }
 
 impl ManifestEntry {
@@ -91,6 +93,7 @@ impl ManifestEntry {
             first_row_id: None,
             row_group_count: 0,
             is_removed: false,
+            recorded_time_ms: None,
         }
     }
 

@@ -115,7 +115,7 @@ pub trait TableFormat: Debug + Send + Sync {
     }
 
     /// Returns the inserted minus the deleted rows, if the commit of `snapshot` is a merge that
-    /// states both, and has inserted a row.
+    /// states both.
     async fn read_merge_growth(&self, _snapshot: &Snapshot) -> Result<Option<i64>, TableError> {
         Ok(None)
     }
@@ -132,6 +132,16 @@ pub trait TableFormat: Debug + Send + Sync {
         storage: &Storage,
         snapshot: &Snapshot,
     ) -> Result<Vec<ManifestFile>, TableError>;
+
+    /// Like `list_manifests`, but may infer the files of an expired snapshot from later commits. They
+    /// can differ from its true files, so compare them with a record of those, and never serve them.
+    async fn infer_manifests(
+        &self,
+        storage: &Storage,
+        snapshot: &Snapshot,
+    ) -> Result<Vec<ManifestFile>, TableError> {
+        self.list_manifests(storage, snapshot).await
+    }
 
     /// Yields the live entries of `manifests` in order. Data files may get the bounds of
     /// `bounded_field_ids`, and equality delete files those of their equality columns.

@@ -10,7 +10,8 @@ use lakeseek_storage::Storage;
 use super::config_file::ConfigFile;
 use super::verify::keys_file::encode_line;
 
-/// The leader can pass further commits between a comparison and its acceptance.
+/// The leader can pass further commits between a comparison and its acceptance, and the compared
+/// snapshot can expire.
 const MAX_ATTEMPT_COUNT: u32 = 5;
 
 #[derive(clap::Args)]
@@ -31,9 +32,15 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let find_rollback = async |index: &IndexConfig| {
         let configured = config.build_configured_definition(index);
         let source = config.open_table_source(index, &storage).await?;
-        PendingRollback::find(&config.index_store, &configured, &*source, index, &storage)
-            .await
-            .with_context(|| format!("cannot compare index {} with its table", index.name))
+        let find =
+            || PendingRollback::find(&config.index_store, &configured, &*source, index, &storage);
+        let mut result = find().await;
+        for _ in 1..MAX_ATTEMPT_COUNT {
+            if result.as_ref().is_err_and(is_outdated) {
+                result = find().await;
+            }
+        }
+        result.with_context(|| format!("cannot compare index {} with its table", index.name))
     };
     // Indexes can share a ledger, so each is compared before the first acceptance.
     let mut rollbacks = Vec::new();
@@ -72,7 +79,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
                     result?;
                 }
                 Some(rollback) => match rollback.accept().await {
-                    Err(IndexingError::LedgerChanged) if attempt < MAX_ATTEMPT_COUNT => {
+                    Err(error) if is_outdated(&error) && attempt < MAX_ATTEMPT_COUNT => {
                         pending = find_rollback(index).await?;
                         continue;
                     }
@@ -87,6 +94,14 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Returns whether a new load of the ledger and the table may avoid `error`.
+fn is_outdated(error: &IndexingError) -> bool {
+    match error {
+        IndexingError::Table(error) => error.is_deleted(),
+        error => matches!(error, IndexingError::LedgerChanged),
+    }
 }
 
 async fn print_restored_keys(
