@@ -80,6 +80,19 @@ def test_a_dry_run_omits_the_keys_that_a_rewrite_had_only_moved(scenario):
     assert scenario.list_restored_keys() == [3, 5]
 
 
+def test_a_dry_run_compares_more_rows_than_it_counts_at_a_time(scenario):
+    table, rows = scenario.table, generate_history(2, 1).drop_columns("ms_played")
+    row_count = 1_600_000
+    rows = rows.take([0] * row_count).append_column("ms_played", pa.array(range(row_count)))
+    rows = rows.set_column(0, "listener_id", pa.repeat(40, row_count))
+    commit_files(table, [write_file(table, add_field_ids(table, rows))])
+    first_id = get_snapshot_id(table)
+    compact_table(table, table.scan(f"listener_id != {ERASED_KEY}").to_arrow())
+    scenario.start()
+    roll_back_table(table, first_id)
+    assert scenario.list_restored_keys() == [ERASED_KEY]
+
+
 def restore_erased_rows(scenario):
     """Returns the rows of the table, and the positions of the restored ones."""
     positions, first_id = scenario.list_positions(), scenario.erase_by_rewrite()
