@@ -49,3 +49,7 @@ The limit for a rebuild stays. With the default deadline it takes a file that ne
 | Double the pause, as for a first build | The rebuild ends, but every later delete waits, and for longer than 3 minutes |
 | Keep a batch whose files no later delete names | The other deltas need their purge meanwhile, and a delete by key names every file |
 | Tasks that resume inside a file, or that take later deletes before they store anything | Either is a fix. Both change the stored plan and the workers' calls, which were frozen for 0.4.0 |
+
+## A fourth review
+
+[Early batches](../design/step-scheduling.md#scans-during-a-steps-tail) can outlive a step, under a version of their own. That is no fix here. Their file ids and version must be the newest when a step takes them over, and each purge allocates later ones. A delete by key also changes their request. The limit stays, and nothing was built.

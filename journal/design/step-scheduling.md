@@ -68,7 +68,18 @@ Measured on the same machine, at a load average of 13 to 41: three nodes with li
 | Second budget | 138 s, 6 h | 0 | 5.7% | **190 s** |
 | Second budget, twice the bytes, asked for 90 MB/s | 18 s, 30 s | 0.16% | 11.6% | 92 s |
 
-The last row granted about 45 MB/s while the lookups ran, and its last 22 s had none. **The final code has no valid run of the case with 138 s.** It differs from the second budget only in asking for 84 MB/s there. At 45 MB/s it would take about 183 s (extrapolated), so repeat that case on a quiet machine. An unoptimized build refused 5.6% before any scan, and showed only that the step is now planned for 21.5 s.
+The last row granted about 45 MB/s while the lookups ran, and its last 22 s had none. An unoptimized build refused 5.6% before any scan, and showed only that the step is now planned for 21.5 s.
+
+Later runs of the second budget, which asks for 84 MB/s in the case with 138 s. The load average was 19 to 67, one run each:
+
+| Lag, retention | Refused | Late before the scans | Late during them | Published after |
+|---|---:|---:|---:|---:|
+| None, 6 h (control) | 0 | 2.5% | 4.8% | 63 s |
+| 138 s, 6 h | 0 | 12.0% | 4.6% | **191 s** |
+| 100 s, 120 s | 0 | 6.2% | 8.9% | 153 s |
+| 18 s, 30 s | 0 | 0.3% | 8.7% | 69 s |
+
+**The case with 138 s still misses 180 s on a loaded machine, and has no run on a quiet one.** It needs 47 MB/s and got 38. A trace of the last row shows three causes. The budget was cut at 50 to 65 MB/s, where the link begins to queue, and averaged about 46 in that phase. For about 15 s all three nodes stayed at the minimum together, while their event loops were delayed, probably by other work on the machine. And a node scans about 8% less than its budget, because it reads little between two batches. Nothing was changed, because the noise exceeded the gain that any one change could show.
 
 **What failed.** The first budget cut at a tenth of a sample, and took the used rate from that sample alone. On a noisy machine it stayed near its minimum. The second needs half of a sample, and uses a decaying maximum. It missed 180 s too, and the new log line showed why: the leader had *planned* 40 s, because the first rule let a lag shorten the busy cluster's fourfold duration by only a third. My wrong guess was that the budget alone was too strict. A lag now removes that stretch. A trace of that run also had network queues at 45 MB/s on a link with 70 to spare, so other work on the machine caused some cuts.
 
@@ -86,6 +97,13 @@ A step is in its *tail* once all of its batches have started, and only late ones
 | A step under 128 MiB overlaps only after it stalls, and a forecast under that size is discarded after a further commit | A commit could wait for three publications instead of two, to save a scan of a second |
 | A busy cluster stretches a step to 30 s, not 60 s, and a lag shortens scans to end at 100 s, not 160 s | With overlapping steps the rate is that of the commits, whatever their length. A commit waits for two steps and a tail: about 80 s instead of 140 s (computed, for a tail of 20 s) |
 
+Simulated, with the real leader and three nodes, a commit of one file every 4 s, and a delay of 2 s for its reads; 74 commits, one run each. That is bound by latency, so it does not show the lower rate of scans, which is the purpose:
+
+| Time until a commit is served: median, maximum | Serial | Overlapping |
+|---|---:|---:|
+| Equal files | 7.4, 9.9 s | 7.1, 9.5 s |
+| Every fourth file has a delay of 3.4 s | 8.0, 11.4 s | 7.3, 10.1 s |
+
 A new leader starts a stored plan before it loads the tracker, which only the step's completion and the copies of position deletes need.
 
 | Option | Why not |
@@ -94,7 +112,7 @@ A new leader starts a stored plan before it loads the tracker, which only the st
 | Reusing early scans in a plan for the newest poll | File ids follow the order of the manifests, so later commits change them |
 | Keeping a small forecast, and publishing it with the next step | Built, and removed. The second step of a build is stored, so it counted as large and started another forecast. On a slow store, every build then had two steps |
 
-**What failed.** The first rule let every step of over a second overlap. In a simulation with small commits and slow reads, the index was then 10.0 commits behind instead of 9.6, which led to the rule for small steps. The history checker's first fault also delayed the leader's reads of data files by up to 1 s. A commit then took 39 s, against the 38.5 s that the test allows, although no step took 5 s and the newest commit of one version was 29 s old. So the time went before the step, probably to the ledger's reads for the missed commits. The fault now delays only the other workers, with the same bound.
+**What failed.** The first rule let every step of over a second overlap. In a simulation with small commits and slow reads, the index was then 10.0 commits behind instead of 9.6. That is within the noise, but it showed the third publication, and led to the rule for small steps. The history checker's first fault also delayed the leader's reads of data files by up to 1 s. A commit then took 39 s, against the 38.5 s that the test allows, although no step took 5 s and the newest commit of one version was 29 s old. So the time went before the step, probably to the ledger's reads for the missed commits. The fault now delays only the other workers, with the same bound.
 
 ## What is left
 
