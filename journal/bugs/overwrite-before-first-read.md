@@ -14,4 +14,4 @@ A build without a version takes the fingerprints of the table's other indexes.
 
 **Cost.** One or two HEAD requests for each file with wrong bounds, in the first step that meets one. A backfill holds the other indexes' trackers, at 32 bytes for each file, and checks each file's ETag, or reads it twice if it is below 1 MiB, local, or has another ETag.
 
-**Limits.** After a file with wrong bounds that is not newer, bounds are no longer compared (`test_an_overwrite_after_a_file_with_wrong_bounds_is_refused` is expected to fail). Indexes that both have a version do not exchange fingerprints: that would take a pass over all files at each commit, for the seconds between their reads. An index that 0.4.0 built from such a file keeps its rows until the file is restored or replaced, because it recorded neither the file nor its original fingerprint. That case is detectable: an audit could read the key and order columns of each file that is newer than its commit, in an index with `has_wrong_bounds`. It was not built, and `test_an_overwrite_that_the_previous_release_indexed_is_refused` is expected to fail. [Expired commits](overwrite-after-expired-commit.md) and [rewrites](rewrite-copies-overwritten-file.md) followed.
+**Limits.** Indexes of one reference that both have a version do not exchange fingerprints: that would take a pass over all files at each commit, for the seconds between their reads. [Expired commits](overwrite-after-expired-commit.md) and [rewrites](rewrite-copies-overwritten-file.md) followed, and then [one rule for all indexes](overwrite-verdict-belongs-to-bytes.md).

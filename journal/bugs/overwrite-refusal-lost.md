@@ -10,6 +10,6 @@
 
 **Cost** (from the code, not timed). Each step of a first build loads the other indexes' active versions twice, normally from memory.
 
-**Limits.** An index whose own sort columns are within their bounds serves the file: `test_an_index_of_another_key_inherits_a_refusal` is expected to fail. A refusal is lost with the index store. The case of an unreadable delete file has no test.
+[A later fix](overwrite-verdict-belongs-to-bytes.md) replaced this mechanism.
 
 **Tests.** `test_a_new_build_inherits_a_refusal` and `test_a_refusal_outlasts_another_error`. All three cases failed without the fix.

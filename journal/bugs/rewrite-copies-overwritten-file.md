@@ -18,6 +18,6 @@
 
 **Cost** (counted from the code, not timed). Each input takes one HEAD request for its time. If an index has its fingerprint, it takes another for its ETag, or one more read if it is below 1 MiB, local, or has another ETag. A file that is newer than its commit takes a read of its manifest and of its sort columns. Each pass loads the trackers one at a time, at 32 bytes for each file of the table, and waits up to 10 s for an unreachable index store. `write --from-table` checks each file twice.
 
-**Limits.** An intact file that has wrong bounds *and* was copied in place is refused, as by a new index; another engine can replace it. `test_optimize_accepts_a_copied_file_with_wrong_bounds` is expected to fail.
+**Limits.** An intact file that had wrong bounds *and* was copied in place was refused, until [a later fix](overwrite-verdict-belongs-to-bytes.md).
 
 **Tests.** `test_no_job_copies_an_overwritten_file`, and `test_one_sign_of_an_overwrite_refuses_nothing` for ordinary tables.

@@ -1,8 +1,10 @@
 """A data file that was overwritten before an index first read it, or before a job copies it."""
 
 import os
+import shutil
 import signal
 import time
+from pathlib import Path
 
 import pyarrow as pa
 import pytest
@@ -185,22 +187,45 @@ def test_a_refusal_outlasts_its_evidence(event, local_lake, start_cluster):
     wait_until(lambda: get_tags(node, 1) == ["a"], "the retry")
 
 
-@needs_previous_release
-@mark_known_issue("the upgrade does not compare indexed files with their bounds again")
-def test_an_overwrite_that_the_previous_release_indexed_is_refused(local_lake, start_cluster):
-    table = local_lake.create_table(schema=TAGGED_ROWS.schema)
-    commit_overwritten_file(table)
+def start_upgraded_cluster(local_lake, start_cluster, table, change_files=lambda: None):
+    """Release 0.4.0 indexes `table`, and `change_files` runs before the upgrade."""
     cluster = start_cluster(build_keyed_config(local_lake, "history"), node_count=0)
     node = cluster.add_node(program=[PREVIOUS_BINARY])
     cluster.wait_until_ready()
     assert get_tags(node, 3) == ["b"]
     node.stop(signal.SIGTERM)
+    change_files()
     node.program = [BINARY]
     node.start()
     commit_files(table, [write_keys(table, [10, 11])])
     cluster.wait_for_snapshot(table)
-    with expect_known_issue():
-        assert "changed since its commit" in get_tags(node, 3)
+    return cluster
+
+
+@needs_previous_release
+def test_an_overwrite_that_the_previous_release_indexed_is_refused(local_lake, start_cluster):
+    table = local_lake.create_table(schema=TAGGED_ROWS.schema)
+    path, content = commit_overwritten_file(table)
+    [node] = start_upgraded_cluster(local_lake, start_cluster, table).nodes
+    assert "changed since its commit" in get_tags(node, 3)
+
+    write_object(table, path, content)
+    wait_until(lambda: get_tags(node, 1) == ["a"], "the retry")
+    assert get_tags(node, 3) == []
+
+
+@needs_previous_release
+def test_an_upgrade_indexes_no_file_with_one_sign_again(local_lake, start_cluster):
+    table = local_lake.create_table(schema=TAGGED_ROWS.schema)
+    copied, narrow = write_keys(table, [2, 3]), write_keys(table, [20, 21])
+    narrow.upper_bounds[1] = encode_long(20)
+    commit_files(table, [copied, narrow])
+    cluster = start_upgraded_cluster(
+        local_lake, start_cluster, table, lambda: set_later_time(copied)
+    )
+    [node] = cluster.nodes
+    assert [get_tags(node, key) for key in (3, 21)] == [["b"], ["b"]]
+    assert "lakeseek_indexed_files_total 1\n" in node.send_get("/metrics").text
 
 
 @mark_known_issue("no retained file has the time of the commit")
@@ -214,7 +239,6 @@ def test_an_overwrite_before_a_rewrite_of_its_manifest_is_refused(local_lake, st
         assert "changed since its commit" in get_tags(node, 3)
 
 
-@mark_known_issue("an index that has met wrong bounds compares no later file with its bounds")
 def test_an_overwrite_after_a_file_with_wrong_bounds_is_refused(local_lake, start_cluster):
     table = local_lake.create_table(schema=TAGGED_ROWS.schema)
     file = write_keys(table, [20, 21])
@@ -226,8 +250,13 @@ def test_an_overwrite_after_a_file_with_wrong_bounds_is_refused(local_lake, star
     commit_overwritten_file(table)
     node.start()
     cluster.wait_for_snapshot(table)
-    with expect_known_issue():
-        assert "changed since its commit" in get_tags(node, 3)
+    assert "changed since its commit" in get_tags(node, 3)
+
+
+def wait_for_generations(node, generation_count):
+    """A lookup can be answered before the leader logs its version."""
+    text = "first version of a generation"
+    wait_until(lambda: node.read_log().count(text) == generation_count, "the build")
 
 
 def start_with_refusal_as_only_evidence(local_lake, start_cluster):
@@ -236,6 +265,7 @@ def start_with_refusal_as_only_evidence(local_lake, start_cluster):
     path, content = commit_overwritten_file(table, is_expired=True)
     cluster = start_cluster(build_keyed_config(local_lake, "history"))
     assert "changed since its commit" in get_tags(cluster.nodes[0], 3)
+    wait_for_generations(cluster.nodes[0], 1)
     cluster.nodes[0].stop()
     for manifest in table.current_snapshot().manifests(table.io):
         set_time(manifest.manifest_path, -30)
@@ -249,7 +279,7 @@ def test_a_new_build_inherits_a_refusal(name, local_lake, start_cluster):
     indexes = {"history": index} | {name: index | {"name": name, "sum_columns": ["id"]}}
     cluster.write_config(cluster.config | {"indexes": list(indexes.values())})
     node.start()
-    wait_until(lambda: node.read_log().count("first version of a generation") == 2, "the build")
+    wait_for_generations(node, 2)
     cluster.wait_for_snapshot(table, name)
     cluster.wait_until_ready()
     assert "changed since its commit" in get_tags(node, 3, name)
@@ -278,32 +308,142 @@ def test_a_refusal_outlasts_another_error(local_lake, start_cluster):
     wait_until(lambda: get_tags(node, 1) == ["a"], "the retry")
 
 
-@mark_known_issue("a job ignores a matching fingerprint, which 0.4.0 may have taken too late")
-def test_optimize_accepts_a_copied_file_with_wrong_bounds(local_lake, start_cluster):
+@pytest.mark.parametrize("reader", ["optimize", "rebuild", "added_index"])
+def test_an_indexed_file_with_wrong_bounds_may_be_copied(reader, local_lake, start_cluster):
     table = local_lake.create_table(schema=TAGGED_ROWS.schema)
     file = write_keys(table, [1, 2])
     file.upper_bounds[1] = encode_long(1)
     commit_files(table, [file])
     cluster = start_cluster(build_keyed_config(local_lake, "history"))
-    set_later_time(file)
-    assert get_tags(cluster.nodes[0], 2) == ["b"]
-    cluster.nodes[0].stop()
-    result = copy_rows("optimize", cluster)
-    assert result.returncode == 0 or "has changed since" in result.stderr, result.stderr
-    with expect_known_issue():
-        assert result.returncode == 0, result.stderr
-
-
-@mark_known_issue("an index compares a file only with the bounds of its own sort columns")
-def test_an_index_of_another_key_inherits_a_refusal(local_lake, start_cluster):
-    cluster, table, _, _ = start_with_refusal_as_only_evidence(local_lake, start_cluster)
     [node], [index] = cluster.nodes, cluster.config["indexes"]
+    set_later_time(file)
+    assert get_tags(node, 2) == ["b"]
+    wait_for_generations(node, 1)
+    node.stop()
+    if reader == "optimize":
+        result = copy_rows("optimize", cluster)
+        assert result.returncode == 0, result.stderr
+        return
+    name = "history" if reader == "rebuild" else "added"
+    indexes = {"history": index} | {name: index | {"name": name, "sum_columns": ["id"]}}
+    cluster.write_config(cluster.config | {"indexes": list(indexes.values())})
+    node.start()
+    wait_for_generations(node, 2)
+    cluster.wait_for_snapshot(table, name)
+    cluster.wait_until_ready()
+    assert get_tags(node, 2, name) == ["b"]
+
+
+@pytest.mark.parametrize("is_served_first", [False, True])
+def test_an_index_of_another_key_inherits_a_refusal(is_served_first, local_lake, start_cluster):
+    if is_served_first:
+        table = local_lake.create_table(schema=TAGGED_ROWS.schema)
+        path, content = commit_overwritten_file(table)
+        cluster = start_cluster(build_keyed_config(local_lake, "history"), node_count=0)
+    else:
+        cluster, table, path, content = start_with_refusal_as_only_evidence(
+            local_lake, start_cluster
+        )
+    [index] = cluster.config["indexes"]
     added = index | {"name": "added", "key_column": "tag"}
+    if is_served_first:
+        cluster.write_config(cluster.config | {"indexes": [added]})
+        cluster.add_node()
+        cluster.wait_until_ready()
+        assert get_tags(cluster.nodes[0], "a", "added") == ["a", "a"]
+        cluster.nodes[0].stop()
+    [node] = cluster.nodes
     cluster.write_config(cluster.config | {"indexes": [index, added]})
     node.start()
     cluster.wait_for_snapshot(table, "added")
     cluster.wait_until_ready()
-    answer = get_tags(node, "a", "added")
-    assert answer == ["a", "a"] or "changed since its commit" in answer
+
+    def is_refused():
+        return "changed since its commit" in get_tags(node, "a", "added")
+
+    assert wait_until(is_refused, "the refusal") if is_served_first else is_refused()
+
+    write_object(table, path, content)
+    wait_until(lambda: get_tags(node, "a", "added") == ["a", "a"], "the retry")
+    rows = node.get_json("/v1/indexes/added/rows", key="a")["rows"]
+    assert sorted(row["id"] for row in rows) == ["1", "8"]
+
+
+def delete_indexes(cluster):
+    """Leave what a backup of `cluster/record` and `ledgers/` restores."""
+    cluster.expected_errors.append("the head was lost")
+    shutil.rmtree(Path(cluster.config["index_store"].removeprefix("file://")) / "indexes")
+
+
+@pytest.mark.parametrize("event", ["loss", "rename"])
+def test_a_refusal_outlasts_its_index(event, local_lake, start_cluster):
+    cluster, table, _, _ = start_with_refusal_as_only_evidence(local_lake, start_cluster)
+    [node], [index] = cluster.nodes, cluster.config["indexes"]
+    name = "history" if event == "loss" else "renamed"
+    if event == "loss":
+        delete_indexes(cluster)
+        assert "changed since its commit" in copy_rows("optimize", cluster).stderr
+    cluster.write_config(cluster.config | {"indexes": [index | {"name": name}]})
+    node.start()
+    cluster.wait_for_snapshot(table, name)
+    cluster.wait_until_ready()
+    assert "changed since its commit" in get_tags(node, 3, name)
+
+
+def test_a_commit_may_add_a_refused_file_again(local_lake, start_cluster):
+    table = local_lake.create_table(schema=TAGGED_ROWS.schema)
+    path, _ = commit_overwritten_file(table)
+    cluster = start_cluster(build_keyed_config(local_lake, "history"))
+    [node] = cluster.nodes
+    assert "changed since its commit" in get_tags(node, 3)
+    rows = add_field_ids(table, pa.table({"id": [2, 3], "tag": ["a", "b"]}))
+    commit_files(table, [write_file(table, rows, file_stem=Path(path).stem)], [path])
+    cluster.wait_for_snapshot(table)
+    assert get_tags(node, 3) == ["b"]
+
+
+def start_with_swapped_file(local_lake, start_cluster, *other_indexes):
+    """Return a cluster and its table. An indexed file has changed within its bounds."""
+    table = local_lake.create_table(schema=TAGGED_ROWS.schema)
+    commit_files(table, [write_keys(table, [8, 9])])
+    table.manage_snapshots().create_tag(table.current_snapshot().snapshot_id, "daily").commit()
+    file, swapped = write_keys(table, [1, 2]), write_keys(table, [2, 1])
+    commit_files(table, [file])
+    config = build_keyed_config(local_lake, "history")
+    config["indexes"] += [config["indexes"][0] | other for other in other_indexes]
+    cluster = start_cluster(config)
+    write_object(table, file.file_path, read_object(table, swapped.file_path))
+    return cluster, table
+
+
+def test_a_renamed_index_compares_files_with_the_earlier_one(local_lake, start_cluster):
+    cluster, table = start_with_swapped_file(local_lake, start_cluster)
+    [node], [index] = cluster.nodes, cluster.config["indexes"]
+    node.stop()
+    cluster.write_config(cluster.config | {"indexes": [index | {"name": "renamed"}]})
+    node.start()
+    cluster.wait_for_snapshot(table, "renamed")
+    cluster.wait_until_ready()
+    assert "changed since it was indexed" in get_tags(node, 1, "renamed")
+
+
+def test_an_index_of_a_tag_compares_files_with_that_of_the_branch(local_lake, start_cluster):
+    cluster, table = start_with_swapped_file(
+        local_lake, start_cluster, {"name": "tagged", "ref": "daily"}
+    )
+    table.manage_snapshots().create_tag(table.current_snapshot().snapshot_id, "daily").commit()
+    cluster.wait_for_snapshot(table, "tagged")
+    assert "changed since it was indexed" in get_tags(cluster.nodes[0], 1, "tagged")
+
+
+@mark_known_issue("the fingerprints of accepted files are lost with their index")
+def test_a_lost_index_compares_files_with_their_fingerprints(local_lake, start_cluster):
+    cluster, table = start_with_swapped_file(local_lake, start_cluster)
+    [node] = cluster.nodes
+    node.stop()
+    delete_indexes(cluster)
+    node.start()
+    cluster.wait_for_snapshot(table)
+    cluster.wait_until_ready()
     with expect_known_issue():
-        assert "changed since its commit" in answer
+        assert "changed since it was indexed" in get_tags(node, 1)

@@ -13,7 +13,8 @@ use lakeseek_source::{DataFile, FileFingerprint, LiveFile, TableError};
 use lakeseek_storage::Storage;
 use tokio::time::timeout;
 
-use crate::leader::build::overwrites::collect_overwritten_paths;
+use crate::file_records::RefusalStore;
+use crate::leader::build::overwrites::select_accepted_paths;
 use crate::leader::tracker_store::TrackerStore;
 use crate::sort_columns::INDEX_STORE_TIMEOUT;
 use crate::worker::fingerprint::{UNMATCHABLE_FINGERPRINT, has_fingerprint};
@@ -34,19 +35,21 @@ impl std::fmt::Debug for StoredIndexes {
     }
 }
 
-impl StoredIndexes {
-    async fn read_version(
-        &self,
-        name: &str,
-        table_uuid: &str,
-    ) -> Option<(IndexPaths, VersionManifest)> {
-        let head = (read_head(&self.storage, &self.index_store, name).await).ok()??;
-        let paths = IndexPaths::new(&self.index_store, name, head.incarnation);
-        let url = paths.manifest_url(head.active.or(head.pending)?);
-        let manifest: VersionManifest = read_object(&self.storage, &url).await.ok()?;
-        (manifest.table_uuid == table_uuid).then_some((paths, manifest))
-    }
+/// Returns the newest version of the index `name`, unless it is unreadable or of another table.
+pub(crate) async fn read_version(
+    storage: &Storage,
+    index_store: &str,
+    name: &str,
+    table_uuid: &str,
+) -> Option<(IndexPaths, VersionManifest)> {
+    let head = (read_head(storage, index_store, name).await).ok()??;
+    let paths = IndexPaths::new(index_store, name, head.incarnation);
+    let url = paths.manifest_url(head.active.or(head.pending)?);
+    let manifest: VersionManifest = read_object(storage, &url).await.ok()?;
+    (manifest.table_uuid == table_uuid).then_some((paths, manifest))
+}
 
+impl StoredIndexes {
     async fn add_fingerprints(
         &self,
         (paths, manifest): &(IndexPaths, VersionManifest),
@@ -59,7 +62,11 @@ impl StoredIndexes {
             temporary_directory: &self.temporary_directory,
         };
         let tracker = timeout(TRACKER_TIMEOUT, store.load_tracker(&manifest.tracker_log)).await??;
-        let mut fingerprints = tracker.find_live_fingerprints(files);
+        let entries = files.iter().map(|it| (&it.scan.file, it.snapshot_id));
+        let mut fingerprints = tracker.find_live_fingerprints(entries);
+        let columns = (manifest.definition.key, manifest.definition.order_field_id);
+        let accepted_paths = select_accepted_paths(manifest, fingerprints.keys().cloned());
+        (records.accepted_paths.entry(columns).or_default()).extend(accepted_paths);
         // A file without a fingerprint is compared with its entries, which only a node has.
         for file in manifest.unreadable_files.iter() {
             if file.message.contains(FINGERPRINT_MISMATCH_CAUSE) {
@@ -77,14 +84,21 @@ impl StoredIndexes {
 
     async fn read_records(&self, table_uuid: &str, files: &[&LiveFile]) -> IndexRecords {
         let names = self.index_names.iter();
-        let reads =
-            names.map(|name| timeout(INDEX_STORE_TIMEOUT, self.read_version(name, table_uuid)));
+        let reads = names.map(|name| {
+            timeout(
+                INDEX_STORE_TIMEOUT,
+                read_version(&self.storage, &self.index_store, name, table_uuid),
+            )
+        });
         let reads = run_concurrently(Vec::from_iter(reads).into_iter());
-        let versions: Vec<_> = reads.collect().await;
-        let mut records = IndexRecords::default();
+        let refusals = RefusalStore::new(&self.storage, &self.index_store, table_uuid);
+        let refusals = timeout(INDEX_STORE_TIMEOUT, refusals.read_files());
+        let (versions, refusals) = tokio::join!(reads.collect::<Vec<_>>(), refusals);
+        let mut records = IndexRecords {
+            refused_files: refusals.ok().and_then(Result::ok).unwrap_or_default(),
+            ..IndexRecords::default()
+        };
         for version in &Vec::from_iter(versions.into_iter().flatten().flatten()) {
-            (records.overwritten_paths)
-                .extend(collect_overwritten_paths(&version.1.unreadable_files));
             let definition = &version.1.definition;
             let columns = (definition.key, definition.order_field_id);
             if !records.sort_columns.contains(&columns) {

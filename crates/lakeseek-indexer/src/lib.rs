@@ -16,6 +16,7 @@ mod config;
 mod context;
 mod definition;
 mod error;
+mod file_records;
 mod index_records;
 mod leader;
 mod ledger;
@@ -34,6 +35,7 @@ use std::sync::Arc;
 pub use config::{IndexConfig, MAX_SHARD_COUNT, RollbackPolicy};
 pub use context::{IndexerContext, SLOT_MEMORY_BYTES, Thresholds};
 pub use error::{CATALOG_UNAVAILABLE, IndexingError, ROLLBACK};
+pub use file_records::SharedFileRecords;
 pub use index_records::StoredIndexes;
 pub use leader::build_state::decode_planned_snapshot;
 pub use leader::publication::compute_shard_bits;
@@ -53,4 +55,5 @@ pub struct IndexHandle {
     pub versions: Arc<VersionLog>,
     pub source: Arc<SourceWatcher>,
     pub absent_nodes: Arc<checks::AbsentNodeCheck>,
+    pub file_records: Arc<SharedFileRecords>,
 }

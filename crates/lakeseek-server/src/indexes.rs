@@ -119,6 +119,7 @@ impl IndexSet {
         );
         let binding = IndexBinding::new(definition.clone(), source.clone());
         let handle = IndexHandle {
+            file_records: Arc::default(),
             config: index.config,
             definition,
             versions: versions.clone(),

@@ -43,7 +43,7 @@ pub use snapshot::SnapshotPosition;
 pub use table::{BucketView, PartitionField, Snapshot, TableFormat, TableSource, TableState};
 pub use tracker::{
     AuditProgress, AuditedVersion, BoundColumns, DiffOptions, FileLister, FileTracker,
-    IndexedFiles, InspectedFile, Inspection, InspectionCause, LiveFile, Retries, StatisticsAudit,
-    TableChange, TableTotals, TrackerChange, plan_scan, visit_files,
+    IndexedFiles, InspectedFile, Inspection, InspectionCause, LiveFile, RefusedFiles, Retries,
+    StatisticsAudit, TableChange, TableTotals, TrackerChange, plan_scan, visit_files,
 };
 pub use value_range::ValueRange;

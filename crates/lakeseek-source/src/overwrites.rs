@@ -3,6 +3,7 @@
 //! Iceberg records no checksum. A file counts as overwritten if it differs from the fingerprint that
 //! an index has of it, or if it both contradicts its bounds and is newer than its commit. Either of
 //! the last two alone is ordinary: writers record wrong bounds, and tools copy files in place.
+//! So bytes that an index has compared with their bounds and time stay accepted after such a copy.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fmt::Debug;
@@ -17,7 +18,9 @@ use tokio::sync::OnceCell;
 
 use crate::manifest::{ManifestEntry, ManifestFile};
 use crate::reader::run_concurrently;
-use crate::{DataFile, FileFingerprint, LiveFile, TableError, TableReader, TableState};
+use crate::{
+    DataFile, FileFingerprint, LiveFile, RefusedFiles, TableError, TableReader, TableState,
+};
 
 pub const BOUNDS_MISMATCH_CAUSE: &str = "it has changed since its commit, and has values outside its recorded bounds; restore it, or replace it in a commit";
 pub const FINGERPRINT_MISMATCH_CAUSE: &str =
@@ -28,6 +31,11 @@ const TIME_RESOLUTION_MS: i64 = 1_000;
 /// Larger files are compared one at a time, because no budget covers their buffers.
 const MAX_SMALL_FILE_BYTES: u64 = 1 << 20;
 const SMALL_FILE_CONCURRENCY: usize = 16;
+/// Each comparison of times is a HEAD request.
+pub const TIME_COMPARISON_CONCURRENCY: usize = 128;
+
+/// A key and an order column.
+pub type SortColumnIds = (KeySpec, Option<i32>);
 
 /// Compares the modification times of data files with those of their commits.
 pub struct CommitTimes {
@@ -103,12 +111,14 @@ impl CommitTimes {
 /// What the indexes of a table have recorded about some of its files.
 #[derive(Default)]
 pub struct IndexRecords {
-    /// The key and the order column of each index.
-    pub sort_columns: Vec<(KeySpec, Option<i32>)>,
+    /// Those of each index.
+    pub sort_columns: Vec<SortColumnIds>,
+    /// The files of `fingerprints` that an index with these sort columns has checked and accepted.
+    pub accepted_paths: HashMap<SortColumnIds, HashSet<Arc<str>>>,
     /// By path. Indexes that have read different bytes give a file several.
     pub fingerprints: HashMap<Arc<str>, Vec<FileFingerprint>>,
     /// The files that an index has found to be newer than their commits, and outside their bounds.
-    pub overwritten_paths: HashSet<Arc<str>>,
+    pub refused_files: RefusedFiles,
 }
 
 /// Gives a job the [`IndexRecords`] of an index store.
@@ -143,7 +153,7 @@ impl OverwriteCheck {
     pub async fn load(
         reader: TableReader,
         table: TableState,
-        sort_columns: Option<(KeySpec, Option<i32>)>,
+        sort_columns: Option<SortColumnIds>,
         source: Option<Arc<dyn IndexRecordSource>>,
         files: &[&LiveFile],
     ) -> Self {
@@ -203,7 +213,9 @@ impl OverwriteCheck {
         let flags: Vec<_> = run_concurrently(checks.into_iter()).try_collect().await?;
         let mut groups = BTreeMap::new();
         for (file, is_newer) in files.iter().zip(flags) {
-            if !is_newer && !(self.records.overwritten_paths).contains(&file.scan.file.path) {
+            if !is_newer
+                && !(self.records.refused_files).has_file(&file.scan.file, file.snapshot_id)
+            {
                 continue;
             }
             let group = groups.entry(file.manifest.id);
@@ -237,28 +249,36 @@ impl OverwriteCheck {
     }
 
     async fn check_bounds(&self, entry: &ManifestEntry) -> Result<(), TableError> {
-        let (schema, file) = (&self.table.schema, &entry.file);
-        let find_path =
-            |id| (schema.find_by_id(id).cloned()).or_else(|| schema.find_member_path(id));
-        for (key, order_field_id) in self.records.sort_columns.iter().copied() {
-            let Some(key_path) = find_path(key.get_leading_id()) else {
-                continue;
-            };
-            let mut paths = vec![key_path];
-            paths.extend(order_field_id.and_then(find_path));
-            let measurement = self.reader.measure_data_columns(schema, file, &paths);
-            let mut ranges = Box::pin(measurement).await?.ranges;
-            ranges.resize_with(2, Default::default);
-            let extent = (self.table).build_extent(
-                key,
-                order_field_id,
-                &entry.bounds,
-                &file.partition_values,
-            );
-            if !extent.allows_values(&ranges[0], &ranges[1]) {
-                return Err(TableError::corrupt(&file.path, BOUNDS_MISMATCH_CAUSE));
+        let path = &entry.file.path;
+        for columns in &self.records.sort_columns {
+            let accepted_paths = self.records.accepted_paths.get(columns);
+            if accepted_paths.is_none_or(|paths| !paths.contains(path))
+                && contradicts_bounds(&self.reader, &self.table, entry, *columns).await?
+            {
+                return Err(TableError::corrupt(path, BOUNDS_MISMATCH_CAUSE));
             }
         }
         Ok(())
     }
+}
+
+/// Reads the sort columns of the file of `entry`, which has their bounds.
+pub async fn contradicts_bounds(
+    reader: &TableReader,
+    table: &TableState,
+    entry: &ManifestEntry,
+    (key, order_field_id): SortColumnIds,
+) -> Result<bool, TableError> {
+    let (schema, file) = (&table.schema, &entry.file);
+    let find_path = |id| (schema.find_by_id(id).cloned()).or_else(|| schema.find_member_path(id));
+    let Some(key_path) = find_path(key.get_leading_id()) else {
+        return Ok(false);
+    };
+    let mut paths = vec![key_path];
+    paths.extend(order_field_id.and_then(find_path));
+    let measurement = reader.measure_data_columns(schema, file, &paths);
+    let mut ranges = Box::pin(measurement).await?.ranges;
+    ranges.resize_with(2, Default::default);
+    let extent = table.build_extent(key, order_field_id, &entry.bounds, &file.partition_values);
+    Ok(!extent.allows_values(&ranges[0], &ranges[1]))
 }

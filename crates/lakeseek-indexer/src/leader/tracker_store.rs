@@ -1,7 +1,7 @@
 //! Stores the leader's file tracker as a checkpoint and the changes since.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -25,7 +25,21 @@ const CHECKPOINT_BYTES_PER_FILE: u64 = 32;
 #[derive(Clone, Default)]
 pub(crate) struct TrackerCopies(Arc<Mutex<Vec<(TrackerLog, FileTracker)>>>);
 
+/// Does not keep the trackers in memory.
+#[derive(Default)]
+pub(crate) struct WeakTrackerCopies(Weak<Mutex<Vec<(TrackerLog, FileTracker)>>>);
+
+impl WeakTrackerCopies {
+    pub fn find_latest_tracker(&self) -> Option<FileTracker> {
+        Some(self.0.upgrade()?.lock().last()?.1.clone())
+    }
+}
+
 impl TrackerCopies {
+    pub fn downgrade(&self) -> WeakTrackerCopies {
+        WeakTrackerCopies(Arc::downgrade(&self.0))
+    }
+
     pub fn insert(&self, log: &TrackerLog, tracker: &FileTracker, served: Option<&TrackerLog>) {
         let mut copies = self.0.lock();
         copies.retain(|(other, _)| Some(other) == served && other != log);

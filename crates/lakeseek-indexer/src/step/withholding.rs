@@ -116,7 +116,7 @@ impl<'a> WithholdingPlanner<'a> {
         }
     }
 
-    pub fn plan_change(mut self, change: &TableChange) -> WithholdingPlan {
+    pub fn plan_change(mut self, change: &TableChange, retries: &Retries) -> WithholdingPlan {
         let mut plan = WithholdingPlan {
             previous_ids: change.previous_ids.clone(),
             ..WithholdingPlan::default()
@@ -143,7 +143,10 @@ impl<'a> WithholdingPlanner<'a> {
                 .filter_map(|file| self.overdue.get(&file.path))
             {
                 let extent = change.extents.get(&TaskId::DataFile(file_id));
-                let extent = extent.cloned().unwrap_or_default();
+                let mut extent = extent.cloned().unwrap_or_default();
+                if retries.ignores_bounds {
+                    extent.clear_bounds();
+                }
                 if let Some(withheld) = extent.intersect_keys(&get_delete_extent(failure)) {
                     let groups = self.records.entry(&failure.path).or_default();
                     groups.push((FileIdSet([file_id].into()), withheld.clone()));

@@ -138,6 +138,7 @@ impl TestNode {
         );
         let binding = IndexBinding::new(definition.clone(), source.clone());
         let handle = IndexHandle {
+            file_records: Arc::default(),
             config: index.clone(),
             definition,
             source,

@@ -34,6 +34,10 @@ pub struct Audit {
     /// begun, and after release 0.4.0 or an earlier one, which guess, may have indexed a file.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub guessed_value_ids: Option<Range<FileId>>,
+    /// The files that remain to be searched for an overwrite. `None` until the search has begun, and
+    /// after release 0.4.0 or an earlier one, which index overwritten files, has written the object.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub overwrite_search_ids: Option<Range<FileId>>,
     /// This field and the others belong to the audit of release 0.3.2, and are only passed on.
     file_ids: Option<Range<FileId>>,
     is_legacy: bool,
@@ -64,6 +68,7 @@ impl Audit {
         remaining_ids: Some(0..0),
         unchecked_files: None,
         guessed_value_ids: Some(0..0),
+        overwrite_search_ids: Some(0..0),
         file_ids: Some(0..0),
         is_legacy: false,
         revision: 1,
@@ -115,6 +120,10 @@ impl Audit {
                 file_id_limit: None,
             },
         }
+    }
+
+    pub fn has_searched_overwrites(&self) -> bool {
+        (self.overwrite_search_ids.as_ref()).is_some_and(Range::is_empty)
     }
 
     pub fn is_complete(&self) -> bool {

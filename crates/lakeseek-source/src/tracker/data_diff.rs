@@ -210,7 +210,8 @@ impl DataDiff {
         Ok(())
     }
 
-    /// Removes `file` from the index and adds it under a new id, which keeps its fingerprint.
+    /// Removes `file` from the index and adds it under a new id, which keeps its fingerprint
+    /// unless that is of overwritten bytes.
     pub fn reindex_file(&mut self, context: &DiffContext<'_>, file: AffectedFile) {
         let new_id = self.allocate_file_id();
         let manifest = self
@@ -228,10 +229,14 @@ impl DataDiff {
         *files[start..]
             .iter_mut()
             .find(|other| **other == file.tracked)
-            .expect("the file is in its manifest") = TrackedFile {
-            id: new_id,
-            ..file.tracked
-        };
+            .expect("the file is in its manifest") =
+            match context.retries.overwritten_files.contains(&file.tracked.id) {
+                true => TrackedFile::new(file.tracked.identity, new_id),
+                false => TrackedFile {
+                    id: new_id,
+                    ..file.tracked
+                },
+            };
         self.removed_file_ids.push(file.tracked.id);
         self.added.push(file.entry);
     }

@@ -60,10 +60,11 @@ pub struct Retries {
     pub overdue_deletes: HashMap<Arc<str>, FileExtent>,
     /// Those of `unindexed_files` that are compared with their entries, if they have no fingerprint.
     pub pinned_files: HashSet<FileId>,
-    /// Whether extents get no bounds, because those of some file were wrong.
+    /// Whether bounds exclude nothing, because those of some file were wrong. The extent of an
+    /// `IndexFile` task keeps them, to be compared with the file's values.
     pub ignores_bounds: bool,
-    /// The data files that were refused for their bounds, and keep them despite `ignores_bounds`.
-    pub overwritten_paths: HashSet<Arc<str>>,
+    /// Those of `unindexed_files` whose fingerprint is of overwritten bytes, and is discarded.
+    pub overwritten_files: HashSet<FileId>,
 }
 
 impl Retries {
@@ -271,15 +272,8 @@ impl DiffContext<'_> {
                 break;
             }
             let (bounds, partition) = (&entry.bounds, &entry.file.partition_values);
-            let extent = match self.retries.overwritten_paths.contains(&entry.file.path) {
-                true => (self.state).build_extent(
-                    self.options.key,
-                    self.order_field_id,
-                    bounds,
-                    partition,
-                ),
-                false => self.build_extent(bounds, partition),
-            };
+            let extent =
+                (self.state).build_extent(self.options.key, self.order_field_id, bounds, partition);
             plan.extents.insert(TaskId::DataFile(file_id), extent);
             let mut deletes = planner.current.find_position_deletes(&entry.file);
             deletes.extend(ungrouped.iter_equality_deletes(&entry.file));

@@ -8,8 +8,8 @@ use lakeseek_types::FileId;
 use roaring::RoaringTreemap;
 
 use super::state::{FileIdentity, TrackedFile, TrackedManifest};
-use super::{FileTracker, LiveFile, TrackerChange};
-use crate::FileFingerprint;
+use super::{FileTracker, TrackerChange};
+use crate::{DataFile, FileFingerprint};
 
 impl FileTracker {
     /// Omits the files whose bytes are unknown.
@@ -20,18 +20,13 @@ impl FileTracker {
         find_fingerprints(&self.manifests, file_ids)
     }
 
-    /// Like [`Self::find_fingerprints`], by the paths of `files`.
-    pub fn find_live_fingerprints(
+    /// Like [`Self::find_fingerprints`], by path. Each of `files` has the snapshot that added it.
+    pub fn find_live_fingerprints<'a>(
         &self,
-        files: &[&LiveFile],
+        files: impl Iterator<Item = (&'a DataFile, Option<i64>)>,
     ) -> HashMap<Arc<str>, FileFingerprint> {
-        let paths: HashMap<_, _> = (files.iter())
-            .map(|it| {
-                (
-                    FileIdentity::new(&it.scan.file, it.snapshot_id),
-                    &it.scan.file.path,
-                )
-            })
+        let paths: HashMap<_, _> = files
+            .map(|(file, snapshot_id)| (FileIdentity::new(file, snapshot_id), &file.path))
             .collect();
         iter_files(&self.manifests)
             .filter(|file| file.has_fingerprint())
@@ -69,12 +64,16 @@ impl TrackerChange {
     }
 
     /// Gives the files `file_ids` the fingerprints that they have in `tracker`, which is that of
-    /// another generation of the index.
+    /// another generation or index, unless they have one.
     pub fn inherit_fingerprints(&mut self, tracker: &FileTracker, file_ids: &Range<FileId>) {
         let mut ids_by_identity = HashMap::<_, Vec<_>>::new();
-        for file in iter_files(&self.inserted_manifests).filter(|it| file_ids.contains(&it.id)) {
+        let files = iter_files(&self.inserted_manifests);
+        for file in files.filter(|it| file_ids.contains(&it.id) && !it.has_fingerprint()) {
             let ids = ids_by_identity.entry(file.identity).or_default();
             ids.push(file.id);
+        }
+        if ids_by_identity.is_empty() {
+            return;
         }
         let mut fingerprints = BTreeMap::new();
         for file in iter_files(&tracker.manifests).filter(|it| it.has_fingerprint()) {
@@ -122,7 +121,9 @@ fn find_fingerprints(
         .collect()
 }
 
-fn iter_files(manifests: &BTreeMap<u128, TrackedManifest>) -> impl Iterator<Item = &TrackedFile> {
+pub(super) fn iter_files(
+    manifests: &BTreeMap<u128, TrackedManifest>,
+) -> impl Iterator<Item = &TrackedFile> {
     let manifests = manifests.values().filter_map(TrackedManifest::as_data);
     manifests.flat_map(|manifest| &manifest.files)
 }

@@ -116,18 +116,19 @@ impl FileTracker {
     }
 
     /// Returns the entries of those of the ascending `file_ids` that `table` has, in that order,
-    /// each with its manifest.
+    /// each with its manifest and the bounds of `field_ids`.
     pub async fn find_entries(
         &self,
         reader: &TableReader,
         table: &TableState,
         file_ids: &[FileId],
+        field_ids: &[i32],
     ) -> Result<Vec<ListedEntry>, TableError> {
         let storage = &reader.storage;
         let manifests = table
             .list_manifests(storage, table.snapshot.as_ref())
             .await?;
-        self.load_listed_entries(storage, table, &manifests, file_ids, &[])
+        self.load_listed_entries(storage, table, &manifests, file_ids, field_ids)
             .await
     }
 

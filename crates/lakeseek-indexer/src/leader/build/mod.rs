@@ -7,6 +7,7 @@
 mod expired_files;
 mod list_check;
 mod lookahead;
+mod other_indexes;
 pub(crate) mod overwrites;
 mod planning;
 mod progress;
@@ -14,6 +15,7 @@ mod running_step;
 mod value_estimate;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -25,7 +27,6 @@ use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::lookahead::Lookahead;
-use self::overwrites::{load_overwritten_paths, preserve_refusals, reject_overwritten_files};
 use self::running_step::RunningStep;
 use self::value_estimate::ValueEstimate;
 use crate::config::RollbackPolicy;
@@ -91,6 +92,10 @@ pub(crate) struct Build {
     retry_schedule: RetrySchedule,
     /// For `Audit::unchecked_files`.
     audit_retry_schedule: RetrySchedule,
+    /// Delays the search for overwritten files after a failure.
+    overwrite_search_schedule: RetrySchedule,
+    /// How many refusals the table had when `tracker` was last seen to have none of their bytes.
+    applied_refusal_count: AtomicUsize,
     pub purge_schedule: PurgeSchedule,
     value_estimate: ValueEstimate,
     /// How many runs of the current plan have failed.
@@ -112,6 +117,7 @@ impl Build {
             result => (result?, false),
         };
         writer.retain_tracker(&state.tracker_log, &tracker);
+        overwrites::open_file_records(writer, &state.table_uuid).await?;
         Ok(Self {
             opened_at: Instant::now(),
             initial_table_bytes: state.totals.table_bytes,
@@ -124,6 +130,8 @@ impl Build {
             lookahead: Lookahead::None,
             retry_schedule: RetrySchedule::default(),
             audit_retry_schedule: RetrySchedule::default(),
+            overwrite_search_schedule: RetrySchedule::default(),
+            applied_refusal_count: AtomicUsize::default(),
             failure_count: 0,
             needs_checkpoint,
             superseded_step_count: 0,
@@ -436,19 +444,12 @@ impl Build {
     ) -> Result<()> {
         let mut tracker = self.tracker.clone();
         let mut change = TrackerChange::decode(&plan.tracker_change)?;
-        let known_paths = Box::pin(load_overwritten_paths(writer, &self.state)).await?;
-        preserve_refusals(&known_paths, &mut output.failures);
-        if !output.out_of_bounds_files.0.is_empty() {
-            let mut planned = tracker.clone();
-            planned.apply(&change)?;
-            let table = &poll.table;
-            let check =
-                reject_overwritten_files(writer, table, &planned, &known_paths, plan, &mut output);
-            Box::pin(check).await?;
-        }
         let indexed_ids = output.fingerprints.range(..plan.added_file_ids.start);
         change.include_files(&tracker, &indexed_ids.map(|(id, _)| *id).collect());
         change.set_fingerprints(&output.fingerprints);
+        let check =
+            self.reject_overwritten_files(writer, &poll.table, plan, &mut change, &mut output);
+        Box::pin(check).await?;
         tracker.apply(&change)?;
         let store = writer.open_tracker_store(self.state.generation);
         let log_holds_keys = self

@@ -1,12 +1,11 @@
 //! Turns the difference between a build and the table into the plan of a step.
 
-use lakeseek_metadata::{FileIdSet, VersionManifest};
+use lakeseek_metadata::FileIdSet;
 use lakeseek_source::{DiffOptions, FileTask, FileTracker, Retries, TableChange, TableState};
 use lakeseek_types::Version;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::lookahead::NextStep;
-use super::overwrites::{load_other_trackers, load_overwritten_paths};
 use super::{Build, Phase};
 use crate::error::Result;
 use crate::leader::included::{check_budget, plan_removal_scans};
@@ -31,6 +30,7 @@ impl Build {
         let (early_poll, early_batches) = next_step.map(|it| (it.poll, it.batches)).unzip();
         let poll = early_poll.as_ref().unwrap_or(poll);
         let forecast = early_batches.as_ref().map(|batches| &batches.forecast);
+        Box::pin(self.update_other_trackers(writer)).await?;
         let served = writer.served.clone();
         let served = served.filter(|served| served.table_uuid == self.state.table_uuid);
         self.state.reindexing.has_wrong_bounds |=
@@ -49,8 +49,10 @@ impl Build {
             .unindexed_files
             .extend(pending_files | &self.state.unverified_files.0);
         retries.ignores_bounds = self.state.reindexing.has_wrong_bounds;
-        retries.overwritten_paths = Box::pin(load_overwritten_paths(writer, &self.state)).await?;
         retries.groups_deletes = !has_earlier_indexer(writer);
+        retries
+            .unindexed_files
+            .extend(self.list_refused_ids(writer));
         let withholding = WithholdingPlanner::new(&writer.context, &self.state.unreadable_files);
         withholding.select_files(&mut retries);
         let retries_unchecked_files = self.is_audit_retry_due();
@@ -64,7 +66,18 @@ impl Build {
             table: &poll.table,
             state: &self.state,
         };
-        let reindexing = planner.plan_work(&mut retries).await?;
+        let mut reindexing = planner.plan_work(&mut retries).await?;
+        if self.is_overwrite_search_due() {
+            let search = planner.select_overwritten_files(&mut reindexing, &mut retries);
+            match Box::pin(search).await {
+                Ok(()) => self.overwrite_search_schedule = Default::default(),
+                // The step itself may need none of those files.
+                Err(error) => {
+                    tracing::warn!(index = writer.index.config.name, %error, "cannot search the files of an earlier release for overwrites");
+                    self.overwrite_search_schedule.record_retry();
+                }
+            }
+        }
         let order_field_id = self.state.definition.order_field_id;
         let mut change = self
             .tracker
@@ -76,21 +89,7 @@ impl Build {
                 &retries,
             )
             .await?;
-        if self.state.parent.is_some() {
-            self.other_trackers = None;
-        } else if self.other_trackers.is_none() {
-            let load = load_other_trackers(writer, &self.state.table_uuid);
-            self.other_trackers = Some(Box::pin(load).await?);
-        }
-        for tracker in self.other_trackers.iter().flatten() {
-            (change.tracker_change).inherit_fingerprints(tracker, &change.added_file_ids);
-        }
-        if let Some(served) = served.filter(|served| served.generation != self.state.generation)
-            && let Some(tracker) = find_served_tracker(writer, &served).await?
-        {
-            let tracker_change = &mut change.tracker_change;
-            tracker_change.inherit_fingerprints(&tracker, &change.added_file_ids);
-        }
+        Box::pin(self.inherit_fingerprints(writer, &mut change)).await?;
         let (definition, table) = (&self.state.definition, &poll.table);
         match (&definition.included_columns, self.state.parent) {
             (Some(_), Some(_)) => {
@@ -102,7 +101,7 @@ impl Build {
             }
             _ => {}
         }
-        let withholding = withholding.plan_change(&change);
+        let withholding = withholding.plan_change(&change, &retries);
         self.record_checked_list();
         let version = match forecast {
             Some(it) => (it.added_file_ids == change.added_file_ids).then_some(it.context.version),
@@ -241,10 +240,8 @@ impl Build {
         let later_reads = tasks.iter().filter(|task| !task.is_new_file());
         let file_ids = later_reads.filter_map(FileTask::get_file_id).collect();
         let mut fingerprints = base_tracker.find_fingerprints(&file_ids);
-        if !removed_file_ids.0.is_empty() || self.state.parent.is_none() {
-            let added_ids = change.added_file_ids.clone().collect();
-            fingerprints.extend(change.tracker_change.find_fingerprints(&added_ids));
-        }
+        let added_ids = change.added_file_ids.clone().collect();
+        fingerprints.extend(change.tracker_change.find_fingerprints(&added_ids));
         // The parent lacks the rows of the files that earlier steps have added.
         let has_added_files = !self.state.added_files.0.is_empty();
         let base_version = self.state.parent.filter(|_| !has_added_files);
@@ -292,20 +289,5 @@ impl Build {
             early_batches: Default::default(),
             publication_version: Default::default(),
         })
-    }
-}
-
-/// Returns `None` if the tracker of `served` is lost.
-async fn find_served_tracker(
-    writer: &IndexWriter,
-    served: &VersionManifest,
-) -> Result<Option<FileTracker>> {
-    if let Some(tracker) = writer.tracker_copies.get(&served.tracker_log) {
-        return Ok(Some(tracker));
-    }
-    let store = writer.open_tracker_store(served.generation);
-    match store.load_tracker(&served.tracker_log).await {
-        Err(error) if error.is_index_damage() => Ok(None),
-        result => result.map(Some),
     }
 }

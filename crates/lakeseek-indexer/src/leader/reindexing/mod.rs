@@ -7,6 +7,7 @@
 mod guessed_values;
 mod inspection;
 mod local_audit;
+mod overwritten_files;
 mod stored_audit;
 
 use std::ops::Range;

@@ -46,7 +46,7 @@ fn find_version_cause(
         VersionCause::UnfinishedSteps
     } else if writer.has_replacement_head() || !poll.passage.continues_position(served.ledger) {
         VersionCause::ReplacedHistory
-    } else if build.needs_repair(writer, &poll.table) {
+    } else if build.needs_repair(writer, &poll.table) || build.has_overwrite_work(writer) {
         VersionCause::Repair
     } else if served.bucket_view.is_some() {
         VersionCause::PartialBackfill
