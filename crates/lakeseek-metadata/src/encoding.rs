@@ -1,16 +1,44 @@
 //! Reads and writes objects that use the metadata envelope.
 
+use std::collections::HashSet;
+use std::error::Error;
+
 use lakeseek_runtime::RetryPolicy;
-use lakeseek_storage::{PutCondition, PutOutcome, Storage};
+use lakeseek_storage::{PutCondition, PutOutcome, Storage, StorageError};
 use lakeseek_types::FormatError;
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{StoredFormat, VersionError};
 
-/// Reads and verifies the object at `url`. `Corrupt` means that several reads failed verification.
+/// Reads and verifies the object at `url`. `Corrupt` means that it is corrupt in the store: several
+/// reads returned the same bytes. Callers replace such an object.
 pub async fn read_object<T: StoredFormat>(storage: &Storage, url: &str) -> Result<T, VersionError> {
-    let read = || async { Ok(T::decode(url, &storage.get(url).await?)?) };
-    let is_corrupt = |error: &_| matches!(error, VersionError::Corrupt { .. });
-    RetryPolicy::CORRUPT_READ.run(read, is_corrupt).await
+    let (mut hashes, mut last_error) = (HashSet::new(), None);
+    for delay in RetryPolicy::CORRUPT_READ.list_attempt_delays() {
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
+        let bytes = storage.get(url).await?;
+        match T::decode(url, &bytes) {
+            Err(error @ FormatError::Corrupt { .. }) => last_error = Some(error),
+            result => return Ok(result?),
+        }
+        hashes.insert(xxh3_128(&bytes));
+    }
+    // A fault can also change the same offset of every reply, or cut it there.
+    let size = storage.get_size(url).await?;
+    let first_half = storage.get_range(url, 0..size / 2).await?;
+    let bytes = [first_half, storage.get_range(url, size / 2..size).await?].concat();
+    hashes.insert(xxh3_128(&bytes));
+    match last_error {
+        Some(error) if hashes.len() == 1 => Err(error.into()),
+        _ => T::decode(url, &bytes).map_err(|_| {
+            let cause =
+                Box::<dyn Error + Send + Sync>::from("its replies are corrupted in transit");
+            let (url, cause) = (url.into(), cause.into());
+            StorageError::Unavailable { url, cause }.into()
+        }),
+    }
 }
 
 /// Like [`read_object`], but returns `None` if the object is missing or corrupt.
