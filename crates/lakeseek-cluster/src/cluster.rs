@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use lakeseek_runtime::RetryPolicy;
 use lakeseek_storage::{Location, Storage, join_url};
 use lakeseek_types::{NodeId, NodeInfo};
@@ -21,8 +22,8 @@ use crate::membership::{Membership, may_be_copied_store};
 use crate::node_id::read_lock_id;
 use crate::rpc::{
     CHECK_GRANT_METHOD, CONFIRM_HEAD_METHOD, HEAD_METHOD, Identity, LAST_SEEN_METHOD, LEASE_METHOD,
-    REQUEST_GRANT_METHOD, Router, Rpc, SYNC_AGES_METHOD, TcpTransport, Transport, VOTE_METHOD,
-    accept_connections,
+    REQUEST_GRANT_METHOD, RETURN_GRANTS_METHOD, Router, Rpc, SYNC_AGES_METHOD, TcpTransport,
+    Transport, VOTE_METHOD, accept_connections,
 };
 use crate::runtime::{SystemRuntime, TaskGroup};
 use crate::store::IndexStore;
@@ -180,6 +181,11 @@ impl Cluster {
         rpc.register_typed(CHECK_GRANT_METHOD, move |(index, grant): (String, _)| {
             std::future::ready(find_standby_head(&index).map(|head| head.has_unused_grant(grant)))
         });
+        let find_issuing_head = find_head.clone();
+        rpc.register_typed(RETURN_GRANTS_METHOD, move |(index, nonce): (String, _)| {
+            let head = find_issuing_head(&index);
+            std::future::ready(head.map(|head| head.remove_issued_grants(nonce)))
+        });
         let find_leased_head = find_head.clone();
         rpc.register_typed(LEASE_METHOD, move |request: HeadRequest| {
             let head = find_leased_head(&request.index);
@@ -317,7 +323,8 @@ impl Cluster {
         }
     }
 
-    /// On the leader, ends the term in favour of `successor`. Ignored elsewhere.
+    /// On the leader, ends the term in favour of `successor`, and makes this node the last candidate
+    /// of the next elections. Ignored elsewhere.
     pub fn transfer_leadership(&self, successor: NodeInfo) {
         self.membership.transfer_leadership(successor);
     }
@@ -349,7 +356,9 @@ impl Cluster {
     /// Hands over leadership and leaves the member list. RPC and head watchers keep working, so
     /// that the node can drain its requests.
     pub async fn leave(&self) {
-        self.membership.leave().await;
+        let heads = self.heads.read().clone();
+        let returns = join_all(heads.values().map(HeadWatcher::return_grants));
+        futures::join!(self.membership.leave(), returns);
     }
 
     /// Stops all tasks and closes all connections.

@@ -186,7 +186,7 @@ impl HeadTracker {
         }
     }
 
-    fn has_gap(&self) -> bool {
+    pub fn has_gap(&self) -> bool {
         self.get_checked_view()
             .is_some_and(|checked| checked.hold.get_gap().is_some())
     }

@@ -91,7 +91,12 @@ impl Publisher {
                 if !can_write || publisher.is_named_by(&head) {
                     return Ok(None);
                 }
-                let end = publisher.tracker.succession.lock().start_takeover(&head);
+                let is_held = publisher.tracker.get_blocking_hold().is_some();
+                let end = publisher
+                    .tracker
+                    .succession
+                    .lock()
+                    .start_takeover(&head, is_held);
                 let mut delay_end = delay_end.lock();
                 *delay_end = delay_end.zip(end).map(|(left, right)| left.max(right));
                 Ok(Some(Head {

@@ -13,6 +13,9 @@
 //! | A publisher that gave this process a [`Grant`] | It asks this process before it ends a hold |
 //!
 //! The replaced publisher's own delay still has to pass, because it protects the one before.
+//!
+//! A grant counts as unused until a takeover uses it. A held standby uses none, because it could not
+//! replace the proof that it would void. A standby that leaves returns its grants.
 
 use std::time::Duration;
 
@@ -33,13 +36,16 @@ pub const TAKEOVER_DELAY: Duration = MAX_PROVABLE_GAP
 
 /// A failing leader opens several publishers within one gap.
 const MAX_TERM_COUNT: usize = 64;
+/// Exceeds the number of leaders within one gap.
+const MAX_ISSUER_COUNT: usize = 8;
 
 /// Lets one process, the *standby*, replace one publisher without a delay.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Grant {
     /// With its revocation count.
     pub publisher_id: u64,
-    /// The standby chooses it at random, so that no other process can answer for this grant.
+    /// The standby chooses it at random, so that no other process can answer for this grant. All of
+    /// its grants between two takeovers share it.
     pub nonce: u64,
 }
 
@@ -60,8 +66,13 @@ pub struct Succession {
     newest_proposal: Option<Version>,
     /// With the RPC address of each standby.
     issued_grants: Vec<(Grant, String)>,
+    /// The `nonce` of the grants that this process has requested since it last used one.
+    unused_nonce: Option<u64>,
+    /// The RPC addresses of the last processes that it has asked.
+    issuer_addresses: Vec<String>,
+    /// The only grant that this process may use.
     received_grant: Option<Grant>,
-    has_used_grant: bool,
+    has_discarded_grants: bool,
 }
 
 impl Succession {
@@ -79,27 +90,29 @@ impl Succession {
             .is_some_and(|grant| grant.publisher_id == head.publisher_id)
     }
 
-    fn find_delay_end(&self, head: &Head) -> Option<BootTime> {
+    fn find_delay_end(&self, head: &Head, has_grant: bool) -> Option<BootTime> {
         let has_stopped = self
             .stopped_publisher_id
             .is_some_and(|id| Head::is_same_publisher(id, head.publisher_id));
         match self.find_term(head.publisher_id) {
             Some(term) => Some(term.delay_end),
-            None => (head.is_unused() || has_stopped || self.has_grant(head))
-                .then_some(BootTime::default()),
+            None => (head.is_unused() || has_stopped || has_grant).then_some(BootTime::default()),
         }
     }
 
     /// Returns whether a grant would shorten a takeover of `head`.
     pub fn needs_grant(&self, head: &Head) -> bool {
-        head.has_publisher() && self.find_delay_end(head).is_none()
+        head.has_publisher()
+            && !self.has_discarded_grants
+            && self.find_delay_end(head, self.has_grant(head)).is_none()
     }
 
     /// Call it before each write that replaces the publisher of `head`. Returns the time from which
     /// the successor may propose, or `None` if that is [`TAKEOVER_DELAY`] after the write's reply.
-    pub fn start_takeover(&mut self, head: &Head) -> Option<BootTime> {
-        self.has_used_grant |= self.has_grant(head);
-        self.find_delay_end(head)
+    pub fn start_takeover(&mut self, head: &Head, is_held: bool) -> Option<BootTime> {
+        let uses_grant = self.has_grant(head) && !is_held;
+        self.unused_nonce.take_if(|_| uses_grant);
+        self.find_delay_end(head, uses_grant)
     }
 
     pub fn record_term(&mut self, publisher_id: u64, delay_end: BootTime) {
@@ -121,18 +134,45 @@ impl Succession {
     pub fn issue_grant(&mut self, grant: Grant, address: String, now: BootTime) -> bool {
         let term = self.find_term(grant.publisher_id);
         let is_issued = term.is_some_and(|term| term.delay_end <= now);
-        if is_issued {
-            self.issued_grants.push((grant, address));
+        let entry = (grant, address);
+        if is_issued && !self.issued_grants.contains(&entry) {
+            self.issued_grants.push(entry);
         }
         is_issued
     }
 
+    /// Returns the grant to request from the process at `address`. It counts as unused from now on,
+    /// because the reply may be lost.
+    pub fn prepare_request(&mut self, publisher_id: u64, address: &str, random: u64) -> Grant {
+        self.issuer_addresses.retain(|other| other != address);
+        if self.issuer_addresses.len() == MAX_ISSUER_COUNT {
+            self.issuer_addresses.remove(0);
+        }
+        self.issuer_addresses.push(address.into());
+        let nonce = *self.unused_nonce.get_or_insert(random);
+        Grant {
+            publisher_id,
+            nonce,
+        }
+    }
+
     pub fn receive_grant(&mut self, grant: Grant) {
-        (self.received_grant, self.has_used_grant) = (Some(grant), false);
+        self.received_grant = (!self.has_discarded_grants).then_some(grant);
     }
 
     pub fn has_unused_grant(&self, grant: Grant) -> bool {
-        self.received_grant == Some(grant) && !self.has_used_grant
+        self.unused_nonce == Some(grant.nonce)
+    }
+
+    /// Keeps this process from using any grant. Returns the nonce of its unused ones, and the addresses
+    /// of the processes that may pass it to [`Self::remove_issued_grants`].
+    pub fn discard_grants(&mut self) -> Option<(u64, Vec<String>)> {
+        (self.received_grant, self.has_discarded_grants) = (None, true);
+        Some((self.unused_nonce?, self.issuer_addresses.clone()))
+    }
+
+    pub fn remove_issued_grants(&mut self, nonce: u64) {
+        self.issued_grants.retain(|(grant, _)| grant.nonce != nonce);
     }
 
     /// Returns the issued grants with which a standby may have replaced a publisher of this process

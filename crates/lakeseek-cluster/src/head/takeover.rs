@@ -16,7 +16,7 @@ use super::publisher::Publisher;
 use super::start_check::Evidence;
 use super::succession::Grant;
 use super::watcher::{HeadTracker, HeadWatcher};
-use crate::rpc::{CHECK_GRANT_METHOD, REQUEST_GRANT_METHOD, RpcError};
+use crate::rpc::{CHECK_GRANT_METHOD, REQUEST_GRANT_METHOD, RETURN_GRANTS_METHOD, RpcError};
 use crate::store::{Record, Stored};
 use crate::{BootTime, ClusterError, FormatLevel};
 
@@ -63,6 +63,23 @@ impl HeadWatcher {
 
     pub(crate) fn has_unused_grant(&self, grant: Grant) -> bool {
         self.0.succession.lock().has_unused_grant(grant)
+    }
+
+    /// Lets the publishers prove a gap after this process has stopped. During an outage of the store,
+    /// they cannot revoke its grants.
+    pub(crate) async fn return_grants(&self) {
+        let Some((nonce, addresses)) = self.0.succession.lock().discard_grants() else {
+            return;
+        };
+        let (rpc, request) = (&self.0.context.rpc, (&self.0.index, nonce));
+        let calls = addresses.iter().map(|address| {
+            rpc.call_typed::<_, ()>(address, RETURN_GRANTS_METHOD, &request, CALL_TIMEOUT)
+        });
+        join_all(calls).await;
+    }
+
+    pub(crate) fn remove_issued_grants(&self, nonce: u64) {
+        self.0.succession.lock().remove_issued_grants(nonce);
     }
 }
 
@@ -114,10 +131,8 @@ impl HeadTracker {
         let Some(address) = address.filter(|_| self.succession.lock().needs_grant(head)) else {
             return;
         };
-        let grant = Grant {
-            publisher_id: head.publisher_id,
-            nonce: context.tasks.runtime.generate_random(),
-        };
+        let random = context.tasks.runtime.generate_random();
+        let grant = (self.succession.lock()).prepare_request(head.publisher_id, &address, random);
         let request = (&self.index, grant, &context.node.rpc_address);
         let rpc = &context.rpc;
         let call = rpc.call_typed(&address, REQUEST_GRANT_METHOD, &request, CALL_TIMEOUT);
@@ -162,10 +177,11 @@ impl HeadTracker {
         Ok(())
     }
 
-    /// A write that kept a pending version would start a lease, which no activating read awaits.
+    /// A write that kept a pending version would start a lease, which no activating read awaits. After
+    /// a gap, the grants stay listed until the hold ends, so each write would only add more.
     async fn revoke_grants(&self, publisher_id: u64) -> Result<(), ClusterError> {
         let (head, etag) = self.load_for_write().await?;
-        if head.publisher_id == publisher_id && head.pending.is_none() {
+        if head.publisher_id == publisher_id && head.pending.is_none() && !self.has_gap() {
             self.write_head(head.revoke_grants().into(), Some(etag))
                 .await?;
         }

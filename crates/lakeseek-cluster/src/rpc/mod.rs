@@ -49,6 +49,8 @@ pub(crate) const REQUEST_GRANT_METHOD: u8 = 12;
 pub(crate) const CHECK_GRANT_METHOD: u8 = 13;
 pub(crate) const CHECK_ADDRESS_METHOD: u8 = 14;
 pub(crate) const VOTE_METHOD: u8 = 15;
+/// An earlier release rejects it, and keeps the grants.
+pub(crate) const RETURN_GRANTS_METHOD: u8 = 30;
 /// Needs [`crate::FormatLevel::V0_5`].
 pub(crate) const CONFIRM_HEAD_METHOD: u8 = 31;
 

@@ -20,6 +20,7 @@ use stateright::{Checker, Model, Property};
 use crate::run_checker;
 
 const MONOTONIC: &str = "no answer is older than an activated version";
+const PROVABLE: &str = "only the takeover of a standby that is not held voids a proof";
 /// Its clock is slow, and all others are fast.
 const PROVER: usize = 0;
 const PROCESS_COUNT: usize = 3;
@@ -43,6 +44,14 @@ enum Defect {
     CopiedDirectoryCountsAsLocked,
     RestartEndsDelay,
     ReplacementCountsAsUnused,
+    ReturnedGrantIsUsed,
+    GrantIsReceivedAfterReturn,
+    UsedGrantIsReturned,
+    /// This one and the next three keep answers exact, but void a proof.
+    NewGrantReplacesOld,
+    GrantIsUnknownUntilReply,
+    HeldStandbyUsesGrant,
+    GrantsAreNotReturned,
 }
 
 /// A rule by which the publisher answers without a read, for [`MAX_PROVABLE_GAP`] after its last one.
@@ -69,6 +78,10 @@ struct Budget {
     restores: u8,
     proofs: u8,
     freezes: u8,
+    /// Replies to requests for a grant that arrive later, or never.
+    late_replies: u8,
+    held_takeovers: u8,
+    departures: u8,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -92,6 +105,9 @@ const BASE_BUDGET: Budget = Budget {
     restores: 1,
     proofs: 1,
     freezes: 0,
+    late_replies: 0,
+    held_takeovers: 0,
+    departures: 0,
 };
 
 const DELAYS: SuccessionModel = SuccessionModel {
@@ -119,6 +135,19 @@ const STANDBYS: SuccessionModel = SuccessionModel {
         grants: 2,
         revocations: 1,
         restarts: 1,
+        ..BASE_BUDGET
+    },
+    ..DELAYS
+};
+
+/// No standby crashes, so [`PROVABLE`] applies.
+const OUTAGES: SuccessionModel = SuccessionModel {
+    budget: Budget {
+        grants: 2,
+        revocations: 1,
+        late_replies: 1,
+        held_takeovers: 1,
+        departures: 1,
         ..BASE_BUDGET
     },
     ..DELAYS
@@ -159,6 +188,9 @@ struct Process {
     succession: Succession,
     /// The id of its latest publisher, and the end of that publisher's delay.
     publisher: Option<(u64, BootTime)>,
+    late_reply: Option<Grant>,
+    /// It answers no call, but can still take over.
+    has_left: bool,
 }
 
 /// A head, and when it was written.
@@ -180,6 +212,7 @@ struct State {
     has_older_answer: bool,
     has_proven_gap: bool,
     has_undelayed_takeover: bool,
+    has_unheld_takeover: bool,
     has_extended_answer: bool,
 }
 
@@ -187,13 +220,17 @@ struct State {
 enum Action {
     /// With whether `PROVER` keeps reading the head meanwhile.
     Tick(bool),
-    TakeOver(usize),
+    /// With whether the process is held.
+    TakeOver(usize, bool),
     Propose(usize),
     Activate,
     Grant {
         publisher: usize,
         standby: usize,
+        is_late: bool,
     },
+    ReceiveGrant(usize),
+    Leave(usize),
     Revoke,
     /// The process gets the data directory that `source` had.
     Restart {
@@ -239,6 +276,20 @@ impl State {
         read_clock(index, self.elapsed - frozen_time)
     }
 
+    fn is_reported_unused(&self, (grant, address): &(Grant, String)) -> bool {
+        let standby = &self.processes[address.parse::<usize>().unwrap()];
+        !standby.has_left && standby.succession.has_unused_grant(*grant)
+    }
+
+    fn can_prove_gap(&self) -> bool {
+        let mut succession = self.processes[PROVER].succession.clone();
+        let grants = self.view.map(|view| succession.list_issued_grants(&view));
+        grants
+            .iter()
+            .flatten()
+            .all(|it| self.is_reported_unused(it))
+    }
+
     fn write_head(&mut self, head: Head) {
         // Only the age of a pending version matters.
         self.stored = (head, self.elapsed * u32::from(head.pending.is_some()));
@@ -278,12 +329,17 @@ impl SuccessionModel {
     }
 
     /// Mirrors `Publisher::open`.
-    fn take_over(&self, state: &mut State, index: usize) -> Option<()> {
+    fn take_over(&self, state: &mut State, index: usize, is_held: bool) -> Option<()> {
+        match is_held {
+            true => drop(consume(&mut state.budget.held_takeovers)?),
+            false => state.has_unheld_takeover |= self.budget.held_takeovers > 0,
+        }
+        let is_held = is_held && !self.has_defect(Defect::HeldStandbyUsesGrant);
         let id = u64::from(consume(&mut state.budget.takeovers)? + 2) << 16;
         let (head, now) = (state.stored.0, state.now(index));
         let process = &mut state.processes[index];
         let before = process.succession.clone();
-        let known_end = process.succession.start_takeover(&head);
+        let known_end = process.succession.start_takeover(&head, is_held);
         if self.has_defect(Defect::UsedGrantCountsAsUnused) {
             process.succession = before;
         }
@@ -325,20 +381,52 @@ impl SuccessionModel {
         Some(())
     }
 
-    fn issue_grant(&self, state: &mut State, publisher: usize, standby: usize) -> Option<()> {
-        let nonce = u64::from(consume(&mut state.budget.grants)?);
-        let grant = Grant {
-            publisher_id: state.stored.0.publisher_id,
-            nonce: nonce * u64::from(!self.has_defect(Defect::GrantsHaveNoNonce)),
-        };
+    fn issue_grant(&self, state: &mut State, publisher: usize, standby: usize) -> Option<Grant> {
+        let random = u64::from(consume(&mut state.budget.grants)?);
+        let random = random * u64::from(!self.has_defect(Defect::GrantsHaveNoNonce));
+        let (publisher_id, process) = (state.stored.0.publisher_id, &mut state.processes[standby]);
+        (!process.has_left).then_some(())?;
+        if self.has_defect(Defect::NewGrantReplacesOld) {
+            process.succession = Succession::default();
+        }
+        let grant =
+            (process.succession).prepare_request(publisher_id, &publisher.to_string(), random);
         let mut now = state.now(publisher);
         if self.has_defect(Defect::GrantDuringDelay) {
             now = now + TAKEOVER_DELAY;
         }
         let succession = &mut state.processes[publisher].succession;
-        succession
-            .issue_grant(grant, standby.to_string(), now)
-            .then(|| state.processes[standby].succession.receive_grant(grant))
+        (succession.issue_grant(grant, standby.to_string(), now)).then_some(grant)
+    }
+
+    fn receive_late_grant(&self, state: &mut State, index: usize) -> Option<()> {
+        let process = &mut state.processes[index];
+        if process.has_left && self.has_defect(Defect::GrantIsReceivedAfterReturn) {
+            process.succession = Succession::default();
+        }
+        process.succession.receive_grant(process.late_reply.take()?);
+        Some(())
+    }
+
+    /// Mirrors `return_grants`.
+    fn leave(&self, state: &mut State, index: usize) -> Option<()> {
+        consume(&mut state.budget.departures)?;
+        let process = &mut state.processes[index];
+        let before = process.succession.clone();
+        let mut returned = process.succession.discard_grants();
+        process.has_left = true;
+        match self.defect {
+            Some(Defect::ReturnedGrantIsUsed) => process.succession = before,
+            Some(Defect::UsedGrantIsReturned) => returned = Some((1, vec![PROVER.to_string()])),
+            Some(Defect::GrantsAreNotReturned) => returned = None,
+            _ => {}
+        }
+        let (nonce, addresses) = returned.unwrap_or_default();
+        for address in addresses {
+            let issuer = &mut state.processes[address.parse::<usize>().unwrap()];
+            issuer.succession.remove_issued_grants(nonce);
+        }
+        Some(())
     }
 
     fn revoke_grants(&self, state: &mut State) -> Option<()> {
@@ -392,15 +480,11 @@ impl SuccessionModel {
             return None;
         };
         let grants = succession.list_issued_grants(&in_gap);
-        let is_unused = |(grant, address): (Grant, String)| {
-            let standby = &state.processes[address.parse::<usize>().unwrap()];
-            standby.succession.has_unused_grant(grant)
-        };
         let is_settled = head.pending.is_none() && newest_proposal <= head.active_version();
         let may_answer = !checked.hold.is_held()
             && max_duration <= MAX_PROVABLE_GAP
             && (is_settled || extension == Extension::DuringPublication)
-            && grants.into_iter().all(is_unused);
+            && grants.iter().all(|it| state.is_reported_unused(it));
         let version = head.active_version().filter(|_| may_answer)?;
         state.has_older_answer |= version < state.newest_activation;
         state.has_extended_answer |= gap_duration > 3 * TICK;
@@ -410,9 +494,8 @@ impl SuccessionModel {
     /// Mirrors `prove_gap`.
     fn continue_proof(&self, state: &mut State) -> Option<()> {
         let (started_at, grants) = state.proof.as_mut()?;
-        if let Some((grant, address)) = grants.pop() {
-            let standby = &state.processes[address.parse::<usize>().unwrap()].succession;
-            let is_unused = standby.has_unused_grant(grant);
+        if let Some(issued) = grants.pop() {
+            let is_unused = state.is_reported_unused(&issued);
             return (is_unused || self.has_defect(Defect::StandbysAreNotAsked)).then_some(());
         }
         let (started_at, checked) = (*started_at, state.view.as_mut()?);
@@ -451,6 +534,7 @@ impl Model for SuccessionModel {
             has_older_answer: false,
             has_proven_gap: false,
             has_undelayed_takeover: false,
+            has_unheld_takeover: false,
             has_extended_answer: false,
         };
         if let Some(index) = self.first_publisher {
@@ -482,16 +566,22 @@ impl Model for SuccessionModel {
         actions.extend((!is_pending).then_some(Revoke));
         for index in 0..self.process_count {
             if !is_pending {
-                actions.extend([TakeOver(index), Propose(index)]);
+                actions.extend([
+                    TakeOver(index, false),
+                    TakeOver(index, true),
+                    Propose(index),
+                ]);
             }
             for other in (0..self.process_count).filter(|other| *other != index) {
-                actions.push(Action::Grant {
+                actions.extend([false, true].map(|is_late| Action::Grant {
                     publisher: index,
                     standby: other,
-                });
+                    is_late,
+                }));
             }
             if index != PROVER {
                 actions.extend([index, PROVER].map(|source| Restart { index, source }));
+                actions.extend([Action::ReceiveGrant(index), Action::Leave(index)]);
             }
         }
     }
@@ -507,12 +597,29 @@ impl Model for SuccessionModel {
                 }
                 is_reading.then(|| state.read_head());
             }
-            Action::TakeOver(index) => self.take_over(&mut state, index)?,
+            Action::TakeOver(index, is_held) => self.take_over(&mut state, index, is_held)?,
             Action::Propose(index) => self.propose(&mut state, index)?,
             Action::Activate => Self::activate(&mut state)?,
-            Action::Grant { publisher, standby } => {
-                self.issue_grant(&mut state, publisher, standby)?
+            Action::Grant {
+                publisher,
+                standby,
+                is_late,
+            } => {
+                let before = state.processes[standby].succession.clone();
+                let grant = self.issue_grant(&mut state, publisher, standby)?;
+                let process = &mut state.processes[standby];
+                if is_late {
+                    consume(&mut state.budget.late_replies)?;
+                    process.late_reply = Some(grant);
+                    if self.has_defect(Defect::GrantIsUnknownUntilReply) {
+                        process.succession = before;
+                    }
+                } else {
+                    process.succession.receive_grant(grant);
+                }
             }
+            Action::ReceiveGrant(index) => self.receive_late_grant(&mut state, index)?,
+            Action::Leave(index) => self.leave(&mut state, index)?,
             Action::Revoke => self.revoke_grants(&mut state)?,
             Action::Restart { index, source } => self.restart(&mut state, index, source)?,
             Action::LoseHead => {
@@ -563,8 +670,12 @@ impl Model for SuccessionModel {
                 Property::sometimes("a lease is extended", is_extended),
             ];
         }
+        let is_provable = |model: &Self, state: &State| {
+            model.budget != OUTAGES.budget || state.has_unheld_takeover || state.can_prove_gap()
+        };
         vec![
             is_monotonic,
+            Property::always(PROVABLE, is_provable),
             Property::sometimes("a publisher proves a gap", |_, state: &State| {
                 state.has_proven_gap
             }),
@@ -577,7 +688,15 @@ impl Model for SuccessionModel {
 
 #[test]
 fn succession_is_safe() {
-    for model in [DELAYS, LOST_HEAD, STANDBYS, CHAINS, SUCCESSOR, FIRST_START] {
+    for model in [
+        DELAYS,
+        LOST_HEAD,
+        STANDBYS,
+        OUTAGES,
+        CHAINS,
+        SUCCESSOR,
+        FIRST_START,
+    ] {
         run_checker(model).assert_properties();
     }
 }
@@ -643,10 +762,26 @@ fn every_defect_has_a_counterexample() {
         (STANDBYS, Defect::GrantsHaveNoNonce),
         (STANDBYS, Defect::RevocationIsNotStored),
         (STANDBYS, Defect::CopiedDirectoryCountsAsLocked),
+        (OUTAGES, Defect::ReturnedGrantIsUsed),
+        (OUTAGES, Defect::GrantIsReceivedAfterReturn),
+        (OUTAGES, Defect::UsedGrantIsReturned),
         (CHAINS, Defect::GrantDuringDelay),
         (CHAINS, Defect::RestartEndsDelay),
     ] {
         let defect = Some(defect);
         run_checker(SuccessionModel { defect, ..model }).assert_any_discovery(MONOTONIC);
+    }
+}
+
+#[test]
+fn every_needless_loss_of_a_proof_has_a_counterexample() {
+    for defect in [
+        Defect::NewGrantReplacesOld,
+        Defect::GrantIsUnknownUntilReply,
+        Defect::HeldStandbyUsesGrant,
+        Defect::GrantsAreNotReturned,
+    ] {
+        let defect = Some(defect);
+        run_checker(SuccessionModel { defect, ..OUTAGES }).assert_any_discovery(PROVABLE);
     }
 }
