@@ -1,4 +1,4 @@
-"""Leadership follows access to the catalog."""
+"""Leadership follows access to the catalog and to the index store."""
 
 import shutil
 import threading
@@ -112,3 +112,19 @@ def test_a_leader_that_cannot_write_the_head_reports_a_block(
     emulator.clear_faults()
     cluster.wait_for_snapshot(history_table)
     wait_until(lambda: not node.get_index_status()["blocked"], "the end of the block")
+
+
+def test_a_leader_that_cannot_write_segments_steps_down(
+    lake, history_table, emulator, start_cluster
+):
+    cluster = start_cluster(lake.build_config(), node_count=0)
+    leader = cluster.add_node(environment={"AWS_ACCESS_KEY_ID": "leader"})
+    cluster.wait_until_ready()
+    follower = cluster.add_node()
+    cluster.wait_until_ready()
+    fault = {"type": "error", "status": 500}
+    emulator.add_fault(fault, method="PUT", suffix=".seg", access_key_id="leader")
+    history_table.append(generate_history(2))
+    # A term that expires on a loaded machine also changes the leader, but without this line.
+    wait_until(lambda: "transferring leadership" in leader.read_log(), "the transfer", 20)
+    cluster.wait_for_snapshot(history_table, node=follower)

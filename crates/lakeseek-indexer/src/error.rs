@@ -98,6 +98,20 @@ impl IndexingError {
             || self.is_source_mismatch()
     }
 
+    /// Returns whether the leader's own access to the index store or its disk has failed, so that
+    /// another node may succeed. A store throttles all nodes, and tasks are tried on several.
+    pub(crate) fn is_leader_failure(&self) -> bool {
+        match self {
+            Self::Version(error) | Self::Source(SourceError::Store(error)) => match error {
+                VersionError::Storage(error) => !error.is_throttled(),
+                error => matches!(error, VersionError::Corrupt { .. }),
+            },
+            Self::Cluster(error) => matches!(error, ClusterError::Store { .. }),
+            Self::Segment(error) => matches!(error, IndexError::Corrupt(_) | IndexError::Io(_)),
+            error => matches!(error, Self::TemporaryFile { .. }),
+        }
+    }
+
     pub(crate) fn is_source_mismatch(&self) -> bool {
         matches!(self, Self::Source(SourceError::Mismatch(_)))
     }

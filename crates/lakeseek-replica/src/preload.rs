@@ -61,6 +61,8 @@ pub(crate) struct PreloadChannel {
     pub resident_version: watch::Sender<Option<Version>>,
     /// Lets one report at a time read a manifest.
     request_lock: Arc<Mutex<()>>,
+    /// The first version that a leader has requested since this node last read a requested one.
+    unread_version: parking_lot::Mutex<Option<Version>>,
 }
 
 impl PreloadChannel {
@@ -277,7 +279,9 @@ async fn request_preload(
     version: Version,
     timeout: Duration,
 ) -> Result<(), VersionError> {
+    prober.preload.unread_version.lock().get_or_insert(version);
     let state = prober.log.load(version).await?;
+    prober.preload.unread_version.lock().take();
     let expires_at = Instant::now() + timeout + PUBLICATION_TIMEOUT;
     prober.preload.request.send_if_modified(|target| {
         let is_renewal = (target.as_ref())
@@ -318,6 +322,11 @@ fn build_report(prober: &Prober, version: Version) -> LoadReport {
         is_complete: started.is_some(),
         ..LoadReport::default()
     };
+    // The leader has moved past a version that this node could not read, so the node lacks the
+    // active one, although it may not have seen the head say so.
+    if (prober.preload.unread_version.lock()).is_some_and(|unread| unread < version) {
+        return report;
+    }
     // Until the node has read the manifest, it assumes that its shards stay the same.
     let Some(state) = started.as_ref().or(placement.active.as_ref()) else {
         report.loading_shards.push(Shard::from_hash(0, 0));
@@ -325,7 +334,12 @@ fn build_report(prober: &Prober, version: Version) -> LoadReport {
     };
     // No replica has the active version in a new generation, so all of them are awaited.
     let active = placement.active.as_ref();
-    let active = active.filter(|active| active.paths == state.paths);
+    let active_version = (active.filter(|active| active.paths == state.paths)).map(|active| {
+        active
+            .manifest
+            .version
+            .max(state.manifest.parent.unwrap_or(0))
+    });
     for local in placement.list_assigned_shards(state) {
         // During a split, probes use an ancestor of the shard until the shard is loaded.
         let covers_version = |version| {
@@ -338,7 +352,7 @@ fn build_report(prober: &Prober, version: Version) -> LoadReport {
             continue;
         }
         report.is_complete = false;
-        if !local.is_stuck() && active.is_none_or(|it| covers_version(it.manifest.version)) {
+        if !local.is_stuck() && active_version.is_none_or(covers_version) {
             report.loading_shards.push(local.shard);
         }
     }

@@ -18,6 +18,7 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path as ObjectPath;
 use object_store::{GetOptions, GetResult, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::Instant;
 
 use crate::bulk_hedging::BulkHedger;
 use crate::clients::{ErrorObserver, Retries, decode_listed_key, escape_key};
@@ -26,7 +27,7 @@ use crate::http::HttpObject;
 use crate::object_url::{ObjectUrl, RemoteObject, Service};
 use crate::pacing::{TransferFlow, TransferPacer};
 use crate::routes::Routes;
-use crate::stall::{receive_body, retry_if_stalled};
+use crate::stall::{OverdueRequests, receive_body};
 use crate::{ReadUsage, RejectionKind, Result, StorageConfig, StorageError, local};
 
 const MAX_COMPARED_READS: usize = 5;
@@ -74,6 +75,7 @@ pub struct Storage {
     usage: Option<ReadUsage>,
     range_read_count: Option<Arc<AtomicU64>>,
     pacer: Arc<TransferPacer>,
+    pub(crate) overdue: Arc<OverdueRequests>,
     pub(crate) flow: Option<Arc<TransferFlow>>,
 }
 
@@ -106,6 +108,7 @@ impl Storage {
             usage: None,
             range_read_count: None,
             pacer: Arc::default(),
+            overdue: Arc::default(),
             flow: None,
         })
     }
@@ -122,6 +125,7 @@ impl Storage {
             usage: None,
             range_read_count: None,
             pacer: Arc::default(),
+            overdue: Arc::default(),
             flow: None,
         }
     }
@@ -191,6 +195,12 @@ impl Storage {
             flow: Some(flow),
             ..self.clone()
         }
+    }
+
+    /// Among the requests of this handle and its clones for objects below `directory_url`, returns the
+    /// URL of the one that has been overdue for longest, and since when. Lookups' reads are omitted.
+    pub fn find_overdue_request(&self, directory_url: &str) -> Option<(String, Instant)> {
+        self.overdue.find_oldest_request(&to_prefix(directory_url))
     }
 
     fn build_get_options(&self) -> GetOptions {
@@ -263,7 +273,9 @@ impl Storage {
     async fn get_once(&self, url: &str) -> Result<Bytes> {
         let (store, path) = self.resolve_store(url, Retries::Enabled)?;
         let _permit = self.acquire_read_permit().await;
-        let response = retry_if_stalled(0, || store.get_opts(&path, self.build_get_options()));
+        let response = self
+            .overdue
+            .send_idempotent_request(url, 0, || store.get_opts(&path, self.build_get_options()));
         receive_body(url, response.await.with_url(url)?).await
     }
 
@@ -286,7 +298,7 @@ impl Storage {
             }
             store.get_opts(&path, options.clone()).await?.bytes().await
         };
-        let send_request = || retry_if_stalled(length, read_body);
+        let send_request = || self.overdue.send_idempotent_request(url, length, read_body);
         let bytes = match &self.hedger {
             Some(hedger) => Box::pin(hedger.run_read(length, send_request)).await,
             None => send_request().await,
@@ -399,14 +411,20 @@ impl Storage {
         let (store, path) = self.resolve_store(url, Retries::Enabled)?;
         let _permit = self.acquire_read_permit().await;
         let options = self.build_get_options().with_head(true);
-        let response = retry_if_stalled(0, || store.get_opts(&path, options.clone())).await;
+        let response = self
+            .overdue
+            .send_idempotent_request(url, 0, || store.get_opts(&path, options.clone()))
+            .await;
         // A HEAD response has no body, so only a GET tells a missing bucket from a missing object.
         if matches!(response, Err(object_store::Error::NotFound { .. }))
             && self.get_routes().is_some()
             && matches!(self.resolve_url(url)?, ObjectUrl::Remote(_))
         {
             let options = self.build_get_options().with_range(Some(0..1));
-            let read = retry_if_stalled(0, || store.get_opts(&path, options.clone())).await;
+            let read = self
+                .overdue
+                .send_idempotent_request(url, 0, || store.get_opts(&path, options.clone()))
+                .await;
             read.with_url(url)?;
         }
         Ok(response.with_url(url)?.meta)
@@ -437,7 +455,11 @@ impl Storage {
             .build_get_options()
             .with_if_none_match(etag.map(|ETag(etag)| etag));
         let _permit = self.acquire_read_permit().await;
-        let response = match retry_if_stalled(0, || store.get_opts(&path, options.clone())).await {
+        let response = match self
+            .overdue
+            .send_idempotent_request(url, 0, || store.get_opts(&path, options.clone()))
+            .await
+        {
             Err(object_store::Error::NotModified { .. }) => return Ok(None),
             result => result.with_url(url)?,
         };
@@ -448,11 +470,14 @@ impl Storage {
     async fn get_tagged_once(&self, url: &str, retries: Retries) -> Result<Option<(Bytes, ETag)>> {
         let (store, path) = self.resolve_store(url, retries)?;
         let _permit = self.acquire_read_permit().await;
-        let response =
-            match retry_if_stalled(0, || store.get_opts(&path, self.build_get_options())).await {
-                Err(object_store::Error::NotFound { .. }) => return Ok(None),
-                result => result.with_url(url)?,
-            };
+        let response = match self
+            .overdue
+            .send_idempotent_request(url, 0, || store.get_opts(&path, self.build_get_options()))
+            .await
+        {
+            Err(object_store::Error::NotFound { .. }) => return Ok(None),
+            result => result.with_url(url)?,
+        };
         let (etag, version) = (response.meta.e_tag.clone(), response.meta.version.clone());
         let bytes = receive_body(url, response).await?;
         let etag = match self.resolve_url(url)? {
@@ -464,12 +489,13 @@ impl Storage {
 
     pub async fn put(&self, url: &str, bytes: Bytes) -> Result<()> {
         let (store, path) = self.resolve_store(url, Retries::Enabled)?;
-        retry_if_stalled(bytes.len() as u64, || {
-            store.put(&path, bytes.clone().into())
-        })
-        .await
-        .with_url(url)
-        .map(drop)
+        self.overdue
+            .send_idempotent_request(url, bytes.len() as u64, || {
+                store.put(&path, bytes.clone().into())
+            })
+            .await
+            .with_url(url)
+            .map(drop)
     }
 
     /// Writes the object if `condition` holds. Repeats only a request that the store refused or throttled.
@@ -501,7 +527,9 @@ impl Storage {
             }),
         };
         let (store, path) = self.resolve_store(url, Retries::Disabled)?;
-        match store.put_opts(&path, bytes.into(), mode.into()).await {
+        let byte_count = bytes.len() as u64;
+        let request = store.put_opts(&path, bytes.into(), mode.into());
+        match self.overdue.track_request(url, byte_count, request).await {
             Err(AlreadyExists { .. } | Precondition { .. }) => Ok(PutOutcome::Conflict),
             Err(NotFound { .. }) if is_update => Ok(PutOutcome::Conflict),
             result => {
@@ -591,7 +619,12 @@ impl Storage {
             }
         };
         let mut objects = Vec::new();
-        while let Some(object) = listing.try_next().await.with_url(directory_url)? {
+        while let Some(object) = (self
+            .overdue
+            .track_request(directory_url, 0, listing.try_next()))
+        .await
+        .with_url(directory_url)?
+        {
             let mut key = String::from(object.location);
             if has_encoded_keys {
                 key = decode_listed_key(&key).ok_or_else(|| {
@@ -634,7 +667,9 @@ impl Storage {
             (ObjectUrl::Remote(object), Some(routes)) if object.service == Service::Azure => {
                 routes.find_clients(&object).delete_blob(url, &object).await
             }
-            _ => retry_if_stalled(0, || store.delete(&path))
+            _ => self
+                .overdue
+                .send_idempotent_request(url, 0, || store.delete(&path))
                 .await
                 .with_url(url),
         };

@@ -39,13 +39,19 @@ impl Storage {
         let mut writer = BufWriter::with_capacity(store, path, part_bytes)
             .with_extensions(extensions)
             .with_max_concurrency(TRANSFER_CONCURRENCY);
+        let buffered_bytes = metadata
+            .len()
+            .min((part_bytes * TRANSFER_CONCURRENCY) as u64);
         let copy = async {
             while let chunk @ [_, ..] = reader.fill_buf().await? {
                 let length = chunk.len();
                 if let Some(flow) = &self.flow {
                     flow.wait_for_turn(length as u64).await;
                 }
-                writer.write_all(chunk).await?;
+                let write = writer.write_all(chunk);
+                self.overdue
+                    .track_request(url, buffered_bytes, write)
+                    .await?;
                 reader.consume(length);
             }
             std::io::Result::Ok(())
@@ -55,8 +61,8 @@ impl Storage {
             let _ = writer.abort().await;
             return Err(StorageError::unavailable(url, error));
         }
-        writer
-            .shutdown()
+        self.overdue
+            .track_request(url, buffered_bytes, writer.shutdown())
             .await
             .map_err(|error| StorageError::unavailable(url, error))
     }

@@ -13,7 +13,7 @@ use object_store::path::Path;
 use object_store::*;
 use parking_lot::MutexGuard;
 
-use crate::world::{Objects, Process, World, compute_etag};
+use crate::world::{Objects, Operation, Process, World, compute_etag};
 
 #[derive(Clone)]
 struct SimulatedStore(Arc<World>, Option<Process>);
@@ -54,9 +54,10 @@ impl Process {
 impl SimulatedStore {
     async fn send_request<T: Send + 'static>(
         &self,
-        path: &Path,
+        (operation, path, byte_count): (Operation, &Path, usize),
         apply: impl FnOnce(&World, Path) -> Result<T> + Send + 'static,
     ) -> Result<T> {
+        let index_path = path.as_ref().strip_prefix("index/");
         let (Self(world, process), path) = (self, path.clone());
         let Some(process) = process else {
             return apply(world, path);
@@ -81,7 +82,11 @@ impl SimulatedStore {
             process.world.record_event(&path);
             (!is_failing).then(|| apply(&process.world, path))
         });
-        reply.await.ok().flatten().unwrap_or_else(|| {
+        let reply = match index_path {
+            Some(path) => (process.apply_partial_fault((operation, path, byte_count), reply)).await,
+            None => reply.await,
+        };
+        reply.ok().flatten().unwrap_or_else(|| {
             let (store, source) = ("simulation", "injected store error".into());
             Err(Error::Generic { store, source })
         })
@@ -96,32 +101,35 @@ fn reject_operation<T>() -> Result<T> {
 #[async_trait]
 impl ObjectStore for SimulatedStore {
     async fn put_opts(&self, path: &Path, data: PutPayload, how: PutOptions) -> Result<PutResult> {
-        self.send_request(path, move |world, path| {
-            let (bytes, (mut objects, name)) = (Bytes::from(data), world.lock_objects(&path));
-            let etag = objects.get(name).map(|bytes| compute_etag(bytes).0);
-            let is_permitted = match how.mode {
-                PutMode::Overwrite => true,
-                PutMode::Create => etag.is_none(),
-                PutMode::Update(expected) => etag == expected.e_tag,
-            };
-            if !is_permitted {
-                let (path, source) = (path.to_string(), "the condition is false".into());
-                return Err(Error::Precondition { path, source });
-            }
-            objects.insert(name.into(), bytes.clone());
-            let now = lakeseek_runtime::get_wall_time();
-            world.write_times.lock().insert(path.to_string(), now);
-            Ok(PutResult {
-                e_tag: Some(compute_etag(&bytes).0),
-                version: None,
-                extensions: Default::default(),
-            })
-        })
+        self.send_request(
+            (Operation::Write, path, data.content_length()),
+            move |world, path| {
+                let (bytes, (mut objects, name)) = (Bytes::from(data), world.lock_objects(&path));
+                let etag = objects.get(name).map(|bytes| compute_etag(bytes).0);
+                let is_permitted = match how.mode {
+                    PutMode::Overwrite => true,
+                    PutMode::Create => etag.is_none(),
+                    PutMode::Update(expected) => etag == expected.e_tag,
+                };
+                if !is_permitted {
+                    let (path, source) = (path.to_string(), "the condition is false".into());
+                    return Err(Error::Precondition { path, source });
+                }
+                objects.insert(name.into(), bytes.clone());
+                let now = lakeseek_runtime::get_wall_time();
+                world.write_times.lock().insert(path.to_string(), now);
+                Ok(PutResult {
+                    e_tag: Some(compute_etag(&bytes).0),
+                    version: None,
+                    extensions: Default::default(),
+                })
+            },
+        )
         .await
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        self.send_request(path, move |world, path| {
+        self.send_request((Operation::Read, path, 0), move |world, path| {
             let (objects, name) = world.lock_objects(&path);
             let bytes = objects.get(name).ok_or_else(|| Error::NotFound {
                 path: path.to_string(),
@@ -158,7 +166,11 @@ impl ObjectStore for SimulatedStore {
         };
         let send_request = move |path| {
             let store = store.clone();
-            async move { store.send_request(&path, delete).await }
+            async move {
+                store
+                    .send_request((Operation::Write, &path, 0), delete)
+                    .await
+            }
         };
         paths.and_then(send_request).boxed()
     }
@@ -174,7 +186,11 @@ impl ObjectStore for SimulatedStore {
             });
             Ok(stream::iter(Vec::from_iter(found)))
         };
-        let listing = async move { store.send_request(&directory, list).await };
+        let listing = async move {
+            store
+                .send_request((Operation::Read, &directory, 0), list)
+                .await
+        };
         stream::once(listing).try_flatten().boxed()
     }
 

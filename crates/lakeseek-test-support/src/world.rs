@@ -37,6 +37,31 @@ const MAX_WRITE_DELAY: Duration = Duration::from_secs(6);
 pub type NodeIndex = usize;
 pub type Objects = BTreeMap<String, Bytes>;
 
+/// A fault of some requests of one node to the index store.
+#[derive(Clone, Copy, Debug)]
+pub struct PartialFault {
+    pub operation: Operation,
+    /// Relative to the index store.
+    pub path_prefix: &'static str,
+    /// It spares writes of fewer bytes. A read counts as none.
+    pub min_bytes: usize,
+    pub effect: FaultEffect,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Operation {
+    Read,
+    Write,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum FaultEffect {
+    Error,
+    LostRequest,
+    /// The request takes effect, and its reply takes this much longer.
+    LateReply(Duration),
+}
+
 /// The faults in effect.
 #[derive(Default)]
 pub struct Conditions {
@@ -63,6 +88,7 @@ pub struct Conditions {
     /// Requests of these nodes for Parquet files take that much longer.
     pub data_file_delays: BTreeMap<NodeIndex, Duration>,
     pub nodes_without_store: BTreeSet<NodeIndex>,
+    pub partial_faults: BTreeMap<NodeIndex, PartialFault>,
     /// Whether the reads of those nodes fail even if the store returns before the reply.
     pub loses_read_requests: bool,
     /// Pairs of sender and receiver.
@@ -371,6 +397,34 @@ impl Process {
         result
     }
 
+    /// Runs `request`, an `operation` of `byte_count` bytes on `path` in the index store, unless this
+    /// node's partial fault prevents it.
+    pub(crate) async fn apply_partial_fault<T>(
+        &self,
+        (operation, path, byte_count): (Operation, &str, usize),
+        request: impl Future<Output = Result<T, String>>,
+    ) -> Result<T, String> {
+        let fault = (self.world.conditions.lock().partial_faults.get(&self.node)).copied();
+        let fault = fault.filter(|fault| {
+            fault.operation == operation
+                && path.starts_with(fault.path_prefix)
+                && byte_count >= fault.min_bytes
+        });
+        match fault.map(|fault| fault.effect) {
+            None => request.await,
+            Some(FaultEffect::Error) => {
+                sleep(self.world.sample_store_delays().0).await;
+                Err("injected error of this node".into())
+            }
+            Some(FaultEffect::LostRequest) => std::future::pending().await,
+            Some(FaultEffect::LateReply(delay)) => {
+                let result = request.await;
+                sleep(delay).await;
+                result
+            }
+        }
+    }
+
     fn check_store_connection(&self) -> Result<(), String> {
         let is_cut_off = self
             .world
@@ -534,7 +588,9 @@ impl Store for Process {
         }
         let date = world.started_at.elapsed() + world.conditions.lock().store_clock_error;
         sleep(after).await;
-        self.check_store_connection()?;
+        let connection = async { self.check_store_connection() };
+        self.apply_partial_fault((Operation::Read, path, 0), connection)
+            .await?;
         let (date, (missed_time, detector)) = (date.as_secs(), &*self.index_store_clock);
         let date = Duration::from_secs(date);
         (detector.lock()).record_reply(missed_time, date, sent_at, self.now());
@@ -562,9 +618,9 @@ impl Store for Process {
             sleep(self.world.sample_store_delays().0).await;
             return Err("the store refuses writes".into());
         }
-        let path = path.to_owned();
-        self.send_store_request(|process| process.apply_write(path, bytes, expected))
-            .await
+        let (description, path) = ((Operation::Write, path, bytes.len()), path.to_owned());
+        let request = self.send_store_request(|process| process.apply_write(path, bytes, expected));
+        self.apply_partial_fault(description, request).await
     }
 }
 

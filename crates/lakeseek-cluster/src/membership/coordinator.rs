@@ -153,6 +153,7 @@ impl Membership {
         {
             let successor = self.successor.lock().take();
             if let Some(node) = successor {
+                *self.failed_at.lock() = Some(self.context.now());
                 // A node that finds itself in the leader object takes over without a delay.
                 term.holder = Leader {
                     epoch: term.holder.epoch + 1,

@@ -20,6 +20,10 @@ const MIN_HEARTBEAT_GAP: Duration = Duration::from_millis(50);
 /// Candidates wait one step per rank, so that usually only one writes.
 const CANDIDATE_DELAY_STEP: Duration = Duration::from_millis(500);
 pub(super) const MAX_CANDIDATE_RANK: usize = 6;
+/// For this long, a node that has failed as the holder waits for the turns of all other candidates.
+const FAILURE_RETENTION: Duration = Duration::from_mins(5);
+/// The ranks by which the others may be late, because they poll the leader object.
+const FAILED_RANK_MARGIN: usize = 2;
 /// Nodes without the index role wait for all indexers' turns.
 const SERVING_CANDIDATE_DELAY: Duration = Duration::from_secs(4);
 /// The failed coordinator may be one of them.
@@ -33,6 +37,12 @@ struct LeaderObservation {
     epoch: Option<u64>,
     /// The renewals of that epoch that this node has seen since its last accepted heartbeat.
     renewal_count: u32,
+}
+
+/// Returns whether `member` competes for the term of `holder` with the nodes whose index role is
+/// `is_indexer`.
+fn is_candidate(member: &NodeInfo, is_indexer: bool, holder: Option<&NodeInfo>) -> bool {
+    member.roles.index == is_indexer && holder.is_none_or(|holder| holder.id != member.id)
 }
 
 impl Membership {
@@ -176,7 +186,12 @@ impl Membership {
             epoch,
             renewal_count,
         });
-        let delay = self.compute_takeover_delay(record.as_ref(), is_first_election);
+        let is_unconfirmed = (record.as_ref())
+            .is_some_and(|record| self.unconfirmed_holder.lock().as_ref() == Some(&record.holder));
+        if is_unconfirmed {
+            *self.failed_at.lock() = Some(now);
+        }
+        let delay = self.compute_takeover_delay(record.as_ref(), is_first_election, is_unconfirmed);
         let failed_holder = record
             .as_ref()
             .filter(|_| !is_preempting)
@@ -223,12 +238,14 @@ impl Membership {
             epoch: self.context.minimum_epoch.load(Ordering::Relaxed) + 1,
             node: self.context.get_candidate(),
         };
+        *self.unconfirmed_holder.lock() = Some(holder.clone());
         let mut term = Term {
             holder,
             etag: observation.etag.clone(),
             nonce: None,
         };
         let is_elected = self.write_leader_record(&mut term, false).await?;
+        self.unconfirmed_holder.lock().take_if(|_| is_elected);
         // Otherwise the first indexing tasks of the new term would wait for the failed node.
         if is_elected && let Some(node_id) = failed_holder {
             self.remove_failed_holder(node_id);
@@ -236,22 +253,34 @@ impl Membership {
         Ok(is_elected.then_some(term))
     }
 
+    /// `is_unconfirmed` is whether `record` is an election write of this node that started no term.
+    /// Repeating that write at once would keep the object from ever being unchanged for the others.
     fn compute_takeover_delay(
         &self,
         record: Option<&LeaderRecord>,
         is_first_election: bool,
+        is_unconfirmed: bool,
     ) -> Duration {
         let node = &self.context.get_candidate();
         let holder = record.map(|record| &record.holder.node);
+        let rival_count = (self.context.members.borrow().iter())
+            .filter(|member| member.id != node.id && is_candidate(member, node.roles.index, holder))
+            .count();
         // The holder is this process or its predecessor. Limiting the second case to the first
         // election keeps two nodes with a copied data directory from deposing each other forever.
-        if holder.is_some_and(|holder| {
+        let is_holder = holder.is_some_and(|holder| {
             holder.id == node.id && (is_first_election || holder.rpc_address == node.rpc_address)
-        }) {
+        });
+        if is_holder && (!is_unconfirmed || rival_count == 0) {
             return Duration::ZERO;
         }
-        let rank = self.compute_candidate_rank(holder);
-        let mut delay = CANDIDATE_DELAY_STEP * rank.min(MAX_CANDIDATE_RANK) as u32;
+        let has_failed = (self.failed_at.lock())
+            .is_some_and(|time| self.context.now() < time + FAILURE_RETENTION);
+        let mut rank = self.compute_candidate_rank(holder).min(MAX_CANDIDATE_RANK);
+        if has_failed && rival_count > 0 {
+            rank += rival_count.min(MAX_CANDIDATE_RANK) + FAILED_RANK_MARGIN;
+        }
+        let mut delay = CANDIDATE_DELAY_STEP * rank as u32;
         if !node.roles.index {
             delay += SERVING_CANDIDATE_DELAY;
         }
@@ -263,9 +292,8 @@ impl Membership {
 
     fn compute_candidate_rank(&self, holder: Option<&NodeInfo>) -> usize {
         let is_indexer = self.context.get_candidate().roles.index;
-        self.context.get_rank(|member| {
-            member.roles.index == is_indexer && holder.is_none_or(|holder| holder.id != member.id)
-        })
+        self.context
+            .get_rank(|member| is_candidate(member, is_indexer, holder))
     }
 
     /// `holder` has renewed its term `renewal_count` times since this node last reached it. Each

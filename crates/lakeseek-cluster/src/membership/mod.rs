@@ -192,6 +192,10 @@ pub(crate) struct Membership {
     unstored_progress: Mutex<ProgressByIndex>,
     /// The node to which the next renewal passes the leader object.
     successor: Mutex<Option<NodeInfo>>,
+    /// When this node last passed its term on, or was named the holder without getting the reply.
+    failed_at: Mutex<Option<BootTime>>,
+    /// What this node last tried to write into the leader object, unless it was elected.
+    unconfirmed_holder: Mutex<Option<Leader>>,
     renewal_requested: Notify,
     queued_heartbeats: Mutex<Vec<QueuedHeartbeat>>,
     pub is_isolated: AtomicBool,
@@ -221,6 +225,8 @@ impl Membership {
             last_read_losses: Mutex::default(),
             unstored_progress: Mutex::default(),
             successor: Mutex::default(),
+            failed_at: Mutex::default(),
+            unconfirmed_holder: Mutex::default(),
             renewal_requested: Notify::new(),
             queued_heartbeats: Mutex::default(),
             is_isolated: false.into(),

@@ -11,6 +11,8 @@ mod activation;
 mod clocks;
 mod cost;
 mod nodes;
+mod outages;
+mod partial_faults;
 mod partitions;
 mod random_faults;
 mod reachability;

@@ -1,16 +1,17 @@
-//! Passes leadership to another indexer if that one can load tables that the leader cannot.
+//! Passes leadership to another indexer if the leader keeps failing at the index store, or if that
+//! indexer can load tables that the leader cannot.
 //!
-//! The successor must load a strict superset of the leader's tables, so leadership stays in place
-//! during an outage of the catalog, and cannot move in a cycle. A node counts as unable to load a
-//! table if it is configured with another source than the index's, or cannot read its files.
+//! In the second case the successor must load a strict superset of the leader's tables, so leadership
+//! stays in place during an outage of the catalog, and cannot move in a cycle. A node counts as unable
+//! to load a table if it is configured with another source than the index's, or cannot read its files.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use lakeseek_cluster::FormatLevel;
 use lakeseek_cluster::rpc::methods::LIST_LOADABLE_METHOD;
+use lakeseek_cluster::{Cluster, FormatLevel};
 use lakeseek_source::LoadFailure;
 use lakeseek_types::NodeInfo;
 use lakeseek_types::wire::ACCESS_REVOKED;
@@ -18,10 +19,12 @@ use rand::seq::IteratorRandom;
 use tokio::time::{sleep, timeout};
 
 use crate::error::{ACCESS_DENIED, CATALOG_UNAVAILABLE, CONFIGURATION_MISMATCH};
+use crate::leader::term_failures::TermFailures;
 use crate::node::StartedIndexes;
 use crate::{IndexHandle, IndexerContext};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(3);
+const FAILURE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const LOAD_TIMEOUT: Duration = Duration::from_secs(5);
 /// A leader that loads its tables within this time does not ask another node.
 const FIRST_LOAD_TIMEOUT: Duration = Duration::from_secs(2);
@@ -59,6 +62,39 @@ pub(crate) async fn monitor_table_access(context: Arc<IndexerContext>, indexes: 
     }
 }
 
+/// Runs during one term of the index `index_name`, and never returns.
+pub(crate) async fn monitor_failures(cluster: &Cluster, index_name: &str, failures: &TermFailures) {
+    loop {
+        sleep(FAILURE_CHECK_INTERVAL).await;
+        if let Some(error) = failures.find_lasting_failure()
+            && let Some(successor) = choose_candidate(cluster)
+        {
+            tracing::warn!(
+                index = index_name,
+                node_id = successor.id,
+                error,
+                "transferring leadership, because indexing keeps failing on this node"
+            );
+            cluster.transfer_leadership(successor);
+        }
+    }
+}
+
+/// Returns a random other indexer.
+fn choose_candidate(cluster: &Cluster) -> Option<NodeInfo> {
+    let members = cluster.subscribe_members().borrow().clone();
+    let candidate = members
+        .iter()
+        .filter(|node| node.roles.index && node.id != cluster.node().id)
+        // Earlier releases follow commits for which this one holds.
+        .filter(|node| cluster.get_member_level(node.id) >= FormatLevel::CURRENT)
+        .choose(&mut lakeseek_runtime::Random);
+    if candidate.is_none() {
+        tracing::debug!("no other indexer has the format level of this one");
+    }
+    candidate.cloned()
+}
+
 fn has_stalled_index(indexes: &StartedIndexes) -> bool {
     indexes
         .lock()
@@ -85,17 +121,7 @@ async fn find_successor(
     indexes: &StartedIndexes,
 ) -> Option<NodeInfo> {
     let cluster = &context.cluster;
-    let members = cluster.subscribe_members().borrow().clone();
-    let candidate = members
-        .iter()
-        .filter(|node| node.roles.index && node.id != cluster.node().id)
-        // Earlier releases follow commits for which this one holds.
-        .filter(|node| cluster.get_member_level(node.id) >= FormatLevel::CURRENT)
-        .choose(&mut lakeseek_runtime::Random);
-    let Some(candidate) = candidate else {
-        tracing::debug!("no other indexer has the format level of this one");
-        return None;
-    };
+    let candidate = choose_candidate(cluster)?;
     let list_own = |load_timeout| list_loadable_indexes(indexes.clone(), load_timeout);
     let mut own_indexes = list_own(FIRST_LOAD_TIMEOUT).await;
     if own_indexes.len() == indexes.lock().len() {
@@ -111,7 +137,7 @@ async fn find_successor(
     own_indexes.extend(list_own(2 * LOAD_TIMEOUT).await);
     tracing::debug!(?own_indexes, ?candidate_indexes, "compared table access");
     (candidate_indexes.len() > own_indexes.len() && candidate_indexes.is_superset(&own_indexes))
-        .then(|| candidate.clone())
+        .then_some(candidate)
 }
 
 async fn list_loadable_indexes(

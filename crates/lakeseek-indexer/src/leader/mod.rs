@@ -20,5 +20,6 @@ pub(crate) mod source_comparison;
 pub(crate) mod table_poll;
 mod table_position;
 pub(crate) mod term;
+mod term_failures;
 pub(crate) mod tracker_store;
 pub(crate) mod verification;

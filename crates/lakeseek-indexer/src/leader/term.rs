@@ -9,8 +9,10 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::error::IndexingError;
 use crate::leader::agreement::Agreement;
+use crate::leader::leadership_transfer::monitor_failures;
 use crate::leader::publication::IndexWriter;
 use crate::leader::session::Session;
+use crate::leader::term_failures::TermFailures;
 use crate::leader::tracker_store::TrackerCopies;
 use crate::ledger::LedgerSession;
 use crate::node::StartedIndexes;
@@ -32,7 +34,8 @@ pub(crate) async fn lead_index(
     dispatcher: Arc<Dispatcher>,
     agreement: Arc<Agreement>,
 ) {
-    let mut leadership = context.cluster.subscribe_leadership();
+    let (cluster, name) = (&context.cluster, &index.config.name);
+    let mut leadership = cluster.subscribe_leadership();
     let (mut last_error, mut trackers) = (String::new(), TrackerCopies::default());
     let (mut failure_count, mut ledger) = (0, open_ledger());
     while let Some(epoch) = leadership
@@ -41,57 +44,64 @@ pub(crate) async fn lead_index(
         .ok()
         .and_then(|epoch| *epoch)
     {
-        if !verify_source(&context, &index).await {
-            sleep(RetryPolicy::BACKGROUND.get_delay(2)).await;
-            continue;
-        }
-        let started_at = Instant::now();
-        let opening = IndexWriter::open(
-            context.clone(),
-            index.clone(),
-            started_indexes.clone(),
-            dispatcher.clone(),
-            trackers.clone(),
-            epoch,
-        );
-        let (agreement, own_ledger) = (agreement.clone(), ledger.clone());
-        // A task of its own, so that a panic ends only the session.
-        let session = AbortOnDropHandle::new(tokio::spawn(async move {
-            let session = Session::open(opening.await?, own_ledger, agreement);
-            session.await?.run().await
-        }));
-        let error = tokio::select! {
-            _ = leadership.wait_for(|current| *current != Some(epoch)) => None,
-            result = session => match result {
-                Ok(Err(error)) => Some(error.to_string()),
-                Err(error) => Some(error.to_string()),
-            },
-        };
-        let Some(error) = error else {
-            if timeout(TRACKER_RETENTION, leadership.wait_for(Option::is_some))
-                .await
-                .is_err()
-            {
-                // The ledger is freed once no index has it.
-                drop(ledger);
-                (trackers, ledger) = (TrackerCopies::default(), open_ledger());
-            }
-            continue;
-        };
-        if error != last_error {
-            tracing::warn!(
-                index = index.config.name,
-                error,
-                "restarting indexing from the stored state"
+        let (head, poll_interval) = (cluster.open_head(name), index.config.poll_interval);
+        let failures = Arc::new(TermFailures::new(context.clone(), head, poll_interval));
+        let start_session = || {
+            let opening = IndexWriter::open(
+                context.clone(),
+                index.clone(),
+                started_indexes.clone(),
+                dispatcher.clone(),
+                trackers.clone(),
+                epoch,
             );
+            let (agreement, ledger, failures) =
+                (agreement.clone(), ledger.clone(), failures.clone());
+            // A task of its own, so that a panic ends only the session.
+            AbortOnDropHandle::new(tokio::spawn(async move {
+                let session = Session::open(opening.await?, ledger, agreement).await?;
+                session.run(|error| failures.record_error(error)).await
+            }))
+        };
+        let run_sessions = async {
+            loop {
+                if verify_source(&context, &index).await {
+                    let started_at = Instant::now();
+                    let Err(error) =
+                        (start_session().await).unwrap_or_else(|error| Err(Arc::new(error.into())));
+                    failures.record_error(&error);
+                    let error = error.to_string();
+                    if error != last_error {
+                        tracing::warn!(
+                            index = name,
+                            error,
+                            "restarting indexing from the stored state"
+                        );
+                    }
+                    if started_at.elapsed() > MAX_FAILED_SESSION_DURATION {
+                        failure_count = 0;
+                    }
+                    failure_count += 1;
+                    report_failed_sessions(cluster, name, failure_count, &error);
+                    last_error = error;
+                }
+                sleep(RetryPolicy::BACKGROUND.get_delay(2)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = leadership.wait_for(|current| *current != Some(epoch)) => {}
+            () = run_sessions => {}
+            () = monitor_failures(cluster, name, &failures) => {}
         }
-        if started_at.elapsed() > MAX_FAILED_SESSION_DURATION {
-            failure_count = 0;
+        if timeout(TRACKER_RETENTION, leadership.wait_for(Option::is_some))
+            .await
+            .is_err()
+        {
+            // The ledger is freed once no index has it.
+            drop(ledger);
+            (trackers, ledger) = (TrackerCopies::default(), open_ledger());
         }
-        failure_count += 1;
-        report_failed_sessions(&context.cluster, &index.config.name, failure_count, &error);
-        last_error = error;
-        sleep(RetryPolicy::BACKGROUND.get_delay(2)).await;
     }
 }
 

@@ -8,6 +8,7 @@ mod layers;
 mod ledger;
 mod lookahead;
 mod node;
+mod partial_faults;
 mod purging;
 mod recovery;
 mod repair;

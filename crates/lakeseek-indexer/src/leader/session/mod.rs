@@ -73,8 +73,12 @@ impl Session {
         Ok(session)
     }
 
-    /// Returns only when the publisher has failed.
-    pub async fn run(mut self) -> Result<std::convert::Infallible, Arc<IndexingError>> {
+    /// Returns only when the publisher has failed. `record_error` gets the errors of the attempts to
+    /// follow the table that do not end the session.
+    pub async fn run(
+        mut self,
+        record_error: impl Fn(&IndexingError),
+    ) -> Result<std::convert::Infallible, Arc<IndexingError>> {
         let config = self.writer.index.config.clone();
         loop {
             let check = self.poller.get_latest_check().await?;
@@ -96,7 +100,8 @@ impl Session {
                         .then_some(REINDEXING_POLL_INTERVAL)
                 }
                 Err(error) => {
-                    let delay = self.handle_error(error)?;
+                    let delay = self.handle_error(error.clone())?;
+                    record_error(&error);
                     self.discard_overdue_replacement(&check).await;
                     matches!(check, TableCheck::Passed(_)).then_some(delay)
                 }
