@@ -32,6 +32,6 @@ def test_format_keeps_a_cluster_record_that_is_corrupted_in_transit(
     assert record_path.read_bytes() == record
     assert "corrupted in transit" in result.stderr
 
-    record_path.write_bytes(record[:-1])
+    record_path.write_bytes(record[:-1] + bytes([record[-1] ^ 1]))
     cluster.write_config(lake.build_config())
     assert "Created cluster" in run_command("format", "--config", cluster.config_path).stdout
