@@ -71,6 +71,10 @@ impl Publisher {
         let delay_end = Mutex::new(Some(BootTime::default()));
         while !publisher.is_named_by(&publisher.head) {
             publisher.tracker.request_grant(&publisher.head).await;
+            publisher
+                .tracker
+                .wait_until_grant_is_usable(&publisher.head)
+                .await;
             // A write that kept a pending version would start a lease, which no activating read awaits.
             let awaited = publisher.head;
             let is_due = publisher

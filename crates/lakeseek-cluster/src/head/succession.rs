@@ -85,7 +85,7 @@ impl Succession {
         self.find_term(publisher_id).is_some()
     }
 
-    fn has_grant(&self, head: &Head) -> bool {
+    pub fn has_grant(&self, head: &Head) -> bool {
         self.received_grant
             .is_some_and(|grant| grant.publisher_id == head.publisher_id)
     }

@@ -24,6 +24,8 @@ use crate::{BootTime, ClusterError, FormatLevel};
 const STANDBY_COUNT: usize = 4;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// Covers a start check in which a stopped peer does not reply, and the next one.
+const RELEASE_TIMEOUT: Duration = Duration::from_millis(2500);
 
 /// The content of `indexes/NAME/publisher` on a node's disk.
 #[derive(Serialize, Deserialize)]
@@ -138,6 +140,14 @@ impl HeadTracker {
         let call = rpc.call_typed(&address, REQUEST_GRANT_METHOD, &request, CALL_TIMEOUT);
         if call.await.unwrap_or(false) {
             self.succession.lock().receive_grant(grant);
+        }
+    }
+
+    /// A node that has just started has a grant for `head` shortly before a peer ends its hold.
+    pub async fn wait_until_grant_is_usable(self: &Arc<Self>, head: &Head) {
+        if self.succession.lock().has_grant(head) && self.get_blocking_hold().is_some() {
+            let mut holds = HeadWatcher(self.clone()).subscribe_hold();
+            let _ = timeout(RELEASE_TIMEOUT, holds.wait_for(|is_held| !is_held)).await;
         }
     }
 
