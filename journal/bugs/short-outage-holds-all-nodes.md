@@ -24,4 +24,4 @@ The model required only that a gap is *sometimes* proven.
 
 **Cost.** If the leader stops during an outage, the next version comes up to 10.6 s later. A standby of 0.4.0 still forgets its grants, and a leader of 0.4.0 rejects their return.
 
-**Not fixed.** The proof is still lost if the publisher stops, or a standby crashes, during the outage. A crashed standby may have published before a restore, and nothing that survives shows that it has not.
+**Not fixed.** The proof is still lost if the publisher stops, or a standby crashes, during the outage. A crashed standby may have published before a restore, and nothing that survives shows that it has not. `store_outage_with_a_crashed_standby_needs_no_catalog` is the expected failure.

@@ -172,6 +172,18 @@ fn long_store_outage_needs_no_catalog() {
     });
 }
 
+/// A known issue: a standby that no longer answers may have published before a restore.
+#[test]
+#[should_panic(expected = "no end of the hold")]
+fn store_outage_with_a_crashed_standby_needs_no_catalog() {
+    run_scenario(async |simulation, leader| {
+        set_catalog_outage(simulation, true);
+        sleep(Duration::from_secs(10)).await;
+        simulation.kill_node((leader + 1) % SERVING_NODE);
+        wait_for_lease_after_outage(simulation, Duration::from_secs(5)).await;
+    });
+}
+
 async fn wait_for_lease_after_outage(simulation: &Simulation, duration: Duration) {
     simulation.world.conditions.lock().nodes_without_store = (0..=SERVING_NODE).collect();
     sleep(duration).await;
