@@ -53,7 +53,9 @@ def test_a_vacuumed_file_has_the_age_that_its_commit_records(
         lake.wait_until_served(node)
 
 
-@pytest.mark.parametrize("ending", ["delete", "compaction", "restore", "faulty_compaction"])
+@pytest.mark.parametrize(
+    "ending", ["delete", "compaction", "cleanup", "restore", "faulty_compaction"]
+)
 def test_a_vacuumed_vector_is_compared_by_its_cardinality(ending, tmp_path, start_cluster):
     lake = DeltaLake(tmp_path)
     with start_sail(tmp_path) as sail:
@@ -79,6 +81,10 @@ def test_a_vacuumed_vector_is_compared_by_its_cardinality(ending, tmp_path, star
         assert count.format(160) in path.read_text()
         path.write_text(path.read_text().replace(count.format(160), count.format(170)))
     run_vacuum(lake)
+    if ending == "cleanup":
+        lake.open_table().create_checkpoint()
+        for cleaned_version in range(version - 1):
+            (lake.directory / f"_delta_log/{cleaned_version:020}.json").unlink()
     assert len(list(lake.directory.rglob("deletion_vector_*.bin"))) <= 1
     node.start()
     is_faulty = ending in ("restore", "faulty_compaction")

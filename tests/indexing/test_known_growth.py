@@ -4,7 +4,6 @@ import signal
 
 import pyarrow as pa
 from harness.known_issues import expect_known_issue, mark_known_issue
-from harness.processes import run_tool
 from harness.table_files import (
     add_field_ids,
     commit_files,
@@ -13,17 +12,6 @@ from harness.table_files import (
 )
 
 SCHEMA = pa.schema({"listener_id": pa.int64(), "played_at": pa.int64(), "month": pa.int64()})
-REALPATH_LOGGER_SOURCE = r"""
-#define _GNU_SOURCE
-#include <dlfcn.h>
-#include <stdio.h>
-
-char *realpath(const char *path, char *resolved) {
-    dprintf(2, "realpath %s\n", path);
-    char *(*resolve)(const char *, char *) = dlsym(RTLD_NEXT, "realpath");
-    return resolve(path, resolved);
-}
-"""
 
 
 def create_monthly_table(lake):
@@ -66,21 +54,3 @@ def test_dropping_equality_deletes_reads_no_manifest_of_another_partition(
     read_count = len(emulator.list_requested_urls(".avro") & other_manifest_urls)
     with expect_known_issue():
         assert read_count < len(other_manifest_urls)
-
-
-@mark_known_issue("the ledger resolves every prefix of each file's path")
-def test_a_local_directory_is_not_resolved_for_each_of_its_files(
-    local_lake, start_cluster, tmp_path
-):
-    (tmp_path / "logger.c").write_text(REALPATH_LOGGER_SOURCE)
-    run_tool(tmp_path, "cc", "-shared", "-fPIC", "-o", "logger.so", "logger.c", "-ldl")
-    table, file_count = create_monthly_table(local_lake), 200
-    commit_files(table, [write_month(table, 1, [key]) for key in range(file_count)])
-    cluster = start_cluster(local_lake.build_config(), node_count=0)
-    node = cluster.add_node(environment={"LD_PRELOAD": str(tmp_path / "logger.so")})
-    cluster.wait_until_ready()
-    assert node.get_rows(file_count - 1, timeout_ms=60_000)["row_count"] == 1
-    assert "realpath /" in node.read_log()
-    call_count = node.read_log().count(f"realpath {tmp_path.resolve()}/lake/history/data\n")
-    with expect_known_issue():
-        assert call_count < file_count / 2

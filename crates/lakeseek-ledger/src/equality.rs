@@ -195,3 +195,38 @@ impl Comparison<'_> {
         Ok((entry, catch_unreadable(match_rows.await)?))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use lakeseek_source::DeleteKind;
+
+    use super::*;
+
+    #[test]
+    fn the_scopes_have_exactly_the_deletes_that_apply() {
+        let deletes = Vec::from_iter((0..30_u8).map(|index| {
+            Arc::new(DeleteFile {
+                path: format!("{index:02}").into(),
+                record_count: 1,
+                sequence_number: (index * 3 % 7).into(),
+                partition_values: vec![index % 3].into(),
+                is_global: index % 5 == 0,
+                kind: DeleteKind::Equality { field_ids: vec![1] },
+            })
+        }));
+        let scopes = EqualityScopes::new(&deletes);
+        for index in 0..28_u8 {
+            let file = DataFile {
+                path: "data".into(),
+                size_bytes: 0,
+                record_count: 1,
+                sequence_number: (index % 7).into(),
+                partition_values: vec![index % 4].into(),
+            };
+            let (mut actual, mut expected) = (scopes.list_applied(&file), deletes.clone());
+            actual.sort_by_key(|delete| delete.path.clone());
+            expected.retain(|delete| has_equality_scope(delete, &file));
+            assert_eq!(actual, expected);
+        }
+    }
+}

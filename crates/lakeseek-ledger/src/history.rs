@@ -1,5 +1,7 @@
 //! What a ledger reads of a table, whatever its format.
 
+use std::collections::HashMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -11,6 +13,8 @@ use lakeseek_source::{
     DataFile, DeleteFile, FileScan, PathHash, PositionsByFile, SnapshotPosition, TableError,
     TableReader, TableSchema,
 };
+use lakeseek_storage::Location;
+use parking_lot::Mutex;
 use roaring::RoaringTreemap;
 
 use crate::row_search::{RowComparison, SearchResult, search_deleted_rows};
@@ -171,12 +175,15 @@ pub trait FileReader: Sync {
 pub struct TableFiles {
     pub reader: TableReader,
     pub schema: Arc<TableSchema>,
+    /// The local directories that have been resolved since the table was loaded.
+    pub(crate) directories: Mutex<HashMap<PathBuf, Location>>,
 }
 
 #[async_trait]
 impl FileReader for TableFiles {
     fn hash_spellings(&self, path: &str) -> Vec<PathHash> {
-        self.reader.hash_spellings(path)
+        self.reader
+            .hash_spellings(path, &mut self.directories.lock())
     }
 
     async fn get_modified_time_ms(&self, path: &str) -> Result<i64, TableError> {

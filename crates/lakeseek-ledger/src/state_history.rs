@@ -29,7 +29,11 @@ impl StateHistory {
     pub fn new(reader: TableReader, state: Arc<TableState>) -> Self {
         let schema = state.schema.clone();
         Self {
-            files: TableFiles { reader, schema },
+            files: TableFiles {
+                reader,
+                schema,
+                directories: Mutex::default(),
+            },
             state,
             source: None,
             snapshots: Mutex::default(),

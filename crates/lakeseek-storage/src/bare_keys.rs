@@ -4,7 +4,7 @@
 //! position deletes name, and only its reads go to the bucket.
 
 use std::collections::HashMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use parking_lot::RwLock;
 
@@ -50,9 +50,21 @@ impl Storage {
 
     /// As [`Location::from_url`], but a bare key has the location of its object.
     pub fn resolve_location(&self, url: &str) -> Location {
+        self.resolve_file_location(url, &mut HashMap::new())
+    }
+
+    /// As [`Self::resolve_location`]. `directories` keeps the locations of local directories between
+    /// calls, so it must not outlast a change of their symbolic links.
+    pub fn resolve_file_location(
+        &self,
+        url: &str,
+        directories: &mut HashMap<PathBuf, Location>,
+    ) -> Location {
         match self.resolve_url(url) {
             Ok(ObjectUrl::Remote(object)) => Location::from_object(self.config(), object),
-            _ => Location::from_url(self.config(), url),
+            _ => Location::resolve_url(self.config(), url, |path| {
+                Location::from_file_path(path, directories)
+            }),
         }
     }
 

@@ -1,5 +1,6 @@
 //! Compares directories and URL prefixes.
 
+use std::collections::HashMap;
 use std::path::{Component, Path, PathBuf};
 
 use crate::StorageConfig;
@@ -14,6 +15,14 @@ pub enum Location {
 
 impl Location {
     pub fn from_url(storage: &StorageConfig, url: &str) -> Self {
+        Self::resolve_url(storage, url, Self::from_path)
+    }
+
+    pub(crate) fn resolve_url(
+        storage: &StorageConfig,
+        url: &str,
+        resolve_path: impl FnOnce(&Path) -> Self,
+    ) -> Self {
         let url = storage.map_url(url);
         if let Ok(ObjectUrl::Remote(object)) = ObjectUrl::parse(&url) {
             return Self::from_object(storage, object);
@@ -26,7 +35,7 @@ impl Location {
                 scheme: scheme.into(),
                 path: path.into(),
             },
-            None => Self::from_path(Path::new(strip_file_scheme(&url))),
+            None => resolve_path(Path::new(strip_file_scheme(&url))),
         }
     }
 
@@ -62,6 +71,20 @@ impl Location {
             resolved = resolved.canonicalize().unwrap_or(resolved);
         }
         Self::Local(resolved)
+    }
+
+    /// As [`Self::from_path`], but takes the location of the parent of `path` from `directories`, or
+    /// adds it there.
+    pub(crate) fn from_file_path(path: &Path, directories: &mut HashMap<PathBuf, Self>) -> Self {
+        if let Some((parent, name)) = path.parent().zip(path.file_name())
+            && path.is_absolute()
+            && let Self::Local(directory) =
+                (directories.entry(parent.into())).or_insert_with(|| Self::from_path(parent))
+            && !directory.join(name).is_symlink()
+        {
+            return Self::Local(directory.join(name));
+        }
+        Self::from_path(path)
     }
 
     /// Lists the URLs that name this location without a path mapping, and that differ only in their
@@ -175,6 +198,27 @@ mod tests {
                 assert!(list_urls(url).contains(&url.to_string()), "{url}");
             }
         }
+    }
+
+    #[test]
+    fn a_file_has_the_same_location_with_its_directory_resolved_once() {
+        let root = tempfile::tempdir().unwrap();
+        std::fs::create_dir(root.path().join("table")).unwrap();
+        std::fs::write(root.path().join("table/file"), "").unwrap();
+        for (target, name) in [
+            ("table", "link"),
+            ("file", "table/alias"),
+            ("none", "table/broken"),
+        ] {
+            std::os::unix::fs::symlink(target, root.path().join(name)).unwrap();
+        }
+        let mut directories = HashMap::new();
+        for name in ["file", "alias", "broken", "missing", ".."] {
+            let path = root.path().join("link").join(name);
+            let location = Location::from_file_path(&path, &mut directories);
+            assert_eq!(location, Location::from_path(&path));
+        }
+        assert_eq!(directories.len(), 1);
     }
 
     #[test]
