@@ -8,7 +8,9 @@
 
 **Cause.** Each older data file was compared with each dropped delete. The search for copied rows did the same.
 
-**Fix.** Both find a file's deletes by its partition, newest first.
+**Fix.** Both find a file's deletes by its partition, newest first. That commit then takes 2.2, 4.4 and 3.6 s of CPU time beside 2,000, 20,000 and 200,000 files in the test build, against 27.3 s beside 200,000 in a release build without the fix. Each was measured once, on a loaded host and without a memory cap.
+
+**Test.** `the_scopes_have_exactly_the_deletes_that_apply` checks the selection. No test counts the comparisons.
 
 **Open.** The check still reads every manifest that has an older file: `test_dropping_equality_deletes_reads_no_manifest_of_another_partition`. The ledger's partition hashes are seeded by the path, so that they confirm no guess of a value, and so they cannot select manifests. A manifest list's summaries are a writer's statistics, which never decide whether a delete applies. A coarse stored mask for each manifest would do, if it survives the promotion of a partition's type. That was not built.
 
