@@ -10,4 +10,4 @@
 
 **Test.** `test_a_batch_of_a_hundred_reads_shares_no_connection_with_single_lookups`.
 
-**Cost.** Batches of 33 to 1,000 reads run at low priority, with fewer hedges.
+**Cost.** Batches of 33 to 1,000 reads run at low priority, with fewer hedges. In the finder's case, single lookups are now 99.6% timely, and a batch of 800 reads takes 0.3 to 1.1 s on a busy machine (one run).

@@ -8,7 +8,7 @@
 
 **Fix.** A client holds a backlog only if its connections are all stalled, and then sends it on those. So for 5 s, as many waiters as were stalled at once do not count toward the start of shedding. Stalls that follow each other do not add up, and a shedding that has started goes on.
 
-The script then passed, but the second table's median was still 1.2 s. A resumed lookup got only spare capacity until its last 2 s, even beside another index's overload. It now goes first if its index has less work in progress than those that wait.
+The script then passed, but the second table's median was still 1.2 s. A resumed lookup got only spare capacity until its last 2 s, even beside another index's overload. It now goes first if its index has less work in progress than those that wait. That gave a median of 0.8 s, and no refusal instead of 4 in 56 (one run each). I did not measure how much of the rest is the wait for the new version.
 
 Exempting only the stalled index, as the finder suggested, would be wrong: its lookups fill connections that all indexes share.
 

@@ -13,6 +13,15 @@
 | A fixed 5% of the node's time | It would limit an idle node behind a proxy without keep-alive |
 | A request waits a mean latency before it opens a connection | That lookup is late, and small pools run empty without any fault |
 
+**Measured** on one node with one core, at 2,200 lookups/s and about 65% busy, which gets 2,000 TLS hellos at once. The ranges are over the 2 s after 15 bursts, in three alternating runs of release builds on a shared machine. This shows only the node's part, and the handshakes were not timed.
+
+| Build | Late or refused | Refused |
+|---|---|---|
+| Before | 32-81% | 0-53%, median 16% |
+| After | 0-2% | 0% |
+
+The freeze of six nodes is not settled. Other jobs overloaded the machine, so 11 of 15 attempts with the fix and 5 of 6 without it were void, most with refusals in both builds. The valid ones refused nothing with either.
+
 **Tests.** `handshakes_take_turns_and_only_an_ejected_node_drops_their_backlog`, `a_few_waiting_requests_share_one_handshake`, `test_handshakes_are_limited_but_stalled_ones_admit_others`.
 
 **Cost.** None on an open connection. On a saturated node, a new connection waits longer. A client that suddenly needs up to 12 more connections opens them in more rounds.
