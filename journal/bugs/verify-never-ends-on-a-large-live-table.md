@@ -24,7 +24,7 @@ The same mistakes were in three more places. The JSON report held the snapshot i
 | 100,000 | 720 | 1,000 | 137 MiB | 36 s | `erased` |
 | 1,000,000 | 7,200 | 10,000 | 919 MiB | 319 s | `erased` |
 
-With the emulator's profile `brief`, 9,000 files took 13 s. A test build checked 20,000 keys in 69 s and 4,225 reads, beside a commit every 5 s.
+A Delta Lake table of 150,000 files and 1,500 commits took 264 MiB and 45 s. With the emulator's profile `brief`, 9,000 files took 13 s. A test build checked 20,000 keys in 69 s and 4,225 reads, beside a commit every 5 s.
 
 The finder's script for the expiry now fails in its set-up, because its 1,200 files are searched before its compaction is served. A copy with 9,000 files passes.
 
@@ -32,4 +32,4 @@ The finder's script for the expiry now fails in its set-up, because its 1,200 fi
 
 **Cost.** More threads and reads in flight, and the wait for a plan.
 
-**Not done.** The list of files is not streamed, so memory is about 0.9 KiB for each file. A search cannot be divided or resumed. If snapshots expire faster than the table's directories can be listed, 20 passes may not suffice. No large Delta Lake table was measured, and its search still holds a whole checkpoint in memory as JSON.
+**Not done.** The list of files is not streamed, so memory is about 0.9 KiB for each file. A search cannot be divided or resumed. If snapshots expire faster than the table's directories can be listed, 20 passes may not suffice. The search of a Delta Lake checkpoint still holds all of it in memory as JSON, and the measured table had none.
