@@ -21,6 +21,8 @@ A restore of the index store can give an id to another file. So the object has a
 | Storing the suspect files too | Their extents are keys, which an erasure would have to purge. They are few, or else all lookups are refused anyway |
 | Conditional writes | A verdict stays true, so the next merge repairs a lost update |
 
+Measured once each, with a release build on a loaded machine: the 60,000 files take 17 s. After an outage of 10 s at 6,000 of 8,000 files, 1,310 reads follow. With 120,000 files, 10,000 deletes and an erasure every 5 s, the upgraded node answers 12 of 12 lookups, instead of none.
+
 **Tests.** `tests/upgrade/test_shared_audit.py`.
 
 **Cost.** One small object until the audit ends.

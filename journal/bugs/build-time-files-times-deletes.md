@@ -8,6 +8,16 @@
 
 **Fix.** Tasks share [groups of deletes](../design/delete-groups.md), and a worker indexes each group once.
 
+Measured once each, with a release build on a loaded machine, and a process that is killed above 1 GiB:
+
+| Data files | Delete files | CPU time | Peak memory | CPU time of 0.4.0, from the finder |
+|---|---|---|---|---|
+| 200 | 100 | 0.2 s | 107 MiB | |
+| 2,000 | 1,000 | 0.4 s | 219 MiB | 6 s |
+| 20,000 | 10,000 | 3.5 s | 561 MiB | 492 s |
+
+With 5 million erased keys in 2,000 files, 200 data files took 16 s, 3 s of CPU time, and 2,459 reads.
+
 **Tests.** `tests/tables/test_delete_groups.py`, and `stored_tasks_share_their_deletes`.
 
 **Cost.** Up to a sixteenth of `max_memory`, outside the budget of the batches, like the other caches of deletes. The compared columns of lakeseek's own files are read in full, where row group statistics excluded some.
