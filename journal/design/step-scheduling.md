@@ -76,10 +76,11 @@ Later runs of the second budget, which asks for 84 MB/s in the case with 138 s. 
 |---|---:|---:|---:|---:|
 | None, 6 h (control) | 0 | 2.5% | 4.8% | 63 s |
 | 138 s, 6 h | 0 | 12.0% | 4.6% | **191 s** |
+| The same, with overlapping steps and a load average of 71 to 104 | 0 | 0.3% | 8.7% | **186 s** |
 | 100 s, 120 s | 0 | 6.2% | 8.9% | 153 s |
 | 18 s, 30 s | 0 | 0.3% | 8.7% | 69 s |
 
-**The case with 138 s still misses 180 s on a loaded machine, and has no run on a quiet one.** It needs 47 MB/s and got 38. A trace of the last row shows three causes. The budget was cut at 50 to 65 MB/s, where the link begins to queue, and averaged about 46 in that phase. For about 15 s all three nodes stayed at the minimum together, while their event loops were delayed, probably by other work on the machine. And a node scans about 8% less than its budget, because it reads little between two batches. Nothing was changed, because the noise exceeded the gain that any one change could show.
+**The case with 138 s still misses 180 s on a loaded machine, and has no run on a quiet one.** It needs 47 MB/s and got 38 to 40. A trace of the last row shows three causes. The budget was cut at 50 to 65 MB/s, where the link begins to queue, and averaged about 46 in that phase. For about 15 s all three nodes stayed at the minimum together, while their event loops were delayed, probably by other work on the machine. And a node scans about 8% less than its budget, because it reads little between two batches. Nothing was changed, because the noise exceeded the gain that any one change could show.
 
 **What failed.** The first budget cut at a tenth of a sample, and took the used rate from that sample alone. On a noisy machine it stayed near its minimum. The second needs half of a sample, and uses a decaying maximum. It missed 180 s too, and the new log line showed why: the leader had *planned* 40 s, because the first rule let a lag shorten the busy cluster's fourfold duration by only a third. My wrong guess was that the budget alone was too strict. A lag now removes that stretch. A trace of that run also had network queues at 45 MB/s on a link with 70 to spare, so other work on the machine caused some cuts.
 
@@ -95,7 +96,7 @@ A step is in its *tail* once all of its batches have started, and only late ones
 | Not beside a repair, a retry, a backfill or a change of schema, and discarded by a hold | The forecast has no such work, and a held snapshot must not be stored |
 | The forecast's version is a root of garbage collection | Its deltas were deleted during a long tail otherwise |
 | A step under 128 MiB overlaps only after it stalls, and a forecast under that size is discarded after a further commit | A commit could wait for three publications instead of two, to save a scan of a second |
-| A busy cluster stretches a step to 30 s, not 60 s, and a lag shortens scans to end at 100 s, not 160 s | With overlapping steps the rate is that of the commits, whatever their length. A commit waits for two steps and a tail: about 80 s instead of 140 s (computed, for a tail of 20 s) |
+| A busy cluster stretches a step to 45 s, not 60 s, and a lag shortens scans to end at 100 s, not 160 s | With overlapping steps the rate is that of the commits, whatever their length. A commit waits for two steps and a tail: about 110 s instead of 140 s (computed, for a tail of 20 s). A limit of 30 s was tried first. The control of the runs above then asked for 58 MB/s, and was published after 53 s instead of 63 s, but 11% of its lookups were late and 0.33% refused (measured once, at a load average of 83 to 104). With 45 s it asks for 40 MB/s, which has not been run |
 
 Simulated, with the real leader and three nodes, a commit of one file every 4 s, and a delay of 2 s for its reads; 74 commits, one run each. That is bound by latency, so it does not show the lower rate of scans, which is the purpose:
 

@@ -22,7 +22,7 @@ const DURATION_EXPONENT: f64 = 0.75;
 const MAX_DURATION: Duration = Duration::from_secs(60);
 /// A busy cluster stretches a commit's step to at most this. Steps overlap, so under steady commits a
 /// longer one has more files, and no lower rate.
-const MAX_STRETCHED_DURATION: Duration = Duration::from_secs(30);
+const MAX_STRETCHED_DURATION: Duration = Duration::from_secs(45);
 /// After an outage or a change of leader, scans end at this lag. That leaves 20 s to publish within
 /// 2 minutes, and another minute for nodes that grant a lower rate.
 const MAX_LAG: Duration = Duration::from_secs(100);
@@ -206,8 +206,8 @@ mod tests {
         for (node_bytes, base_load_share, urgency, expected_seconds) in [
             (3_000_000, 0.5, COMMIT, 0.3),
             (FILE_BYTES, 0.5, COMMIT, 11.0),
-            (FILE_BYTES / 4, 0.9, COMMIT, 15.6),
-            (FILE_BYTES, 0.9, COMMIT, 30.0),
+            (FILE_BYTES, 0.9, COMMIT, 44.0),
+            (4 * FILE_BYTES, 0.9, COMMIT, 45.0),
             (100 * FILE_BYTES, 0.9, COMMIT, 60.0),
             (100 * FILE_BYTES, 0.9, build_commit(50), 50.0),
             (100 * FILE_BYTES, 0.9, build_commit(1_000), 40.0),
@@ -226,7 +226,7 @@ mod tests {
     #[test]
     fn an_expiry_shortens_scans_without_a_burst() {
         for (lag_seconds, retention_seconds, expected_seconds) in
-            [(5, 10, 7), (110, 120, 7), (5, 120, 30), (25, 70, 25)]
+            [(5, 10, 7), (110, 120, 7), (5, 120, 44), (25, 70, 25)]
         {
             let urgency = build_expiring_commit(lag_seconds, retention_seconds);
             let duration = build_schedule(FILE_BYTES, 0.9, urgency).compute_duration(FILE_BYTES);
