@@ -25,9 +25,9 @@ def test_an_added_table_reads_no_records_of_other_indexes(lake, emulator, start_
     assert len(read_urls) < len(indexes[:-1])
 
 
-@pytest.mark.long
+@pytest.mark.timeout(120)
 def test_a_node_listens_although_the_checks_of_many_new_indexes_hang(lake, start_cluster):
-    """In groups of eight, their timeouts would add up to more than the wait for a node."""
+    """In groups of eight, their timeouts would add up to more than the liveness probe allows."""
     indexes = [HISTORY_INDEX | {"name": f"index{number}"} for number in range(96)]
     with socket.create_server(("127.0.0.1", 0), backlog=1024) as silent_catalog:
         catalog = {"type": "rest", "uri": f"http://127.0.0.1:{silent_catalog.getsockname()[1]}"}

@@ -308,11 +308,17 @@ async fn a_pending_generation_is_not_collected_while_the_store_refuses_its_activ
     let is_rebuilt = |state: &VersionState| state.paths != first.paths;
     let second = node.wait_for_state("a read activates it", is_rebuilt).await;
     tokio::time::sleep(Duration::from_secs(300)).await;
-    for delta in &second.manifest.deltas {
-        table
-            .storage
-            .get(&second.paths.object_url(&delta.name))
-            .await
-            .unwrap();
+    // Each shard has merged the version, or can still read its deltas.
+    for shard in lakeseek_types::Shard::list_all(second.manifest.shard_bits) {
+        let url = second.paths.shard_manifest_url(shard);
+        let stored = lakeseek_metadata::read_intact_object(&table.storage, &url).await;
+        let stored: lakeseek_metadata::ShardManifest = stored.unwrap().unwrap_or_default();
+        let is_merged = stored.floor == second.manifest.version;
+        assert!(!is_merged || !stored.segments.is_empty());
+        let deltas = second.manifest.deltas.iter().filter(|_| !is_merged);
+        for segment in deltas.chain(&stored.segments) {
+            let url = second.paths.object_url(&segment.name);
+            table.storage.get(&url).await.unwrap();
+        }
     }
 }
