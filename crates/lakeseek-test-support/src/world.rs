@@ -41,8 +41,8 @@ pub type Objects = BTreeMap<String, Bytes>;
 #[derive(Clone, Copy, Debug)]
 pub struct PartialFault {
     pub operation: Operation,
-    /// Relative to the index store.
-    pub path_prefix: &'static str,
+    /// It affects the objects whose path in the index store contains this.
+    pub path_part: &'static str,
     /// It spares writes of fewer bytes. A read counts as none.
     pub min_bytes: usize,
     pub effect: FaultEffect,
@@ -407,7 +407,7 @@ impl Process {
         let fault = (self.world.conditions.lock().partial_faults.get(&self.node)).copied();
         let fault = fault.filter(|fault| {
             fault.operation == operation
-                && path.starts_with(fault.path_prefix)
+                && path.contains(fault.path_part)
                 && byte_count >= fault.min_bytes
         });
         match fault.map(|fault| fault.effect) {

@@ -9,7 +9,7 @@ use crate::world::{FaultEffect, Operation, PartialFault};
 
 const LATE_WRITE_REPLIES: PartialFault = PartialFault {
     operation: Operation::Write,
-    path_prefix: "",
+    path_part: "",
     min_bytes: 0,
     effect: FaultEffect::LateReply(Duration::from_secs(4)),
 };

@@ -41,10 +41,16 @@ fn find_leader(nodes: &[TestNode]) -> Option<usize> {
 
 fn list_faults() -> Vec<PartialFault> {
     let mut faults = Vec::new();
-    for (operation, path_prefix, min_bytes) in [
+    for (operation, path_part, min_bytes) in [
         (Read, "", 0),
         (Read, "indexes/", 0),
         (Read, "ledgers/", 0),
+        (Read, "/versions/", 0),
+        (Read, "/source", 0),
+        (Read, "/deltas/", 0),
+        (Write, "/versions/", 0),
+        (Write, "/deltas/", 0),
+        (Write, "/checkpoints/", 0),
         (Write, "", 0),
         (Write, "", 1_000),
         (Write, "indexes/", 0),
@@ -53,7 +59,7 @@ fn list_faults() -> Vec<PartialFault> {
         let effects = [Error, LostRequest, LateReply(Duration::from_secs(100))];
         faults.extend(effects.map(|effect| PartialFault {
             operation,
-            path_prefix,
+            path_part,
             min_bytes,
             effect,
         }));
