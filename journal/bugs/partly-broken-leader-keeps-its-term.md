@@ -26,4 +26,6 @@ The simulations missed all three, because they removed every fault before they r
 
 **Tests.** `commits_are_served_while_the_first_leader_stays_partly_broken` leaves one of 39 faults in place: by operation, path or size, as errors, lost requests or late replies. Also `a_fault_of_all_nodes_moves_leadership_at_growing_intervals`, `a_fault_of_the_table_moves_no_leadership`, `candidates_with_late_write_replies_let_a_healthy_one_lead`, `the_only_replica_delays_one_commit_after_it_has_lost_the_store`, and `test_a_leader_that_cannot_write_segments_steps_down`.
 
+Simulated, the slowest commit takes 10 to 30 s, and 61 to 71 s if every write of the head hangs: each error then follows eight timeouts. The replica's test first passed without its fix, because the tests' short `purge_deadline` made the replica discard its shards.
+
 **Cost.** A fault that all nodes share, and that spares `cluster/leader`, moves the term after 10 s and then at intervals that double up to 5 minutes. Each new leader loads its list of files again. During a long first build, a faulty leader stays for up to 5 minutes. An election write whose reply is lost delays that election by about 4 s. No format or message changed.

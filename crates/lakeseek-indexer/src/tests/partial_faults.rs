@@ -131,14 +131,27 @@ async fn a_fault_of_the_table_moves_no_leadership() {
 #[tokio::test(start_paused = true)]
 async fn the_only_replica_delays_one_commit_after_it_has_lost_the_store() {
     let mut table = TestTable::create_in(World::start(0)).await;
+    // A replica without the store discards its shards before this deadline.
+    table.config.purge_deadline = Some(Duration::from_hours(1));
     let nodes = start_nodes(&mut table, &["index", "serve"]).await;
     nodes[1].check_snapshot(&table.model).await;
-    table.world.conditions.lock().nodes_without_store.insert(1);
-    for key in 0..3 {
+    let fault = PartialFault {
+        operation: Read,
+        path_part: "",
+        min_bytes: 0,
+        effect: LostRequest,
+    };
+    table
+        .world
+        .conditions
+        .lock()
+        .partial_faults
+        .insert(1, fault);
+    for commit_index in 0..3 {
         let (started_at, version) = (Instant::now(), nodes[0].head.get_latest().unwrap().active);
-        table.delete_equal(0, key).await;
+        table.append_files(1, 0..KEY_COUNT).await;
         let is_published = async || nodes[0].head.get_latest().unwrap().active > version;
         wait_until("the commit is published", is_published).await;
-        assert!(key == 0 || started_at.elapsed() < MAX_COMMIT_DURATION);
+        assert!(commit_index == 0 || started_at.elapsed() < MAX_COMMIT_DURATION);
     }
 }
