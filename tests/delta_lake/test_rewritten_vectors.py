@@ -1,6 +1,7 @@
 """Commits that rewrite a data file which has a deletion vector."""
 
 import json
+import shutil
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -87,6 +88,30 @@ def test_an_update_may_revert_an_earlier_one(columns, liked_lake, sail, start_cl
     )
     liked_lake.open_table().update(dict.fromkeys(columns, "0"), predicate="listener_id = 7")
     assert not wait_for_hold_or_head(node, liked_lake)
+
+
+def test_an_update_may_revert_equal_rows(liked_lake, sail, start_cluster):
+    sail.run_statement(f"INSERT INTO history {SELECT_ROWS}")
+    [node] = start_cluster(liked_lake.build_config()).nodes
+    sail.run_statement("UPDATE history SET is_liked = 1 WHERE listener_id = 7")
+    liked_lake.open_table().update({"is_liked": "0"})
+    assert not wait_for_hold_or_head(node, liked_lake)
+
+
+def test_a_compaction_holds_if_it_only_adds_rows(liked_lake, start_cluster):
+    """A concurrent delete has removed its input."""
+    [node] = start_cluster(liked_lake.build_config()).nodes
+    table, log = liked_lake.open_table(), liked_lake.directory / "_delta_log"
+    lines = (log / f"{table.version():020}.json").read_text().splitlines()
+    file = next(action["add"] for action in map(json.loads, lines) if "add" in action)
+    table.delete()
+    wait_for_version(node, table.version())
+    shutil.copy(liked_lake.directory / file["path"], liked_lake.directory / "compacted.parquet")
+    action = {"add": file | {"path": "compacted.parquet", "dataChange": False}}
+    (liked_lake.directory / "commit").write_text(json.dumps(action))
+    (liked_lake.directory / "commit").rename(log / f"{table.version() + 1:020}.json")
+    assert wait_for_hold_or_head(node, liked_lake)
+    assert "has copied rows" in node.get_index_status()["blocked"]["message"]
 
 
 @pytest.mark.parametrize("stated_count", [1, 2])

@@ -4,7 +4,6 @@ import signal
 
 import pytest
 from harness.answers import assert_rows_are_served
-from harness.cluster import wait_until_blocked
 from harness.erasure import find_copies, list_holders
 from harness.processes import wait_until
 from harness.purging import (
@@ -20,7 +19,6 @@ from harness.purging import (
     wait_for_purge,
     wait_for_statuses,
 )
-from harness.rollbacks import run_accept_rollback
 from harness.table_files import (
     add_field_ids,
     commit_files,
@@ -86,12 +84,6 @@ def test_the_deleted_values_of_an_overwritten_file_are_purged(tmp_path, lake, st
     wait_for_statuses(cluster.nodes[0], {8: 422})
 
 
-def accept_replacement(cluster):
-    """The new file may have copied the rows of the unreadable delete, so the index holds."""
-    wait_until_blocked(cluster.nodes[0], "rollback")
-    run_accept_rollback(cluster)
-
-
 def test_a_purge_does_not_index_the_changed_bytes_of_a_file(tmp_path, lake, start_cluster):
     table = create_table(lake)
     cluster = start_cluster(build_config(lake))
@@ -106,7 +98,6 @@ def test_a_purge_does_not_index_the_changed_bytes_of_a_file(tmp_path, lake, star
     write_object(table, path, content)
     wait_until(lambda: get_lookup_status(cluster.nodes[0], 20) == 200, "the restored file")
     commit_files(table, [other_file], paths)
-    accept_replacement(cluster)
     wait_until(lambda: get_lookup_status(cluster.nodes[0], 7) == 200, "the file that replaces both")
 
 
@@ -131,7 +122,6 @@ def test_a_purge_refuses_only_the_keys_of_live_affected_files(
     wait_for_statuses(cluster.nodes[0], {7: 422, 50: 200, 107: 422})
     rows = build_rows(range(KEY_COUNT), "second")
     commit_files(table, [write_file(table, add_field_ids(table, rows))], [path])
-    accept_replacement(cluster)
     cluster.wait_for_snapshot(table)
     assert_rows_are_served(cluster.nodes[0], "history", "key", rows.to_pylist(), range(KEY_COUNT))
     assert get_lookup_status(cluster.nodes[0], 107) == 422

@@ -163,17 +163,22 @@ def commit_files(
     added: Sequence[DataFile] = (),
     removed_paths: Collection[str] = (),
     lists_removals: bool = False,
+    sequence_number: int | None = None,
 ) -> None:
     """Commit one snapshot to the main branch of a version 2 table.
 
     With `lists_removals`, its manifests have the optional entries of the removed files.
+    `sequence_number` replaces the snapshot's own as that of the `added` files.
     """
     parent = table.current_snapshot()
     snapshot_id = random.SystemRandom().getrandbits(63)
     manifests = []
     entries = [
         ManifestEntry.from_args(
-            status=ManifestEntryStatus.ADDED, snapshot_id=snapshot_id, data_file=file
+            status=ManifestEntryStatus.ADDED,
+            snapshot_id=snapshot_id,
+            sequence_number=sequence_number,
+            data_file=file,
         )
         for file in added
     ]

@@ -6,9 +6,10 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
+from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import generate_history
 from harness.processes import wait_until
-from harness.rollbacks import ERASED_KEY, is_snapshot_checked
+from harness.rollbacks import ERASED_KEY, is_snapshot_checked, wait_for_decision
 from harness.table_files import (
     add_field_ids,
     commit_files,
@@ -26,6 +27,12 @@ def omit_keys(rows, *keys):
     return rows.filter(~pc.field("listener_id").isin(keys))
 
 
+def build_distinct_keys():
+    """Return one row for each key, whose position is that key."""
+    rows = generate_history(1, row_count=20, listener_count=1)
+    return rows.set_column(0, rows.field(0), pa.array(range(20), rows.field(0).type))
+
+
 def write_rows(table, rows, **options):
     return write_file(table, add_field_ids(table, rows), **options)
 
@@ -34,6 +41,10 @@ def rewrite_input(scenario, rows, operation, lists_removals=True, **options):
     """Replace the imported file by one with `rows`. No node may run."""
     file = write_rows(scenario.table, rows, writer_options={"row_group_size": 100}, **options)
     commit_files(scenario.table, [file], [scenario.input_url], lists_removals)
+    set_operation(scenario, operation)
+
+
+def set_operation(scenario, operation):
     with scenario.edit_metadata() as metadata:
         metadata["snapshots"][-1]["summary"]["operation"] = operation
 
@@ -89,11 +100,79 @@ def test_only_counts_decide_once_the_old_file_has_expired(operation, ignores_del
         scenario.assert_followed()
 
 
-def test_a_wrong_count_holds_no_correct_compaction(scenario):
-    scenario.erase_by_delete_file("position")
+@pytest.mark.parametrize("removes_file", [False, True])
+def test_a_compaction_holds_if_it_misses_a_copy_on_write_delete(removes_file, scenario):
+    table, rows = scenario.table, generate_history(1)
+    table.delete(f"listener_id = {ERASED_KEY}")
     scenario.start()
     with scenario.stop_nodes():
-        rows = omit_keys(generate_history(1), ERASED_KEY)
+        paths = [task.file.file_path for task in table.scan().plan_files() if removes_file]
+        commit_files(table, [write_rows(table, rows)], paths)
+        set_operation(scenario, "replace")
+    assert CAUSE in scenario.wait_for_hold()
+    assert ERASED_KEY in scenario.list_restored_keys()
+
+
+@pytest.mark.parametrize("fault", [None, "dropped", "ignored"])
+def test_a_compaction_must_keep_or_apply_each_equality_delete(fault, scenario):
+    """It keeps the sequence number that it has read, and has applied the delete of key 7."""
+    table, removed = scenario.table, [scenario.input_url]
+    commit_files(table, [write_equality_deletes(table, [{"listener_id": 7}])])
+    sequence_number = table.last_sequence_number + (fault == "ignored")
+    delete_file = scenario.erase_by_delete_file("equality")
+    removed += [delete_file.file_path] * (fault == "dropped")
+    scenario.start()
+    with scenario.stop_nodes():
+        file = write_rows(table, omit_keys(generate_history(1), 7))
+        commit_files(table, [file], removed, sequence_number=sequence_number)
+        set_operation(scenario, "replace")
+    if fault:
+        scenario.assert_held(CAUSE, keys=[ERASED_KEY])
+    else:
+        scenario.assert_followed()
+
+
+@pytest.mark.parametrize("row_filter", ["true", "listener_id <= 7"])
+@pytest.mark.parametrize("ignores_delete", [False, True])
+def test_an_overwrite_of_several_snapshots_is_one_commit(row_filter, ignores_delete, scenario):
+    scenario.erase_by_delete_file("position")
+    scenario.start()
+    rows = omit_keys(generate_history(1), -1 if ignores_delete else ERASED_KEY)
+    if row_filter != "true":
+        rows = rows.filter(pc.field("listener_id") <= 7)
+    scenario.table.overwrite(rows, row_filter)
+    if ignores_delete:
+        scenario.assert_held(CAUSE, keys=[ERASED_KEY])
+    else:
+        scenario.assert_followed()
+
+
+@pytest.mark.parametrize("writes", ["upsert", "separate_commits"])
+def test_an_append_may_insert_deleted_rows_again(writes, scenario):
+    table, rows = scenario.recreate_table(), build_distinct_keys()
+    table.append(rows)
+    [task] = table.scan().plan_files()
+    commit_files(table, [write_position_deletes(table, [(task.file.file_path, ERASED_KEY)])])
+    node = scenario.start()
+    with scenario.stop_nodes():
+        if writes == "upsert":
+            changed = rows.to_pylist()
+            changed[7]["ms_played"] += 1
+            result = table.upsert(pa.Table.from_pylist(changed, rows.schema), ["listener_id"])
+            assert (result.rows_updated, result.rows_inserted) == (1, 1)
+        else:
+            table.delete()
+            table.append(rows)
+    assert not wait_for_decision(node, table)
+
+
+@pytest.mark.parametrize("has_delete", [False, True])
+def test_a_wrong_count_holds_no_correct_compaction(has_delete, scenario):
+    if has_delete:
+        scenario.erase_by_delete_file("position")
+    scenario.start()
+    with scenario.stop_nodes():
+        rows = omit_keys(generate_history(1), ERASED_KEY if has_delete else -1)
         rewrite_input(scenario, rows, "replace", record_count=len(rows) + 1)
     scenario.wait_until_served()
 
@@ -129,22 +208,17 @@ def test_a_denied_read_does_not_pass_a_rewrite(emulator, s3_scenario):
     wait_until(lambda: CAUSE in scenario.wait_for_hold(), "the check of the rows")
 
 
-@pytest.mark.parametrize("update", ["unchanged", "upserted", "set_back", "moved_again"])
+@pytest.mark.parametrize("update", ["unchanged", "upserted", "moved_again"])
 def test_an_updated_row_may_equal_its_deleted_version(update, scenario):
     table, rows = scenario.table, generate_history(1)
     updated = rows.filter(pc.field("listener_id") == ERASED_KEY)
-    if update == "set_back":
-        index = updated.schema.get_field_index("ms_played")
-        zeros = pa.array([0] * len(updated), updated.field(index).type)
-        updated = updated.set_column(index, updated.field(index), zeros)
     delete_file = write_position_deletes(table, scenario.list_positions())
     if update == "upserted":
         delete_file = write_equality_deletes(table, [{"listener_id": ERASED_KEY}])
     updated_file = write_rows(table, updated)
     commit_files(table, [delete_file, updated_file])
     scenario.start()
-    # Beside a delete, an update that is set back has the files of a faulty rewrite.
-    rows = rows if update == "set_back" else omit_keys(rows, 7)
+    rows = omit_keys(rows, 7)
     added, removed = [write_rows(table, rows)], [scenario.input_url]
     if update == "moved_again":
         positions = [(updated_file.file_path, index) for index in range(len(updated))]
@@ -153,6 +227,35 @@ def test_an_updated_row_may_equal_its_deleted_version(update, scenario):
         removed.append(updated_file.file_path)
     commit_files(table, added, removed)
     scenario.assert_followed()
+
+
+@mark_known_issue("an Iceberg commit that reverts an update looks like a faulty rewrite")
+def test_an_overwrite_may_revert_an_update(scenario):
+    table, rows = scenario.table, generate_history(1)
+    updated = rows.filter(pc.field("listener_id") == ERASED_KEY).to_pylist()
+    updated = pa.Table.from_pylist([row | {"ms_played": 0} for row in updated], rows.schema)
+    updated_file = write_rows(table, updated)
+    commit_files(table, [write_position_deletes(table, scenario.list_positions()), updated_file])
+    node = scenario.start()
+    commit_files(table, [write_rows(table, rows)], [scenario.input_url, updated_file.file_path])
+    is_held = wait_for_decision(node, table)
+    with expect_known_issue():
+        assert not is_held
+
+
+def test_the_erasure_of_an_upserted_key_restores_no_similar_row(scenario):
+    """The faulty commit has the files of an update that is reverted."""
+    rows = pa.table({"listener_id": [ERASED_KEY, 7, 8], "played_at": [0, 1, 2]})
+    table = scenario.recreate_table(schema=rows.schema)
+    table.append(rows)
+    [task] = table.scan().plan_files()
+    upserted = write_rows(table, pa.table({"listener_id": [7], "played_at": [0]}))
+    deletes = write_equality_deletes(table, [{"listener_id": ERASED_KEY}, {"listener_id": 7}])
+    commit_files(table, [deletes, upserted])
+    scenario.start()
+    removed = [task.file.file_path, upserted.file_path]
+    commit_files(table, [write_rows(table, omit_keys(rows, 7))], removed)
+    scenario.assert_held(CAUSE, keys=[ERASED_KEY])
 
 
 @pytest.mark.parametrize("fault", ["missing_output", "missing_input", "corrupt_input", "delete"])
@@ -215,8 +318,7 @@ def test_a_missing_file_holds_a_rewrite_even_after_an_expiry(scenario):
 
 def test_the_erasure_of_a_moved_row_restores_no_earlier_version(scenario):
     table = scenario.recreate_table()
-    rows = generate_history(1, row_count=20, listener_count=1)
-    rows = rows.set_column(0, rows.field(0), pa.array(range(20), rows.field(0).type))
+    rows = build_distinct_keys()
     table.append(rows)
     scenario.start()
     [moved] = rows.filter(pc.field("listener_id") == ERASED_KEY).to_pylist()

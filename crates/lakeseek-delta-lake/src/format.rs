@@ -173,9 +173,9 @@ impl TableFormat for DeltaFormat {
         true
     }
 
-    async fn read_merge_growth(&self, snapshot: &Snapshot) -> Result<Option<i64>, TableError> {
+    async fn read_stated_growth(&self, snapshot: &Snapshot) -> Result<Option<i64>, TableError> {
         let version = snapshot.snapshot_id.cast_unsigned();
-        self.log.read_merge_growth(version).await
+        self.log.read_stated_growth(version).await
     }
 
     async fn is_rewrite(&self, snapshot: &Snapshot) -> Result<bool, TableError> {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::RangeBounds;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use delta_kernel::path::ParsedLogPath;
@@ -10,7 +10,9 @@ use delta_kernel::{FileMeta, Version};
 use futures::future::try_join_all;
 use lakeseek_source::{LoadFailure, TableError};
 use lakeseek_storage::{Storage, join_url};
+use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
+use roaring::RoaringTreemap;
 use url::Url;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -87,6 +89,8 @@ pub(crate) struct DeltaLog {
     pub storage: Storage,
     /// The table's directory, without a trailing slash.
     pub location: String,
+    /// Those whose commit, when it was last fetched, had an action with `dataChange = true`.
+    pub changing_versions: Arc<Mutex<RoaringTreemap>>,
 }
 
 impl DeltaLog {
@@ -194,8 +198,10 @@ impl DeltaLog {
         commits: &CommitFiles,
     ) -> Result<Bytes, TableError> {
         let listed_bytes = commits.get(&version).map(|file| file.size_bytes);
-        self.read_json_file(&self.build_commit_url(version), listed_bytes)
-            .await
+        let url = self.build_commit_url(version);
+        let bytes = self.read_json_file(&url, listed_bytes).await?;
+        self.record_data_change(version, &bytes);
+        Ok(bytes)
     }
 
     /// Lists enough of the log to read `version`, or else the newest one. The listing starts up to
@@ -290,6 +296,7 @@ mod tests {
             ("/data/t", "memory://delta-table/x/v.bin", "/data/t/x/v.bin"),
         ] {
             let log = DeltaLog {
+                changing_versions: Default::default(),
                 storage: Storage::in_memory(),
                 location: location.into(),
             };
@@ -310,6 +317,7 @@ mod tests {
             ("file:///data/t", "file:f", None),
         ] {
             let log = DeltaLog {
+                changing_versions: Default::default(),
                 storage: Storage::in_memory(),
                 location: location.into(),
             };

@@ -135,6 +135,7 @@ impl DeltaSource {
         storage.register_table_directory(location);
         Self {
             log: DeltaLog {
+                changing_versions: Default::default(),
                 storage: storage.with_verified_reads(),
                 location: location.into(),
             },

@@ -50,7 +50,7 @@ pub(crate) struct FileChange {
     pub update: FileUpdate,
     pub added_files: Vec<AddedFile>,
     pub removed_files: Vec<FileEntry>,
-    /// The data files whose removal the new groups record, if the cursor has deletes.
+    /// The data files whose removal the new groups record.
     pub removed_data_records: Vec<DataFile>,
     /// Indexes `update.added_deletes`.
     pub added_deletes: DeleteSet,
@@ -90,8 +90,7 @@ impl FileChange {
                 let entry = file.to_entry();
                 let is_added = match file.kind {
                     ListedKind::Data(data) if file.is_removed => {
-                        let has_deletes = files.deletes.iter().len() > 0;
-                        (change.removed_data_records).extend(has_deletes.then_some(data));
+                        change.removed_data_records.push(data);
                         false
                     }
                     ListedKind::Data(data) => {

@@ -1,20 +1,23 @@
-//! Finds a commit that removes a data file with deleted rows, and adds those rows again.
+//! Finds a commit that adds deleted rows again.
 //!
-//! A writer does that if it ignores a delete, or misses a concurrent one. The evidence is used in
-//! the order of its cost: the ledger, the row counts of a commit that claims to change no row, the
-//! columns that equality deletes compare, and the rows.
+//! A writer does that if it ignores a delete, or misses a concurrent one. A commit's *growth* is the
+//! number of live rows that it adds, minus the number that it replaces. Each copied row adds to it.
+//!
+//! 1. A commit passes if it states its growth, and has that growth.
+//! 2. A commit that states that it changes no row holds if it has a positive growth.
+//! 3. Any other holds if it adds a deleted row of a removed file more often than it replaces that row.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
-use futures::StreamExt;
-use lakeseek_source::reader::{RowSelection, run_concurrently};
-use lakeseek_source::{DataFile, DeleteFile, FileScan, SnapshotPosition, TableError};
+use lakeseek_source::reader::RowSelection;
+use lakeseek_source::{DataFile, DeleteFile, SnapshotPosition, TableError};
 use roaring::RoaringTreemap;
 
 use crate::Ledger;
-use crate::commit::{FileChange, read_data_files, read_deletes, read_files_of_groups};
-use crate::equality::{EqualityScopes, is_equality};
+use crate::commit::{AddedFile, FileChange, read_data_files, read_deletes, read_files_of_groups};
+use crate::equality::is_equality;
+use crate::file_rows::FileRows;
 use crate::files::{Delete, DeleteSet, FileEntry, select_applied};
 use crate::history::{FileReader, SnapshotFiles, TableHistory, collect_unreadable};
 use crate::missing_files::has_any_live_file;
@@ -30,18 +33,29 @@ pub(crate) enum CopyEvidence {
     Unreadable(String),
 }
 
-/// `change` leads from the cursor of `ledger` to `snapshot`, which has `position`. `is_child` is whether
-/// the cursor is its parent.
+/// What a change spans.
+#[derive(Clone, Copy)]
+pub(crate) enum Span<'a> {
+    /// One snapshot, whose parent is the cursor.
+    Child,
+    /// Expired snapshots, or one with another parent.
+    Unknown,
+    /// The snapshots of one catalog commit. Those with `append_numbers` as their sequence numbers
+    /// remove no file.
+    CatalogCommit { append_numbers: &'a HashSet<i64> },
+}
+
+/// `change` leads from the cursor of `ledger` to `snapshot`, which has `position`.
 pub(crate) async fn find_copied_rows(
     ledger: &Ledger,
     table: &dyn TableHistory,
     snapshot: &dyn SnapshotFiles,
     change: &FileChange,
     position: SnapshotPosition,
-    is_child: bool,
+    span: Span<'_>,
 ) -> Result<CopyEvidence, TableError> {
     let mut errors = ReadErrors::default();
-    let commit = is_child.then_some(position);
+    let commit = (position.snapshot_id, span);
     if let Some(evidence) =
         search_commit(ledger, table, snapshot, change, commit, &mut errors).await?
     {
@@ -55,21 +69,37 @@ pub(crate) async fn find_copied_rows(
     )
 }
 
+/// Returns whether a delete may apply to a data file that `change` removes.
+pub(crate) fn may_remove_deleted_rows(ledger: &Ledger, change: &FileChange) -> bool {
+    let (deletes, entries) = (&ledger.files.deletes, change.list_replaced_files());
+    let mut position_deletes = entries.iter().flat_map(|it| deletes.iter_candidates(*it));
+    position_deletes.next().is_some() || may_match_equality(ledger, change, &entries)
+}
+
+/// Returns whether an equality delete of the cursor or of `change` is newer than one of `entries`.
+fn may_match_equality(ledger: &Ledger, change: &FileChange, entries: &[FileEntry]) -> bool {
+    let mut deletes = (ledger.files.deletes.iter()).chain(change.added_deletes.iter());
+    let min_number = entries.iter().map(|it| it.sequence_number).min();
+    min_number.is_some_and(|number| {
+        deletes.any(|it| is_equality(it) && it.entry.sequence_number > number)
+    })
+}
+
 /// The failed reads of a check.
 #[derive(Default)]
-struct ReadErrors {
+pub(crate) struct ReadErrors {
     /// Of files that the commit's snapshot lacks.
     previous: Vec<TableError>,
     /// Of any other file.
-    current: Vec<TableError>,
+    pub current: Vec<TableError>,
     /// Whether the commit claims to change no row, and its counts show more rows. Some writers record
-    /// wrong counts, so the rows decide while they exist.
+    /// wrong counts, so the footers decide while they exist.
     has_excess_count: bool,
 }
 
 impl ReadErrors {
     /// Returns `Expired` only if maintenance explains every error. `position` is that of the commit.
-    async fn classify_errors(
+    pub async fn classify_errors(
         &self,
         ledger: &Ledger,
         table: &dyn TableHistory,
@@ -121,30 +151,183 @@ impl ReadErrors {
     }
 }
 
-/// Returns `None` if evidence is lacking, for the reasons in `errors`. `commit` is the position of
-/// `snapshot`, if the cursor is its parent.
+/// Returns `None` if evidence is lacking, for the reasons in `errors`.
 async fn search_commit(
     ledger: &Ledger,
     table: &dyn TableHistory,
     snapshot: &dyn SnapshotFiles,
     change: &FileChange,
-    commit: Option<SnapshotPosition>,
+    (snapshot_id, span): (i64, Span<'_>),
     errors: &mut ReadErrors,
 ) -> Result<Option<CopyEvidence>, TableError> {
     let added_files = change.added_files.iter();
     let added_files = Vec::from_iter(added_files.filter(|it| it.live_entries.is_empty()));
-    if added_files.is_empty() || change.removed_files.is_empty() {
+    if added_files.is_empty() {
         return Ok(Some(CopyEvidence::Absent));
     }
+    let is_child = matches!(span, Span::Child);
+    let mut is_rewrite = false;
+    if is_child {
+        let read = table.is_rewrite(snapshot_id).await;
+        let Some(stated) = collect_statement(read, errors)? else {
+            return Ok(None);
+        };
+        is_rewrite = stated;
+    }
+    if !is_rewrite && !may_remove_deleted_rows(ledger, change) {
+        return Ok(Some(CopyEvidence::Absent));
+    }
+    let load = load_file_rows(ledger, table, snapshot, change, &added_files, errors);
+    let Some((mut removed, mut added)) = load.await? else {
+        return Ok(None);
+    };
+    // `lakeseek optimize` verifies its output, so its equality deletes need not be matched.
+    if is_rewrite
+        && added.iter_files().all(DataFile::is_written_by_lakeseek)
+        && added.count_live_rows() <= removed.count_live_rows()
+    {
+        return Ok(Some(CopyEvidence::Absent));
+    }
+    let files = removed.iter_files().chain(added.iter_files());
+    if may_match_equality(
+        ledger,
+        change,
+        &Vec::from_iter(files.map(FileEntry::from_data)),
+    ) {
+        let sides = (&mut removed, &mut added);
+        match_equality_deletes(ledger, table, snapshot, change, sides, errors).await?;
+    }
+    let is_complete = !removed.has_unknown_deletes && !added.has_unknown_deletes;
+    if is_complete && !is_rewrite && removed.list_deleted_rows().is_empty() {
+        return Ok(Some(CopyEvidence::Absent));
+    }
+    let updated_rows = find_updated_rows(ledger, snapshot, change).await?;
+    // The rows that an unreadable new delete has updated are missing from `updated_rows`.
+    let found = match change.read_errors.values().min() {
+        Some(reason) => CopyEvidence::Unreadable(reason.clone()),
+        None => CopyEvidence::Found,
+    };
+    let mut stated_growth = is_rewrite.then_some(0);
+    if is_child && is_complete && !is_rewrite {
+        let read = table.read_stated_growth(snapshot_id).await;
+        let Some(stated) = collect_statement(read, errors)? else {
+            return Ok(None);
+        };
+        stated_growth = stated;
+    }
+    let reader = table.get_file_reader();
+    if let Some(stated_growth) = stated_growth.filter(|_| !added.has_unknown_deletes) {
+        let updated_count: i128 = updated_rows.iter().map(|it| i128::from(it.1.len())).sum();
+        // It is a lower bound if `removed` has unknown deletes.
+        let compute_growth = |removed: &FileRows, added: &FileRows| {
+            added.count_live_rows() - removed.count_live_rows() - updated_count
+        };
+        let forbids_growth =
+            is_rewrite && (found == CopyEvidence::Found || !change.may_be_vacuumed);
+        let has_counts = removed.has_counts() && added.has_counts();
+        errors.has_excess_count =
+            forbids_growth && has_counts && compute_growth(&removed, &added) > 0;
+        let mut has_counts = has_counts && !errors.has_excess_count;
+        if !has_counts {
+            has_counts = removed.load_counts(reader, &mut errors.previous).await?;
+            has_counts &= added.load_counts(reader, &mut errors.current).await?;
+            errors.has_excess_count &= compute_growth(&removed, &added) > 0;
+        }
+        match compute_growth(&removed, &added) {
+            _ if !has_counts => return Ok(None),
+            growth if growth > 0 && forbids_growth => return Ok(Some(found)),
+            growth if growth == i128::from(stated_growth) && is_complete => {
+                return Ok(Some(CopyEvidence::Absent));
+            }
+            _ => {}
+        }
+    }
+    let updated = updated_rows.into_iter();
+    let updated = Vec::from_iter(updated.map(|(file, rows)| (file, RowSelection::Only(rows))));
+    if !added.has_unknown_deletes {
+        let mut comparison = RowComparison {
+            deleted: removed.list_deleted_rows(),
+            added: added.list_live_rows(),
+            replaced: [removed.list_live_rows(), updated.clone()].concat(),
+        };
+        let mut is_found = search_rows(reader, &comparison, &removed, errors).await?;
+        // An append that has no replaced row has not read the removed files. It inserts its rows.
+        if let (Some(true), Span::CatalogCommit { append_numbers }) = (is_found, span) {
+            if !removed.load_counts(reader, &mut errors.previous).await? {
+                return Ok(None);
+            }
+            comparison.deleted = removed.list_positions(|deleted, all| all - deleted);
+            comparison.replaced.clear();
+            (comparison.added).retain(|it| append_numbers.contains(&it.0.sequence_number));
+            is_found = search_rows(reader, &comparison, &removed, errors).await?;
+        }
+        match is_found {
+            Some(true) => return Ok(Some(found)),
+            Some(false) if is_complete => return Ok(Some(CopyEvidence::Absent)),
+            Some(false) => {}
+            None => return Ok(None),
+        }
+    }
+    // Whatever the unknown deletes remove, the commit passes if it adds no row that they may remove.
+    if removed.has_unknown_deletes {
+        if !removed.load_counts(reader, &mut errors.previous).await? {
+            return Ok(None);
+        }
+        removed.delete_all_rows();
+    }
+    let comparison = RowComparison {
+        deleted: removed.list_deleted_rows(),
+        added: added.list_live_rows(),
+        replaced: [removed.list_live_rows(), updated].concat(),
+    };
+    let is_found = search_rows(reader, &comparison, &removed, errors).await?;
+    Ok((is_found == Some(false)).then_some(CopyEvidence::Absent))
+}
+
+/// Returns `None` if the commit's statement is unreadable. One that a cleanup has deleted is empty.
+fn collect_statement<Statement: Default>(
+    result: Result<Statement, TableError>,
+    errors: &mut ReadErrors,
+) -> Result<Option<Statement>, TableError> {
+    match result {
+        Err(error) if error.is_deleted() => Ok(Some(Statement::default())),
+        result => collect_unreadable(result, &mut errors.current),
+    }
+}
+
+/// Returns whether `comparison` shows a copied row, or `None` if files are unreadable.
+async fn search_rows(
+    reader: &dyn FileReader,
+    comparison: &RowComparison,
+    removed: &FileRows,
+    errors: &mut ReadErrors,
+) -> Result<Option<bool>, TableError> {
+    let read_errors = match reader.search_deleted_rows(comparison).await? {
+        SearchResult::Absent => return Ok(Some(false)),
+        SearchResult::Found => return Ok(Some(true)),
+        SearchResult::Unknown(read_errors) => read_errors,
+    };
+    let paths = HashSet::<&str>::from_iter(removed.iter_files().map(|file| &*file.path));
+    for error in read_errors {
+        match (error.get_unreadable_file()).is_some_and(|path| paths.contains(path)) {
+            true => errors.previous.push(error),
+            false => errors.current.push(error),
+        }
+    }
+    Ok(None)
+}
+
+/// Returns the files that `change` removes, and `added_files`, with their deletes by position. Returns
+/// `None` if a removed file is unknown.
+async fn load_file_rows(
+    ledger: &Ledger,
+    table: &dyn TableHistory,
+    snapshot: &dyn SnapshotFiles,
+    change: &FileChange,
+    added_files: &[&AddedFile],
+    errors: &mut ReadErrors,
+) -> Result<Option<(FileRows, FileRows)>, TableError> {
     let (deletes, entries) = (&ledger.files.deletes, change.list_replaced_files());
-    let equality_deletes = deletes.iter().chain(change.added_deletes.iter());
-    let equality_deletes = equality_deletes.filter(|it| is_equality(it));
-    let equality_number = equality_deletes.map(|it| it.entry.sequence_number).max();
-    let may_match_equality = |entry: &FileEntry| Some(entry.sequence_number) < equality_number;
-    let mut position_deletes = entries.iter().flat_map(|it| deletes.iter_candidates(*it));
-    if position_deletes.next().is_none() && !entries.iter().any(may_match_equality) {
-        return Ok(Some(CopyEvidence::Absent));
-    }
     let files = find_removed_files(ledger, table, change, &entries, &mut errors.previous).await?;
     if entries.iter().any(|entry| !files.contains_key(entry)) {
         return Ok(None);
@@ -174,78 +357,7 @@ async fn search_commit(
     for (file, applied) in added_files.iter().zip(added_deletes) {
         added.insert_file(file.file.clone(), applied, &reloaded);
     }
-    let mut rewrite = None;
-    if let Some(commit) = commit.filter(|_| removed.has_counts() && added.has_counts()) {
-        let is_rewrite = table.is_rewrite(commit.snapshot_id).await;
-        let is_rewrite = collect_unreadable(is_rewrite, &mut errors.current)?;
-        rewrite = is_rewrite.unwrap_or(false).then_some(commit);
-    }
-    let mut all_entries = entries.iter().chain(added_files.iter().map(|it| &it.entry));
-    if all_entries.any(may_match_equality) {
-        if rewrite.is_some_and(|commit| has_applied_equality_deletes(commit, &removed, &added)) {
-            return Ok(Some(CopyEvidence::Absent));
-        }
-        let sides = (&mut removed, &mut added);
-        match_equality_deletes(ledger, table, snapshot, change, sides, errors).await?;
-    }
-    let added_count = added.count_live_rows();
-    let is_complete = !removed.has_unknown_deletes && !added.has_unknown_deletes;
-    if is_complete && rewrite.is_some() && added_count == removed.count_live_rows() {
-        return Ok(Some(CopyEvidence::Absent));
-    }
-    if added.has_unknown_deletes {
-        return Ok(None);
-    }
-    errors.has_excess_count = rewrite.is_some()
-        && (removed.count_live_rows() + 1..=removed.count_rows()).contains(&added_count);
-    let merge = commit.filter(|_| is_complete && removed.has_counts() && added.has_counts());
-    let growth = added_count.cast_signed() - removed.count_live_rows().cast_signed();
-    if removed.files.iter().all(|(_, deleted)| deleted.is_empty()) {
-        return Ok(is_complete.then_some(CopyEvidence::Absent));
-    }
-    let updated_rows = find_updated_rows(ledger, snapshot, change).await?;
-    if let Some(commit) = merge {
-        let stated = match table.read_merge_growth(commit.snapshot_id).await {
-            Err(error) if error.is_deleted() => Ok(None),
-            result => result,
-        };
-        let Some(stated) = collect_unreadable(stated, &mut errors.current)? else {
-            return Ok(None);
-        };
-        let updated_count: i128 = updated_rows.iter().map(|it| i128::from(it.1.len())).sum();
-        // Each row that a merge copies in spite of a delete adds to `growth`.
-        if stated.map(i128::from) == Some(growth - updated_count) {
-            return Ok(Some(CopyEvidence::Absent));
-        }
-    }
-    let comparison = build_comparison(removed, added, updated_rows);
-    Ok(
-        match table
-            .get_file_reader()
-            .search_deleted_rows(&comparison)
-            .await?
-        {
-            SearchResult::Absent => is_complete.then_some(CopyEvidence::Absent),
-            // The rows that an unreadable new delete has updated are missing from `comparison`.
-            SearchResult::Found => Some(match change.read_errors.values().min() {
-                Some(reason) => CopyEvidence::Unreadable(reason.clone()),
-                None => CopyEvidence::Found,
-            }),
-            SearchResult::Unknown(read_errors) => {
-                let paths = HashSet::<&str>::from_iter(files.values().map(|file| &*file.path));
-                let is_removed = |error: &TableError| {
-                    error
-                        .get_unreadable_file()
-                        .is_some_and(|it| paths.contains(it))
-                };
-                let (previous, current): (Vec<_>, _) =
-                    read_errors.into_iter().partition(is_removed);
-                errors.previous.extend(previous);
-                errors.current.extend(current);
-                None
-            }
-        },
-    )
+    Ok(Some((removed, added)))
 }
 
 /// Reads the deletes with `entries` again, which were unreadable when the ledger added them.
@@ -276,98 +388,6 @@ async fn reload_deletes(
         }
     }
     Ok(reloaded)
-}
-
-/// Data files, each with its deleted positions.
-#[derive(Default)]
-struct FileRows {
-    files: Vec<(DataFile, RoaringTreemap)>,
-    has_unknown_deletes: bool,
-    /// The further rows that vacuumed vectors delete, according to their cardinalities.
-    unlisted_delete_count: u128,
-    /// The highest sequence number of the deletes by position.
-    max_delete_number: Option<i64>,
-}
-
-impl FileRows {
-    fn insert_file(&mut self, file: DataFile, deletes: Vec<&Arc<Delete>>, reloaded: &DeleteSet) {
-        let path_hash = FileEntry::from_data(&file).path_hash;
-        let mut deleted = RoaringTreemap::new();
-        for delete in deletes {
-            let delete = reloaded.get(&delete.entry).unwrap_or(delete);
-            match delete.find_positions(path_hash) {
-                Some(positions) => deleted |= positions,
-                None => self.has_unknown_deletes = true,
-            }
-            self.max_delete_number = self
-                .max_delete_number
-                .max(Some(delete.entry.sequence_number));
-        }
-        self.files.push((file, deleted));
-    }
-
-    /// Adds what is known of `vector`, which is that of the last file, if it was vacuumed.
-    fn add_vacuumed_vector(&mut self, ledger: &Ledger, vector: &Delete) {
-        let (file, deleted) = self.files.last_mut().expect("a file was inserted");
-        if let Some(positions) = ledger.find_deferred_positions(&vector.entry) {
-            *deleted |= positions;
-        }
-        if let Some(missing) = &vector.missing_vector {
-            let cardinality = missing.cardinality.min(file.record_count);
-            self.unlisted_delete_count += u128::from(cardinality.saturating_sub(deleted.len()));
-        }
-    }
-
-    fn iter_files(&self) -> impl Iterator<Item = &DataFile> {
-        self.files.iter().map(|(file, _)| file)
-    }
-
-    /// Zero can stand for a count that the writer has not recorded.
-    fn has_counts(&self) -> bool {
-        self.iter_files().all(|file| file.record_count > 0)
-    }
-
-    fn count_rows(&self) -> u128 {
-        let counts = self.iter_files().map(|file| u128::from(file.record_count));
-        counts.sum()
-    }
-
-    fn count_live_rows(&self) -> u128 {
-        let counts = self.files.iter().map(|(file, deleted)| {
-            let last_position = file.record_count.checked_sub(1);
-            file.record_count - last_position.map_or(0, |position| deleted.rank(position))
-        });
-        counts.map(u128::from).sum::<u128>() - self.unlisted_delete_count
-    }
-
-    async fn add_equality_deletes(
-        &mut self,
-        reader: &dyn FileReader,
-        deletes: &[Arc<DeleteFile>],
-        errors: &mut Vec<TableError>,
-    ) -> Result<(), TableError> {
-        let scopes = &EqualityScopes::new(deletes);
-        let matches = self.files.iter_mut().map(|(file, deleted)| async move {
-            let scan = FileScan {
-                deletes: scopes.list_applied(file),
-                file: file.clone(),
-            };
-            if !scan.deletes.is_empty() {
-                *deleted |= reader.match_equality_deletes(&scan).await?;
-            }
-            Ok(())
-        });
-        let mut results = run_concurrently(Vec::from_iter(matches).into_iter());
-        while let Some(result) = results.next().await {
-            self.has_unknown_deletes |= collect_unreadable(result, errors)?.is_none();
-        }
-        Ok(())
-    }
-
-    fn into_live_rows(self) -> Vec<(DataFile, RowSelection)> {
-        let files = self.files.into_iter();
-        Vec::from_iter(files.map(|(file, deleted)| (file, RowSelection::Except(deleted))))
-    }
 }
 
 /// The ledger has no paths, so a file is omitted if neither a new group nor the cursor's snapshot
@@ -402,31 +422,6 @@ async fn find_removed_files(
         files.extend(listed.into_iter().map(|it| (FileEntry::from_data(&it), it)));
     }
     Ok(files)
-}
-
-/// Returns whether the metadata of the rewrite `commit` shows that it has missed no delete. Neither
-/// side has the positions of equality deletes yet.
-///
-/// Its files have the sequence number of the snapshot that it has read, so later equality deletes
-/// apply to them. It has applied the earlier ones if rows are missing that no position explains, or
-/// if it is `lakeseek optimize`, which verifies its output.
-fn has_applied_equality_deletes(
-    commit: SnapshotPosition,
-    removed: &FileRows,
-    added: &FileRows,
-) -> bool {
-    let (added_count, max_count) = (added.count_live_rows(), removed.count_live_rows());
-    if added.iter_files().all(DataFile::is_written_by_lakeseek) {
-        return added_count <= max_count;
-    }
-    let partitions = HashSet::<_>::from_iter(removed.iter_files().map(|it| &it.partition_values));
-    added_count < max_count
-        && !removed.has_unknown_deletes
-        && added.iter_files().all(|file| {
-            file.sequence_number < commit.sequence_number
-                && Some(file.sequence_number) >= removed.max_delete_number
-                && partitions.contains(&file.partition_values)
-        })
 }
 
 /// Adds the positions that equality deletes remove at the cursor to `removed`, and those that they
@@ -469,26 +464,6 @@ async fn match_equality_deletes(
     added
         .add_equality_deletes(reader, &after, &mut errors.current)
         .await
-}
-
-fn build_comparison(
-    removed: FileRows,
-    added: FileRows,
-    updated_rows: Vec<(DataFile, RoaringTreemap)>,
-) -> RowComparison {
-    let mut deleted = removed.files.clone();
-    deleted.retain(|(_, positions)| !positions.is_empty());
-    let mut replaced = removed.into_live_rows();
-    replaced.extend(
-        updated_rows
-            .into_iter()
-            .map(|(file, positions)| (file, RowSelection::Only(positions))),
-    );
-    RowComparison {
-        deleted,
-        added: added.into_live_rows(),
-        replaced,
-    }
 }
 
 /// Returns the rows that `change` deletes by position from the files that stay live. An update can

@@ -41,8 +41,8 @@ pub trait TableHistory: Send + Sync {
     /// See `lakeseek_source::TableFormat::is_rewrite`. `open_snapshot` has opened `snapshot_id`.
     async fn is_rewrite(&self, snapshot_id: i64) -> Result<bool, TableError>;
 
-    /// See `lakeseek_source::TableFormat::read_merge_growth`.
-    async fn read_merge_growth(&self, _snapshot_id: i64) -> Result<Option<i64>, TableError> {
+    /// See `lakeseek_source::TableFormat::read_stated_growth`.
+    async fn read_stated_growth(&self, _snapshot_id: i64) -> Result<Option<i64>, TableError> {
         Ok(None)
     }
 
@@ -168,6 +168,9 @@ pub trait FileReader: Sync {
     /// Returns the positions that the equality deletes of `scan` remove.
     async fn match_equality_deletes(&self, scan: &FileScan) -> Result<RoaringTreemap, TableError>;
 
+    /// Returns the count in the footer of `file`.
+    async fn read_row_count(&self, file: &DataFile) -> Result<u64, TableError>;
+
     async fn search_deleted_rows(&self, rows: &RowComparison) -> Result<SearchResult, TableError>;
 }
 
@@ -207,6 +210,10 @@ impl FileReader for TableFiles {
 
     async fn match_equality_deletes(&self, scan: &FileScan) -> Result<RoaringTreemap, TableError> {
         self.reader.load_deleted_positions(&self.schema, scan).await
+    }
+
+    async fn read_row_count(&self, file: &DataFile) -> Result<u64, TableError> {
+        self.reader.read_row_count(file).await
     }
 
     async fn search_deleted_rows(&self, rows: &RowComparison) -> Result<SearchResult, TableError> {

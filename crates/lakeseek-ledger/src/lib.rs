@@ -9,12 +9,14 @@
 //! `copied_rows` then looks for deleted rows in the new files of a commit that passes.
 //! [`StateHistory`] implements [`TableHistory`] for a table of any format.
 
+mod catalog_commits;
 mod check;
 mod commit;
 mod copied_rows;
 mod creation;
 mod encoding;
 mod equality;
+mod file_rows;
 mod files;
 mod history;
 mod hold;
@@ -28,7 +30,6 @@ mod removal_record;
 mod replay;
 mod restored_keys;
 mod restored_rows;
-mod reverted_updates;
 mod row_comparison;
 mod row_search;
 mod state_history;

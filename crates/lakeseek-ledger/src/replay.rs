@@ -4,9 +4,10 @@ use futures::StreamExt;
 use lakeseek_source::{SnapshotPosition, TableError};
 use lakeseek_storage::StorageError;
 
+use crate::catalog_commits::find_appended_copies;
 use crate::check::{Restoration, check, find_restorations};
 use crate::commit::{AddedFile, Commit, FileChange, ParentFiles};
-use crate::copied_rows::{CopyEvidence, find_copied_rows};
+use crate::copied_rows::{CopyEvidence, Span, find_copied_rows};
 use crate::history::{Head, SnapshotFiles, TableHistory, catch_unreadable};
 use crate::ledger::Header;
 use crate::missing_files::{Deferral, TentativeReplay, confirm_retention};
@@ -266,8 +267,8 @@ impl Ledger {
         while let Some((index, snapshot)) = snapshots.next().await {
             let mut result = match snapshot {
                 Ok(files) => {
-                    let commits = &commits[gap_start..=index];
-                    self.replay_commit(table, commits, &*files, is_gap_deleted)
+                    let (commits, gap_count) = (&commits[gap_start..], index - gap_start);
+                    self.replay_commit(table, commits, gap_count, &*files, is_gap_deleted)
                         .await
                 }
                 Err(error) => Err(error.into()),
@@ -325,15 +326,17 @@ impl Ledger {
         Ok(())
     }
 
-    /// `files` are those of the last of `commits`. The others are unreadable, and `is_gap_deleted` is
-    /// whether a missing file is the cause for each.
+    /// The first `gap_count` of `remaining` are unreadable, and `is_gap_deleted` is whether a missing
+    /// file is the cause for each. Replays them and the next one, which has `files`.
     async fn replay_commit(
         &mut self,
         table: &dyn TableHistory,
-        commits: &[PlannedCommit],
+        remaining: &[PlannedCommit],
+        gap_count: usize,
         files: &dyn SnapshotFiles,
         is_gap_deleted: bool,
     ) -> Result<(), Failure> {
+        let commits = &remaining[..=gap_count];
         let (last, gap) = commits.split_last().expect("there is a readable commit");
         let snapshot_id = last.snapshot.position.snapshot_id;
         let parent_files = ParentFiles {
@@ -377,7 +380,7 @@ impl Ledger {
                 Hold::Gap { reason, .. } => Failure::Hold(build_hold(&reason)),
                 hold => Failure::Hold(hold),
             })?;
-            self.check_copies(table, &parent_files, &commit, gap)
+            self.check_copies(table, &parent_files, &commit, remaining, gap_count)
                 .await?;
             self.pass_commit(commit, gap, Vec::new());
         }
@@ -410,28 +413,32 @@ impl Ledger {
         }
         // Within a skipped gap, a deleted row may have been inserted again.
         if !is_gap_skipped {
-            let planned = &commits[gap.len()..];
-            self.check_copies(table, files, &commit, planned).await?;
+            let planned = &remaining[gap_count..];
+            self.check_copies(table, files, &commit, planned, 1).await?;
         }
         self.pass_commit(commit, commits, deferred);
         Ok(())
     }
 
-    /// `commit` has `files`, and spans `planned`.
+    /// `commit` has `files`, and spans the first `count` of `planned`.
     async fn check_copies(
         &self,
         table: &dyn TableHistory,
         files: &dyn SnapshotFiles,
         commit: &Commit,
         planned: &[PlannedCommit],
+        count: usize,
     ) -> Result<(), Failure> {
-        let is_child = matches!(planned, [only] if only.base == Base::Previous);
+        let span = match (count, planned[0].base) {
+            (1, Base::Previous) => Span::Child,
+            _ => Span::Unknown,
+        };
         let (change, snapshot_id) = (&commit.change, commit.snapshot.snapshot_id);
         let build_hold = |reason| Hold::UnreadableEvidence {
             snapshot_id,
             reason,
         };
-        match find_copied_rows(self, table, files, change, commit.snapshot, is_child).await? {
+        let check_evidence = |evidence| match evidence {
             CopyEvidence::Absent => Ok(()),
             CopyEvidence::Found => Err(Failure::Hold(Hold::CopiedRows { snapshot_id })),
             // The expiry of the evidence must not end a hold.
@@ -439,7 +446,10 @@ impl Ledger {
             CopyEvidence::Expired(reason) | CopyEvidence::Unreadable(reason) => {
                 Err(Failure::Hold(build_hold(reason)))
             }
-        }
+        };
+        check_evidence(find_copied_rows(self, table, files, change, commit.snapshot, span).await?)?;
+        let appended = find_appended_copies(self, table, change, &planned[count - 1..]).await?;
+        appended.map_or(Ok(()), |(evidence, _)| check_evidence(evidence))
     }
 
     /// Compares the cursor with the target of the last rollback among `commits`.

@@ -10,13 +10,14 @@ use std::collections::{HashMap, HashSet};
 use lakeseek_source::{DeleteGroups, FileScan, ListedScan, SnapshotPosition, TableError};
 use roaring::RoaringTreemap;
 
+use crate::catalog_commits::find_appended_copies;
 use crate::check::find_restorations;
 use crate::commit::{FileChange, read_data_files, read_deletes};
-use crate::copied_rows::{CopyEvidence, find_copied_rows};
+use crate::copied_rows::{CopyEvidence, Span, find_copied_rows};
 use crate::equality::is_equality;
 use crate::files::{FileEntry, FileSet, select_applied};
 use crate::history::{SnapshotFiles, TableHistory, catch_unreadable};
-use crate::plan::{Base, load_history_since, plan_commits};
+use crate::plan::{Base, PlannedCommit, load_history_since, plan_commits};
 use crate::row_comparison::FileRows;
 use crate::{Head, Ledger};
 
@@ -88,7 +89,7 @@ impl Ledger {
         };
         Ok(RestoredRows {
             new_rows: ledger
-                .force_cursor(table, position, false, None)
+                .force_cursor(table, position, None, None)
                 .await?
                 .restored
                 .unwrap_or_default(),
@@ -136,33 +137,37 @@ impl Ledger {
         head: &Head,
     ) -> Result<Vec<ReplayedState>, TableError> {
         let history = load_history_since(table, &self.header, head).await?;
-        // Each state, and whether the one before it is its parent.
+        let commits = plan_commits(&self.header, head, &history, true).commits;
+        // Each state, with the commits from it on if the one before it is its parent.
         let mut states = Vec::new();
-        for commit in plan_commits(&self.header, head, &history, true).commits {
+        for (index, commit) in commits.iter().enumerate() {
             if let Base::Snapshot(base_id) = commit.base {
-                states.push((history.snapshots[&base_id].position, false));
+                states.push((history.snapshots[&base_id].position, None));
             }
-            states.push((commit.snapshot.position, commit.base != Base::Unchecked));
+            let remaining = (commit.base != Base::Unchecked).then_some(&commits[index..]);
+            states.push((commit.snapshot.position, remaining));
         }
-        states.extend(head.snapshot.map(|position| (position, false)));
+        states.extend(head.snapshot.map(|position| (position, None)));
         let (mut restorations, mut is_previous_readable) = (Vec::<ReplayedState>::new(), true);
         let cursor = self.header.cursor.snapshot;
         let mut traced_files = HashSet::new();
-        for (position, has_parent) in states {
-            let is_child = has_parent && is_previous_readable;
+        let mut states = states.into_iter();
+        while let Some((position, remaining)) = states.next() {
             let lists_update = restorations.iter().any(|it| it.restored.is_some());
             let state = catch_unreadable(
                 self.force_cursor(
                     table,
                     position,
-                    is_child,
+                    remaining.filter(|_| is_previous_readable),
                     lists_update.then_some(&traced_files),
                 )
                 .await,
             )?;
             is_previous_readable = state.is_ok();
             if let Ok(state) = state {
-                if !has_parent {
+                if state.snapshot_id != position.snapshot_id {
+                    states.find(|it| it.0.snapshot_id == state.snapshot_id);
+                } else if remaining.is_none() {
                     let mut ids = restorations.iter().map(|it| it.snapshot_id);
                     let visited = ids.rposition(|id| id == position.snapshot_id);
                     let kept_count = visited.map(|index| index + 1);
@@ -178,20 +183,26 @@ impl Ledger {
     }
 
     /// Makes `position` the cursor, and returns that state. Its restored rows include those of
-    /// all new files, unless `is_child` and the commit has copied no deleted row. `traced_files` are
-    /// those of the earlier states, if one of them has restored rows.
+    /// all new files, unless the commit has copied no deleted row. If the cursor is its parent,
+    /// `remaining` has the commits from it on. One of those that may append its deleted rows takes its
+    /// place. `traced_files` are those of the earlier states, if one of them has restored rows.
     async fn force_cursor(
         &mut self,
         table: &dyn TableHistory,
         position: SnapshotPosition,
-        is_child: bool,
+        remaining: Option<&[PlannedCommit]>,
         traced_files: Option<&HashSet<FileEntry>>,
     ) -> Result<ReplayedState, TableError> {
         let snapshot = table.open_snapshot(position.snapshot_id).await?;
         let change = FileChange::load_with_evidence(self, table, &*snapshot).await?;
-        let mut restored = HashMap::new();
+        if let Some(commits) = remaining
+            && let Some((_, last)) = find_appended_copies(self, table, &change, commits).await?
+        {
+            return Box::pin(self.force_cursor(table, last, None, None)).await;
+        }
+        let (is_child, mut restored) = (remaining.is_some(), HashMap::new());
         if !is_child
-            || find_copied_rows(self, table, &*snapshot, &change, position, true).await?
+            || find_copied_rows(self, table, &*snapshot, &change, position, Span::Child).await?
                 != CopyEvidence::Absent
         {
             let new_files = change.added_files.iter();
@@ -240,7 +251,7 @@ impl Ledger {
             match catch_unreadable(list.await)? {
                 Ok(files) => update = files,
                 // Each new row then counts as restored.
-                Err(_) => return Box::pin(self.force_cursor(table, position, false, None)).await,
+                Err(_) => return Box::pin(self.force_cursor(table, position, None, None)).await,
             }
         }
         let mut header = self.header.clone();

@@ -17,7 +17,6 @@ use parking_lot::Mutex;
 use roaring::RoaringTreemap;
 
 use crate::history::{TableFiles, collect_unreadable};
-use crate::reverted_updates::UpdateCheck;
 
 /// Their hashes take about 55 MB.
 const MAX_ROWS_PER_PASS: u64 = 1_800_000;
@@ -109,20 +108,11 @@ async fn search_columns(
 ) -> Result<SearchResult, TableError> {
     let mut errors = Vec::new();
     if let Some(sample) = read_sample(files, field_ids, &comparison.deleted, &mut errors).await? {
-        let (probe_index, updates) = (
-            choose_probe(&sample),
-            UpdateCheck::new(files, field_ids, &sample, comparison),
-        );
+        let probe_index = choose_probe(&sample);
         drop(sample);
         for deleted in split_rows(&comparison.deleted, MAX_ROWS_PER_PASS) {
             let pass = SearchPass::new(files, field_ids, probe_index);
-            let find = async {
-                let excess = pass
-                    .find_excess_rows(&deleted, comparison, &mut errors)
-                    .await?;
-                updates.are_all_reverted(&excess).await
-            };
-            if collect_unreadable(find.await, &mut errors)? == Some(false) {
+            if pass.has_copies(&deleted, comparison, &mut errors).await? {
                 return Ok(SearchResult::Found);
             }
         }
@@ -175,7 +165,7 @@ async fn read_sample(
 }
 
 /// Splits `rows` into parts of at most `max_row_count` rows.
-pub(crate) fn split_rows<File>(
+fn split_rows<File>(
     rows: &[(File, RoaringTreemap)],
     max_row_count: u64,
 ) -> Vec<Vec<(&File, RoaringTreemap)>> {
@@ -241,47 +231,33 @@ impl<'a> SearchPass<'a> {
         }
     }
 
-    /// Returns the rows of `deleted`, a part of `comparison.deleted`, that are added more often than
-    /// they are replaced. It omits those that an unreadable file leaves in doubt, and adds to `errors`.
-    async fn find_excess_rows(
+    /// Returns whether a row of `deleted`, a part of `comparison.deleted`, is added more often than it
+    /// is replaced. If an unreadable file leaves that in doubt, returns false and adds to `errors`.
+    async fn has_copies(
         self,
         deleted: &[(&DataFile, RoaringTreemap)],
         comparison: &RowComparison,
         errors: &mut Vec<TableError>,
-    ) -> Result<Vec<(DataFile, RoaringTreemap)>, TableError> {
+    ) -> Result<bool, TableError> {
         let inserts = deleted
             .iter()
             .map(|it| self.insert_rows(it.0, it.1.clone()));
         run_reads(inserts.collect(), errors).await?;
         self.count_files(&comparison.added, 1, errors).await?;
-        let (error_count, mut excess) = (errors.len(), Vec::new());
+        let error_count = errors.len();
         if self.has_excess_rows() {
             self.count_files(&comparison.replaced, -1, errors).await?;
         }
         // An unreadable replaced file may have had equal rows.
-        if errors.len() > error_count || !self.has_excess_rows() {
-            return Ok(excess);
-        }
-        for (file, positions) in deleted {
-            let mut found = RoaringTreemap::new();
-            let read = self.visit_batches(file, positions.clone(), |positions, batch| {
-                let rows = self.rows.lock();
-                for (hash, position) in hash_rows(&self.hasher, batch).iter().zip(positions) {
-                    found.extend((rows.counts.get(hash) > Some(&0)).then_some(position));
-                }
-            });
-            collect_unreadable(read.await, errors)?;
-            excess.push(((*file).clone(), found));
-        }
-        Ok(excess)
+        Ok(errors.len() == error_count && self.has_excess_rows())
     }
 
-    /// Passes `visit` all columns of the rows at `positions`, each batch with its positions.
+    /// Passes `visit` all columns of the rows at `positions`.
     async fn visit_batches(
         &self,
         file: &DataFile,
         positions: RoaringTreemap,
-        mut visit: impl FnMut(Vec<u64>, &RecordBatch),
+        mut visit: impl FnMut(&RecordBatch),
     ) -> Result<(), TableError> {
         let _guard = match file.size_bytes > MAX_SHARED_FILE_BYTES {
             true => Some(self.large_file_lock.lock().await),
@@ -290,8 +266,8 @@ impl<'a> SearchPass<'a> {
         let (reader, schema) = (&self.files.reader, &self.files.schema);
         let read = reader.read_rows(schema, file, self.field_ids, RowSelection::Only(positions));
         let mut batches = read.await?;
-        while let Some((positions, batch)) = batches.try_next().await? {
-            visit(positions, &batch);
+        while let Some((_, batch)) = batches.try_next().await? {
+            visit(&batch);
         }
         Ok(())
     }
@@ -301,7 +277,7 @@ impl<'a> SearchPass<'a> {
         file: &DataFile,
         positions: RoaringTreemap,
     ) -> Result<(), TableError> {
-        let insert = |_, batch: &RecordBatch| {
+        let insert = |batch: &RecordBatch| {
             let probe = batch.project(&[self.probe_index]);
             let probe_hashes = hash_rows(&self.hasher, &probe.expect("each field is a column"));
             let (row_hashes, mut rows) = (hash_rows(&self.hasher, batch), self.rows.lock());
@@ -344,7 +320,7 @@ impl<'a> SearchPass<'a> {
         if candidates.is_empty() {
             return Ok(());
         }
-        let count = |_, batch: &RecordBatch| {
+        let count = |batch: &RecordBatch| {
             let mut rows = self.rows.lock();
             for hash in hash_rows(&self.hasher, batch) {
                 rows.counts.entry(hash).and_modify(|it| *it += increment);
@@ -358,7 +334,7 @@ impl<'a> SearchPass<'a> {
     }
 }
 
-pub(crate) fn hash_rows(hasher: &RandomState, batch: &RecordBatch) -> Vec<u64> {
+fn hash_rows(hasher: &RandomState, batch: &RecordBatch) -> Vec<u64> {
     let rows = 0..batch.num_rows();
     // Most probe columns have a fixed width, and every added row has one.
     if let [column] = batch.columns()

@@ -144,9 +144,9 @@ impl TableHistory for StateHistory {
         self.state.format.is_rewrite(&snapshot).await
     }
 
-    async fn read_merge_growth(&self, snapshot_id: i64) -> Result<Option<i64>, TableError> {
+    async fn read_stated_growth(&self, snapshot_id: i64) -> Result<Option<i64>, TableError> {
         let snapshot = self.find_snapshot(snapshot_id)?;
-        self.state.format.read_merge_growth(&snapshot).await
+        self.state.format.read_stated_growth(&snapshot).await
     }
 
     fn retains_files(&self, snapshot_id: i64) -> bool {

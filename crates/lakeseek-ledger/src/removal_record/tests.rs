@@ -118,6 +118,10 @@ impl FileReader for Table {
         unreachable!("the table has no deletes")
     }
 
+    async fn read_row_count(&self, _: &DataFile) -> Result<u64, TableError> {
+        unreachable!("the table has no rewrites")
+    }
+
     async fn search_deleted_rows(&self, _: &RowComparison) -> Result<SearchResult, TableError> {
         unreachable!("the table has no deletes")
     }

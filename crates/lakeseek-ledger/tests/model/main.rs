@@ -172,6 +172,23 @@ const MAINTENANCE_ACTIONS: [(bool, &[(Action, u32)]); 4] = [
     ),
 ];
 
+/// Compactions that miss a concurrent commit, and overwrites of several snapshots.
+const COPY_ACTIONS: [(Action, u32); 12] = [
+    (Action::Write(Write::Append), 3),
+    (Action::Write(Write::CopyOnWriteDelete), 2),
+    (Action::Write(Write::PositionDelete), 3),
+    (Action::Write(Write::EqualityDelete), 3),
+    (Action::Write(Write::Update), 1),
+    (Action::Write(Write::AppendCopy), 1),
+    (Action::Write(Write::Overwrite), 1),
+    (Action::Poll, 5),
+    // The others are faults.
+    (Action::Write(Write::CompactOutdatedFiles), 2),
+    (Action::Write(Write::OverwriteIgnoringDelete), 2),
+    (Action::Write(Write::DeleteMetadataFiles), 1),
+    (Action::Accept, 2),
+];
+
 /// A checkpoint, and the changes since.
 #[derive(Clone)]
 struct StoredLedger(Vec<u8>, Vec<Vec<u8>>);
@@ -544,6 +561,10 @@ fn find_maintenance_violation(seed: u64, variant: Variant) -> Option<String> {
     run_actions(world, &[actions, &common].concat())
 }
 
+fn find_copy_violation(seed: u64, variant: Variant) -> Option<String> {
+    run_actions(World::new(seed, variant, true), &COPY_ACTIONS)
+}
+
 fn run_actions(mut world: World, actions: &[(Action, u32)]) -> Option<String> {
     let random = &mut world.writer.random;
     let (start_step, step_count) = (random.random_range(0..6), random.random_range(8..30));
@@ -623,6 +644,25 @@ fn each_weakened_rule_for_missing_files_has_a_counterexample() {
         Variant::NoRecordedTime,
     ];
     assert_counterexamples(find_maintenance_violation, &variants);
+}
+
+#[test]
+fn no_outdated_compaction_or_overwrite_restores_a_row() {
+    assert_no_violation(find_copy_violation, 6_000);
+    let variants = [Variant::NoRewrite, Variant::NoCatalogCommit];
+    assert_counterexamples(find_copy_violation, &variants);
+}
+
+#[test]
+fn correct_overwrites_never_hold() {
+    for seed in 0..get_history_count(2_000) {
+        let mut world = World::new(seed, Variant::Design, false);
+        world.apply(Action::Accept).unwrap();
+        for _ in 0..30 {
+            let action = world.choose_action(&COPY_ACTIONS[..8]);
+            apply_without_hold(&mut world, action);
+        }
+    }
 }
 
 /// The ledger starts after an expiry, so it has a watermark.

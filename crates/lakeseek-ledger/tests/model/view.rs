@@ -32,6 +32,10 @@ pub enum Variant {
     NoRowSearch,
     /// Every commit seems to claim that it changes no row, so equal counts let it pass.
     NoOperation,
+    /// No commit seems to claim that it changes no row.
+    NoRewrite,
+    /// Each snapshot seems to have its own metadata file.
+    NoCatalogCommit,
     /// The time of a recreated table's creation is unknown.
     NoCreationTime,
     /// The snapshots beside the head are unknown.
@@ -126,6 +130,7 @@ impl View<'_> {
         history.log.retain(|entry| !metadata.log.contains(entry));
         history.log.splice(0..0, metadata.log.clone());
         history.complete_after = metadata.last_sequence_number;
+        history.has_earlier_files = metadata.previous.is_some();
         history.has_first_log_entry = metadata.snapshots.is_empty();
         for id in &metadata.snapshots {
             let snapshot = &self.table.snapshots[*id];
@@ -158,6 +163,11 @@ impl View<'_> {
     fn weaken_history(&self, mut history: History) -> History {
         match self.variant {
             Variant::NoLog => history.log.clear(),
+            Variant::NoCatalogCommit => {
+                for (id, snapshot) in &mut history.snapshots {
+                    snapshot.metadata_path = format!("list/{id}");
+                }
+            }
             Variant::NoLogCompleteness => {
                 let metadata_files = self.table.metadata_files[..=self.metadata_index].iter();
                 let same_table =
@@ -261,7 +271,10 @@ impl TableHistory for View<'_> {
 
     async fn is_rewrite(&self, snapshot_id: i64) -> Result<bool, TableError> {
         let is_rewrite = self.table.snapshots[snapshot_id as usize].is_rewrite;
-        Ok(is_rewrite || self.variant == Variant::NoOperation)
+        Ok(
+            is_rewrite && self.variant != Variant::NoRewrite
+                || self.variant == Variant::NoOperation,
+        )
     }
 
     fn retains_files(&self, snapshot_id: i64) -> bool {
@@ -373,6 +386,11 @@ impl FileReader for View<'_> {
             positions.clear();
         }
         Ok(positions)
+    }
+
+    async fn read_row_count(&self, file: &DataFile) -> Result<u64, TableError> {
+        self.read_content(&file.path)?;
+        Ok(self.table.get_rows(parse_path(&file.path).1).len() as u64)
     }
 
     async fn search_deleted_rows(&self, rows: &RowComparison) -> Result<SearchResult, TableError> {

@@ -32,6 +32,12 @@ pub enum Write {
     Readd,
     /// A compaction or a copy-on-write delete that overlooks one delete file.
     RewriteIgnoringDelete,
+    /// A compaction of a retained snapshot's files that keeps its sequence number, and may overlook a
+    /// delete of it. It removes those files that are still live, and may drop any delete.
+    CompactOutdatedFiles,
+    /// Removes files in one snapshot, and appends their rows in the next, with one metadata file.
+    Overwrite,
+    OverwriteIgnoringDelete,
     DropDelete,
     /// Adds a vector that lacks the positions of the delete files that it disables.
     AddIncompleteVector,
@@ -186,6 +192,9 @@ impl Writer {
                 self.table.metadata_files.push(earlier);
                 Vec::new()
             }
+            Write::Overwrite | Write::OverwriteIgnoringDelete => {
+                return self.commit_overwrite(write, current);
+            }
             _ => return self.commit_change(write, current),
         };
         Some(format!("{write:?}{ids:?}"))
@@ -203,6 +212,85 @@ impl Writer {
         let removed = Vec::from_iter(change.removed.iter().map(|entry| entry.file));
         let id = self.table.commit(parent, change, false);
         Some(format!("{write:?} {id}: +[{added}] -{removed:?}"))
+    }
+
+    fn commit_overwrite(&mut self, write: Write, current: Option<usize>) -> Option<String> {
+        let entries = self.table.list_entries(current);
+        let (mut removed, deletes): (Vec<Entry>, Vec<Entry>) =
+            entries.iter().partition(|it| self.table.is_data(it.file));
+        removed = removed
+            .choose_multiple(&mut self.random, 2)
+            .copied()
+            .collect();
+        let ignored = deletes.choose(&mut self.random);
+        let ignored = ignored.filter(|_| write == Write::OverwriteIgnoringDelete);
+        let rows = self.read_rows(&removed, &entries, ignored);
+        let live_rows = self.read_rows(&removed, &entries, None);
+        // An append without a live row counts as an insert.
+        rows.iter().find(|row| live_rows.contains(row))?;
+        let description = format!("{rows:?} from {removed:?}");
+        let (metadata_count, mut id) = (self.table.metadata_files.len(), current);
+        let mut changes = Vec::from_iter(removed.into_iter().map(|entry| Change {
+            removed: vec![entry],
+            ..Change::default()
+        }));
+        changes.extend(rows.chunks(3).map(|rows| Change {
+            added: vec![(self.table).write_file(Content::Rows(rows.to_vec()), Some(0))],
+            ..Change::default()
+        }));
+        for change in changes {
+            self.record_copies(&rows, &live_rows);
+            id = Some(self.table.commit(id, change, false));
+        }
+        let mut metadata = (self.table.metadata_files.drain(metadata_count..)).next_back()?;
+        metadata.previous = Some(metadata_count - 1);
+        self.table.metadata_files.push(metadata);
+        Some(format!("{write:?} {id:?}: {description}"))
+    }
+
+    fn build_outdated_compaction(&mut self, entries: &[Entry]) -> Option<Change> {
+        let ids = Vec::from_iter(self.table.get_metadata().snapshots.iter().copied());
+        let read_id = *ids.choose(&mut self.random)?;
+        let read = self.table.list_entries(Some(read_id));
+        let (data, deletes): (Vec<Entry>, Vec<Entry>) =
+            read.iter().partition(|it| self.table.is_data(it.file));
+        let mut removed = Vec::from_iter(data.choose_multiple(&mut self.random, 2).copied());
+        let partition = self.table.files[removed.first()?.file].partition;
+        removed.retain(|it| self.table.files[it.file].partition == partition);
+        let ignored = deletes.choose(&mut self.random);
+        let ignored = ignored.filter(|_| self.random.random_bool(0.5));
+        let rows = self.read_rows(&removed, &read, ignored);
+        removed.retain(|it| entries.contains(it));
+        let live_rows = self.read_rows(&removed, entries, None);
+        // The documented assumption about a compaction that also loses rows.
+        let keeps_rows = live_rows.iter().all(|row| rows.contains(row));
+        (keeps_rows && !rows.is_empty()).then_some(())?;
+        self.record_copies(&rows, &live_rows);
+        let deletes = entries.iter().filter(|it| !self.table.is_data(it.file));
+        removed.extend(deletes.filter(|_| self.random.random_bool(0.5)));
+        Some(Change {
+            added: vec![self.table.write_file(Content::Rows(rows), partition)],
+            removed,
+            sequence_number: Some(self.table.snapshots[read_id].position.sequence_number),
+            merges_manifests: false,
+            is_rewrite: true,
+        })
+    }
+
+    /// Returns the rows of `files` that no delete of `entries` removes, except for `ignored`.
+    fn read_rows(&self, files: &[Entry], entries: &[Entry], ignored: Option<&Entry>) -> Vec<RowId> {
+        let seen = Vec::from_iter(entries.iter().filter(|it| Some(*it) != ignored).copied());
+        let rows = files
+            .iter()
+            .flat_map(|it| self.table.list_live_rows(*it, &seen));
+        Vec::from_iter(rows.map(|(_, row)| row))
+    }
+
+    /// The next snapshot writes `rows` in place of `live_rows`.
+    fn record_copies(&mut self, rows: &[RowId], live_rows: &[RowId]) {
+        let copied = rows.iter().filter(|row| !live_rows.contains(row));
+        let id = self.table.snapshots.len();
+        self.faulty_rewrites.push((id, copied.copied().collect()));
     }
 
     fn write_new_rows(&mut self) -> usize {
@@ -255,6 +343,7 @@ impl Writer {
                     .all(|file| self.table.files[*file].exists)
                     .then_some(())?;
             }
+            Write::CompactOutdatedFiles => return self.build_outdated_compaction(entries),
             Write::DropDelete => change.removed.push(*deletes.choose(&mut self.random)?),
             Write::AppendCopy => {
                 let file = *data.choose(&mut self.random)?;
@@ -265,21 +354,13 @@ impl Writer {
             Write::CopyOnWriteDelete | Write::Compact | Write::RewriteIgnoringDelete => {
                 change.removed = data.choose_multiple(&mut self.random, 2).copied().collect();
                 let partition = self.table.files[change.removed.first()?.file].partition;
-                let list_rows = |entries: &[Entry]| {
-                    let files = change.removed.iter();
-                    let live = files.flat_map(|it| self.table.list_live_rows(*it, entries));
-                    Vec::from_iter(live.map(|(_, row)| row))
-                };
-                let mut rows = list_rows(entries);
+                let mut rows = self.read_rows(&change.removed, entries, None);
                 change.is_rewrite = write == Write::Compact;
                 if write == Write::RewriteIgnoringDelete {
                     let ignored = deletes.choose(&mut self.random)?;
-                    let seen = Vec::from_iter(entries.iter().filter(|it| *it != ignored).copied());
-                    let live_rows = std::mem::replace(&mut rows, list_rows(&seen));
-                    let copied = rows.iter().filter(|row| !live_rows.contains(row));
-                    let id = self.table.snapshots.len();
-                    let faulty_rewrite = (id, Vec::from_iter(copied.copied()));
-                    self.faulty_rewrites.push(faulty_rewrite);
+                    let read = self.read_rows(&change.removed, entries, Some(ignored));
+                    let live_rows = std::mem::replace(&mut rows, read);
+                    self.record_copies(&rows, &live_rows);
                     let keeps_rows = live_rows.iter().all(|row| rows.contains(row));
                     change.is_rewrite = keeps_rows && self.random.random_bool(0.5);
                 } else if change.is_rewrite && self.random.random_bool(0.5) {

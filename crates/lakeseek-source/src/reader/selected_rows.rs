@@ -12,6 +12,12 @@ use super::{BatchStream, TableReader, iter_range, select_fields};
 use crate::{DataFile, FieldIds, TableError, TableSchema};
 
 impl TableReader {
+    /// Returns the count in the footer of `file`, whatever the table records.
+    pub async fn read_row_count(&self, file: &DataFile) -> Result<u64, TableError> {
+        let parquet_file = ParquetFile::open_data(&self.storage, file).await?;
+        Ok(parquet_file.scanner.row_count())
+    }
+
     /// Streams the rows at `positions` in file order, each batch with the positions of its rows. It
     /// reads only the row groups that contain one, and never holds all pages of a large one.
     pub async fn read_rows(

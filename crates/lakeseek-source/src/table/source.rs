@@ -114,9 +114,9 @@ pub trait TableFormat: Debug + Send + Sync {
         false
     }
 
-    /// Returns the inserted minus the deleted rows, if the commit of `snapshot` is a merge that
-    /// states both.
-    async fn read_merge_growth(&self, _snapshot: &Snapshot) -> Result<Option<i64>, TableError> {
+    /// Returns the inserted minus the deleted rows, if the commit of `snapshot` states them, as an
+    /// update does, and a merge with both counts.
+    async fn read_stated_growth(&self, _snapshot: &Snapshot) -> Result<Option<i64>, TableError> {
         Ok(None)
     }
 
