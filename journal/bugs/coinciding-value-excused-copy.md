@@ -6,6 +6,6 @@
 
 **Cause.** The exemption for updates accepted any one nearly unique column, and nothing else.
 
-**Fix and cost.** See [the design](../design/copied-rows.md). An overwrite that loads deleted rows again still holds, and the manual no longer says to delete them.
+**Fix and cost.** See [the design](../design/copied-rows.md). The narrower exemption [was removed later](guessed-row-identity.md). An overwrite that loads deleted rows again still holds, and the manual no longer says to delete them.
 
 **Test.** `test_a_value_shared_with_a_removed_row_excuses_no_copy`, and `tests/delta_lake/test_rewritten_vectors.py`.

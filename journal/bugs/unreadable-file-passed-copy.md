@@ -12,7 +12,7 @@ An expiry must not end such a hold. But an expiry just after a poll also makes a
 
 Delta Lake has no proof: `VACUUM` takes any retention, and need not write a commit. A missing file that the head lacks counts as vacuumed.
 
-**Cost.** Replacing a file that has deleted rows needs an acceptance if it or its delete is damaged; two tests of purges now give it. So does an expiry before the check, if the store answers 403 for missing objects.
+**Cost.** Replacing a file that has deleted rows needs an acceptance if it is damaged, or if its delete is and [rows of it are kept](unreadable-delete-holds-replacement.md). So does an expiry before the check, if the store answers 403 for missing objects.
 
 **Test.** `test_a_rewrite_holds_while_its_evidence_is_unreadable`, `test_a_denied_read_holds_a_rewrite_even_after_an_expiry` and `test_a_vacuum_may_precede_the_check_of_a_rewrite`.
 

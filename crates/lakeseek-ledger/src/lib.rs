@@ -6,7 +6,7 @@
 //! that could restore a removed row, or whose evidence is missing.
 //!
 //! `plan` orders the commits, `commit` and `equality` read them, and `check` decides without I/O.
-//! `copied_rows` then looks for deleted rows in the new files of a commit that passes.
+//! `copied_rows` and `catalog_commits` then look for deleted rows in the new files of one that passes.
 //! [`StateHistory`] implements [`TableHistory`] for a table of any format.
 
 mod catalog_commits;
