@@ -13,3 +13,5 @@
 **Cost.** A compaction whose manifests omit their removals makes the leader read the old ones. One without recorded counts makes it read the footers. A commit that calls itself a compaction and inserts rows holds. So does one with counts that are too high, if its files expire before the check.
 
 Asking whether each Delta Lake commit is a compaction would take two more requests for each append. The log therefore remembers, in a bitmap, the fetched commits that have `"dataChange":true`.
+
+The faulty compaction of `test_a_vacuumed_vector_is_compared_by_its_cardinality` was a correct one with a wrong count, which its footer now shows. It now really copies the deleted rows.

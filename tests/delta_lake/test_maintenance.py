@@ -3,6 +3,8 @@
 import json
 import signal
 
+import pyarrow.compute as pc
+import pyarrow.parquet as pq
 import pytest
 from harness.delta_lake import DeltaLake, start_sail, wait_for_hold_or_head
 from harness.lake import generate_history
@@ -73,13 +75,18 @@ def test_a_vacuumed_vector_is_compared_by_its_cardinality(ending, tmp_path, star
             added, removed = (read_actions(lake, it, "add") for it in (version - 1, version))
             commit_actions(lake, added, removed)
         sail.run_statement("DELETE FROM history WHERE listener_id = 4")
-    if ending.endswith("compaction"):
+    if ending == "compaction":
         lake.open_table().optimize.z_order(["listener_id"])
-    if ending == "faulty_compaction":
-        path = lake.directory / f"_delta_log/{lake.open_table().version():020}.json"
-        count = '\\"numRecords\\":{}'
-        assert count.format(160) in path.read_text()
-        path.write_text(path.read_text().replace(count.format(160), count.format(170)))
+    elif ending == "faulty_compaction":
+        [file] = read_actions(lake, lake.open_table().version(), "add")
+        file["dataChange"] = False
+        rows = pq.read_table(lake.directory / file["path"])
+        rows = rows.filter(~pc.field("listener_id").isin([1, 2, 3]))
+        path = lake.directory / "compacted.parquet"
+        pq.write_table(rows, path)
+        added = {"path": path.name, "size": path.stat().st_size, "deletionVector": None}
+        added["stats"] = json.dumps({"numRecords": len(rows)})
+        commit_actions(lake, [file | added], [file])
     run_vacuum(lake)
     if ending == "cleanup":
         lake.open_table().create_checkpoint()
