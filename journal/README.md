@@ -27,6 +27,7 @@ writes this page.
 - [Splitting the server](design/crate-split.md)
 - [Date functions, time zones and further aggregates](design/date-functions.md)
 - [Which lookup runs next, and what stalls it](design/decode-scheduling.md)
+- [One index for the equality deletes of a partition](design/delete-groups.md)
 - [One replay for every Delta Lake version](design/delta-lake-replay.md)
 - [Delta Lake](design/delta-lake.md)
 - [The emulator's partitions at 100 peers](design/emulator-partitions.md)
@@ -55,6 +56,7 @@ writes this page.
 - [Membership, election and RPC](design/membership-and-rpc.md)
 - [One memory budget, and admission by cost](design/memory-and-admission.md)
 - [The metadata envelope](design/metadata-envelope.md)
+- [What the ledger does without a file](design/missing-files.md)
 - [Rebuild the indexes of old releases, and exclude their processes](design/old-releases.md)
 - [Rewriting a live table](design/optimizer.md)
 - [Outliers](design/outliers.md)
@@ -138,16 +140,19 @@ writes this page.
 - [The scripts of `advise` changed rows](bugs/advised-scripts-change-rows.md)
 - [Merged manifests hid an ancestor in format version 1](bugs/ancestor-behind-merged-manifests.md)
 - [The upgrade kept a skipped delete if its file was unreadable](bugs/audit-passes-unreadable-file.md)
+- [Each upgraded node repeated the audit of an index of 0.3.2](bugs/audit-repeats-on-each-node.md)
 - [ClickHouse's paths on S3 were read as local files](bugs/bare-keys-read-as-local-paths.md)
 - [A bound beyond the range of `timestamp_ns` was clamped](bugs/bound-beyond-nanosecond-range.md)
 - [`from` and `to` with a UTC offset returned another day](bugs/bounds-ignore-column-without-zone.md)
 - [A build's purges came too late, or never ended](bugs/build-purge-schedule.md)
+- [A build took time in proportion to data files times equality deletes](bugs/build-time-files-times-deletes.md)
 - [The documented catalog move refused lookups](bugs/catalog-move-refuses-lookups.md)
 - [Under frequent commits, the catalog did not end a start check](bugs/catalog-proof-under-commits.md)
 - [Catalog signatures ignored clock skew](bugs/catalog-signature-ignores-clock-skew.md)
 - [A catalog's token was sent with a byte order mark](bugs/catalog-token-has-bom.md)
 - [Catching up killed each leader in turn, and checked commits one at a time](bugs/catching-up-exceeds-max-memory.md)
 - [Catching up made nodes refuse lookups](bugs/catching-up-refuses-lookups.md)
+- [Change data gives `unknown` after a log cleanup](bugs/change-data-gives-unknown.md)
 - [The checker's test waited for a node that could not answer](bugs/checker-test-waits-for-defective-node.md)
 - [Replacing the HTTP clients stalled lookups once a minute](bugs/client-renewal-stalls-lookups.md)
 - [An idle client moved to another cluster](bugs/client-switches-cluster.md)
@@ -157,16 +162,21 @@ writes this page.
 - [Six mismatches with the cloud services](bugs/cloud-service-mismatches.md)
 - [A coinciding value excused a copied row, and correct updates held](bugs/coinciding-value-excused-copy.md)
 - [The collection of a table's last index forgot its deletes](bugs/collection-forgets-deletes.md)
+- [`verify` and `optimize` keep all equality deletes for each file](bugs/commands-copy-every-equality-delete.md)
 - [A later commit stored a purged key again](bugs/commit-stores-purged-key.md)
 - [A commit through `path_mappings` named files that other engines could not find](bugs/commit-through-path-mapping.md)
+- [A compaction that applied one equality delete could lose another](bugs/compaction-loses-equality-delete.md)
+- [A compaction that missed a copy-on-write delete restored its rows](bugs/compaction-misses-copy-on-write-delete.md)
 - [Concurrent footer reads exceeded `max_memory`](bugs/concurrent-footers-exceed-max-memory.md)
 - [An upgrade held for a file that was added only once](bugs/conversion-after-an-unpublished-step.md)
 - [The conversion drops a hold of 0.3.2](bugs/conversion-drops-hold.md)
 - [The conversion forgets the removals that an accepted rollback had undone](bugs/conversion-forgets-undone-removals.md)
 - [Records that were copied from another table evicted those of `write`](bugs/copied-write-records-evict-new-ones.md)
+- [A copied row passed as a reverted update](bugs/copy-passes-as-reverted-update.md)
 - [The search for copied rows exceeded `max_memory`](bugs/copy-search-exceeded-memory.md)
 - [A corrupt footer was read as a file with fewer row groups](bugs/corrupt-footer-drops-row-groups.md)
 - [A leader's corrupt reads started a rebuild](bugs/corrupt-reads-start-rebuild.md)
+- [Corrupted replies reported the index store as lost](bugs/corrupted-replies-report-store-as-lost.md)
 - [`get --format csv` changed text](bugs/csv-changes-text.md)
 - [A version with a damaged delta was published](bugs/damaged-delta-is-published.md)
 - [Some damaged value objects were never repaired](bugs/damaged-values-are-not-reported.md)
@@ -198,18 +208,24 @@ writes this page.
 - [Inverted bounds and unknown targets dropped deletes](bugs/dropped-deletes.md)
 - [A dropped included column disabled the others](bugs/dropped-included-column-disables-the-others.md)
 - [A dropped table stopped a rolling upgrade](bugs/dropped-table-stops-upgrade.md)
+- [The dry run keeps every compared row in memory](bugs/dry-run-holds-every-row.md)
 - [The dry run misses a dropped delete that no leader saw (open)](bugs/dry-run-misses-dropped-delete.md)
+- [The dry run omits restored rows whose key has changed](bugs/dry-run-omits-moved-rows.md)
 - [The dry run of `accept-rollback` printed ambiguous keys](bugs/dry-run-prints-ambiguous-keys.md)
 - [`optimize` broke DuckDB's inserts without notice](bugs/duckdb-inserts-break-unannounced.md)
 - [An indexer of 0.2.0 ends a hold during an upgrade (partly open)](bugs/earlier-leader-ends-hold.md)
+- [Ejections ended within a second, and began on a few misses](bugs/ejections-flap.md)
 - [A filter on `extract(epoch)` missed nanosecond rows](bugs/epoch-filter-rounds-nanoseconds.md)
 - [An equality delete hid a dropped position delete](bugs/equality-delete-hides-dropped-positions.md)
 - [A delete during a build stored an erased key again](bugs/erased-key-stored-by-a-build.md)
 - [The erasure report had the key in file paths](bugs/erasure-report-has-key.md)
 - [A removed file passed after its path had been evicted](bugs/evicted-path-of-live-file.md)
+- [Under lag, expired files refused lookups](bugs/expired-files-under-lag.md)
 - [Spark's DELETE and an expiry caused a hold](bugs/expired-merged-delete-holds.md)
 - [`REPLACE TABLE` and an expiry caused a hold](bugs/expired-replacement-holds.md)
 - [An expiry during a hold hid a file that was added again (partly open)](bugs/expiry-during-hold.md)
+- [An expiry during the replay held despite `require_proof_of_descent = false`](bugs/expiry-during-replay-holds.md)
+- [An expiry ended the hold for a rewrite's missing file](bugs/expiry-ends-hold-for-missing-file.md)
 - [A rewrite and an expiry hid restored rows (partly open)](bugs/expiry-hides-restored-rows.md)
 - [An explicit `--url` that equals the default was ignored](bugs/explicit-default-url-is-ignored.md)
 - [One failed log write ended indexing or merging for good](bugs/failed-log-write-stops-tasks.md)
@@ -230,6 +246,7 @@ writes this page.
 - [A frozen node ignored a jump of the store's `Date`](bugs/frozen-node-ignores-date-jump.md)
 - [A common ancestor with a future time hid a source conflict](bugs/future-ancestor-hides-conflict.md)
 - [Generated clients sent a type's name as the key](bugs/generated-clients-send-type-name.md)
+- [A guessed row identity restored similar rows, and held correct updates](bugs/guessed-row-identity.md)
 - [A Hadoop table was served as fresh behind a missing version](bugs/hadoop-version-gap.md)
 - [Hedges made a download time out](bugs/hedges-time-out-downloads.md)
 - [A held index kept erased values](bugs/held-index-keeps-erased-values.md)
@@ -267,7 +284,9 @@ writes this page.
 - [An index held after a change of leader](bugs/late-removals-of-replaced-leader.md)
 - [Served files that arrived after a rebuild were not compared](bugs/late-served-files.md)
 - [A rollback was followed although evidence of it survived](bugs/late-served-records.md)
+- [Commits to a restored catalog cancelled the evidence of lost ones](bugs/later-commits-cancel-a-veto.md)
 - [The leadership check did not see what the leader saw](bugs/leadership-check-uses-other-client.md)
+- [The ledger repeated work for each file](bugs/ledger-repeats-work-for-each-file.md)
 - [A storage location did not cover its own directory](bugs/location-misses-its-own-directory.md)
 - [A change after the cursor of a long history gave no 409](bugs/long-history-change-gives-no-409.md)
 - [A lookup of long lists exceeded `max_memory`](bugs/long-lists-exceed-max-memory.md)
@@ -281,6 +300,7 @@ writes this page.
 - [The machine's identity was sent to an endpoint outside the cloud](bugs/machine-identity-sent-to-other-endpoint.md)
 - [One unusual manifest entry blocked indexing](bugs/manifest-entry-blocks-indexing.md)
 - [Many deletes exceeded the RPC and memory limits](bugs/many-deletes-block-indexing.md)
+- [Many indexes delayed a start, and kept an added table from being served](bugs/many-indexes-delay-a-start.md)
 - [`get` and `mcp` altered a map with a reserved key](bugs/map-with-reserved-json-key.md)
 - [`lakeseek mcp` did not answer malformed requests](bugs/mcp-ignores-malformed-requests.md)
 - [Followers did not restore a corrupt member list](bugs/member-list-not-restored.md)
@@ -298,6 +318,7 @@ writes this page.
 - [Nodes of 0.2.0 and later releases refuse each other's cursors](bugs/mixed-releases-refuse-cursors.md)
 - [A new index served the rows for which another one held](bugs/new-index-bypasses-hold.md)
 - [Clients failed with 403 while a new index was rolled out](bugs/new-index-gets-403.md)
+- [A node with thousands of new shards never merged or purged](bugs/new-shards-never-merge.md)
 - [A node without the index store delayed purges](bugs/node-without-store-delays-purges.md)
 - [Peers and commands crossed clusters](bugs/nothing-names-a-cluster.md)
 - [An old disk makes every node refuse after a loss of the index store (open)](bugs/old-disk-refuses-lookups.md)
@@ -307,18 +328,22 @@ writes this page.
 - [One denied indexer made all nodes refuse lookups](bugs/one-indexer-marks-files-unreadable.md)
 - [One node with corrupt reads discarded intact values](bugs/one-node-discards-intact-values.md)
 - [Plain `optimize` moved files out of an upsert writer's spec](bugs/optimize-breaks-upsert-writer.md)
+- [`optimize` never commits on a large table whose inputs get deletes](bugs/optimize-never-commits-beside-deletes.md)
 - [`optimize` put old rows in place of a file that was added again](bugs/optimize-replaces-readded-file.md)
 - [A removed file returned under another spelling of its path](bugs/other-spelling-of-removed-file.md)
 - [An outdated source counted as current](bugs/outdated-source-counts-as-current.md)
 - [An overwrite was served once the file's commit had expired](bugs/overwrite-after-expired-commit.md)
 - [An overwritten file was served although the node's inputs showed the change](bugs/overwrite-before-first-read.md)
+- [An overwrite by PyIceberg or Daft restored an erased key](bugs/overwrite-of-several-snapshots.md)
 - [The refusal of an overwritten file was lost](bugs/overwrite-refusal-lost.md)
+- [Whether an overwritten file was refused depended on the index that read it](bugs/overwrite-verdict-belongs-to-bytes.md)
 - [An overwritten data file was indexed again](bugs/overwritten-file-is-indexed-again.md)
 - [Paced scans outlasted the table's retention](bugs/paced-scans-outlast-retention.md)
 - [Huge pages of deletes and lists exceeded `max_memory`](bugs/pages-of-deletes-exceed-max-memory.md)
 - [An identity partition replaces a stored column, and `optimize` makes that permanent](bugs/partition-replaces-stored-column.md)
 - [A changed partition type blocked indexing or restored rows](bugs/partition-type-change.md)
 - [A partitioned node served a restored backup](bugs/partitioned-node-serves-backup.md)
+- [One partly broken node blocked all commits](bugs/partly-broken-leader-keeps-its-term.md)
 - [A partly overwritten data file was served behind an unreadable delete](bugs/partly-overwritten-file-is-served.md)
 - [A partly written configuration file turned authentication off](bugs/partly-written-file-grants-access.md)
 - [Errors showed paths, partition values and passwords](bugs/paths-and-passwords-in-errors.md)
@@ -336,6 +361,7 @@ writes this page.
 - [Rate limits differed from the manual](bugs/rate-limits-differ-from-manual.md)
 - [A file that was added again returned its deleted rows](bugs/readded-files.md)
 - [A schema change made the served index drop columns that still existed](bugs/rebuild-drops-live-columns.md)
+- [A rebuilt ledger held every commit for an hour](bugs/rebuilt-ledger-holds-every-commit.md)
 - [A job deleted the files of a registered copy or a catalog branch](bugs/recovery-deletes-files-of-copies.md)
 - [SIGHUP rejected a valid change of the key or order column](bugs/reload-rejects-column-change.md)
 - [A relocated table hid a dropped delete, and was refused until its next commit](bugs/relocated-snapshot.md)
@@ -353,6 +379,7 @@ writes this page.
 - [A repeated `write` appended its rows twice](bugs/repeated-write-appends-twice.md)
 - [A replaced SQLite catalog was not noticed](bugs/replaced-sqlite-file.md)
 - [Replicas declined probes after the loss of the head](bugs/replicas-decline-after-head-loss.md)
+- [Every replica repeated a slow merge](bugs/replicas-repeat-slow-merges.md)
 - [A REST reply with other field ids read null values](bugs/rest-reply-renumbers-fields.md)
 - [A restarted node ended cursors after a compaction](bugs/restarted-node-ends-cursor.md)
 - [Frequent restarts postponed the deletion of purged values](bugs/restarts-postpone-value-deletion.md)
@@ -361,9 +388,11 @@ writes this page.
 - [A restore lowers `version` with correct clocks (open)](bugs/restore-lowers-version.md)
 - [A resumed node does not replace a lost manifest (open)](bugs/resumed-node-refuses-lost-manifest.md)
 - [Retries multiplied the throttled reads of the head](bugs/retried-head-reads.md)
+- [`Retry-After` turned half a second of 503 into 30 s of refusals](bugs/retry-after-outlasts-store-fault.md)
 - [An index that returned during a hold made nodes unready](bugs/returning-index-fails-readiness.md)
 - [A returning index served its old version after one failed read](bugs/returning-index-passes-after-error.md)
 - [Starting nodes refuse a current index after a restore (open)](bugs/returning-index-refused-after-restore.md)
+- [An overwrite that changed a column's type held the index](bugs/retyping-overwrite-holds.md)
 - [A revocation was rejected with the rest of the file](bugs/revocation-shares-the-reload.md)
 - [`--rewrite-all` succeeded and left deleted values in live files](bugs/rewrite-all-leaves-deleted-values.md)
 - [A rewrite that ignored a delete brought erased rows back](bugs/rewrite-copied-deleted-rows.md)
@@ -373,21 +402,27 @@ writes this page.
 - [A rewrite lost row ids after an upgrade to version 3](bugs/rewrite-loses-row-lineage.md)
 - [A rewrite made the hold for a dropped delete last (open)](bugs/rewrite-makes-hold-last.md)
 - [`optimize` nulled a column that was restored during its rewrite](bugs/rewrite-uses-outdated-schema.md)
+- [`verify --forget-node` accepts a running node](bugs/running-node-is-forgotten.md)
 - [The topology listed a second joining node early](bugs/second-joining-node-listed-early.md)
 - [Commits to a second registration held the index at its next start](bugs/second-registration-holds-index.md)
+- [Segments took every descriptor](bugs/segments-exhaust-descriptors.md)
 - [The served deletes were lost with the index store](bugs/served-deletes-lost-with-store.md)
 - [A large `min_shard_count` exceeded `max_memory`](bugs/shard-count-exceeds-max-memory.md)
 - [A backup with newer shard manifests refused lookups until the next commit](bugs/shards-newer-than-head.md)
+- [An outage of 4 to 9 s held all nodes until the catalog or an operator ended the hold](bugs/short-outage-holds-all-nodes.md)
+- [One caller's short timeouts ejected a healthy node](bugs/short-timeouts-eject-healthy-node.md)
 - [Metrics, `/ready`, `check` and SIGHUP reported success for a node that refuses](bugs/signals-miss-a-refusing-node.md)
 - [Silent connections to the store stalled indexing for minutes](bugs/silent-store-connections.md)
 - [A build's purge depended on the time of its batches (partly open)](bugs/slow-batch-delays-build-purge.md)
 - [With a slow store, a running peer ended no start hold](bugs/slow-store-prevents-peer-confirmation.md)
 - [Small answers were refused](bugs/small-answers-refused.md)
+- [A batch of hundreds of reads took the connections of single lookups](bugs/small-batches-delay-lookups.md)
 - [A small answer of lists was refused](bugs/small-list-answer-refused.md)
 - [A Spark stream skipped about every eighth `write`](bugs/spark-stream-skips-appends.md)
 - [An intact data file with few live rows stayed refused after an unreadable delete (partly open)](bugs/sparse-row-group-stays-refused.md)
 - [A staged delete held the index of a tag or branch](bugs/staged-delete-holds-index-of-ref.md)
 - [A user's `report#1` in a local index store was deleted](bugs/staged-file-cleanup-deletes-user-files.md)
+- [Handshakes with a stalled store took every descriptor](bugs/stalled-handshakes-exhaust-descriptors.md)
 - [After an accepted rollback, a node could not start without an indexer](bugs/start-after-accepted-rollback.md)
 - [A starting node was reported as an incompatible release](bugs/starting-peer-seems-incompatible.md)
 - [Row group statistics hid NaN from other engines](bugs/statistics-hide-nan.md)
@@ -429,6 +464,7 @@ writes this page.
 - [The bounds of a file that was never opened excluded its keys](bugs/unopened-mistyped-file.md)
 - [One unreadable delete file blocked indexing, or refused unrelated keys](bugs/unreadable-delete-affects-too-much.md)
 - [An unreadable delete file made the merge of other ones cause a hold](bugs/unreadable-delete-fails-other-merges.md)
+- [An unreadable delete held a replacement that had none of the old rows](bugs/unreadable-delete-holds-replacement.md)
 - [The values of an unreadable delete file stayed](bugs/unreadable-delete-misses-purge.md)
 - [An unreadable delete was not purged without an indexer, or in files of 0.2.0](bugs/unreadable-delete-needs-indexer.md)
 - [One failed read let a faulty rewrite pass for good](bugs/unreadable-file-passed-copy.md)
@@ -440,6 +476,7 @@ writes this page.
 - [The bounds of an unreadable file gave partial answers](bugs/unverified-bounds.md)
 - [A merge-on-read update of restored rows ended their hold](bugs/update-ends-hold.md)
 - [An identity partition on a `uuid` failed with an Avro error](bugs/uuid-partition-fails-late.md)
+- [VACUUM, a log cleanup or a lost file held the index](bugs/vacuum-holds-index.md)
 - [Valid maps, annotations, delete files and members were refused](bugs/valid-layouts-are-refused.md)
 - [A `variant` with an infinite date got 422](bugs/variant-with-infinite-date.md)
 - [Vended credentials expired after a reload, and missed new directories](bugs/vended-credentials-not-renewed.md)
@@ -451,6 +488,7 @@ writes this page.
 - [`verify --key` said `erased` after the key column was replaced](bugs/verify-misses-replaced-key-column.md)
 - [`verify --key` said `erased` after the key column's type changed](bugs/verify-misses-retyped-key-column.md)
 - [`verify` omitted a stopped node after a loss of the index store](bugs/verify-misses-stopped-node.md)
+- [`verify --key` gives no result on a large, live table](bugs/verify-never-ends-on-a-large-live-table.md)
 - [`verify --key` required the key column in every equality delete](bugs/verify-requires-key-in-deletes.md)
 - [`verify` did not search the records of killed jobs](bugs/verify-skips-job-records.md)
 - [`verify` said `erased` while a manifest held the key](bugs/verify-skips-metadata.md)
@@ -460,6 +498,7 @@ writes this page.
 - [`write` and `optimize` failed after an upgrade from version 1 to 3](bugs/version-1-snapshot-fails-writers.md)
 - [Version numbers repeated after a restore](bugs/versions-repeat-after-restore.md)
 - [A rejected snapshot was published once its voter paused](bugs/vote-forgets-rejection.md)
+- [One waiting lookup turned off a node's load shedding](bugs/waiting-lookup-disables-shedding.md)
 - [A waiting lookup returned rows from after its token's revocation](bugs/waiting-lookup-outlives-its-token.md)
 - [Deletes wait for the rebuild after a key is widened (open)](bugs/widened-key-delays-deletes.md)
 - [`write` appended a file twice under two names](bugs/write-appends-file-twice.md)
@@ -481,3 +520,4 @@ writes this page.
 - [`write` shifted the dates of Spark's legacy calendar](bugs/write-shifts-legacy-dates.md)
 - [`write` omitted some inputs of a directory](bugs/write-skips-inputs.md)
 - [Upgraded nodes served the wrong entries of earlier releases](bugs/wrong-entries-after-upgrade.md)
+- [A zone's freeze started a burst of handshakes, and nodes refused lookups](bugs/zone-freeze-starts-handshake-burst.md)
