@@ -10,6 +10,7 @@ A gap in the promises counts as an assumption, and not as a bug, only if two his
 | A data file has its committed bytes when an index first reads it, or when a repair follows the loss of the file tracker | File B is committed | File A is committed, and then overwritten or damaged to give B, of equal size. B is within A's bounds or has A's time, and no other index has read A. Iceberg records no checksum | B's rows are served. A later change causes refusals |
 | With [`trust_recorded_bounds`](../../docs/using/iceberg.md#unreadable-files), a file that cannot be read has no value outside its recorded bounds | A lost file has keys and bounds 1 to 5 | It has keys 1 to 9, and bounds 1 to 5 | Key 9 is answered without that file |
 | A removed row does not return in a new file, except by a [rewrite that is noticed](copied-rows.md) | A writer inserts a row that equals a removed one | A writer copies a removed file to a new path, and adds that | The rows are served, as new ones |
+| A Delta Lake file or vector that is vacuumed before its check has true counts and times in the log, and each vector contains its predecessor | A delete adds positions to a vector, and a compaction and `VACUUM` follow between two polls | The commit drops one position and adds two others, and the compaction copies the restored row | That row returns; see [missing files](missing-files.md) |
 | The summary of a commit that expired unseen hides no file of which no manifest remains | Two appends expire before a poll | The first also adds a removed file again, and the second rewrites it. Both summaries state one added file and no removal | Removed rows return |
 | A new table imports no file that its predecessor committed after the last check, in its first commit or if the file is newer than the table | A writer creates a file for the new table | The old table rewrote served rows to that file just before it was replaced | Rows that the new table lacks can return |
 
