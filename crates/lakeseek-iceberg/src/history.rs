@@ -13,7 +13,7 @@ use lakeseek_source::{Snapshot, TableError, TableState};
 use lakeseek_storage::{Storage, StorageError};
 
 use crate::catalog::{CatalogError, LoadedTable, read_metadata_file};
-use crate::manifest::{ListHeader, parse_list_header};
+use crate::manifest::{ListEvidence, ListHeader, parse_list_header};
 use crate::metadata::MAIN_BRANCH;
 use crate::parse_table_state;
 
@@ -148,9 +148,12 @@ impl<'a> HistorySearch<'a> {
 
     fn add_snapshot(&mut self, snapshot: &Snapshot, metadata_path: &str) {
         let id = snapshot.snapshot_id;
-        let parent = snapshot
-            .parent_snapshot_id
-            .map_or(Parent::Unknown, Parent::Id);
+        let evidence = ListEvidence::find(snapshot);
+        let parent = evidence.map_or(Parent::Unknown, |it| it.stated_parent);
+        if evidence.is_some_and(|it| it.is_in_first_file) {
+            let number = &mut self.history.creation_sequence_number;
+            *number = snapshot.sequence_number.max(*number);
+        }
         if let Some(known) = self.history.snapshots.get_mut(&id) {
             known.metadata_path = metadata_path.into();
             return set_parent(&mut self.history, id, parent);

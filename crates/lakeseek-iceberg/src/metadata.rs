@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lakeseek_source::schema::SchemaJson;
-use lakeseek_source::table::{ManifestSource, StatedCounts};
+use lakeseek_source::table::{ManifestSource, Parent, StatedCounts};
 use lakeseek_source::{
     PartitionField, Snapshot, SnapshotPosition, TableError, TableSchema, TableState,
 };
@@ -27,6 +27,8 @@ const LOCATION_PROPERTIES: [&str; 4] = [
 ];
 /// How many earlier metadata files are searched for the expired parent of a snapshot.
 const MAX_SEARCHED_FILE_COUNT: usize = 8;
+/// Writers use this id for "no snapshot".
+const ABSENT_SNAPSHOT_ID: i64 = -1;
 const DEFAULT_SNAPSHOT_RETENTION_MS: u64 = 5 * 24 * 60 * 60 * 1000;
 
 #[derive(Deserialize)]
@@ -140,7 +142,7 @@ pub fn parse_table_state(
         .and_then(|references| references.get(name));
     let snapshot_id = match reference {
         Some(reference) => Some(reference.snapshot_id),
-        None if name == MAIN_BRANCH => metadata.current_snapshot_id.filter(|id| *id != -1),
+        None if name == MAIN_BRANCH => metadata.get_current_id(),
         None => {
             return Err(TableError::UnknownReference {
                 path: path.into(),
@@ -172,7 +174,7 @@ pub fn parse_table_state(
     let retention_ms = reference
         .and_then(|reference| reference.max_snapshot_age_ms)
         .or_else(|| parse_number(&metadata.properties["history.expire.max-snapshot-age-ms"]));
-    let mut snapshots_by_id = metadata.convert_snapshots();
+    let mut snapshots_by_id = metadata.convert_snapshots(path);
     let history = Vec::from_iter(history.iter().map(|json| {
         let id = json.snapshot_id;
         let build_error =
@@ -239,7 +241,7 @@ pub fn parse_table_state(
             })
             .collect(),
         last_sequence_number: metadata.last_sequence_number,
-        previous_metadata_locations: metadata.list_previous_locations(),
+        previous_metadata_locations: metadata.list_previous_locations(path),
         snapshot_retention: Duration::from_millis(
             retention_ms.unwrap_or(DEFAULT_SNAPSHOT_RETENTION_MS),
         ),
@@ -253,12 +255,27 @@ pub fn parse_table_state(
 
 /// Returns the snapshots of all refs by id, without requiring a valid schema or ref.
 pub fn parse_snapshots(path: &str, json: &[u8]) -> Result<HashMap<i64, Snapshot>, TableError> {
-    Ok(MetadataJson::parse(path, json)?.convert_snapshots())
+    Ok(MetadataJson::parse(path, json)?.convert_snapshots(path))
+}
+
+pub(crate) fn get_file_name(location: &str) -> &str {
+    location.rsplit('/').next().unwrap_or(location)
+}
+
+pub(crate) fn convert_parent_id(parent_id: i64) -> Parent {
+    match parent_id {
+        ABSENT_SNAPSHOT_ID => Parent::Root,
+        id => Parent::Id(id),
+    }
 }
 
 impl MetadataJson {
+    fn get_current_id(&self) -> Option<i64> {
+        (self.current_snapshot_id).filter(|id| *id != ABSENT_SNAPSHOT_ID)
+    }
+
     /// Omits the snapshots that name no manifests.
-    fn convert_snapshots(&self) -> HashMap<i64, Snapshot> {
+    fn convert_snapshots(&self, path: &str) -> HashMap<i64, Snapshot> {
         let snapshots = self.snapshots.iter().flatten();
         let snapshots =
             snapshots.filter_map(|json| Some((json, Arc::new(json.to_list_summary()?))));
@@ -268,10 +285,10 @@ impl MetadataJson {
             by_id.insert(Some(json.snapshot_id), summary);
             by_parent_id.insert(json.parent_snapshot_id, summary);
         }
-        let entries = self.metadata_log.iter().flatten().rev();
-        let earlier_paths: Arc<[_]> = (entries.take(MAX_SEARCHED_FILE_COUNT))
-            .map(|entry| entry.metadata_file.clone())
-            .collect();
+        let previous_paths = self.list_previous_locations(path).into_iter().rev();
+        let earlier_paths: Arc<[_]> = previous_paths.take(MAX_SEARCHED_FILE_COUNT).collect();
+        let is_first_file = earlier_paths.is_empty()
+            && self.metadata_log.as_ref().map(Vec::len) == Some(snapshots.len());
         HashMap::from_iter(snapshots.iter().map(|(json, summary)| {
             let evidence = ListEvidence {
                 format_version: self.format_version,
@@ -279,6 +296,8 @@ impl MetadataJson {
                 parent: by_id.get(&json.parent_snapshot_id).copied().cloned(),
                 child: by_parent_id.get(&Some(json.snapshot_id)).copied().cloned(),
                 earlier_paths: earlier_paths.clone(),
+                stated_parent: (json.parent_snapshot_id).map_or(Parent::Unknown, convert_parent_id),
+                is_in_first_file: is_first_file,
             };
             (json.snapshot_id, json.to_snapshot(evidence))
         }))
@@ -296,8 +315,10 @@ impl MetadataJson {
         }
     }
 
-    fn list_previous_locations(&self) -> Vec<String> {
+    /// ClickHouse logs the file at `path` itself, without a scheme, for each snapshot that it adds.
+    fn list_previous_locations(&self, path: &str) -> Vec<String> {
         let entries = self.metadata_log.iter().flatten();
+        let entries = entries.filter(|it| get_file_name(&it.metadata_file) != get_file_name(path));
         entries.map(|entry| entry.metadata_file.clone()).collect()
     }
 
@@ -360,7 +381,7 @@ impl MetadataJson {
     }
 
     fn collect_references(&self) -> BTreeMap<String, i64> {
-        let main_id = self.current_snapshot_id.filter(|id| *id != -1);
+        let main_id = self.get_current_id();
         let references = self
             .refs
             .iter()
@@ -408,7 +429,7 @@ impl SnapshotJson {
         let summary = self.summary.as_ref().unwrap_or(&default);
         Snapshot {
             snapshot_id: self.snapshot_id,
-            parent_snapshot_id: self.parent_snapshot_id,
+            parent_snapshot_id: (self.parent_snapshot_id).filter(|id| *id != ABSENT_SNAPSHOT_ID),
             sequence_number: self.sequence_number.unwrap_or(0),
             timestamp_ms: self.timestamp_ms,
             total_size_bytes: parse_number(&summary.total_files_size),

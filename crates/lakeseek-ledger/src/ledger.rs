@@ -140,6 +140,8 @@ pub struct Ledger {
     pub(crate) retired_table_ids: BTreeSet<String>,
     /// Not stored. `None` until `load_creation_watermark` has looked for one.
     pub(crate) creation_watermark_ms: Option<Option<i64>>,
+    /// Not stored. `creation_watermark_ms` applies once the cursor has reached this number.
+    pub(crate) creation_sequence_number: i64,
     /// Not stored. A list that is known to have the groups of the cursor, or of an earlier one.
     pub(crate) cursor_list_path: Option<String>,
     /// Not stored. `None` outside a replay.

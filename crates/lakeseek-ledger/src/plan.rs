@@ -21,6 +21,8 @@ pub(crate) enum Base {
     Unchecked,
     /// The target of a rollback.
     Snapshot(i64),
+    /// A state that the metadata does not name. Its files are derived from the commit's own groups.
+    Derived,
 }
 
 pub(crate) struct PlannedCommit {
@@ -87,6 +89,7 @@ pub(crate) fn plan_commits(
         max_timestamp_ms: header.max_timestamp_ms,
         commits: Vec::new(),
         has_rollback: false,
+        is_rolled_back: false,
         needs_evidence: false,
     };
     let start = find_log_start(header, history);
@@ -106,6 +109,10 @@ pub(crate) fn plan_commits(
             has_detached_commits = !ids.is_empty();
             states.extend(ids.into_iter().map(|id| (id, None)));
         }
+    }
+    if history.ref_states.is_empty() {
+        let ids = list_unlinked_commits(header, head, history);
+        states.extend(ids.into_iter().map(|id| (id, None)));
     }
     states.extend(entries.iter().map(|it| (it.snapshot_id, Some(*it))));
     let head_id = head.snapshot.map(|snapshot| snapshot.snapshot_id);
@@ -193,15 +200,34 @@ fn list_detached_commits(header: &Header, head: &Head, history: &History) -> Vec
     Vec::from_iter(commits.iter().map(|commit| commit.position.snapshot_id))
 }
 
-/// Returns whether `snapshots` have every sequence number of the table above `start`.
+/// Lists the commits without a parent id, oldest first, between the cursor and the known ancestors of
+/// the head. In a table without a log, such as Paimon's, each may have been a state of the ref.
+fn list_unlinked_commits(header: &Header, head: &Head, history: &History) -> Vec<i64> {
+    let tip = head.snapshot.iter();
+    let oldest = tip
+        .flat_map(|it| history.iter_ancestors(it.snapshot_id))
+        .last();
+    let Some(oldest) = oldest.filter(|it| !matches!(it.parent, Parent::Id(_))) else {
+        return Vec::new();
+    };
+    let cursor_number = header.cursor.snapshot.map_or(0, |it| it.sequence_number);
+    let numbers = cursor_number + 1..oldest.position.sequence_number;
+    let unlinked = (history.snapshots.values()).filter(|it| !matches!(it.parent, Parent::Id(_)));
+    let mut positions = Vec::from_iter(unlinked.map(|it| it.position));
+    positions.retain(|it| numbers.contains(&it.sequence_number));
+    positions.sort_by_key(|it| (it.sequence_number, it.snapshot_id));
+    Vec::from_iter(positions.iter().map(|it| it.snapshot_id))
+}
+
+/// Returns whether `snapshots` have every sequence number in `start + 1..=end`.
 fn has_all_numbers<'a>(
-    head: &Head,
     start: i64,
+    end: i64,
     snapshots: impl Iterator<Item = &'a SnapshotInfo>,
 ) -> bool {
     let numbers = snapshots.map(|snapshot| snapshot.position.sequence_number);
     let numbers = HashSet::<_>::from_iter(numbers.filter(|number| *number > start));
-    (start + 1..=head.last_sequence_number).all(|number| numbers.contains(&number))
+    (start + 1..=end).all(|number| numbers.contains(&number))
 }
 
 /// Returns the index of the first entry that the ledger has not replayed, unless expiry may have
@@ -227,6 +253,8 @@ struct Planner<'a> {
     commits: Vec<PlannedCommit>,
     /// Whether a state was not a descendant of the one before it.
     has_rollback: bool,
+    /// Whether the last planned state precedes `last`.
+    is_rolled_back: bool,
     needs_evidence: bool,
 }
 
@@ -260,7 +288,16 @@ impl Planner<'_> {
             Parent::Id(_) | Parent::Unknown => None,
         };
         let mut base = find_base(&chain);
-        self.needs_evidence |= base.is_none() && !chain.is_empty();
+        if let (None, Some(first)) = (base, chain.last()) {
+            let is_derivable = !self.skips_gaps && self.has_no_gap_before(first);
+            base = is_derivable.then_some(Base::Derived);
+            // No expiry can have cleared the id of `last`, so other files need not be searched for it.
+            let has_no_parent_ids = first.parent == Parent::Unknown
+                && first.position.sequence_number == last_number + 1
+                && last_id
+                    .is_some_and(|id| history.snapshots.get(&id).is_some_and(|it| !it.is_expired));
+            self.needs_evidence |= !(is_derivable && has_no_parent_ids);
+        }
         if base != Some(Base::Previous) && last_id.is_some() {
             self.has_rollback |= log_entry.is_some() || !is_last(snapshot_id);
             if last_number == 0 {
@@ -284,14 +321,33 @@ impl Planner<'_> {
                 log_entry: log_entry.filter(|entry| entry.snapshot_id == position.snapshot_id),
             });
         }
+        self.is_rolled_back = self.last.is_some_and(|it| it.snapshot_id != snapshot_id);
         true
+    }
+
+    /// Returns whether the ref can have had no unplanned commit between `last` and `commit`, whose
+    /// parent `history` lacks.
+    fn has_no_gap_before(&self, commit: &SnapshotInfo) -> bool {
+        let last_number = self.last.map_or(0, |last| last.sequence_number);
+        let number = commit.position.sequence_number;
+        // A writer may omit the records of removals, and a parent id that is not `last` suggests a fork.
+        let is_append = (commit.stated_counts).is_some_and(|it| it.removed_file_count == 0);
+        // The log shows which of the commits in between were on the ref.
+        let has_log = !self.history.log.is_empty();
+        number > last_number
+            && !self.is_rolled_back
+            && (commit.parent == Parent::Unknown || is_append)
+            && (number == last_number + 1
+                || has_log
+                    && has_all_numbers(last_number, number - 1, self.history.snapshots.values()))
     }
 
     /// Returns whether the plan has every commit since the cursor, on any ref.
     fn has_every_commit(&self, header: &Header, head: &Head) -> bool {
         let cursor_number = header.cursor.snapshot.map_or(0, |it| it.sequence_number);
         let planned = self.commits.iter().map(|it| &it.snapshot);
-        head.last_sequence_number > 0 && has_all_numbers(head, cursor_number, planned)
+        head.last_sequence_number > 0
+            && has_all_numbers(cursor_number, head.last_sequence_number, planned)
     }
 
     /// Returns whether the ref can have had no unplanned state since the cursor.
@@ -311,6 +367,6 @@ impl Planner<'_> {
         };
         has_log_start
             && (history.complete_after <= start
-                || has_all_numbers(head, start, history.snapshots.values()))
+                || has_all_numbers(start, head.last_sequence_number, history.snapshots.values()))
     }
 }

@@ -5,7 +5,7 @@ use lakeseek_source::TableError;
 use crate::Ledger;
 use crate::creation::list_ancestor_paths;
 use crate::files::FileUpdate;
-use crate::history::{Parent, TableHistory, catch_unreadable};
+use crate::history::{History, Parent, TableHistory, catch_unreadable};
 use crate::known_paths::REMOVAL_RECORD_MARKER;
 use crate::plan::load_history_since;
 
@@ -37,7 +37,7 @@ impl Ledger {
 
     /// The last commits of a replaced table may never have been checked, so any file that is older
     /// than its successor may be one of theirs. This finds the watermark that covers them. It applies
-    /// once a state of the successor has passed, because the first commit can precede its creation.
+    /// once the first state of the successor has passed, whose files can precede its creation.
     pub(crate) async fn load_creation_watermark(
         &mut self,
         table: &dyn TableHistory,
@@ -67,6 +67,18 @@ impl Ledger {
                 times_ms.extend(catch_unreadable(time_ms)?);
             }
         }
+        // ClickHouse's `OPTIMIZE` creates a table with several commits, which keep their timestamps.
+        let may_precede_creation = |history: &History| {
+            let mut commits = history.snapshots.values().map(|it| it.position);
+            commits
+                .any(|it| it.sequence_number == 2 && Some(&it.timestamp_ms) < times_ms.iter().min())
+        };
+        let is_sufficient = |history: &History| !history.has_earlier_files;
+        self.creation_sequence_number = match !has_commit && may_precede_creation(&history) {
+            true => table.load_history(&is_sufficient).await?,
+            false => history,
+        }
+        .creation_sequence_number;
         // A store's times can be whole seconds, so the successor's first files can have that time.
         self.creation_watermark_ms = Some(times_ms.into_iter().min().map(|time_ms| time_ms - 1));
         if has_commit {
@@ -76,6 +88,10 @@ impl Ledger {
     }
 
     pub(crate) fn apply_creation_watermark(&mut self) {
+        let cursor = self.header.cursor.snapshot;
+        if cursor.is_some_and(|it| it.sequence_number < self.creation_sequence_number) {
+            return;
+        }
         let watermark_ms = self.creation_watermark_ms.flatten();
         self.update_header(|header| header.watermark_ms = header.watermark_ms.max(watermark_ms));
     }

@@ -400,7 +400,7 @@ impl Ledger {
         let commit = Commit {
             snapshot: last.snapshot.position,
             change,
-            base_change: self.load_base_change(table, commits).await?,
+            base_change: self.load_base_change(table, commits, &parent_files).await?,
             gap: Vec::new(),
         };
         let deferred = check(self, &commit).map_err(Failure::Hold)?;
@@ -452,12 +452,18 @@ impl Ledger {
         appended.map_or(Ok(()), |(evidence, _)| check_evidence(evidence))
     }
 
-    /// Compares the cursor with the target of the last rollback among `commits`.
+    /// Compares the cursor with the target of the last rollback among `commits`, or with the
+    /// `parent_files` of the last commit if its parent is unknown.
     async fn load_base_change(
         &self,
         table: &dyn TableHistory,
         commits: &[PlannedCommit],
+        parent_files: &ParentFiles<'_>,
     ) -> Result<Option<FileChange>, Failure> {
+        if commits.last().is_some_and(|it| it.base == Base::Derived) {
+            let change = FileChange::load_with_evidence(self, table, parent_files).await?;
+            return Ok(Some(change));
+        }
         let fork = commits.iter().rfind(|commit| commit.base != Base::Previous);
         let Some((Base::Snapshot(base_id), first)) = fork.map(|it| (it.base, &it.snapshot)) else {
             return Ok(None);

@@ -13,6 +13,7 @@ use lakeseek_storage::{ObjectInfo, Storage};
 
 use super::{build_removal_filter, list_snapshot_ids};
 use crate::catalog::{CatalogError, parse_metadata_version, read_metadata_file};
+use crate::metadata::get_file_name;
 use crate::parse_table_state;
 
 /// How far beyond the current file's number the first listing goes.
@@ -22,10 +23,6 @@ const READ_CONCURRENCY: usize = 8;
 /// An index needs this long to publish a commit. So a file that was replaced sooner lost a race.
 const MIN_REPLACEMENT_DELAY_MS: i64 = 2000;
 const CLEANUP_PROPERTY: &str = "write.metadata.delete-after-commit.enabled";
-
-fn get_file_name(location: &str) -> &str {
-    location.rsplit('/').next().unwrap_or(location)
-}
 
 /// See [`TableSource::find_lost_commit`].
 pub(crate) async fn find_lost_commit(

@@ -12,6 +12,7 @@ use lakeseek_storage::Storage;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::reconciliation::reconcile_list;
+use crate::metadata::convert_parent_id;
 
 /// Returns the manifests of `snapshot` and the bytes of its list, which are empty if it has none.
 /// Readers and writers get every list here, so that none uses a truncated one.
@@ -79,7 +80,7 @@ pub(crate) fn parse_list_header(bytes: &[u8]) -> Option<ListHeader> {
     Some(ListHeader {
         snapshot_id: parse_number("snapshot-id"),
         parent: match file.get_header("parent-snapshot-id") {
-            Some(text) => text.parse().map_or(Parent::Root, Parent::Id),
+            Some(text) => text.parse().map_or(Parent::Root, convert_parent_id),
             None => Parent::Unknown,
         },
         sequence_number: parse_number("sequence-number"),

@@ -45,6 +45,15 @@ pub(crate) struct ListEvidence {
     pub child: Option<Arc<ListSummary>>,
     /// The latest earlier metadata files, newest first. They can list an expired parent.
     pub earlier_paths: Arc<[String]>,
+    pub stated_parent: Parent,
+    /// Whether the log of the metadata file shows that this file has added all of its snapshots.
+    pub is_in_first_file: bool,
+}
+
+impl ListEvidence {
+    pub fn find(snapshot: &Snapshot) -> Option<&Self> {
+        snapshot.format_data.as_ref()?.downcast_ref()
+    }
 }
 
 /// The entries of some manifests, for data files and for delete files.
@@ -96,8 +105,7 @@ pub(super) async fn reconcile_list(
     manifests: &[ManifestFile],
     bytes: &[u8],
 ) -> Result<(), TableError> {
-    let format_data = snapshot.format_data.as_ref();
-    let Some(evidence) = format_data.and_then(|it| it.downcast_ref::<ListEvidence>()) else {
+    let Some(evidence) = ListEvidence::find(snapshot) else {
         return Ok(());
     };
     let (summary, manifests) = (&*evidence.summary, Vec::from_iter(manifests));
@@ -259,18 +267,15 @@ async fn load_parent(
     bytes: &[u8],
 ) -> Result<Option<(Option<Arc<ListSummary>>, Vec<ManifestFile>)>, TableError> {
     // PyIceberg clears the id of an expired parent, but the header of the list keeps it.
-    let parent = (snapshot.parent_snapshot_id.map(Parent::Id))
-        .or_else(|| Some(parse_list_header(bytes)?.parent));
-    let is_root = match parent.unwrap_or(Parent::Unknown) {
-        Parent::Root => true,
-        Parent::Id(id) => id == -1,
-        Parent::Unknown => snapshot.sequence_number == 1,
+    let parent = match evidence.stated_parent {
+        Parent::Unknown => parse_list_header(bytes).map_or(Parent::Unknown, |it| it.parent),
+        parent => parent,
     };
-    if is_root {
+    if parent == Parent::Root || parent == Parent::Unknown && snapshot.sequence_number == 1 {
         return Ok(Some((None, Vec::new())));
     }
     let mut summary = evidence.parent.clone();
-    if let (None, Some(Parent::Id(parent_id))) = (&summary, parent) {
+    if let (None, Parent::Id(parent_id)) = (&summary, parent) {
         summary = find_expired_summary(storage, &evidence.earlier_paths, parent_id).await?;
     }
     let Some(summary) = summary else {

@@ -30,6 +30,9 @@ pub struct History {
     pub unreferenced_ids: HashSet<i64>,
     /// `snapshots` has every committed snapshot with a higher sequence number.
     pub complete_after: i64,
+    /// The commits up to this sequence number are known to have been published together, when the
+    /// table was created.
+    pub creation_sequence_number: i64,
     /// Whether `log` starts with the first state of the ref.
     pub has_first_log_entry: bool,
     /// The number of earlier states of the table's metadata that were read.
