@@ -21,6 +21,7 @@ pub struct StateHistory {
     files: TableFiles,
     state: Arc<TableState>,
     source: Option<Arc<dyn TableSource>>,
+    omits_detached_commits: bool,
     /// The snapshots that `load_history` has found, by id.
     snapshots: Mutex<HashMap<i64, Snapshot>>,
 }
@@ -36,6 +37,7 @@ impl StateHistory {
             },
             state,
             source: None,
+            omits_detached_commits: false,
             snapshots: Mutex::default(),
         }
     }
@@ -44,6 +46,12 @@ impl StateHistory {
     /// caller that stores holds must pass it.
     pub fn with_source(self, source: Option<Arc<dyn TableSource>>) -> Self {
         Self { source, ..self }
+    }
+
+    /// For a ledger that is known to have passed every published snapshot. A commit that is on no ref
+    /// then needs no replay, unless a metadata file shows that it was on the ledger's ref.
+    pub fn omit_detached_commits(&mut self) {
+        self.omits_detached_commits = true;
     }
 
     fn find_snapshot(&self, snapshot_id: i64) -> Result<Snapshot, TableError> {
@@ -115,7 +123,10 @@ impl TableHistory for StateHistory {
     ) -> Result<History, TableError> {
         let (storage, state) = (&self.files.reader.storage, &self.state);
         let load = state.format.load_history(storage, state, is_sufficient);
-        let (history, snapshots) = load.await?;
+        let (mut history, snapshots) = load.await?;
+        if self.omits_detached_commits {
+            history.unreferenced_ids.clear();
+        }
         self.snapshots.lock().extend(snapshots);
         Ok(history)
     }

@@ -397,7 +397,7 @@ pub enum SourceMismatch {
     #[error(
         "the index in index_store was built for {recorded}, but this configuration has {own}. If \
          that is the same table at another address, and not a copy, run `lakeseek accept-source \
-         INDEX`. To replace the index, add --replace. If another deployment owns it, choose another \
+         INDEX --config FILE` with this configuration. To replace the index, add --replace. If another deployment owns it, choose another \
          name or index_store"
     )]
     UnknownAddress { recorded: String, own: String },

@@ -302,7 +302,11 @@ impl LedgerSession {
         let (state, started_at) = (&mut keeper.state, Instant::now());
         let mut replayed = Ok(true);
         if keeper.next_replay_at.is_none_or(|time| time <= started_at) {
-            replayed = self.ledger.replay_commits(state, table, vetoes).await;
+            let head = self.context.cluster.open_head(&self.index.config.name);
+            let replay = self
+                .ledger
+                .replay_commits(state, table, vetoes, !head.is_held());
+            replayed = replay.await;
             let delay = started_at.elapsed() * HOLD_REPLAY_DELAY_RATIO;
             let is_held = state.root.hold.is_some() && !matches!(replayed, Ok(false));
             keeper.next_replay_at = is_held.then(|| started_at + delay);

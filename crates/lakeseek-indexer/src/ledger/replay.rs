@@ -18,12 +18,14 @@ const REPLAY_SLICE_DURATION: Duration = Duration::from_secs(10);
 impl IndexLedger {
     /// Advances `state` through the commits of `table`, and sets its hold. `served` are positions
     /// that nodes served before `table` was loaded. Returns false if commits remain after
-    /// `REPLAY_SLICE_DURATION`, so that the caller can store the progress.
+    /// `REPLAY_SLICE_DURATION`, so that the caller can store the progress. `is_head_proven` is whether
+    /// the start check has ruled out a restore of the index's head.
     pub(super) async fn replay_commits(
         &self,
         state: &mut LedgerState,
         table: &Arc<TableState>,
         served: &[LedgerPosition],
+        is_head_proven: bool,
     ) -> Result<bool> {
         Box::pin(self.hold_for_lost_vetoes(state, table, served)).await?;
         let (Some(id), Some(ledger)) = (self.id, &mut state.ledger) else {
@@ -36,7 +38,10 @@ impl IndexLedger {
             root.detached_snapshot = Some(cursor);
         }
         if !root.has_permanent_hold() {
-            let history = self.open_history(table);
+            let (mut history, position) = (self.open_history(table), root.to_position(id));
+            if is_head_proven && !served.iter().any(|veto| position.is_behind(veto)) {
+                history.omit_detached_commits();
+            }
             // The slice starts after the search of the history, which each slice repeats.
             let started_at = OnceLock::new();
             let should_pause =
@@ -104,7 +109,7 @@ impl IndexLedger {
     ) -> Result<()> {
         let link = self.read_link().await?;
         self.attach_index(state, link.as_ref(), table).await?;
-        while !self.replay_commits(state, table, &[]).await? {}
+        while !self.replay_commits(state, table, &[], false).await? {}
         Ok(())
     }
 
