@@ -1,7 +1,5 @@
 """Known issues of catalogs and of moved tables. docs/known-issues.md describes each."""
 
-import re
-
 import pyarrow.parquet as pq
 import tomli_w
 from harness.archives import open_lake
@@ -9,34 +7,7 @@ from harness.gateways import FaultProxy
 from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import generate_history
 from harness.optimizer import is_commit
-from harness.processes import run_command, wait_until
-from harness.table_files import get_snapshot_id
-
-
-@mark_known_issue("the reload is rejected, and the logged command accepts the old name")
-def test_an_index_follows_a_renamed_table(local_lake, local_table, start_cluster):
-    cluster = start_cluster(local_lake.build_config(), node_count=0)
-    cluster.expect_error("accept-source")
-    node = cluster.add_node(environment={"LAKESEEK_WATCH_CONFIG": "true"})
-    cluster.wait_until_ready()
-    table = local_lake.catalog.rename_table("ravel.history", "ravel.plays")
-    table.delete("listener_id = 3")
-    cluster.write_config(local_lake.build_config(table="ravel.plays"))
-
-    def is_delete_served():
-        return node.get_index_status().get("snapshot_id") == str(get_snapshot_id(table))
-
-    def find_logged_command():
-        return re.search("`lakeseek (accept-source[^`]*)`", node.read_log())
-
-    wait_until(lambda: is_delete_served() or find_logged_command(), "the reload")
-    if command := find_logged_command():
-        values = {"INDEX": "history", "FILE": cluster.config_path}
-        arguments = [values.get(word, word) for word in command[1].split()]
-        result = run_command(*arguments, "--url", node.url, check=False)
-        with expect_known_issue():
-            assert result.returncode == 0, result.stderr
-    wait_until(is_delete_served, "the delete")
+from harness.processes import run_command
 
 
 @mark_known_issue("only requests that load the table have X-Iceberg-Access-Delegation")

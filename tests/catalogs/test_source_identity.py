@@ -1,5 +1,6 @@
 """Equal settings can name different catalogs, and different settings the same one."""
 
+import re
 import shutil
 import signal
 import sqlite3
@@ -174,6 +175,22 @@ def test_old_name_answers_after_a_rename_until_a_copy_takes_it(lake, history_tab
     table = lake.catalog.rename_table("ravel.plays", "ravel.history")
     first.wait_until_ready()
     assert_table_is_served([old_node], table)
+
+
+def test_an_index_follows_a_renamed_table(local_lake, local_table, start_cluster):
+    cluster = start_cluster(local_lake.build_config(), node_count=0)
+    cluster.expect_error("accept-source")
+    node = cluster.add_node(environment={"LAKESEEK_WATCH_CONFIG": "true"})
+    cluster.wait_until_ready()
+    table = local_lake.catalog.rename_table("ravel.history", "ravel.plays")
+    table.delete(f"listener_id = {ERASED_KEY}")
+    cluster.write_config(local_lake.build_config(table="ravel.plays"))
+    pattern = "`lakeseek (accept-source[^`]*)`"
+    command = wait_until(lambda: re.search(pattern, node.read_log()), "the logged command")
+    values = {"INDEX": "history", "FILE": cluster.config_path}
+    run_command(*[values.get(word, word) for word in command[1].split()], "--url", node.url)
+    cluster.wait_for_snapshot(table)
+    assert_table_is_served([node], table)
 
 
 @pytest.mark.parametrize("change", ["delete", "drop_column"])

@@ -130,6 +130,42 @@ def test_a_delete_that_was_never_on_the_ref_causes_no_hold(origin, kind, scenari
     assert node.get_rows(ERASED_KEY)["rows"]
 
 
+def drop_audit_branch(table):
+    """Leave a delete on no ref, and no metadata file that shows on which one it was."""
+    table.manage_snapshots().create_branch(table.refs()[REF].snapshot_id, "audit").commit()
+    table.delete("listener_id = 7", branch="audit")
+    table.manage_snapshots().remove_branch("audit").commit()
+    delete_old_metadata_files(table)
+
+
+@pytest.mark.parametrize("kind", ["branch", "tag"])
+def test_a_dropped_audit_branch_causes_no_hold_on_a_running_node(kind, scenario):
+    table = scenario.table
+    set_ref(table, kind, get_snapshot_id(table))
+    scenario.start(ref=REF)
+    # The node sees none of these metadata files but the last.
+    copy = scenario.lake.catalog.register_table("ravel.copy", table.metadata_location)
+    drop_audit_branch(copy)
+    copy.delete(f"listener_id = {ERASED_KEY}")
+    set_ref(copy, kind, get_snapshot_id(copy))
+    scenario.restore_catalog(copy.metadata_location)
+    wait_for_ref(scenario)
+    assert scenario.node.get_rows(7)["rows"]
+    assert scenario.node.get_rows(ERASED_KEY)["rows"] == []
+
+
+@mark_known_issue("after a start of all nodes, a delete on no ref may have been served")
+def test_a_dropped_audit_branch_causes_no_hold_after_a_restart(scenario):
+    table = scenario.table
+    set_ref(table, "branch", get_snapshot_id(table))
+    node = scenario.start(ref=REF)
+    with scenario.stop_nodes():
+        drop_audit_branch(table)
+    wait_until(lambda: node.is_ready() or is_held(node), "the start check")
+    with expect_known_issue():
+        assert not is_held(node)
+
+
 def restore_catalog_and_store(scenario, lost_append_count):
     """Return the stopped node that has served the erasure, and one that was down meanwhile."""
     location, witness = scenario.table.metadata_location, scenario.start()

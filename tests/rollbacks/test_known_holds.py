@@ -6,20 +6,6 @@ from harness.rollbacks import wait_for_decision
 from harness.table_files import compact_table, expire_old_snapshots
 
 
-@mark_known_issue("the parent id -1 is taken for an expired snapshot")
-def test_a_first_snapshot_with_the_parent_id_minus_one_is_followed(scenario):
-    table = scenario.recreate_table()
-    scenario.start()
-    with scenario.stop_nodes():
-        table.append(generate_history(1))
-        with scenario.edit_metadata() as metadata:
-            metadata["snapshots"][0]["parent-snapshot-id"] = -1
-    has_held = wait_for_decision(scenario.node, table)
-    with expect_known_issue():
-        assert not has_held
-    scenario.assert_followed()
-
-
 @mark_known_issue("a starting node answers nothing while expired commits hold its index")
 def test_a_node_answers_after_harmless_commits_expired_during_its_restart(scenario):
     node, table = scenario.start(), scenario.table

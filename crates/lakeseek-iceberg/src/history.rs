@@ -256,7 +256,13 @@ impl<'a> HistorySearch<'a> {
         let Some(header) = self.read_list_header(&path, id).await? else {
             return Ok(false);
         };
-        let snapshot = Snapshot::from_list(id, header.sequence_number.unwrap_or(0), path);
+        // A table that is rewritten in its directory can keep the parent ids of its predecessor.
+        let number = header.sequence_number.unwrap_or(0);
+        let mut known = self.history.snapshots.values();
+        if number > 0 && known.any(|it| it.position.sequence_number == number) {
+            return Ok(false);
+        }
+        let snapshot = Snapshot::from_list(id, number, path);
         self.add_snapshot(&snapshot, &metadata_path);
         self.orphan_ids.clear();
         set_parent(&mut self.history, id, header.parent);

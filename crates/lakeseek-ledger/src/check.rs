@@ -11,7 +11,7 @@ use roaring::RoaringTreemap;
 
 use crate::commit::{AddedFile, Commit, FileChange};
 use crate::files::{DeleteType, EntryPool, FileEntry, select_applied};
-use crate::history::Origin;
+use crate::history::{Origin, StatedCounts};
 use crate::missing_files::Deferral;
 use crate::{Hold, Ledger};
 
@@ -62,6 +62,27 @@ pub(crate) fn check(ledger: &Ledger, commit: &Commit) -> Result<Vec<Restoration>
             reason: "they have expired, and the remaining files do not account for them".into(),
         }),
     }
+}
+
+/// Fails if the parent that was derived from the groups of `commit` may lack a file. Records of
+/// removals are optional, and a file without one may have had erased rows.
+pub(crate) fn check_recorded_removals(
+    commit: &Commit,
+    stated_counts: Option<StatedCounts>,
+) -> Result<(), Hold> {
+    let (change, bases) = (&commit.change, commit.base_change.iter());
+    let unrecorded = BTreeSet::from_iter(bases.flat_map(|base| &base.removed_files));
+    let is_recorded = match stated_counts.map(|it| it.removed_file_count) {
+        Some(0) => true,
+        stated_count => {
+            stated_count <= Some(change.count_removals())
+                && !(change.list_replaced_files().iter()).any(|file| unrecorded.contains(file))
+        }
+    };
+    is_recorded.then_some(()).ok_or_else(|| Hold::Gap {
+        snapshot_id: commit.snapshot.snapshot_id,
+        reason: "a commit names no parent, and does not record which files it removes".into(),
+    })
 }
 
 /// Compares the cursor of `ledger` with the snapshot to which `change` leads.

@@ -110,7 +110,7 @@ pub(crate) fn plan_commits(
             states.extend(ids.into_iter().map(|id| (id, None)));
         }
     }
-    if history.ref_states.is_empty() {
+    if history.log.is_empty() && history.ref_states.is_empty() {
         let ids = list_unlinked_commits(header, head, history);
         states.extend(ids.into_iter().map(|id| (id, None)));
     }

@@ -5,7 +5,7 @@ use lakeseek_source::{SnapshotPosition, TableError};
 use lakeseek_storage::StorageError;
 
 use crate::catalog_commits::find_appended_copies;
-use crate::check::{Restoration, check, find_restorations};
+use crate::check::{Restoration, check, check_recorded_removals, find_restorations};
 use crate::commit::{AddedFile, Commit, FileChange, ParentFiles};
 use crate::copied_rows::{CopyEvidence, Span, find_copied_rows};
 use crate::history::{Head, SnapshotFiles, TableHistory, catch_unreadable};
@@ -397,13 +397,22 @@ impl Ledger {
             }
             change = FileChange::load_with_evidence(self, table, files).await?;
         }
+        let base_change = match last.base {
+            Base::Derived => {
+                Some(FileChange::load_with_evidence(self, table, &parent_files).await?)
+            }
+            _ => self.load_base_change(table, commits).await?,
+        };
         let commit = Commit {
             snapshot: last.snapshot.position,
             change,
-            base_change: self.load_base_change(table, commits, &parent_files).await?,
+            base_change,
             gap: Vec::new(),
         };
         let deferred = check(self, &commit).map_err(Failure::Hold)?;
+        if last.base == Base::Derived {
+            check_recorded_removals(&commit, last.snapshot.stated_counts).map_err(Failure::Hold)?;
+        }
         // An expired file was readable, so any later commit can have copied its rows.
         let has_unknown_age = |it: &&Restoration| matches!(it.deferral, Some(Deferral::Age));
         if let Some(restoration) = deferred.iter().find(has_unknown_age)
@@ -452,18 +461,12 @@ impl Ledger {
         appended.map_or(Ok(()), |(evidence, _)| check_evidence(evidence))
     }
 
-    /// Compares the cursor with the target of the last rollback among `commits`, or with the
-    /// `parent_files` of the last commit if its parent is unknown.
+    /// Compares the cursor with the target of the last rollback among `commits`.
     async fn load_base_change(
         &self,
         table: &dyn TableHistory,
         commits: &[PlannedCommit],
-        parent_files: &ParentFiles<'_>,
     ) -> Result<Option<FileChange>, Failure> {
-        if commits.last().is_some_and(|it| it.base == Base::Derived) {
-            let change = FileChange::load_with_evidence(self, table, parent_files).await?;
-            return Ok(Some(change));
-        }
         let fork = commits.iter().rfind(|commit| commit.base != Base::Previous);
         let Some((Base::Snapshot(base_id), first)) = fork.map(|it| (it.base, &it.snapshot)) else {
             return Ok(None);

@@ -15,7 +15,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use table::RowId;
+use table::{ParentIds, RowId};
 use view::{Variant, View};
 use writer::{Write, Writer};
 
@@ -565,6 +565,31 @@ fn find_copy_violation(seed: u64, variant: Variant) -> Option<String> {
     run_actions(World::new(seed, variant, true), &COPY_ACTIONS)
 }
 
+fn start_world_without_parent_ids(seed: u64, variant: Variant, is_adversarial: bool) -> World {
+    let mut world = World::new(seed, variant, is_adversarial);
+    let table = &mut world.writer.table;
+    table.is_version_1 = false;
+    (table.parent_ids, table.lacks_log) = match seed % 3 {
+        0 => (ParentIds::Unexpired, false),
+        1 => (ParentIds::None, false),
+        _ => (ParentIds::None, true),
+    };
+    world
+}
+
+fn find_parentless_violation(seed: u64, variant: Variant) -> Option<String> {
+    let mut world = start_world_without_parent_ids(seed, variant, true);
+    let (random, lacks_log) = (&mut world.writer.random, world.writer.table.lacks_log);
+    let mut actions = [&ORDINARY_ACTIONS[..], &FAULTY_ACTIONS].concat();
+    actions.retain(|(action, _)| match action {
+        Action::Poll | Action::Write(Write::Append | Write::RollBack) => true,
+        // Only a log shows the states that a restored ledger has missed.
+        Action::Restore if lacks_log => false,
+        _ => random.random_bool(0.5),
+    });
+    run_actions(world, &actions)
+}
+
 fn run_actions(mut world: World, actions: &[(Action, u32)]) -> Option<String> {
     let random = &mut world.writer.random;
     let (start_step, step_count) = (random.random_range(0..6), random.random_range(8..30));
@@ -612,6 +637,39 @@ fn no_history_restores_a_row_or_an_older_snapshot() {
 #[test]
 fn no_missing_file_restores_a_row() {
     assert_no_violation(find_maintenance_violation, 12_000);
+}
+
+#[test]
+fn no_missing_parent_id_restores_a_row() {
+    assert_no_violation(find_parentless_violation, 12_000);
+    assert_counterexamples(find_parentless_violation, &[Variant::NoDerivedParent]);
+}
+
+#[test]
+fn commits_without_parent_ids_never_hold() {
+    let actions = [
+        (Action::Write(Write::Append), 4),
+        (Action::Write(Write::CopyOnWriteDelete), 2),
+        (Action::Write(Write::PositionDelete), 2),
+        (Action::Write(Write::VectorDelete), 1),
+        (Action::Write(Write::Compact), 2),
+        (Action::Write(Write::Replace), 1),
+        (Action::Write(Write::DeleteMetadataFiles), 1),
+        (Action::Poll, 3),
+    ];
+    for seed in 0..get_history_count(2_000) {
+        let mut world = start_world_without_parent_ids(seed, Variant::Design, false);
+        world.apply(Action::Accept).unwrap();
+        for step in 1..=30 {
+            let action = world.choose_action(&actions);
+            apply_without_hold(&mut world, action);
+            if step % 10 == 0 {
+                apply_without_hold(&mut world, Action::Poll);
+                apply_without_hold(&mut world, Action::Write(Write::ExpireAll));
+            }
+        }
+        assert_eq!(world.served_id, world.writer.table.get_metadata().current);
+    }
 }
 
 #[test]

@@ -80,8 +80,21 @@ pub struct Change {
     pub is_rewrite: bool,
 }
 
+/// Which snapshots name their parents.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum ParentIds {
+    #[default]
+    All,
+    /// An expiry clears the id of the expired parent, as PyIceberg's does.
+    Unexpired,
+    /// No snapshot has one, as in Paimon's tables.
+    None,
+}
+
 #[derive(Clone, Default)]
 pub struct Table {
+    pub parent_ids: ParentIds,
+    pub lacks_log: bool,
     pub is_version_1: bool,
     /// Whether expiry deletes no file, and only the expired entries of the log, as PyIceberg's does.
     pub has_shallow_expiry: bool,
@@ -266,17 +279,17 @@ impl Table {
             metadata.last_sequence_number = sequence_number;
             if !is_staged {
                 metadata.current = Some(id);
-                metadata.log.push(entry);
+                metadata.log.extend(entry);
             }
         });
         id
     }
 
-    fn build_log_entry(&self, id: usize) -> LogEntry {
-        LogEntry {
+    fn build_log_entry(&self, id: usize) -> Option<LogEntry> {
+        (!self.lacks_log).then_some(LogEntry {
             snapshot_id: id as i64,
             timestamp_ms: self.clock_ms + self.clock_skew_ms,
-        }
+        })
     }
 
     pub fn set_current(&mut self, id: usize) {
@@ -284,7 +297,7 @@ impl Table {
         let entry = self.build_log_entry(id);
         self.write_metadata(|metadata| {
             metadata.current = Some(id);
-            metadata.log.push(entry);
+            metadata.log.extend(entry);
         });
     }
 

@@ -16,7 +16,7 @@ use lakeseek_source::{DataFile, DeleteFile, FileScan, PathHash, TableError};
 use lakeseek_storage::StorageError;
 use roaring::RoaringTreemap;
 
-use crate::table::{Content, Metadata, RowId, Table, get_value};
+use crate::table::{Content, Metadata, ParentIds, RowId, Table, get_value};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Variant {
@@ -60,6 +60,8 @@ pub enum Variant {
     NoCardinality,
     /// A vacuumed data file seems to be new.
     NoRecordedTime,
+    /// A commit without a parent id seems to start a history.
+    NoDerivedParent,
 }
 
 pub struct View<'a> {
@@ -125,6 +127,20 @@ impl View<'_> {
         selected.map(|(_, row)| *row).collect()
     }
 
+    fn find_parent(&self, metadata: &Metadata, id: usize) -> Parent {
+        let snapshot = &self.table.snapshots[id];
+        match (self.table.parent_ids, snapshot.parent) {
+            (ParentIds::All, Some(id)) => Parent::Id(id as i64),
+            (ParentIds::Unexpired, Some(id)) if metadata.snapshots.contains(&id) => {
+                Parent::Id(id as i64)
+            }
+            (ParentIds::All, None) => Parent::Root,
+            _ if snapshot.position.sequence_number == 1 => Parent::Root,
+            _ if self.variant == Variant::NoDerivedParent => Parent::Root,
+            _ => Parent::Unknown,
+        }
+    }
+
     fn add_metadata(&self, history: &mut History, index: usize) {
         let metadata = &self.table.metadata_files[index];
         history.log.retain(|entry| !metadata.log.contains(entry));
@@ -136,9 +152,7 @@ impl View<'_> {
             let snapshot = &self.table.snapshots[*id];
             let info = SnapshotInfo {
                 position: snapshot.position,
-                parent: snapshot
-                    .parent
-                    .map_or(Parent::Root, |id| Parent::Id(id as i64)),
+                parent: self.find_parent(metadata, *id),
                 is_expired: !self.get_metadata().snapshots.contains(id),
                 stated_counts: Some(snapshot.counts),
                 list_path: Some(format!("list/{id}")),
