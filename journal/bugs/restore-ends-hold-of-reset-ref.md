@@ -18,4 +18,4 @@ If those files are deleted, it replays the unexpired commits that fork from the 
 
 **Test.** `tests/rollbacks/test_hidden_commits.py`: `test_the_reset_of_a_ref_holds_after_a_restore_on_new_disks`, `test_an_expired_rollback_of_format_version_1_holds_after_a_restore`, and `test_unseen_commits_of_other_refs_cause_no_hold`.
 
-**Cost.** An index of version 1, or of a ref beside which others get commits, reads each metadata file once more, up to eight at a time and 4,096 in one poll. A reset between two polls now holds, as on `main`. So does a staged delete on the ref's snapshot, if the metadata files around it were deleted unseen. A reset that 0.4.0 accepted holds once more after the upgrade, unless the table has had a commit since.
+**Cost.** An index of version 1, or of a ref beside which others get commits, reads each metadata file once more, up to eight at a time and 4,096 in one poll. A reset between two polls now holds, as on `main`. So does a staged delete on the ref's snapshot, if the metadata files around it were deleted [while no node ran](dropped-branch-holds-other-ref.md). A reset that 0.4.0 accepted holds once more after the upgrade, unless the table has had a commit since.

@@ -7,12 +7,15 @@ from harness.rollbacks import ERASED_KEY, delete_old_metadata_files, roll_back_t
 from harness.table_files import (
     add_field_ids,
     commit_files,
+    commit_snapshot,
     expire_old_snapshots,
     get_snapshot_id,
     read_object,
     write_file,
+    write_manifests,
     write_object,
 )
+from pyiceberg.manifest import ManifestEntry, ManifestEntryStatus
 
 
 def write_data_file(table, rows):
@@ -118,18 +121,25 @@ def rewrite_history(scenario, rows_by_snapshot):
     """
     table = scenario.recreate_table()
     files = [write_data_file(table, rows) for _, rows in rows_by_snapshot]
-    for (original, _), file in zip(rows_by_snapshot, files, strict=True):
-        commit_files(table, [file], snapshot_id=original.snapshot_id)
+    manifests = []
+    for number, ((original, _), file) in enumerate(zip(rows_by_snapshot, files, strict=True), 1):
+        snapshot_id = original.snapshot_id
+        entry = ManifestEntry.from_args(
+            status=ManifestEntryStatus.ADDED, snapshot_id=snapshot_id, data_file=file
+        )
+        manifests += write_manifests(table, snapshot_id, [entry])
+        path = f"{table.location()}/metadata/rewritten-{number}.avro"
+        snapshot = original.model_copy(update={"sequence_number": number, "manifest_list": path})
+        commit_snapshot(table, snapshot, manifests)
+        manifests = list(table.current_snapshot().manifests(table.io))
     remove_list_parents(table)
     delete_old_metadata_files(table)
     with scenario.edit_metadata() as metadata:
         metadata["snapshot-log"], metadata["metadata-log"] = [], []
-        for (original, _), snapshot in zip(rows_by_snapshot, metadata["snapshots"], strict=True):
-            time = {"timestamp-ms": original.timestamp_ms}
-            snapshot |= time | {"parent-snapshot-id": original.parent_snapshot_id or -1}
-            total = str(snapshot["sequence-number"])
-            snapshot["summary"] |= {"added-data-files": "1", "total-data-files": total}
-            metadata["snapshot-log"].append({"snapshot-id": original.snapshot_id} | time)
+        for snapshot in metadata["snapshots"]:
+            time = {"timestamp-ms": snapshot["timestamp-ms"]}
+            snapshot.setdefault("parent-snapshot-id", -1)
+            metadata["snapshot-log"].append({"snapshot-id": snapshot["snapshot-id"]} | time)
             metadata["metadata-log"].append({"metadata-file": table.metadata_location} | time)
 
 
