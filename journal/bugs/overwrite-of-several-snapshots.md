@@ -10,4 +10,4 @@
 
 **Test.** `test_an_overwrite_of_several_snapshots_is_one_commit`, `test_an_append_may_insert_deleted_rows_again`, and the two overwrites of the ledger's model. The model refuted the first version in both directions, with a live and a deleted copy of one row in two files.
 
-**Cost.** Such an overwrite holds if its source still has a deleted row, as one of a single snapshot does. While catching up, a removal of deleted rows that appends follow is searched a second time, and up to four times in a run of removals. That was not measured.
+**Cost.** Such an overwrite holds if its source still has a deleted row, as one of a single snapshot does. A replay in which appends follow a removal of deleted rows reads the metadata files since that removal. If those are deleted, or number over 100, it searches the removal again, and up to four times in a run of removals. That was not measured.

@@ -4,6 +4,7 @@
 //! snapshot is checked against the planned ones that follow, and nothing is kept between replays.
 
 use std::collections::HashSet;
+use std::sync::OnceLock;
 
 use lakeseek_source::{SnapshotPosition, TableError};
 
@@ -17,6 +18,11 @@ use crate::plan::{Base, PlannedCommit};
 
 /// Between a removal and the appends with which it is compared. It keeps a replay linear.
 const MAX_INTERVENING_COUNT: usize = 3;
+/// With more remaining commits, a search is cheaper than reading their metadata files after each pause.
+const MAX_REMAINING_COUNT: usize = 100;
+
+/// The history back to the metadata file before a replay's first candidate, once that was needed.
+pub(crate) type CatalogHistory = OnceLock<History>;
 
 /// `change` leads from the cursor of `ledger` to the first of `commits`. Returns `None` if its
 /// catalog commit appends no row that it has removed as deleted. Otherwise returns the evidence, and
@@ -26,6 +32,7 @@ pub(crate) async fn find_appended_copies(
     table: &dyn TableHistory,
     change: &FileChange,
     commits: &[PlannedCommit],
+    history: &CatalogHistory,
 ) -> Result<Option<(CopyEvidence, SnapshotPosition)>, TableError> {
     let first = commits[0].snapshot.position;
     let is_next_removal = commits.get(1).is_some_and(|it| !may_append(&it.snapshot));
@@ -39,13 +46,20 @@ pub(crate) async fn find_appended_copies(
     if candidates.is_empty() || is_rewrite(table, first).await? {
         return Ok(None);
     }
-    let evidence = search_commits(ledger, table, change, candidates).await?;
-    if evidence == CopyEvidence::Absent {
-        return Ok(None);
-    }
-    let is_sufficient =
-        |it: &History| it.complete_after < first.sequence_number || !it.has_earlier_files;
-    let history = table.load_history(&is_sufficient).await?;
+    let history = match history.get() {
+        Some(history) => history,
+        None if commits.len() > MAX_REMAINING_COUNT
+            && search_commits(ledger, table, change, candidates).await? == CopyEvidence::Absent =>
+        {
+            return Ok(None);
+        }
+        None => {
+            let is_sufficient =
+                |it: &History| it.complete_after < first.sequence_number || !it.has_earlier_files;
+            let loaded = table.load_history(&is_sufficient).await?;
+            history.get_or_init(|| loaded)
+        }
+    };
     // The check of an earlier removal has also counted the live rows that it replaces.
     let mut ancestors = history.iter_ancestors(first.snapshot_id);
     if let (Some(own), Some(parent)) = (ancestors.next(), ancestors.next())
@@ -61,13 +75,11 @@ pub(crate) async fn find_appended_copies(
     let confirmed = select_commits(candidates, |it| {
         history.snapshots.get(&it.position.snapshot_id)
     });
-    let evidence = match confirmed.len() {
-        0 => return Ok(None),
-        count if count == candidates.len() => evidence,
-        _ => search_commits(ledger, table, change, confirmed).await?,
+    let Some(last) = confirmed.last() else {
+        return Ok(None);
     };
-    let last = confirmed[confirmed.len() - 1].snapshot.position;
-    Ok((evidence != CopyEvidence::Absent).then_some((evidence, last)))
+    let evidence = search_commits(ledger, table, change, confirmed).await?;
+    Ok((evidence != CopyEvidence::Absent).then_some((evidence, last.snapshot.position)))
 }
 
 /// Returns `commits` up to the end of their first run of appends, as far as they share the oldest known

@@ -4,7 +4,7 @@ use futures::StreamExt;
 use lakeseek_source::{SnapshotPosition, TableError};
 use lakeseek_storage::StorageError;
 
-use crate::catalog_commits::find_appended_copies;
+use crate::catalog_commits::{CatalogHistory, find_appended_copies};
 use crate::check::{Restoration, check, check_recorded_removals, find_restorations};
 use crate::commit::{AddedFile, Commit, FileChange, ParentFiles};
 use crate::copied_rows::{CopyEvidence, Span, find_copied_rows};
@@ -262,13 +262,14 @@ impl Ledger {
         let mut snapshots =
             open_snapshots(table, ids, self.header.watermark_ms.is_some()).enumerate();
         let head = table.get_head().snapshot;
+        let history = &CatalogHistory::new();
         // The unreadable commits start at this index.
         let (mut gap_start, mut read_error, mut is_gap_deleted) = (0, None, true);
         while let Some((index, snapshot)) = snapshots.next().await {
             let mut result = match snapshot {
                 Ok(files) => {
                     let (commits, gap_count) = (&commits[gap_start..], index - gap_start);
-                    self.replay_commit(table, commits, gap_count, &*files, is_gap_deleted)
+                    self.replay_commit(table, commits, gap_count, &*files, is_gap_deleted, history)
                         .await
                 }
                 Err(error) => Err(error.into()),
@@ -335,6 +336,7 @@ impl Ledger {
         gap_count: usize,
         files: &dyn SnapshotFiles,
         is_gap_deleted: bool,
+        history: &CatalogHistory,
     ) -> Result<(), Failure> {
         let commits = &remaining[..=gap_count];
         let (last, gap) = commits.split_last().expect("there is a readable commit");
@@ -380,7 +382,7 @@ impl Ledger {
                 Hold::Gap { reason, .. } => Failure::Hold(build_hold(&reason)),
                 hold => Failure::Hold(hold),
             })?;
-            self.check_copies(table, &parent_files, &commit, remaining, gap_count)
+            self.check_copies(table, &parent_files, &commit, remaining, gap_count, history)
                 .await?;
             self.pass_commit(commit, gap, Vec::new());
         }
@@ -423,7 +425,8 @@ impl Ledger {
         // Within a skipped gap, a deleted row may have been inserted again.
         if !is_gap_skipped {
             let planned = &remaining[gap_count..];
-            self.check_copies(table, files, &commit, planned, 1).await?;
+            self.check_copies(table, files, &commit, planned, 1, history)
+                .await?;
         }
         self.pass_commit(commit, commits, deferred);
         Ok(())
@@ -437,6 +440,7 @@ impl Ledger {
         commit: &Commit,
         planned: &[PlannedCommit],
         count: usize,
+        history: &CatalogHistory,
     ) -> Result<(), Failure> {
         let span = match (count, planned[0].base) {
             (1, Base::Previous) => Span::Child,
@@ -457,7 +461,8 @@ impl Ledger {
             }
         };
         check_evidence(find_copied_rows(self, table, files, change, commit.snapshot, span).await?)?;
-        let appended = find_appended_copies(self, table, change, &planned[count - 1..]).await?;
+        let appended =
+            find_appended_copies(self, table, change, &planned[count - 1..], history).await?;
         appended.map_or(Ok(()), |(evidence, _)| check_evidence(evidence))
     }
 

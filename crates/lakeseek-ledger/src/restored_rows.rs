@@ -10,7 +10,7 @@ use std::collections::{HashMap, HashSet};
 use lakeseek_source::{DeleteGroups, FileScan, ListedScan, SnapshotPosition, TableError};
 use roaring::RoaringTreemap;
 
-use crate::catalog_commits::find_appended_copies;
+use crate::catalog_commits::{CatalogHistory, find_appended_copies};
 use crate::check::find_restorations;
 use crate::commit::{FileChange, read_data_files, read_deletes};
 use crate::copied_rows::{CopyEvidence, Span, find_copied_rows};
@@ -151,14 +151,16 @@ impl Ledger {
         let (mut restorations, mut is_previous_readable) = (Vec::<ReplayedState>::new(), true);
         let cursor = self.header.cursor.snapshot;
         let mut traced_files = HashSet::new();
-        let mut states = states.into_iter();
+        let (mut states, catalog_history) = (states.into_iter(), &CatalogHistory::new());
         while let Some((position, remaining)) = states.next() {
             let lists_update = restorations.iter().any(|it| it.restored.is_some());
             let state = catch_unreadable(
                 self.force_cursor(
                     table,
                     position,
-                    remaining.filter(|_| is_previous_readable),
+                    remaining
+                        .filter(|_| is_previous_readable)
+                        .zip(Some(catalog_history)),
                     lists_update.then_some(&traced_files),
                 )
                 .await,
@@ -190,13 +192,14 @@ impl Ledger {
         &mut self,
         table: &dyn TableHistory,
         position: SnapshotPosition,
-        remaining: Option<&[PlannedCommit]>,
+        remaining: Option<(&[PlannedCommit], &CatalogHistory)>,
         traced_files: Option<&HashSet<FileEntry>>,
     ) -> Result<ReplayedState, TableError> {
         let snapshot = table.open_snapshot(position.snapshot_id).await?;
         let change = FileChange::load_with_evidence(self, table, &*snapshot).await?;
-        if let Some(commits) = remaining
-            && let Some((_, last)) = find_appended_copies(self, table, &change, commits).await?
+        if let Some((commits, history)) = remaining
+            && let Some((_, last)) =
+                find_appended_copies(self, table, &change, commits, history).await?
         {
             return Box::pin(self.force_cursor(table, last, None, None)).await;
         }
