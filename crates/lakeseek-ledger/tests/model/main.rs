@@ -712,6 +712,22 @@ fn no_outdated_compaction_or_overwrite_restores_a_row() {
 }
 
 #[test]
+fn an_overwrite_is_checked_far_behind_the_head() {
+    for write in [Write::Overwrite, Write::OverwriteIgnoringDelete] {
+        let mut world = World::new(0, Variant::Design, false);
+        world.writer.table.is_version_1 = false;
+        world.apply(Action::Accept).unwrap();
+        let writes = [Write::Append, Write::PositionDelete, write].into_iter();
+        for write in writes.chain([Write::Append; 150]) {
+            world.apply(Action::Write(write)).unwrap();
+        }
+        world.apply(Action::Poll).unwrap();
+        let expected = (write != Write::Overwrite).then_some("copied_rows");
+        assert_eq!(world.last_hold.as_ref().map(Hold::get_code), expected);
+    }
+}
+
+#[test]
 fn correct_overwrites_never_hold() {
     for seed in 0..get_history_count(2_000) {
         let mut world = World::new(seed, Variant::Design, false);
