@@ -14,12 +14,13 @@ The simulations missed all three, because they removed every fault before they r
 
 - `leader/term_failures.rs` counts the errors of the real work, and passes the term on after 10 s without progress. A hang gives no error for minutes, so `Storage` also lists the requests that are overdue.
 - A node that has passed its term on, or finds its own unconfirmed election write, waits for the turns of all others.
-- A replica that could not read one requested version reports no loading shards for later ones. Otherwise it compares with the new manifest's parent.
+- A replica that could not read one requested version reports no loading shards for later ones.
 
 **Rejected.**
 
 - A probe of the store, compared between two nodes: it misses a denied prefix, or larger objects.
 - A limit on the lag alone: it cannot tell a hang from a large step, which would then never end.
+- Taking the new manifest's parent for the active version: a replica is then not awaited if that parent was never published.
 - Adopting the stored record after a late reply: that elects the faulty node.
 - An exponential backoff on each node: with 100 indexers, a shared fault would move the term every 10 s for 17 minutes. The timeout is the index's lag instead, which doubles with each term and needs no state.
 - A penalty for every failed election write: it would delay the recovery from each outage. Only a write that took effect disturbs the others.

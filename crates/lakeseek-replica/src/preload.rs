@@ -334,12 +334,7 @@ fn build_report(prober: &Prober, version: Version) -> LoadReport {
     };
     // No replica has the active version in a new generation, so all of them are awaited.
     let active = placement.active.as_ref();
-    let active_version = (active.filter(|active| active.paths == state.paths)).map(|active| {
-        active
-            .manifest
-            .version
-            .max(state.manifest.parent.unwrap_or(0))
-    });
+    let active = active.filter(|active| active.paths == state.paths);
     for local in placement.list_assigned_shards(state) {
         // During a split, probes use an ancestor of the shard until the shard is loaded.
         let covers_version = |version| {
@@ -352,7 +347,7 @@ fn build_report(prober: &Prober, version: Version) -> LoadReport {
             continue;
         }
         report.is_complete = false;
-        if !local.is_stuck() && active_version.is_none_or(covers_version) {
+        if !local.is_stuck() && active.is_none_or(|it| covers_version(it.manifest.version)) {
             report.loading_shards.push(local.shard);
         }
     }
