@@ -117,13 +117,25 @@ def test_a_leader_that_cannot_write_the_head_reports_a_block(
 def test_a_leader_that_cannot_write_segments_steps_down(
     lake, history_table, emulator, start_cluster
 ):
+    check_transfer_after_failed_writes(lake, history_table, emulator, start_cluster, 500, ".seg")
+
+
+def test_a_leader_that_alone_gets_status_503_steps_down(
+    lake, history_table, emulator, start_cluster
+):
+    check_transfer_after_failed_writes(lake, history_table, emulator, start_cluster, 503, "/root")
+
+
+def check_transfer_after_failed_writes(
+    lake, history_table, emulator, start_cluster, status: int, suffix: str
+) -> None:
     cluster = start_cluster(lake.build_config(), node_count=0)
     leader = cluster.add_node(environment={"AWS_ACCESS_KEY_ID": "leader"})
     cluster.wait_until_ready()
     follower = cluster.add_node()
     cluster.wait_until_ready()
-    fault = {"type": "error", "status": 500}
-    emulator.add_fault(fault, method="PUT", suffix=".seg", access_key_id="leader")
+    fault = {"type": "error", "status": status}
+    emulator.add_fault(fault, method="PUT", suffix=suffix, access_key_id="leader")
     history_table.append(generate_history(2))
     # A term that expires on a loaded machine also changes the leader, but without this line.
     wait_until(lambda: "transferring leadership" in leader.read_log(), "the transfer", 20)

@@ -58,6 +58,8 @@ pub enum IndexingError {
          {max_percent}. Sort the table by the key, include fewer columns, or raise max_included_percent"
     )]
     IncludedBudget { percent: u64, max_percent: f64 },
+    #[error("an object of the unpublished build is damaged: {0}")]
+    DamagedBuild(TaskError),
     #[error(transparent)]
     Task(#[from] TaskError),
     #[error(transparent)]
@@ -99,13 +101,14 @@ impl IndexingError {
     }
 
     /// Returns whether the leader's own access to the index store or its disk has failed, so that
-    /// another node may succeed. A store throttles all nodes, and tasks are tried on several.
+    /// another node may succeed. Even status 503 can come from this node's proxy or endpoint. Tasks
+    /// are tried on several nodes.
     pub(crate) fn is_leader_failure(&self) -> bool {
         match self {
-            Self::Version(error) | Self::Source(SourceError::Store(error)) => match error {
-                VersionError::Storage(error) => !error.is_throttled(),
-                error => matches!(error, VersionError::Corrupt { .. }),
-            },
+            Self::Version(error) | Self::Source(SourceError::Store(error)) => matches!(
+                error,
+                VersionError::Storage(_) | VersionError::Corrupt { .. }
+            ),
             Self::Cluster(error) => matches!(error, ClusterError::Store { .. }),
             Self::Segment(error) => matches!(error, IndexError::Corrupt(_) | IndexError::Io(_)),
             error => matches!(error, Self::TemporaryFile { .. }),
@@ -165,7 +168,8 @@ impl IndexingError {
 #[error("{message}")]
 pub struct TaskError {
     pub(crate) message: String,
-    /// The file of the table that caused the failure. `None` if a retry may succeed.
+    /// The file of the table, or the damaged input of a merge, that caused the failure. `None` if a
+    /// retry may succeed.
     pub(crate) blocking_file: Option<String>,
     /// Whether the store reported that file as missing or denied, which a fault of the store or of
     /// the credentials can also cause.

@@ -35,7 +35,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::Thresholds;
-use crate::error::{Result, TaskError};
+use crate::error::{IndexingError, Result, TaskError};
 use crate::step::delta_copy::DeltaCopy;
 use crate::step::early_batches::EarlyBatches;
 use crate::step::partitioning::{MergeGroup, plan_merge_round};
@@ -456,7 +456,12 @@ impl StepRun {
         );
         let merge_shard = |(number, shard)| async move {
             let request = purge.build_request(context, shard);
-            Ok::<_, TaskError>((number, dispatcher.run_request(&request, schedule).await?))
+            match dispatcher.run_request(&request, schedule).await {
+                Err(error) if error.blocking_file.is_some() => {
+                    Err(IndexingError::DamagedBuild(error))
+                }
+                result => Ok((number, result?)),
+            }
         };
         let mut results = stream::iter(purge.list_shards(&self.output.completed_batches))
             .map(merge_shard)

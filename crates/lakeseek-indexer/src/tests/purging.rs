@@ -337,3 +337,28 @@ fn replicas_leave_the_purge_of_an_unreadable_delete_to_a_working_leader() {
         assert!(!is_stored(table, 7));
     });
 }
+
+/// The seed selects the kind of object, and whether it is lost or corrupt.
+#[test]
+fn a_build_whose_purge_finds_a_damaged_object_starts_again() {
+    simulate_table_with_seeds(0..4, BACKFILL_FILE_COUNT, async |table, last_path, seed| {
+        let node = start_hanging_build(table, last_path).await;
+        erase_key(table, KEY_COLUMN, 7).await;
+        check_purge(table, 7).await;
+        let (suffix, mut damaged_count) = ([".values", ".seg"][seed as usize % 2], 0);
+        table.world.objects.lock().retain(|path, bytes| {
+            let is_damaged = path.contains("/deltas/") && path.ends_with(suffix);
+            if is_damaged {
+                *bytes = bytes.iter().map(|byte| byte ^ 1).collect();
+                damaged_count += 1;
+            }
+            !is_damaged || seed >= 2
+        });
+        assert!(damaged_count > 0);
+        erase_key(table, KEY_COLUMN, 8).await;
+        sleep(PURGE_DEADLINE).await;
+        assert!(!is_stored(table, 8));
+        table.delay_reads(last_path, Duration::ZERO);
+        check_rows(table, &node).await;
+    });
+}

@@ -29,7 +29,7 @@ use lakeseek_cluster::Cluster;
 use lakeseek_index::{RunOptions, SegmentRef};
 use lakeseek_metadata::{FileIdSet, find_read_usage};
 use lakeseek_parquet::{FileScanner, StorageSource};
-use lakeseek_replica::{IndexingPriority, select_run_options};
+use lakeseek_replica::{IndexingPriority, ReplicaError, select_run_options};
 use lakeseek_runtime::{MemoryBudget, Reservation};
 use lakeseek_source::{
     DeleteGroup, FileFingerprint, FileScan, FileTask, NewDeletes, TableReader,
@@ -245,7 +245,11 @@ impl Worker {
         .await
         .map_err(|error| {
             let directory = self.temporary_directory.display();
-            TaskError::transient(format!("cannot merge deltas in {directory}: {error}"))
+            let damaged_url = error.downcast_ref().and_then(ReplicaError::get_damaged_url);
+            TaskError {
+                blocking_file: damaged_url.map(String::from),
+                ..TaskError::transient(format!("cannot merge deltas in {directory}: {error}"))
+            }
         })
     }
 

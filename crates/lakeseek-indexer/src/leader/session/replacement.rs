@@ -161,6 +161,13 @@ impl Session {
                 self.oversized_definition = Some(definition);
                 None
             }
+            // It has no replica that could repair it.
+            Err(error @ IndexingError::DamagedBuild(_)) => {
+                tracing::error!(index = writer.index.config.name, %error, "starting the build again");
+                writer.delete_build(&writer.paths.build_url()).await;
+                self.builds.discard_replacement();
+                return Err(error);
+            }
             result => result?,
         };
         // Other indexes may have served later deletes, with which a hold would not let this one catch up.
