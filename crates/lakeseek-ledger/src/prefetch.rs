@@ -1,4 +1,4 @@
-//! Reads the new files of later commits while an earlier one is checked.
+//! Reads the new files of several commits together, before they are checked.
 //!
 //! Only the checks depend on each other. A failed read is not kept, so the check repeats it and sees
 //! the error. Large groups and deletes are not read ahead, which bounds the memory.
@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use futures::future::join_all;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use lakeseek_source::reader::run_concurrently;
@@ -17,6 +18,7 @@ use crate::history::{
     FileReader, GroupId, GroupRef, ListedFile, ListedKind, Origin, SnapshotFiles, TableHistory,
 };
 
+const COMMITS_PER_ROUND: usize = 16;
 /// These limits apply to each of the commits that are read together.
 const MAX_LISTED_FILE_COUNT: u64 = 4_096;
 const MAX_ADDED_FILE_COUNT: usize = 64;
@@ -36,6 +38,9 @@ struct PrefetchedSnapshot {
 }
 
 /// Opens `snapshots`, each an id and a sequence number, in order.
+///
+/// No read is in flight between two items. The caller does not poll the stream during a check, which
+/// would wait forever for a cache entry or a permit that a suspended read holds.
 pub(crate) fn open_snapshots<'a>(
     table: &'a dyn TableHistory,
     snapshots: Vec<(i64, i64)>,
@@ -62,7 +67,8 @@ pub(crate) fn open_snapshots<'a>(
             evidence,
         }) as Box<dyn SnapshotFiles>)
     };
-    run_concurrently(snapshots.into_iter().map(open))
+    let rounds = stream::iter(snapshots).map(open).chunks(COMMITS_PER_ROUND);
+    rounds.then(join_all).flat_map(stream::iter).boxed()
 }
 
 async fn read_new_groups(files: &dyn SnapshotFiles) -> HashMap<GroupId, Vec<ListedFile>> {

@@ -74,3 +74,31 @@ async fn missed_commits_are_read_together_and_their_progress_is_stored() {
     assert_eq!(stored_numbers.last(), Some(&COMMIT_COUNT));
     assert!(stored_numbers.range(1..COMMIT_COUNT).next().is_some());
 }
+
+/// The check of the overwrite needs the delete file of the next commit, which is being read ahead.
+#[tokio::test(start_paused = true)]
+async fn a_check_does_not_wait_forever_for_a_file_that_is_read_ahead() {
+    let mut table = TestTable::create().await;
+    let paths = table.append_files(2, 0..40).await;
+    table.delete_positions(&paths[0], &[0]).await;
+    let node = TestNode::start(&table, 1, "serve,index").await;
+    node.check_snapshot(&table.model).await;
+    drop(node);
+    table.replace_files(&paths[..1], 1, 0..1).await;
+    for object in table
+        .storage
+        .list("s3://lake/table/metadata")
+        .await
+        .unwrap()
+    {
+        table.delay_reads(&object.url, Duration::from_millis(200));
+    }
+    table.delete_positions(&paths[1], &[0]).await;
+    table.delay_reads(table.model.get_last_delete_path(), Duration::from_secs(2));
+    // With fewer remaining commits, their metadata files show that the overwrite needs no search.
+    for _ in 0..101 {
+        table.append_files(1, 0..1).await;
+    }
+    let node = TestNode::start(&table, 1, "serve,index").await;
+    node.check_snapshot(&table.model).await;
+}
