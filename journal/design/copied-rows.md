@@ -37,7 +37,7 @@ No guess can be exact. Take any commit that reverts an update and removes both v
 | Only after a snapshot that adds no file | Misses an overwrite with a filter, which rewrites the rest of a file first |
 | Any append of the commit | Holds PyIceberg's upsert that inserts a deleted row again, or reverts an update. So the append must also have a replaced row, which an upsert omits as unchanged |
 | Starting at each snapshot that removes deleted rows | The model held a correct overwrite whose earlier snapshot had removed the live copy of such a row. The first removal decides |
-| Searching first, and reading the metadata files only after a find | Searches separate commits up to four more times while catching up. Simulated leaders with slow reads then missed their 180 s. It remains for a replay that is over 100 commits behind |
+| Searching first, and reading the metadata files only after a find | Searches separate commits up to four more times while catching up. Simulated leaders then timed out. I blamed their slow reads, but a review found that the search can deadlock with the prefetch of later commits, which this order only made likelier. It remains for a replay that is over 100 commits behind |
 | Reading the metadata files first, once for each replay, to find the commit's end | Chosen. Further behind, repeating that after each pause would be quadratic. Snapshots whose earlier metadata files are deleted count as one commit |
 
 **A commit's recorded operation** tells little. A Delta Lake `UPDATE` keeps the number of rows, and a `MERGE` states how many it has inserted and deleted. A writer that ignores a vector counts those rows as copied or updated, so the table grows by more than it states. Agreeing counts therefore pass, with the same trust as a compaction's. Iceberg's summaries count the records of files, and an overwrite states nothing about its source.
