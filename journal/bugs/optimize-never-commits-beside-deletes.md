@@ -6,7 +6,7 @@
 
 **Cause.** Each attempt read all manifests, and any delete of an input during that read is a conflict.
 
-**Fix.** The attempts share one loader, which reads only new manifests and those with an input. What it knows of the other files only grows, so it errs towards keeping a delete file. A position delete that is newer than the first attempt was not compared with those files, so it is removed only if it names nothing but replaced inputs.
+**Fix.** The attempts share one loader, which reads only new manifests and those with an input. What it knows of the other files only grows, so it errs towards keeping a delete file. A position delete that is newer than the first attempt was not compared with those files, so it is removed only if it names nothing but replaced inputs. That rule [first missed](optimize-drops-shared-delete-file.md) the other entries of its path.
 
 **Measured.** That run now ends in 35 s, under a load average of about 100.
 

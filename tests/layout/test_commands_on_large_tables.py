@@ -3,6 +3,7 @@
 import json
 
 import pyarrow as pa
+import pytest
 from harness.erasure import verify_key
 from harness.optimizer import is_commit
 from harness.processes import run_command
@@ -13,7 +14,8 @@ from harness.table_files import (
     write_file,
     write_position_deletes,
 )
-from pyiceberg.manifest import DataFileContent
+from pyiceberg.manifest import DataFile, DataFileContent
+from pyiceberg.typedef import Record
 
 SCHEMA = pa.schema({"listener_id": pa.int64(), "played_at": pa.int64(), "month": pa.int64()})
 KEYS = list(range(100))
@@ -85,6 +87,29 @@ def test_a_retry_of_optimize_reads_no_unchanged_manifest_of_another_partition(op
     # The second delete also names a file of a manifest that the retry has not read.
     paths = {file.file_path for file in list_live_files(table, DataFileContent.POSITION_DELETES)}
     assert [delete.file_path in paths for delete in deletes] == [False, True]
+
+
+@pytest.mark.parametrize("is_concurrent", [False, True])
+def test_optimize_keeps_a_delete_file_that_another_partition_lists(is_concurrent, optimized_lake):
+    lake = optimized_lake
+    table = create_monthly_table(lake)
+    commit_files(table, [write_month(table, 1) for _ in range(8)])
+    assert lake.run_json("optimize", "history")["commit_count"] == 1
+    input_files = [write_month(table, 2) for _ in range(8)]
+    commit_files(table.refresh(), input_files)
+    delete = write_equality_deletes(table, [{"listener_id": 7}], (1, (2,)))
+    names = "content", "file_path", "file_format", "record_count", "file_size_in_bytes"
+    fields = {name: getattr(delete, name) for name in names}
+    second_entry = DataFile.from_args(**fields, equality_ids=[1], partition=Record(1))
+    second_entry.spec_id = delete.spec_id
+    files = [write_position_deletes(table, [(input_files[0].file_path, 0)], (1, (2,)))]
+    if is_concurrent:
+        files += [delete, second_entry]
+    else:
+        commit_files(table, [delete, second_entry])
+    optimize_beside_commit(lake, lambda: commit_files(table, files))
+    deletes = list_live_files(table, DataFileContent.EQUALITY_DELETES)
+    assert 1 in [file.partition[0] for file in deletes]
 
 
 def test_optimize_applies_a_group_of_deletes_that_grows_meanwhile(optimized_lake):

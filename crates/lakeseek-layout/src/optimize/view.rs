@@ -24,7 +24,9 @@ pub(super) struct InputView {
     pub unaffected_manifests: HashSet<String>,
     /// Includes the files that have left the table since the first view.
     other_files: DeleteUsage,
-    /// The inputs' ungrouped deletes that were compared with all of `other_files`.
+    /// All delete entries of the snapshot.
+    deletes: HashSet<Arc<DeleteFile>>,
+    /// Those of `deletes` that were compared with all of `other_files`.
     compared_deletes: HashSet<Arc<DeleteFile>>,
 }
 
@@ -55,7 +57,7 @@ pub(super) struct InputViewLoader {
     /// The data manifests that list no input, and whose files `other_files` has.
     read_manifest_ids: HashSet<u128>,
     other_files: DeleteUsage,
-    /// The ungrouped deletes that the inputs had in every view. `None` before the first.
+    /// The delete entries that every view has had. `None` before the first.
     compared_deletes: Option<HashSet<Arc<DeleteFile>>>,
 }
 
@@ -105,8 +107,7 @@ impl InputViewLoader {
         }
         visited_manifests.retain(|_, manifest| !affected_manifests.contains(&manifest.path));
         self.read_manifest_ids.extend(visited_manifests.into_keys());
-        let deletes = files.values().flat_map(|file| &file.scan.ungrouped_deletes);
-        let deletes = HashSet::from_iter(deletes.cloned());
+        let deletes = HashSet::from_iter(self.lister.iter_deletes().cloned());
         let compared_deletes = self.compared_deletes.get_or_insert_with(|| deletes.clone());
         compared_deletes.retain(|delete| deletes.contains(delete));
         Ok(InputView {
@@ -114,6 +115,7 @@ impl InputViewLoader {
             files,
             unaffected_manifests: &manifests - &affected_manifests,
             other_files: self.other_files.clone(),
+            deletes,
             compared_deletes: compared_deletes.clone(),
         })
     }
@@ -142,20 +144,18 @@ impl InputView {
                 false => remaining.add_file(scan),
             }
         }
-        let used_paths: HashSet<_> = remaining
-            .applied
-            .iter_deletes()
-            .map(|it| &it.path)
-            .collect();
-        let deletes: HashMap<_, _> = removed.iter_deletes().map(|it| (&it.path, it)).collect();
-        let mut obsolete_paths = Vec::new();
-        for (path, delete) in deletes {
+        let mut obsolete_paths: HashSet<_> = removed.iter_deletes().map(|it| &it.path).collect();
+        for delete in remaining.applied.iter_deletes() {
+            obsolete_paths.remove(&delete.path);
+        }
+        // A commit removes every entry of a path, such as one for each partition.
+        for delete in &self.deletes {
             let is_obsolete = match delete.kind {
-                _ if used_paths.contains(path) => false,
-                DeleteKind::Position if self.compared_deletes.contains(delete) => true,
+                _ if !obsolete_paths.contains(&delete.path) => continue,
+                DeleteKind::Vector { .. } | DeleteKind::InlineVector { .. } => false,
+                _ if self.compared_deletes.contains(delete) => true,
                 DeleteKind::Position => (reader.load_position_file(delete).await)
                     .is_ok_and(|targets| targets.keys().all(|it| removed_hashes.contains(it))),
-                DeleteKind::Vector { .. } | DeleteKind::InlineVector { .. } => false,
                 DeleteKind::Equality { .. } => {
                     let scope = (!delete.is_global).then(|| delete.partition_values.clone());
                     remaining
@@ -164,8 +164,10 @@ impl InputView {
                         .is_some_and(|oldest| *oldest >= delete.sequence_number)
                 }
             };
-            obsolete_paths.extend(is_obsolete.then(|| path.to_string()));
+            if !is_obsolete {
+                obsolete_paths.remove(&delete.path);
+            }
         }
-        obsolete_paths
+        Vec::from_iter(obsolete_paths.into_iter().map(ToString::to_string))
     }
 }

@@ -13,7 +13,9 @@ use super::diff::{DiffContext, DiffOptions, Retries};
 use super::retained::list_files;
 use super::state::DeleteManifest;
 use crate::manifest::ManifestFile;
-use crate::{DeleteGroups, FileScan, ListedScan, Scalar, TableError, TableReader, TableState};
+use crate::{
+    DeleteFile, DeleteGroups, FileScan, ListedScan, Scalar, TableError, TableReader, TableState,
+};
 
 /// A live data file, with the manifest fields that a rewrite needs.
 #[derive(Clone, Debug)]
@@ -136,6 +138,12 @@ impl FileLister {
             }
         }
         Ok(manifest_paths)
+    }
+
+    /// Iterates over the delete entries of the last listed snapshot, of which a path can have several.
+    pub fn iter_deletes(&self) -> impl Iterator<Item = &Arc<DeleteFile>> {
+        let deletes = self.delete_manifests.values().flat_map(|it| &it.deletes);
+        deletes.map(|delete| &delete.file)
     }
 
     /// Returns the contents of `manifests`, and retains only those.
