@@ -369,6 +369,23 @@ def test_an_index_of_another_key_inherits_a_refusal(is_served_first, local_lake,
     assert sorted(row["id"] for row in rows) == ["1", "8"]
 
 
+def test_a_job_refuses_bytes_that_a_removed_index_has_refused(local_lake, start_cluster):
+    table = local_lake.create_table(schema=TAGGED_ROWS.schema)
+    path, content = commit_overwritten_file(table)
+    cluster = start_cluster(build_keyed_config(local_lake, "history"))
+    assert "changed since its commit" in get_tags(cluster.nodes[0], 1)
+    cluster.nodes[0].stop()
+    [index] = cluster.config["indexes"]
+    added = index | {"name": "added", "key_column": "tag"}
+    cluster.write_config(cluster.config | {"indexes": [added]})
+    arguments = "optimize", "added", "--rewrite-all", "--config", cluster.config_path
+    assert "changed since its commit" in run_command(*arguments, check=False).stderr
+
+    write_object(table, path, content)
+    run_command(*arguments)
+    assert [key for key, _ in list_rows(table)] == [1, 2, 8, 9]
+
+
 def delete_indexes(cluster):
     """Leave what a backup of `cluster/record` and `ledgers/` restores."""
     cluster.expected_errors.append("the head was lost")

@@ -174,9 +174,8 @@ impl OverwriteCheck {
 
     /// Fails with the path of an overwritten one of `files`.
     pub async fn check_files(&self, files: &[&LiveFile]) -> Result<(), TableError> {
-        let (small_files, large_files): (Vec<_>, Vec<_>) = (files.iter())
-            .map(|file| &file.scan.file)
-            .partition(|file| (1..=MAX_SMALL_FILE_BYTES).contains(&file.size_bytes));
+        let (small_files, large_files): (Vec<_>, Vec<_>) = (files.iter().copied())
+            .partition(|file| (1..=MAX_SMALL_FILE_BYTES).contains(&file.scan.file.size_bytes));
         for (files, concurrency) in [(small_files, SMALL_FILE_CONCURRENCY), (large_files, 1)] {
             let checks = Vec::from_iter(files.into_iter().map(|it| self.check_fingerprints(it)));
             let checks = stream::iter(checks).buffer_unordered(concurrency);
@@ -188,12 +187,23 @@ impl OverwriteCheck {
         Ok(())
     }
 
-    async fn check_fingerprints(&self, file: &DataFile) -> Result<(), TableError> {
-        let fingerprints = self.records.fingerprints.get(&file.path);
-        let Some((source, fingerprints)) = self.source.as_ref().zip(fingerprints) else {
+    async fn check_fingerprints(&self, live_file: &LiveFile) -> Result<(), TableError> {
+        let (Some(source), file) = (&self.source, &live_file.scan.file) else {
             return Ok(());
         };
-        for expected in fingerprints {
+        // The sort columns that have contradicted their bounds may no longer be those of any index.
+        for refused in (self.records.refused_files).list_fingerprints(file, live_file.snapshot_id) {
+            if source.has_fingerprint(file, refused).await? {
+                return Err(TableError::corrupt(&file.path, BOUNDS_MISMATCH_CAUSE));
+            }
+        }
+        for expected in self
+            .records
+            .fingerprints
+            .get(&file.path)
+            .into_iter()
+            .flatten()
+        {
             if !source.has_fingerprint(file, *expected).await? {
                 return Err(TableError::corrupt(&file.path, FINGERPRINT_MISMATCH_CAUSE));
             }

@@ -36,8 +36,21 @@ impl RefusedFiles {
 
     /// Returns whether any bytes of `file` were refused, which shows that it has been overwritten.
     pub fn has_file(&self, file: &DataFile, snapshot_id: Option<i64>) -> bool {
+        !self.list_fingerprints(file, snapshot_id).is_empty()
+    }
+
+    /// Lists the fingerprints of the refused bytes of `file`.
+    pub fn list_fingerprints(
+        &self,
+        file: &DataFile,
+        snapshot_id: Option<i64>,
+    ) -> Vec<FileFingerprint> {
         let identity = FileIdentity::new(file, snapshot_id);
-        (self.0.range((identity, 0)..=(identity, u32::MAX)).next()).is_some()
+        let pairs = self.0.range((identity, 0)..=(identity, u32::MAX));
+        Vec::from_iter(pairs.map(|&(_, content_checksum)| FileFingerprint {
+            content_checksum,
+            etag_checksum: 0,
+        }))
     }
 
     fn list_file_ids(&self, manifests: &BTreeMap<u128, TrackedManifest>) -> BTreeSet<FileId> {
