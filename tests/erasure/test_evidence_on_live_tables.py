@@ -3,6 +3,7 @@
 import threading
 
 import pyarrow as pa
+import pytest
 from harness.erasure import verify_key
 from harness.gateways import forward_request
 from harness.mock_server import MockServer
@@ -12,9 +13,13 @@ from harness.table_files import (
     commit_files,
     compact_table,
     expire_old_snapshots,
+    read_object,
     write_equality_deletes,
     write_file,
+    write_object,
+    write_position_deletes,
 )
+from pyiceberg.types import StringType
 
 # It gives a commit the estimated cost of more than 1 GiB, so its plan is stored.
 LARGE_RECORD_COUNT = 70_000_000
@@ -37,15 +42,17 @@ def start_with_table(lake, start_cluster, *key_lists):
     return table, cluster
 
 
-def verify_beside_change(cluster, emulator, key, url, change_table):
-    """Returns the report of a search that calls `change_table` before it first reads `url`."""
-    lock, calls = threading.Lock(), []
+def verify_beside_change(cluster, emulator, key, url, change_table, earlier_url=None):
+    """Returns the report of a search that calls `change_table` before it first reads `url`, not
+    counting reads that precede that of `earlier_url`."""
+    lock, calls, read_urls = threading.Lock(), [], {None}
 
     def change_before_read(request):
         # The lock delays a repeated request too.
         with lock:
-            if url == f"s3:/{request.path}" and not calls:
+            if url == f"s3:/{request.path}" and earlier_url in read_urls and not calls:
                 calls.append(change_table())
+            read_urls.add(f"s3:/{request.path}")
         return forward_request(request, emulator.url)
 
     with MockServer(change_before_read) as proxy:
@@ -89,15 +96,59 @@ def test_a_lost_file_of_the_current_snapshot_is_not_searched(lake, start_cluster
     assert url in error
 
 
+def test_a_lost_manifest_of_the_current_snapshot_is_not_searched(lake, start_cluster):
+    """Only that manifest names the directory of an imported file."""
+    table, cluster = start_with_table(lake, start_cluster, ["first"])
+    url = "s3://lake/imports/rows.parquet"
+    file = write_keys(table, ["a", "hidden", "z"], file_stem="rows", file_path=url)
+    written_url = f"{table.location()}/data/rows.parquet"
+    write_object(table, url, read_object(table, written_url))
+    table.io.delete(written_url)
+    commit_files(table, [file])
+    manifest_url = table.current_snapshot().manifests(table.io)[-1].manifest_path
+    commit_files(table, [write_position_deletes(table, [(url, 1)])])
+    cluster.wait_for_snapshot(table)
+    assert verify_key(cluster, "hidden")["table_result"] == "in_table_files"
+    table.io.delete(manifest_url)
+    report = verify_key(cluster, "hidden")
+    assert report["table_result"] == "unknown"
+    [error] = report["table_copies"]["errors"]
+    assert manifest_url in error
+
+
+def test_rows_are_found_after_they_move_from_a_former_key_column(lake, emulator, start_cluster):
+    keys = ["a", "moved", "z"]
+    table = lake.create_table(schema=build_rows(keys).schema)
+    file = write_keys(table, keys)
+    commit_files(table, [file])
+    table.update_schema().rename_column("listener_id", "former_id").commit()
+    table.update_schema().add_column("listener_id", StringType()).commit()
+    cluster = start_cluster(lake.build_config(field_ids={"listener_id": 3}))
+
+    def backfill_and_expire():
+        compact_table(table, build_rows(keys))
+        expire_old_snapshots(table)
+
+    # The search of the former column follows that of the file's key column.
+    url, change = table.current_snapshot().manifest_list, backfill_and_expire
+    report = verify_beside_change(cluster, emulator, "moved", url, change, file.file_path)
+    assert report["table_result"] == "present"
+
+
+@pytest.mark.parametrize("is_removed", [False, True])
 def test_a_delete_file_that_is_committed_during_the_search_is_no_orphan(
-    lake, emulator, start_cluster
+    is_removed, lake, emulator, start_cluster
 ):
     table, cluster = start_with_table(lake, start_cluster, ["first"])
     file = write_equality_deletes(table, [{"played_at": 5}])
     assert verify_key(cluster, "absent")["table_result"] == "unknown"
-    report = verify_beside_change(
-        cluster, emulator, "absent", file.file_path, lambda: commit_files(table, [file])
-    )
+
+    def commit_delete():
+        commit_files(table, [file])
+        if is_removed:
+            commit_files(table, [], [file.file_path])
+
+    report = verify_beside_change(cluster, emulator, "absent", file.file_path, commit_delete)
     assert report["table_result"] == "erased", report["table_copies"]
 
 

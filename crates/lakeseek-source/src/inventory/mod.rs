@@ -14,7 +14,7 @@ use lakeseek_storage::{ObjectInfo, Storage, join_url};
 use lakeseek_types::Key;
 pub use metadata_search::{MetadataContent, MetadataSearcher, ObjectKind, RecordedFile};
 use snapshot_files::SnapshotListing;
-pub use snapshot_files::{SnapshotSet, select_current_files};
+pub use snapshot_files::{SnapshotSet, list_current_manifests, select_current_files};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::files::hash_path;
@@ -99,6 +99,13 @@ pub struct InventoryCursor {
     visited: ObjectSet,
 }
 
+impl InventoryCursor {
+    /// Lets a later call return the file at `url` again.
+    pub fn forget_file(&mut self, url: &str) {
+        self.visited.0.remove(&hash_location(url));
+    }
+}
+
 /// The result of [`list_inventory`].
 #[derive(Default)]
 pub struct Inventory {
@@ -107,8 +114,8 @@ pub struct Inventory {
     pub metadata_copies: HashMap<Key, BTreeSet<MetadataCopy>>,
     /// Why a directory could not be listed, or a metadata file searched.
     pub errors: Vec<TableError>,
-    /// Whether a metadata file was deleted before its search. A later one may have its keys.
-    pub has_deleted_metadata: bool,
+    /// The metadata files that were deleted before their search. A later one may have their keys.
+    pub deleted_metadata: ObjectSet,
     /// By bucket, the URL of an object in each one that the table uses or has used. It exists if the
     /// table has one there.
     pub bucket_samples: BTreeMap<String, String>,
@@ -217,7 +224,9 @@ pub async fn list_inventory(
         }
         inventory.set_partition_values(field.id, found.partition_values);
         inventory.errors.append(&mut found.errors);
-        inventory.has_deleted_metadata |= found.has_deleted_metadata;
+        inventory
+            .deleted_metadata
+            .insert_all(found.deleted_metadata);
         for url in found.bucket_samples.values() {
             add_bucket_sample(&mut inventory.bucket_samples, url);
         }
@@ -440,7 +449,7 @@ impl Inventory {
                 self.metadata_files.insert_url(&url);
                 let content = result.unwrap_or_else(|error| {
                     match error.is_deleted() {
-                        true => self.has_deleted_metadata = true,
+                        true => _ = self.deleted_metadata.insert_url(&url),
                         false => listing.errors.push(error),
                     }
                     MetadataContent::default()

@@ -162,6 +162,26 @@ impl SnapshotListing {
     }
 }
 
+/// Returns those of `deleted` that are the manifest list of the current snapshot of `state`, or else
+/// its manifests.
+pub async fn list_current_manifests(
+    reader: &TableReader,
+    state: &TableState,
+    deleted: &ObjectSet,
+) -> Result<Vec<String>, TableError> {
+    let is_stored = |it: &&Snapshot| !matches!(it.manifests, ManifestSource::Derived);
+    let Some(snapshot) = state.snapshot.as_ref().filter(is_stored) else {
+        return Ok(Vec::new());
+    };
+    let mut paths = Vec::from_iter(snapshot.get_list_path().map(String::from));
+    if !paths.iter().any(|path| deleted.contains_url(path)) {
+        let manifests = state.list_manifests(&reader.storage, Some(snapshot));
+        paths.extend(manifests.await?.into_iter().map(|manifest| manifest.path));
+    }
+    paths.retain(|path| deleted.contains_url(path));
+    Ok(paths)
+}
+
 /// Returns those of `candidates` that the current snapshot of `state` lists.
 pub async fn select_current_files(
     reader: &TableReader,

@@ -5,7 +5,7 @@ use std::num::NonZero;
 use std::sync::Arc;
 
 use futures::{Stream, StreamExt, stream};
-use lakeseek_source::inventory::{FileRole, InventoryFile, find_key_positions};
+use lakeseek_source::inventory::{InventoryFile, find_key_positions};
 use lakeseek_source::{SearchedKeys, TableError, TableReader, TableSchema, TableState};
 use lakeseek_types::Key;
 use roaring::RoaringTreemap;
@@ -73,12 +73,6 @@ impl FileSearcher {
         match find_key_positions(&self.reader, &self.schema, item, keys, table).await {
             Ok(found) if found.is_empty() => FileOutcome::Absent,
             Ok(found) => FileOutcome::Found(found),
-            // It may lack this column. The search of the key column reports any other error.
-            Err(TableError::Corrupt { .. })
-                if self.is_namesake && item.role == FileRole::Orphan =>
-            {
-                FileOutcome::Absent
-            }
             Err(error) if error.is_deleted() => FileOutcome::Deleted(error),
             Err(error) => FileOutcome::NotSearched(error),
         }

@@ -9,8 +9,8 @@ use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use lakeseek_metadata::VersionManifest;
 use lakeseek_source::inventory::{
-    FileRole, InventoryCursor, InventoryFile, MetadataCopy, ObjectSet, SnapshotSet, list_inventory,
-    select_current_files,
+    FileRole, InventoryCursor, InventoryFile, MetadataCopy, ObjectSet, SnapshotSet,
+    list_current_manifests, list_inventory, select_current_files,
 };
 use lakeseek_source::{
     BoundColumns, DataFile, Field, KeyBucket, LiveFile, SearchedKeys, TableError, TableReader,
@@ -96,13 +96,25 @@ pub struct KeySearch {
 /// A file, and the positions of a key's rows in it.
 type Holder = (Arc<InventoryFile>, RoaringTreemap);
 
-/// The files whose outcome depends on whether the table lists them at the end of the search.
-#[derive(Default)]
-struct UndecidedFiles {
-    /// The deleted data files, which are lost if it does, and the orphans of `orphan_errors`.
-    files: ObjectSet,
-    /// An orphan may be of a commit that came after the table was loaded.
-    orphan_errors: Vec<(Arc<str>, String)>,
+/// The search of the key columns, or of one of their namesakes.
+struct ColumnSearch {
+    searcher: FileSearcher,
+    cursor: InventoryCursor,
+    result: KeySearch,
+    /// The deleted data files and the unsearched orphans, whose outcome depends on whether the table
+    /// lists them at the end of the search.
+    undecided_files: ObjectSet,
+    /// Likewise, the deleted metadata files.
+    deleted_metadata: ObjectSet,
+    /// By path. Each may be of a commit that came after the table was loaded.
+    failed_orphans: HashMap<Arc<str>, FailedOrphan>,
+}
+
+struct FailedOrphan {
+    item: InventoryFile,
+    error: String,
+    /// Whether its search has failed in an earlier pass too.
+    is_repeated: bool,
 }
 
 /// Excludes files by their proven bucket. Their key bounds can be too narrow.
@@ -159,7 +171,7 @@ impl KeySearch {
             table.table_uuid == version.table_uuid,
             "the table was replaced, and the index still serves the earlier one"
         );
-        let search_column = async |schema: &TableSchema, spec: KeySpec, keys: &[Key]| {
+        let start_search = |schema: &TableSchema, spec: KeySpec, keys: &[Key]| {
             let keys = SearchedKeys::new(schema, spec, keys);
             let searcher = FileSearcher {
                 reader: reader.clone(),
@@ -169,24 +181,19 @@ impl KeySearch {
                     .into(),
                 is_namesake: spec != version.definition.key,
             };
-            let mut search = Self::search_column(source, &searcher, table.clone()).await?;
-            let is_served =
-                |field: &Field| version.schema.find_column(field.id).as_deref() == Some(field);
-            let mut parts = searcher.keys.parts.iter();
-            if !searcher.is_namesake && parts.all(|(field, _)| is_served(field)) {
-                search.count_live_rows(reader, version).await;
-            }
-            anyhow::Ok(search)
+            anyhow::Ok(ColumnSearch::new(searcher, table.clone()))
         };
-        let mut search = search_column(&version.schema, version.definition.key, keys).await?;
-        search.errors.extend(namesakes.errors.iter().cloned());
+        let mut columns = vec![start_search(&version.schema, version.definition.key, keys)?];
         for column in &namesakes.columns {
-            let other = search_column(
-                &column.schema,
-                KeySpec::from_field_id(column.field.id),
-                &column.values,
-            )
-            .await?;
+            let spec = KeySpec::from_field_id(column.field.id);
+            columns.push(start_search(&column.schema, spec, &column.values)?);
+        }
+        let error = search_columns(source, table, &mut columns).await?;
+        let others = columns.split_off(1).into_iter();
+        let mut search = columns.remove(0).finish_search(version).await;
+        (search.errors).extend(namesakes.errors.iter().cloned().chain(error));
+        for (column, other) in namesakes.columns.iter().zip(others) {
+            let other = other.finish_search(version).await;
             let keys = column.key_indexes.iter().map(|index| &keys[*index]);
             search.add_copies(other, column.values.iter().zip(keys));
         }
@@ -213,134 +220,6 @@ impl KeySearch {
         self.deleted_files.insert_all(other.deleted_files);
         self.retention.extend(other.retention);
         self.errors.extend(other.errors);
-    }
-
-    /// Rows can move from a file that is not searched yet to one that is not listed. The first is then
-    /// deleted, so the passes end only with one that has searched every object that it has listed.
-    async fn search_column(
-        source: &dyn TableSource,
-        searcher: &FileSearcher,
-        table: Arc<TableState>,
-    ) -> anyhow::Result<Self> {
-        let mut search = Self {
-            table,
-            searched_file_count: 0,
-            holders: HashMap::new(),
-            live_row_counts: HashMap::new(),
-            metadata_copies: HashMap::new(),
-            deleted_files: ObjectSet::default(),
-            errors: Vec::new(),
-            retention: BTreeMap::new(),
-        };
-        let (mut cursor, mut undecided) = (InventoryCursor::default(), UndecidedFiles::default());
-        for pass_count in 1.. {
-            let pass = search.run_pass(searcher, &mut cursor, &mut undecided);
-            let is_complete = pass.await?;
-            if is_complete && undecided.files.is_empty() {
-                break;
-            }
-            let next = source.load().await?.load_schema_history().await?;
-            if !has_same_key_columns(&search.table, &next, &searcher.keys) {
-                (search.errors)
-                    .push("the table or its key column was replaced during the search".into());
-                break;
-            }
-            let next = Arc::new(next);
-            if is_complete && search.decide_files(searcher, &next, &mut undecided).await? {
-                break;
-            }
-            if pass_count == MAX_PASS_COUNT {
-                search.errors.push(format!(
-                    "files were deleted before their search in each of {MAX_PASS_COUNT} passes"
-                ));
-                break;
-            }
-            search.table = next;
-        }
-        (search.errors).extend(undecided.orphan_errors.into_iter().map(|(_, error)| error));
-        for holders in search.holders.values_mut() {
-            holders.sort_by(|(left, _), (right, _)| left.file.path.cmp(&right.file.path));
-        }
-        Ok(search)
-    }
-
-    /// Searches the objects that `cursor` lacks. Returns false if one of them was deleted first.
-    async fn run_pass(
-        &mut self,
-        searcher: &FileSearcher,
-        cursor: &mut InventoryCursor,
-        undecided: &mut UndecidedFiles,
-    ) -> anyhow::Result<bool> {
-        let (reader, keys, table) = (&searcher.reader, &searcher.keys, self.table.clone());
-        let mut filter = FileFilter::new(&table, keys);
-        let inventory = list_inventory(reader, &table, keys, cursor, |it| filter.may_hold_key(it));
-        let inventory = inventory.await?;
-        self.searched_file_count += inventory.files.len();
-        (self.errors).extend(inventory.errors.iter().map(ToString::to_string));
-        for (key, copies) in inventory.metadata_copies {
-            self.metadata_copies.entry(key).or_default().extend(copies);
-        }
-        // A deleted file that held a key may be in a bucket in which no current file can.
-        for (bucket, url) in inventory.bucket_samples {
-            if let Entry::Vacant(entry) = self.retention.entry(bucket) {
-                entry.insert(find_retention(&reader.storage, &url).await);
-            }
-        }
-        let progress = Progress::start(inventory.files.len(), "files searched");
-        let mut results = searcher.search_files(&table, inventory.files);
-        let mut is_complete = !inventory.has_deleted_metadata;
-        while let Some((item, outcome)) = results.try_next().await? {
-            progress.add_count(1);
-            let path = &item.file.path;
-            match outcome {
-                FileOutcome::Found(found) => self.add_holder(item, found),
-                FileOutcome::Absent => {}
-                FileOutcome::Deleted(_) => {
-                    if item.role == FileRole::Data {
-                        undecided.files.insert_url(path);
-                    }
-                    self.deleted_files.insert_url(path);
-                    is_complete = false;
-                }
-                FileOutcome::NotSearched(error) if item.role == FileRole::Orphan => {
-                    undecided.files.insert_url(path);
-                    (undecided.orphan_errors).push((path.clone(), error.to_string()));
-                }
-                FileOutcome::NotSearched(error) => self.errors.push(error.to_string()),
-            }
-        }
-        Ok(is_complete)
-    }
-
-    /// Searches the `undecided` files again that the current snapshot of `table` lists. Returns false
-    /// if that snapshot has expired.
-    async fn decide_files(
-        &mut self,
-        searcher: &FileSearcher,
-        table: &Arc<TableState>,
-        undecided: &mut UndecidedFiles,
-    ) -> anyhow::Result<bool> {
-        let files = match select_current_files(&searcher.reader, table, &undecided.files).await {
-            Err(error) if error.is_deleted() => return Ok(false),
-            Err(error) if error.get_unreadable_file().is_some() => {
-                self.errors.push(error.to_string());
-                return Ok(true);
-            }
-            result => result?,
-        };
-        let (mut results, mut listed) = (searcher.search_files(table, files), ObjectSet::default());
-        while let Some((item, outcome)) = results.try_next().await? {
-            listed.insert_url(&item.file.path);
-            match outcome {
-                FileOutcome::Found(found) => self.add_holder(item, found),
-                FileOutcome::Absent => {}
-                FileOutcome::Deleted(error) | FileOutcome::NotSearched(error) => {
-                    self.errors.push(error.to_string())
-                }
-            }
-        }
-        (undecided.orphan_errors).retain(|(url, _)| !listed.contains_url(url));
-        Ok(true)
     }
 
     fn add_holder(&mut self, item: InventoryFile, found: HashMap<Key, RoaringTreemap>) {
@@ -444,6 +323,196 @@ impl KeySearch {
             errors: Vec::from_iter(self.errors.iter().map(|error| redact_urls(error))),
             retention: self.retention.values().flatten().cloned().collect(),
         }
+    }
+}
+
+/// Rows can move from a file that is not searched yet to one that is not listed, and there to another
+/// of `columns`. The first file is then deleted, so the passes end only with one that has searched
+/// every object that it has listed, for every column. Returns the reason if there was none.
+async fn search_columns(
+    source: &dyn TableSource,
+    mut table: Arc<TableState>,
+    columns: &mut [ColumnSearch],
+) -> anyhow::Result<Option<String>> {
+    for _ in 0..MAX_PASS_COUNT {
+        let mut is_complete = true;
+        for column in &mut *columns {
+            is_complete &= column.run_pass(table.clone()).await?;
+        }
+        if is_complete && columns.iter().all(ColumnSearch::is_decided) {
+            return Ok(None);
+        }
+        let next = Arc::new(source.load().await?.load_schema_history().await?);
+        if !(columns.iter()).all(|it| has_same_key_columns(&table, &next, &it.searcher.keys)) {
+            let error = "the table or its key column was replaced during the search";
+            return Ok(Some(error.into()));
+        }
+        table = next;
+        for column in &mut *columns {
+            is_complete = is_complete && column.decide_files(&table).await?;
+        }
+        // Another pass shows whether an earlier snapshot lists an orphan, or it was deleted.
+        let iter_orphans = || columns.iter().flat_map(|it| it.failed_orphans.values());
+        if is_complete && (iter_orphans().count() == 0 || iter_orphans().any(|it| it.is_repeated)) {
+            return Ok(None);
+        }
+    }
+    Ok(Some(format!(
+        "files were deleted or uncommitted at their search in each of {MAX_PASS_COUNT} passes"
+    )))
+}
+
+impl ColumnSearch {
+    fn new(searcher: FileSearcher, table: Arc<TableState>) -> Self {
+        Self {
+            searcher,
+            cursor: InventoryCursor::default(),
+            result: KeySearch {
+                table,
+                searched_file_count: 0,
+                holders: HashMap::new(),
+                live_row_counts: HashMap::new(),
+                metadata_copies: HashMap::new(),
+                deleted_files: ObjectSet::default(),
+                errors: Vec::new(),
+                retention: BTreeMap::new(),
+            },
+            undecided_files: ObjectSet::default(),
+            deleted_metadata: ObjectSet::default(),
+            failed_orphans: HashMap::new(),
+        }
+    }
+
+    fn is_decided(&self) -> bool {
+        self.undecided_files.is_empty() && self.deleted_metadata.is_empty()
+    }
+
+    /// Searches the objects that `cursor` lacks, and `failed_orphans`. Returns false if one of them was
+    /// deleted first.
+    async fn run_pass(&mut self, table: Arc<TableState>) -> anyhow::Result<bool> {
+        let (searcher, search, cursor) = (&self.searcher, &mut self.result, &mut self.cursor);
+        let (reader, keys) = (&searcher.reader, &searcher.keys);
+        search.table = table.clone();
+        let mut orphans = std::mem::take(&mut self.failed_orphans);
+        let retried_paths = HashSet::<_>::from_iter(orphans.keys().cloned());
+        retried_paths.iter().for_each(|it| cursor.forget_file(it));
+        let mut filter = FileFilter::new(&table, keys);
+        let inventory = list_inventory(reader, &table, keys, cursor, |it| filter.may_hold_key(it));
+        let mut inventory = inventory.await?;
+        // The directory of an orphan is not listed again if only searched metadata names it.
+        for item in &inventory.files {
+            orphans.remove(&item.file.path);
+        }
+        (inventory.files).extend(orphans.into_values().map(|it| it.item));
+        search.searched_file_count += inventory.files.len() - retried_paths.len();
+        (search.errors).extend(inventory.errors.iter().map(ToString::to_string));
+        for (key, copies) in inventory.metadata_copies {
+            search
+                .metadata_copies
+                .entry(key)
+                .or_default()
+                .extend(copies);
+        }
+        // A deleted file that held a key may be in a bucket in which no current file can.
+        for (bucket, url) in inventory.bucket_samples {
+            if let Entry::Vacant(entry) = search.retention.entry(bucket) {
+                entry.insert(find_retention(&reader.storage, &url).await);
+            }
+        }
+        let progress = Progress::start(inventory.files.len(), "files searched");
+        let mut results = searcher.search_files(&table, inventory.files);
+        let mut is_complete = inventory.deleted_metadata.is_empty();
+        self.deleted_metadata.insert_all(inventory.deleted_metadata);
+        while let Some((item, outcome)) = results.try_next().await? {
+            progress.add_count(1);
+            let path = item.file.path.clone();
+            match outcome {
+                FileOutcome::Found(found) => search.add_holder(item, found),
+                FileOutcome::Absent => {}
+                FileOutcome::Deleted(_) => {
+                    if item.role == FileRole::Data {
+                        self.undecided_files.insert_url(&path);
+                    }
+                    search.deleted_files.insert_url(&path);
+                    is_complete = false;
+                }
+                FileOutcome::NotSearched(error) if item.role == FileRole::Orphan => {
+                    self.undecided_files.insert_url(&path);
+                    // It may lack a namesake. The search of the key column reports any other defect.
+                    if !(searcher.is_namesake && matches!(error, TableError::Corrupt { .. })) {
+                        let orphan = FailedOrphan {
+                            item,
+                            error: error.to_string(),
+                            is_repeated: retried_paths.contains(&path),
+                        };
+                        self.failed_orphans.insert(path, orphan);
+                    }
+                }
+                FileOutcome::NotSearched(error) => search.errors.push(error.to_string()),
+            }
+        }
+        Ok(is_complete)
+    }
+
+    /// Searches the `undecided_files` again that the current snapshot of `table` lists, and reports its
+    /// lost manifests. Returns false if that snapshot has expired.
+    async fn decide_files(&mut self, table: &Arc<TableState>) -> anyhow::Result<bool> {
+        let (reader, search) = (&self.searcher.reader, &mut self.result);
+        let selection = async {
+            if !self.deleted_metadata.is_empty()
+                && let [path, ..] =
+                    &list_current_manifests(reader, table, &self.deleted_metadata).await?[..]
+            {
+                return Err(TableError::corrupt(path, "it is missing"));
+            }
+            match self.undecided_files.is_empty() {
+                true => Ok(Vec::new()),
+                false => select_current_files(reader, table, &self.undecided_files).await,
+            }
+        };
+        let files = match selection.await {
+            Err(error) if error.is_deleted() => return Ok(false),
+            Err(error) if error.get_unreadable_file().is_some() => {
+                search.errors.push(error.to_string());
+                Vec::new()
+            }
+            result => result?,
+        };
+        (self.undecided_files, self.deleted_metadata) = Default::default();
+        let (mut results, mut listed) = (
+            self.searcher.search_files(table, files),
+            ObjectSet::default(),
+        );
+        while let Some((item, outcome)) = results.try_next().await? {
+            listed.insert_url(&item.file.path);
+            match outcome {
+                FileOutcome::Found(found) => search.add_holder(item, found),
+                FileOutcome::Absent => {}
+                FileOutcome::Deleted(error) | FileOutcome::NotSearched(error) => {
+                    search.errors.push(error.to_string())
+                }
+            }
+        }
+        (self.failed_orphans).retain(|path, _| !listed.contains_url(path));
+        Ok(true)
+    }
+
+    /// Counts the live rows if the searched columns are those that `version` serves.
+    async fn finish_search(self, version: &VersionManifest) -> KeySearch {
+        let (mut search, searcher) = (self.result, self.searcher);
+        (search.errors).extend(self.failed_orphans.into_values().map(|it| it.error));
+        for holders in search.holders.values_mut() {
+            holders.sort_by(|(left, _), (right, _)| left.file.path.cmp(&right.file.path));
+            // Both a pass and `decide_files` can find a former orphan.
+            holders.dedup_by(|(left, _), (right, _)| left.file.path == right.file.path);
+        }
+        let is_served =
+            |field: &Field| version.schema.find_column(field.id).as_deref() == Some(field);
+        let mut parts = searcher.keys.parts.iter();
+        if !searcher.is_namesake && parts.all(|(field, _)| is_served(field)) {
+            search.count_live_rows(&searcher.reader, version).await;
+        }
+        search
     }
 }
 
