@@ -12,6 +12,6 @@ The nodes' own check would refuse too much. A job may spell the catalog's addres
 
 **Limits.** A commit between the copy of a catalog and `--replace` is lost, as for any writer: both addresses are then accepted. A job that cannot read the index store has nothing that tells the old catalog from the new one. Refusing it would break jobs of 0.4.0, which needed no such access.
 
-**Cost.** One read of the index store for each attempt, with a timeout of 10 s. The source record gains the optional `retired_resolved`.
+**Cost.** One read of the index store for each attempt, with a timeout of 10 s, and [a pause after a failure](address-check-starves-commits.md). The source record gains the optional `retired_resolved`.
 
 **Test.** `tests/layout/test_moved_catalog.py`.

@@ -3,6 +3,7 @@
 import shutil
 import signal
 import subprocess
+import threading
 
 import pyarrow.parquet as pq
 import tomli_w
@@ -103,3 +104,24 @@ def test_a_job_refuses_settings_that_resolve_to_the_old_catalog(
     monkeypatch.chdir(tmp_path)
     result = run_command(*write, check=False)
     assert result.returncode == 1 and REFUSAL in result.stderr
+
+
+def test_a_silent_index_store_does_not_delay_a_commit(optimized_lake):
+    """A wait between the load of the table and the commit loses against every other writer."""
+    lake, record_reads = optimized_lake, []
+    lake.create_table().append(generate_history(1))
+    path = lake.write_input(generate_history(2))
+    has_upload, has_ended = threading.Event(), threading.Event()
+
+    def delay_record_read(request):
+        if request.command == "PUT" and request.path.endswith(".parquet"):
+            has_upload.set()
+        if request.path == "/index/store/indexes/history/source":
+            record_reads.append(has_upload.is_set())
+            has_ended.wait(timeout=120)
+
+    with lake.intercept_requests(delay_record_read):
+        result = lake.run_write(path)
+        has_ended.set()
+    assert result.returncode == 0, result.stderr
+    assert has_upload.is_set() and set(record_reads) == {False}

@@ -18,7 +18,8 @@ use lakeseek_server::Config;
 use lakeseek_storage::Storage;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::time::timeout;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::config_file::ConfigFile;
@@ -26,6 +27,9 @@ use crate::memory::{enforce_command_limit, minimize_retained_memory};
 use crate::progress::Progress;
 
 const SOURCE_RECORD_TIMEOUT: Duration = Duration::from_secs(10);
+/// A read delays a commit, which then loses against other writers. So after a failed read, none
+/// follows for this multiple of its duration.
+const FAILED_READ_PAUSE_FACTOR: u32 = 6;
 
 #[derive(clap::Args)]
 pub struct WritingArguments {
@@ -217,13 +221,25 @@ impl TargetTable {
         let own = SourceAddress::from(&self.config.build_configured_definition(&self.index));
         let (index_store, name) = (self.config.index_store.clone(), self.index.name.clone());
         let context = Arc::new((self.catalog.storage().clone(), index_store, name, own));
+        let next_read_at = Arc::new(Mutex::new(Instant::now()));
         Arc::new(move |table_uuid, resolved| {
-            let context = context.clone();
+            let (context, next_read_at) = (context.clone(), next_read_at.clone());
             Box::pin(async move {
                 let (storage, index_store, name, own) = &*context;
+                let (mut next_read_at, started_at) = (next_read_at.lock().await, Instant::now());
+                if started_at < *next_read_at {
+                    return Ok(());
+                }
                 let read = SourceRecord::read(storage, index_store, name, None);
-                if let Ok(Ok(Some(record))) = timeout(SOURCE_RECORD_TIMEOUT, read).await {
-                    record.check_not_retired(own, &resolved, &table_uuid)?;
+                match timeout(SOURCE_RECORD_TIMEOUT, read).await {
+                    Ok(Ok(Some(record))) => {
+                        record.check_not_retired(own, &resolved, &table_uuid)?
+                    }
+                    Ok(Ok(None)) => {}
+                    _ => {
+                        *next_read_at =
+                            Instant::now() + FAILED_READ_PAUSE_FACTOR * started_at.elapsed()
+                    }
                 }
                 Ok(())
             })
