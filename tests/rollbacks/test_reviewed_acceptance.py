@@ -1,8 +1,10 @@
 """`accept-rollback` accepts no row that the last dry run has not covered."""
 
+import subprocess
+
 import pytest
 from harness.lake import generate_history
-from harness.processes import run_command
+from harness.processes import BINARY, run_command
 from harness.rollbacks import ERASED_KEY, roll_back_table
 from harness.table_files import compact_table, get_snapshot_id
 
@@ -32,6 +34,11 @@ def test_an_acceptance_fails_if_rows_have_returned_since_the_dry_run(change, sce
         table.append(generate_history(2, listener_count=ERASED_KEY))
         compact_table(table)
     if change in ("rollback", "readded_file"):
+        assert_outdated(run_acceptance(scenario))
+        # A list that cannot be written is no review.
+        command = [BINARY, "accept-rollback", "--dry-run", "--config", scenario.cluster.config_path]
+        with open("/dev/full", "w") as output:
+            assert subprocess.run(command, stdout=output, timeout=120).returncode == 1
         assert_outdated(run_acceptance(scenario))
         assert str(ERASED_KEY) in run_acceptance(scenario, "--dry-run").stdout.split()
     assert "accepted the change" in run_acceptance(scenario).stderr

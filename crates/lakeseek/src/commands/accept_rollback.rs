@@ -68,15 +68,21 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             match pending.take() {
                 None => eprintln!("{name}: no rollback to accept"),
                 Some(rollback) if arguments.dry_run => {
-                    // A failure also completes the review, because it says that any key may be affected.
-                    let result = print_restored_keys(index, &rollback).await;
+                    // A failed search also completes the review, because it says that any key may be
+                    // affected. A list that was not written does not.
+                    let keys = rollback.list_restored_keys().await;
+                    if let Ok(keys) = &keys {
+                        print_restored_keys(index, &rollback, keys)?;
+                    }
                     if let Err(error) = rollback.store_review().await {
                         eprintln!(
                             "{name}: cannot record this dry run in the index store, so an \
                              acceptance would also cover a later rollback: {error}"
                         );
                     }
-                    result?;
+                    keys.with_context(|| {
+                        format!("cannot list the keys for index {name}, so any key may be affected")
+                    })?;
                 }
                 Some(rollback) => match rollback.accept().await {
                     Err(error) if is_outdated(&error) && attempt < MAX_ATTEMPT_COUNT => {
@@ -104,14 +110,12 @@ fn is_outdated(error: &IndexingError) -> bool {
     }
 }
 
-async fn print_restored_keys(
+fn print_restored_keys(
     index: &IndexConfig,
     rollback: &PendingRollback,
+    keys: &[Vec<String>],
 ) -> anyhow::Result<()> {
     let index_name = &index.name;
-    let keys = rollback.list_restored_keys().await.with_context(|| {
-        format!("cannot list the keys for index {index_name}, so any key may be affected")
-    })?;
     eprintln!(
         "{index_name}: {} may return rows of {} keys, which are values of {}",
         describe_rollback(rollback),
@@ -132,7 +136,7 @@ async fn print_restored_keys(
         .find_key_codec()
         .context("the table has no valid key columns")?;
     for key in keys {
-        writeln!(output, "{}", encode_line(&key, &codec))?;
+        writeln!(output, "{}", encode_line(key, &codec))?;
     }
     Ok(output.flush()?)
 }
