@@ -8,6 +8,7 @@ import pytest
 from harness.misleading_tables import TAGGED_ROWS, build_keyed_config
 from harness.processes import wait_until
 from harness.table_files import (
+    POSITION_DELETE_SCHEMA,
     add_field_ids,
     commit_files,
     read_object,
@@ -21,16 +22,24 @@ from pyiceberg.manifest import DataFileContent
 ROWS_PATH = "/v1/indexes/history/rows"
 
 
-def test_copies_of_the_deletes_for_each_file_would_exceed_the_rpc_limit(local_lake, start_cluster):
-    """The 2.25 million pairs of a data file and a delete also exceed the limit of one step."""
+@pytest.mark.parametrize("kind", ["equality", "position"])
+def test_copies_of_the_deletes_for_each_file_would_exceed_the_rpc_limit(
+    kind, local_lake, start_cluster
+):
+    """Position deletes form no group, so their 2.25 million pairs with a data file also exceed the
+    limit of one step."""
     table, file_count = local_lake.create_table(schema=TAGGED_ROWS.schema), 1_500
-    commit_files(table, [write_file(table, add_field_ids(table, TAGGED_ROWS))] * file_count)
-    keys, buffer = add_field_ids(table, pa.table({"id": [1]})), io.BytesIO()
-    pq.write_table(keys, buffer)
+    file = write_file(table, add_field_ids(table, TAGGED_ROWS))
+    commit_files(table, [file] * file_count)
+    rows, buffer = add_field_ids(table, pa.table({"id": [1]})), io.BytesIO()
+    fields = {"content": DataFileContent.EQUALITY_DELETES, "equality_ids": [1]}
+    if kind == "position":
+        rows = pa.table([[file.file_path], [1]], POSITION_DELETE_SCHEMA)
+        fields = {"content": DataFileContent.POSITION_DELETES}
+    pq.write_table(rows, buffer)
     path = "/".join([table.location(), *["d" * 200] * 4, "deletes.parquet"])
     write_object(table, path, buffer.getvalue())
-    fields = {"content": DataFileContent.EQUALITY_DELETES, "equality_ids": [1], "file_path": path}
-    commit_files(table, [write_file(table, keys, **fields)] * file_count)
+    commit_files(table, [write_file(table, rows, file_path=path, **fields)] * file_count)
     config = build_keyed_config(local_lake, "history") | {"limits": {"max_memory": "512MiB"}}
     [node] = start_cluster(config).nodes
     summaries = [node.get_json("/v1/indexes/history/summary", key=key) for key in range(3)]
