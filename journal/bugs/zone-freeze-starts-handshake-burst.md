@@ -6,7 +6,7 @@
 
 **Cause.** More load raised the latency. Each client then opened a connection for every waiting request, up to 4 at a time. A node computed 4 handshakes in each turn of its event loop, so they lengthened every turn. That raised the latency again, and the load controller answered the delay by shedding lookups.
 
-**Fix.** A node's thread computes one handshake in 8 turns. Idle turns take microseconds, so handshakes get whatever lookups leave, and never lengthen consecutive turns. The three clients run one handshake for each 4 waiting requests. In Python, a waiting request now also takes a freed connection while the handshakes are slow.
+**Fix.** A node's thread computes one handshake in 8 turns. Idle turns take microseconds, so handshakes get whatever lookups leave, and never lengthen consecutive turns. That ceiling [starved a steady rate](handshake-pacing-starves-new-connections.md), and now rises with the demand. The three clients run one handshake for each 4 waiting requests. In Python, a waiting request now also takes a freed connection while the handshakes are slow.
 
 | Rejected | Why |
 |---|---|

@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 use arc_swap::ArcSwap;
 use lakeseek_storage::build_crypto_provider;
+use parking_lot::{Mutex, MutexGuard};
 use prometheus::{IntCounter, IntGauge, register_int_counter, register_int_gauge};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::runtime::Handle;
@@ -38,6 +39,12 @@ static EXPIRY: LazyLock<IntGauge> = LazyLock::new(|| {
 /// The turns of the event loop between two handshakes of a thread. A turn takes microseconds on an idle
 /// thread, and over a millisecond on a saturated one, where handshakes then get about 5% of the time.
 const TURNS_PER_HANDSHAKE: usize = 8;
+/// Callers without keep-alive can need more than that. So handshakes also run at `DEMAND_FACTOR` times
+/// their mean rate of arrival in this period, and none waits for more than 70% of it.
+const DEMAND_PERIOD: Duration = Duration::from_secs(4);
+const DEMAND_FACTOR: f64 = 2.0;
+/// The handshakes that may follow each other without a turn between them.
+const MAX_TOKEN_COUNT: f64 = 4.0;
 /// An ejected node closes a connection whose handshake has waited longer. The client has sent no
 /// request yet, so even a load balancer that repeats none then tries another node.
 const MAX_EJECTED_HANDSHAKE_WAIT: Duration = Duration::from_millis(250);
@@ -59,7 +66,40 @@ impl ResolvesServerCert for CertificateResolver {
     }
 }
 
-/// Computes one handshake at a time for each thread, in the time that lookups leave. After a failover,
+/// A token bucket that fills at a multiple of the recent rate of handshakes.
+struct HandshakeDemand {
+    /// Decays exponentially, with `DEMAND_PERIOD`.
+    hello_count: f64,
+    token_count: f64,
+    updated_at: Instant,
+}
+
+impl HandshakeDemand {
+    fn lock_current() -> MutexGuard<'static, Self> {
+        static DEMAND: LazyLock<Mutex<HandshakeDemand>> = LazyLock::new(|| {
+            Mutex::new(HandshakeDemand {
+                hello_count: 0.0,
+                token_count: 0.0,
+                updated_at: Instant::now(),
+            })
+        });
+        let (mut demand, now) = (DEMAND.lock(), Instant::now());
+        let period_count = (now - demand.updated_at).div_duration_f64(DEMAND_PERIOD);
+        let decay = demand.hello_count * (1.0 - (-period_count).exp());
+        demand.hello_count -= decay;
+        demand.token_count = (demand.token_count + DEMAND_FACTOR * decay).min(MAX_TOKEN_COUNT);
+        demand.updated_at = now;
+        demand
+    }
+
+    fn take_token(&mut self) -> bool {
+        let has_token = self.token_count >= 1.0;
+        self.token_count -= f64::from(has_token);
+        has_token
+    }
+}
+
+/// Computes one handshake at a time for each thread, and spreads a burst over up to 3 s. After a failover,
 /// hundreds arrive at once. If they delayed the lookups on open connections, clients would open more, and
 /// the node would shed lookups. A permit is never held while the client is awaited, so a slow client
 /// delays no other.
@@ -74,6 +114,7 @@ where
     static PERMITS: LazyLock<Semaphore> =
         LazyLock::new(|| Semaphore::new(Handle::current().metrics().num_workers()));
     let hello = LazyConfigAcceptor::new(Acceptor::default(), stream).await?;
+    HandshakeDemand::lock_current().hello_count += 1.0;
     DELAYED_HANDSHAKES.inc_by((PERMITS.available_permits() == 0).into());
     let (wait_start, permit) = (Instant::now(), PERMITS.acquire().await);
     if wait_start.elapsed() > MAX_EJECTED_HANDSHAKE_WAIT && is_ejected() {
@@ -82,6 +123,9 @@ where
     let handshake = hello.into_stream(tls.config().clone());
     let release_permit = async {
         for _ in 0..TURNS_PER_HANDSHAKE {
+            if HandshakeDemand::lock_current().take_token() {
+                break;
+            }
             yield_now().await;
         }
         drop(permit);
@@ -152,7 +196,7 @@ mod tests {
     use std::sync::atomic::AtomicUsize;
     use std::sync::atomic::Ordering::Relaxed;
 
-    use tokio::io::{AsyncWriteExt, duplex};
+    use tokio::io::{AsyncWriteExt, DuplexStream, duplex};
     use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore};
 
     use super::*;
@@ -180,36 +224,73 @@ mod tests {
         Ok(hello)
     }
 
-    /// Returns the handshakes that are computed for `HELLO_COUNT` silent clients, if each round of the
-    /// scheduler takes `round_us`.
-    async fn count_handshakes(round_us: u64, is_ejected: bool) -> anyhow::Result<usize> {
-        let identity = rcgen::generate_simple_self_signed(["localhost".into()])?;
-        let key = PrivateKeyDer::Pkcs8(identity.signing_key.serialize_der().into());
-        let chain = vec![identity.cert.der().clone()];
-        let certified_key = CertifiedKey::from_der(chain, key, &build_crypto_provider())?;
-        let resolver = Arc::new(CountingResolver(certified_key.into(), 0.into()));
-        let config = ServerConfig::builder_with_provider(build_crypto_provider())
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
-            .with_cert_resolver(resolver.clone());
-        let (tls, hello) = (TlsAcceptor::from(Arc::new(config)), build_client_hello()?);
-        let mut clients = Vec::new();
-        // Half of the clients send nothing, and the others nothing after their hello.
-        for bytes in [&[], &hello[..]].repeat(HELLO_COUNT) {
-            let ((mut client, stream), tls) = (duplex(1 << 16), tls.clone());
+    /// Silent clients, whose handshakes run in the turns of the scheduler.
+    struct Clients {
+        tls: TlsAcceptor,
+        resolver: Arc<CountingResolver>,
+        streams: Vec<DuplexStream>,
+    }
+
+    impl Clients {
+        async fn new() -> anyhow::Result<Self> {
+            // The process forgets the demand of earlier clients.
+            tokio::time::sleep(20 * DEMAND_PERIOD).await;
+            HandshakeDemand::lock_current().token_count = 0.0;
+            let identity = rcgen::generate_simple_self_signed(["localhost".into()])?;
+            let key = PrivateKeyDer::Pkcs8(identity.signing_key.serialize_der().into());
+            let chain = vec![identity.cert.der().clone()];
+            let certified_key = CertifiedKey::from_der(chain, key, &build_crypto_provider())?;
+            let resolver = Arc::new(CountingResolver(certified_key.into(), 0.into()));
+            let config = ServerConfig::builder_with_provider(build_crypto_provider())
+                .with_safe_default_protocol_versions()?
+                .with_no_client_auth()
+                .with_cert_resolver(resolver.clone());
+            Ok(Self {
+                tls: TlsAcceptor::from(Arc::new(config)),
+                resolver,
+                streams: Vec::new(),
+            })
+        }
+
+        async fn add_client(&mut self, bytes: &[u8], is_ejected: bool) -> anyhow::Result<()> {
+            let ((mut client, stream), tls) = (duplex(1 << 16), self.tls.clone());
             client.write_all(bytes).await?;
-            clients.push(client);
+            self.streams.push(client);
             tokio::spawn(
                 async move { accept_tls_stream(&tls, stream, || is_ejected).await.is_ok() },
             );
+            Ok(())
         }
-        let mut computed_count = 0;
+    }
+
+    /// Returns the handshakes that are computed for `HELLO_COUNT` silent clients, if each round of the
+    /// scheduler takes `round_us`.
+    async fn count_handshakes(round_us: u64, is_ejected: bool) -> anyhow::Result<usize> {
+        let (mut clients, hello) = (Clients::new().await?, build_client_hello()?);
+        // Half of the clients send nothing, and the others nothing after their hello.
+        for bytes in [&[], &hello[..]].repeat(HELLO_COUNT) {
+            clients.add_client(bytes, is_ejected).await?;
+        }
+        let (mut computed_count, start_time) = (0, Instant::now());
         for turn_count in 0..2 * TURNS_PER_HANDSHAKE * HELLO_COUNT {
             tokio::time::advance(Duration::from_micros(round_us)).await;
-            computed_count = resolver.1.load(Relaxed);
-            assert!(computed_count <= 1 + turn_count / TURNS_PER_HANDSHAKE);
+            computed_count = clients.resolver.1.load(Relaxed);
+            let period_count = start_time.elapsed().div_duration_f64(DEMAND_PERIOD);
+            let token_count = (DEMAND_FACTOR * HELLO_COUNT as f64 * period_count) as usize;
+            assert!(computed_count <= 1 + turn_count / TURNS_PER_HANDSHAKE + token_count);
         }
         Ok(computed_count)
+    }
+
+    /// Returns the handshakes that wait after two demand periods with a hello in every turn.
+    async fn count_waiting_handshakes() -> anyhow::Result<usize> {
+        const TURN_COUNT: u32 = 200;
+        let (mut clients, hello) = (Clients::new().await?, build_client_hello()?);
+        for _ in 0..TURN_COUNT {
+            clients.add_client(&hello, false).await?;
+            tokio::time::advance(2 * DEMAND_PERIOD / TURN_COUNT).await;
+        }
+        Ok(clients.streams.len() - clients.resolver.1.load(Relaxed))
     }
 
     /// One test, because the permits belong to the process.
@@ -219,5 +300,6 @@ mod tests {
         assert_eq!(count_handshakes(20_000, false).await.unwrap(), HELLO_COUNT);
         let computed_count = count_handshakes(20_000, true).await.unwrap();
         assert!((1..HELLO_COUNT).contains(&computed_count));
+        assert!(count_waiting_handshakes().await.unwrap() <= 2);
     }
 }
