@@ -50,6 +50,24 @@ def test_segments_beyond_their_share_of_descriptors_are_served(local_lake, start
         assert "Too many open files" not in node.read_log()
 
 
+def test_segments_that_await_their_upload_keep_few_descriptors(lake, emulator, start_cluster):
+    shard_count = 256
+    create_table(lake, list(range(10_000)))
+    emulator.add_fault({"type": "delay_reply", "delay_ms": 1_500}, method="PUT", suffix=".seg")
+    cluster = start_cluster(lake.build_config(min_shard_count=shard_count), node_count=0)
+    node = cluster.add_node(program=LIMITED_PROGRAM)
+
+    def has_merged(merge_count):
+        files = [path for path in list_descriptors(node) if path.is_relative_to(cluster.directory)]
+        assert len(files) <= OPEN_FILE_LIMIT / 4
+        return get_merge_count(node) >= merge_count
+
+    wait_until(lambda: has_merged(1), "a merge")
+    emulator.clear_faults()
+    wait_until(lambda: has_merged(shard_count), "all merges")
+    assert "Too many open files" not in node.read_log()
+
+
 def test_a_batch_of_a_hundred_reads_shares_no_connection_with_single_lookups(
     lake, emulator, start_cluster
 ):

@@ -128,6 +128,7 @@ impl ShardDirectory {
         }
         let url = store.paths.object_url(&segment.name);
         let convert_error = |cause| ReplicaError::from_download(&url, &self.path, cause);
+        let _descriptor = downloader.descriptors.reserve_descriptors(1).await;
         retry_corrupt_read(|| async {
             // Unlinking leaves readers of an earlier copy undisturbed.
             remove_path(&path);

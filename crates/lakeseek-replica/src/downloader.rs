@@ -10,12 +10,13 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use lakeseek_index::SegmentInfo;
-use lakeseek_storage::Storage;
+use lakeseek_storage::{DescriptorUse, Storage};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
 use crate::error::{ReplicaError, Result};
 use crate::fetcher::read_segment_range;
+use crate::segment_file::TransferDescriptors;
 
 const PART_BYTES: u64 = 8 << 20;
 /// For all segments together. With `PART_BYTES`, it bounds their memory.
@@ -26,6 +27,7 @@ const MAX_CONCURRENT_PARTS_PER_SEGMENT: usize = 4;
 pub(crate) struct Downloader {
     storage: Storage,
     pub part_permits: Semaphore,
+    pub descriptors: TransferDescriptors,
 }
 
 impl Downloader {
@@ -33,6 +35,7 @@ impl Downloader {
         Self {
             storage,
             part_permits: Semaphore::new(MAX_CONCURRENT_PARTS),
+            descriptors: TransferDescriptors::new(DescriptorUse::SegmentDownloads),
         }
     }
 

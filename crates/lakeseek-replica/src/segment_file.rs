@@ -16,6 +16,28 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 static DESCRIPTOR_PERMITS: LazyLock<Semaphore> =
     LazyLock::new(|| Semaphore::new(DescriptorUse::Segments.get_share()));
 
+/// Bounds the files that stay open for their transfers. Thousands of shards can wait for a slow store.
+pub(crate) struct TransferDescriptors {
+    permits: Semaphore,
+    share: usize,
+}
+
+impl TransferDescriptors {
+    pub fn new(descriptor_use: DescriptorUse) -> Self {
+        let share = descriptor_use.get_share();
+        Self {
+            permits: Semaphore::new(share),
+            share,
+        }
+    }
+
+    /// Waits for `count` descriptors, or for the whole share if that is less.
+    pub async fn reserve_descriptors(&self, count: usize) -> Option<SemaphorePermit<'_>> {
+        let count = count.min(self.share) as u32;
+        self.permits.acquire_many(count).await.ok()
+    }
+}
+
 /// Opens the segment in `file`. `is_cache_scarce` is that of [`ProbedFile`].
 pub(crate) fn open_segment_file(
     file: Arc<File>,

@@ -15,7 +15,7 @@ use lakeseek_cluster::rpc::methods::{
 };
 use lakeseek_metadata::VersionLog;
 use lakeseek_runtime::exit_on_panic;
-use lakeseek_storage::{Storage, TransferFlow};
+use lakeseek_storage::{DescriptorUse, Storage, TransferFlow};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -37,6 +37,7 @@ use crate::remote::handle_probe;
 use crate::repair::{
     handle_block_report, handle_damage_announcement, handle_repair, handle_restore,
 };
+use crate::segment_file::TransferDescriptors;
 use crate::store_probe::StoreProber;
 use crate::supervisor::supervise_shards;
 use crate::temporary_directory::is_temporary;
@@ -72,6 +73,8 @@ pub(crate) struct NodeResources {
     pub first_load_permits: Semaphore,
     pub downloader: Downloader,
     pub merge_permits: Semaphore,
+    /// A merge reserves them before it releases its permit.
+    pub upload_descriptors: TransferDescriptors,
     pub conversion_permits: Semaphore,
 }
 
@@ -111,6 +114,7 @@ impl ReplicaService {
             slice_permits: Semaphore::new(MAX_CONCURRENT_SLICE_BATCHES),
             first_load_permits: Semaphore::new(MAX_CONCURRENT_FIRST_LOADS),
             merge_permits: Semaphore::new(MAX_CONCURRENT_MERGES),
+            upload_descriptors: TransferDescriptors::new(DescriptorUse::SegmentUploads),
             conversion_permits: Semaphore::new(MAX_PENDING_CONVERSIONS),
             context,
         });

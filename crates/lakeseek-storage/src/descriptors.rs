@@ -1,7 +1,7 @@
 //! The budget of a process's file descriptors.
 //!
 //! Each use has a fixed share of the open-file limit, so that a fault in one cannot starve the others.
-//! The shares leave a tenth for peers, catalogs, logs and the files that are being written.
+//! The shares leave 7% for peers, catalogs, logs and the files of running merges.
 
 use rustix::process::{Resource, getrlimit};
 
@@ -18,6 +18,10 @@ pub enum DescriptorUse {
     IdleTransferConnections,
     /// The segment files that are open for probes.
     Segments,
+    /// The outputs of merges that await their upload.
+    SegmentUploads,
+    /// The files that await a download.
+    SegmentDownloads,
 }
 
 impl DescriptorUse {
@@ -30,6 +34,7 @@ impl DescriptorUse {
             | Self::TransferRequests
             | Self::Segments => 8,
             Self::IdleTransferConnections => 16,
+            Self::SegmentUploads | Self::SegmentDownloads => 64,
         };
         let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         (limit / divisor).clamp(1, u32::MAX.into()) as usize

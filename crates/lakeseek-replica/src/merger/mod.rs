@@ -563,6 +563,20 @@ impl<'a> Merger<'a> {
         }
     }
 
+    /// Releases `merge_permit` once `file_count` outputs may stay open until their upload.
+    async fn reserve_uploads(
+        &self,
+        file_count: usize,
+        merge_permit: Option<SemaphorePermit<'a>>,
+    ) -> Option<SemaphorePermit<'a>> {
+        // The upload in progress has a second descriptor.
+        let count = file_count + file_count.min(1);
+        let descriptors = &self.shard.resources.upload_descriptors;
+        let reservation = descriptors.reserve_descriptors(count).await;
+        drop(merge_permit);
+        reservation
+    }
+
     /// Precedes each upload, whose commit would fail after another replica's.
     fn check_not_superseded(&self) -> Result<()> {
         match *self.shard.signals.is_superseded.borrow() {
@@ -644,7 +658,7 @@ impl<'a> Merger<'a> {
             files.push(directory.open_output(output, &info)?);
         }
         files.retain(|file| !file.segment.info().is_empty());
-        drop(permit);
+        let _descriptors = self.reserve_uploads(files.len(), permit).await;
         // Value objects are named after the first segment.
         let other_names = std::iter::repeat_with(|| store.generate_segment_name(manifest.sequence));
         let mut segments = Vec::new();

@@ -51,7 +51,8 @@ impl Merger<'_> {
         };
         let permit = self.acquire_merge_permit().await?;
         let (segments, part_count) = spawn_blocking(move || purger.purge(start)).await??;
-        drop(permit);
+        let files = (segments.iter()).filter(|it| matches!(it, PurgedSegment::Written(_)));
+        let _descriptors = self.reserve_uploads(files.count(), permit).await;
         (manifest.segments, manifest.part_count) = (Vec::new(), part_count);
         let mut written = Vec::new();
         for segment in segments {
