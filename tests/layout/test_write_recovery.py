@@ -198,3 +198,19 @@ def test_a_killed_job_is_recovered_once_its_lease_duration_has_passed(optimized_
     lake.emulator.clear_faults()
     wait_until(lambda: lake.run_json("optimize") and not lake.list_orphans(), "the cleanup")
     lake.assert_rows(ROWS)
+
+
+def test_a_write_outlasts_a_pause_that_the_store_asks_for(optimized_lake):
+    """The store refuses more requests than a transfer has attempts."""
+    lake, uploads = optimized_lake, []
+    lake.create_table()
+
+    def refuse_first_uploads(request):
+        if request.command == "PUT" and request.path.endswith(".parquet"):
+            uploads.append(request)
+            if len(uploads) <= 7:
+                return 503, b"<Error><Code>SlowDown</Code></Error>", {"retry-after": "20"}
+
+    with lake.intercept_requests(refuse_first_uploads):
+        lake.run_json("write", "history", lake.write_input(ROWS))
+    lake.assert_rows(ROWS)

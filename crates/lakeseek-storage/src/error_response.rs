@@ -11,6 +11,8 @@ use crate::{RejectionKind, StorageError, signing_clock};
 /// MinIO asks for 60 s with every 503, however brief its fault is. Lookups, leases and terms cannot
 /// wait that long, and one request a second for each read does not keep a store overloaded.
 const MAX_RETRY_AFTER: Duration = Duration::from_secs(1);
+/// Bounds the effect of a wrong header.
+const MAX_REQUESTED_PAUSE: Duration = Duration::from_secs(30);
 /// Codes that come with status 400 or 403, and ask for a lower rate.
 const THROTTLING_CODES: [&str; 7] = [
     "KMS.ThrottlingException",
@@ -41,6 +43,8 @@ pub(crate) struct ErrorResponse {
     /// The rest of the body is left out, because it can echo credentials.
     code: String,
     pub retry_after: Option<Duration>,
+    /// What `Retry-After` asks for, which can exceed `retry_after`. Zero without the header.
+    pub requested_pause: Duration,
 }
 
 impl fmt::Display for ErrorResponse {
@@ -101,6 +105,7 @@ impl ErrorResponse {
             status,
             code,
             retry_after: retry_after.map(|delay| delay.min(MAX_RETRY_AFTER)),
+            requested_pause: retry_after.unwrap_or_default().min(MAX_REQUESTED_PAUSE),
         }
     }
 

@@ -22,6 +22,7 @@ use object_store::aws::AwsCredentialProvider;
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
 };
+use tokio::time::Instant;
 
 use super::BoxedError;
 use super::connections::{Connections, PoolGeneration};
@@ -69,9 +70,18 @@ pub(super) struct AdapterConnector {
     signer: Option<(AwsCredentialProvider, SigningScope)>,
     retry_times: Arc<RetryTimes>,
     pool_generation: PoolGeneration,
+    /// Whether the client repeats any request that fails with status 5xx.
+    has_retries: bool,
 }
 
 impl AdapterConnector {
+    pub fn with_retries(self, has_retries: bool) -> Self {
+        Self {
+            has_retries,
+            ..self
+        }
+    }
+
     pub fn with_signer(
         self,
         credentials: Option<AwsCredentialProvider>,
@@ -182,6 +192,15 @@ impl HttpService for Adapter {
                 observed.get_or_init(|| error);
             }
             return Ok(response);
+        }
+        // A request that is sent before the end of the store's pause uses none of the client's attempts.
+        let pause = error.as_ref().filter(|_| self.connector.has_retries);
+        let pause_end = Instant::now() + pause.map_or(Duration::ZERO, |it| it.requested_pause);
+        while error.as_ref().is_some_and(|error| {
+            let delay = error.retry_after.filter(|delay| !delay.is_zero());
+            error.is_throttled() && delay.is_some_and(|delay| Instant::now() + delay < pause_end)
+        }) {
+            (response, error) = self.send_request(request.clone(), true).await?;
         }
         // `object_store` repeats no conditional write. The store did not execute a refused one, but
         // may have executed one that it answered with status 503.

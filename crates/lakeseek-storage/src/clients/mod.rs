@@ -203,7 +203,8 @@ impl StoreClients {
         if let Some(client) = self.clients.load().get(&key) {
             return Ok(client.clone());
         }
-        let (bucket, retry, connector) = (&key.2, retries.to_config(), self.connector.clone());
+        let (bucket, retry) = (&key.2, retries.to_config());
+        let connector = (self.connector.clone()).with_retries(retries == Retries::Enabled);
         let client = match service {
             Service::S3 => self.s3.build_client(bucket, retry, connector),
             Service::Gcs => self.gcs.build_client(bucket, retry, connector),
