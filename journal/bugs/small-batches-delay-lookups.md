@@ -10,4 +10,4 @@
 
 **Test.** `test_a_batch_of_a_hundred_reads_shares_no_connection_with_single_lookups`.
 
-**Cost.** Batches of 33 to 1,000 reads run at low priority, with fewer hedges. In the finder's case, single lookups are now 99.6% timely, and a batch of 800 reads takes 0.3 to 1.1 s on a busy machine (one run).
+**Cost.** Batches of 33 to 1,000 reads run at low priority, with fewer hedges. In the finder's case, single lookups are now 99.6% timely, and a batch of 800 reads takes 0.3 to 1.1 s on a busy machine (one run). They also leave the admission limit. An independent check measured batches of 40 keys on one core, one run each: at 600 a second, 81% were timely instead of 98%. At 1,500 a second, the median was 238 ms instead of 52 ms, and the excess was refused without `lakeseek-shedding`.
