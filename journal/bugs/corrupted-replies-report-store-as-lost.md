@@ -11,3 +11,5 @@ A proxy that caches a corrupted copy still looks like a corrupt object, and no r
 **Test.** `test_format_keeps_a_cluster_record_that_is_corrupted_in_transit`.
 
 **Cost.** Three more requests for an object that is corrupt.
+
+`test_manifest_that_the_leader_receives_corrupted_causes_no_rebuild` waited until the leader had written the intact manifest again twice. That no longer happens, so it now waits for the reads of three verifications.

@@ -284,23 +284,23 @@ def test_missing_bucket_is_no_proof_that_a_file_is_deleted(emulator, lake, start
 def test_manifest_that_the_leader_receives_corrupted_causes_no_rebuild(
     emulator, lake, history_table, start_cluster
 ):
-    is_corrupting, restored_paths = threading.Event(), []
+    is_corrupting, corrupted_paths = threading.Event(), []
 
     def corrupt_manifests(request):
         status, body, headers = forward_request(request, emulator.url)
-        if is_corrupting.is_set() and "/versions/" in request.path.partition("?")[0]:
-            if request.command == "PUT":
-                restored_paths.append(request.path)
-            elif body and status == 200:
-                body = body[:-1] + bytes([body[-1] ^ 1])
+        is_manifest = "/versions/" in request.path.partition("?")[0] and request.command != "PUT"
+        if is_corrupting.is_set() and is_manifest and body and status == 200:
+            corrupted_paths.append(request.path)
+            body = body[:-1] + bytes([body[-1] ^ 1])
         return status, body, headers
 
     with MockServer(corrupt_manifests) as store:
         cluster = start_cluster(build_proxied_config(lake, store) | {"purge_deadline": "8s"})
         [node] = cluster.nodes
         is_corrupting.set()
+        # A verification reads a manifest that looks corrupt five times.
         wait_until(
-            lambda: len(restored_paths) > 1 or "rebuilding" in node.read_log(), "two verifications"
+            lambda: len(corrupted_paths) > 15 or "rebuilding" in node.read_log(), "verifications"
         )
         is_corrupting.clear()
         history_table.append(generate_history(2))

@@ -17,6 +17,13 @@ use crate::history::{Origin, SnapshotFiles, TableHistory, catch_unreadable};
 use crate::{Hold, Ledger};
 
 impl Ledger {
+    /// Returns whether this ledger has or had one of the files of `other`.
+    pub fn knows_any_file_of(&self, other: &Self) -> bool {
+        let paths = HashSet::<_>::from_iter(self.files.iter_files().map(|it| it.path_hash));
+        (other.files.iter_files())
+            .any(|it| paths.contains(&it.path_hash) || self.known_paths.contains(it.path_hash))
+    }
+
     /// `list_path` is what `table` now gives as the `SnapshotInfo::list_path` of the cursor.
     pub(crate) async fn follow_relocation(
         &mut self,

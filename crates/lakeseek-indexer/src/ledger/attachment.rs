@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use lakeseek_ledger::{Cursor, Ledger, Policy, ServedState};
+use lakeseek_ledger::{Cursor, Ledger, Policy, ServedState, TableHistory};
 use lakeseek_metadata::{LedgerId, SnapshotRef};
 use lakeseek_source::{Snapshot, TableState};
 
@@ -165,6 +165,16 @@ impl IndexLedger {
                 .advance(&self.open_history(table), Policy::SkipGaps)
                 .await?)
                 .is_none()
+        {
+            return Ok(());
+        }
+        // The copy of a Delta Lake table in another directory has only its id in common with the
+        // original. Every replay would hold, whatever its rows are.
+        if self.open_history(table).reuses_snapshot_ids()
+            && other.root.hold.is_none()
+            && !other.root.has_address(id, &self.address)
+            && let Some(ledger) = &other.ledger
+            && !ledger.knows_any_file_of(&self.create_ledger(table).await?)
         {
             return Ok(());
         }
