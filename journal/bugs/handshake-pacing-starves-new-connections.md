@@ -12,4 +12,10 @@ Ending the pacing for handshakes that have waited long would make every steady h
 
 **Test.** `handshakes_take_turns_and_only_an_ejected_node_drops_their_backlog`. Its bound for a burst now includes the tokens, which are none for short turns.
 
-**Cost.** A large burst takes more of a saturated node's time.
+**Cost.** A large burst takes more of a busy node's time. Measured with release builds on a shared machine, one run each, with five bursts of 2,000 hellos at 2,200 lookups/s:
+
+| Build | `/health` within 3 s, at 400 new connections a second | Late in the 2 s after a burst | Refused then |
+|---|---|---|---|
+| No pacing | 14 of 14 | 47-86% | 0-60%, median 42% |
+| Fixed pacing | 2 of 14 | 0-11% | 0% |
+| With tokens | 14 of 14 | 1-99%, median 24% | 0% |
