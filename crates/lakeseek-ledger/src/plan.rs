@@ -4,7 +4,7 @@
 //! backup, so any state that the ref has had since the cursor may have been published. Each is
 //! replayed, in the order of the ref's log. For a ref without a log, the metadata files take its place.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use lakeseek_source::{SnapshotPosition, TableError};
 
@@ -42,20 +42,23 @@ pub(crate) struct Plan {
 
 impl Ledger {
     /// Lists the snapshots that a replay up to the head of `table` passes, or on which those build.
-    pub async fn list_upcoming_ids(
+    /// Each id has its timestamp, if that is known.
+    pub async fn list_upcoming_snapshots(
         &self,
         table: &dyn TableHistory,
-    ) -> Result<HashSet<i64>, TableError> {
+    ) -> Result<HashMap<i64, Option<i64>>, TableError> {
         let head = table.get_head();
         let history = load_history_since(table, &self.header, &head).await?;
-        let mut ids = HashSet::new();
+        let mut times_ms = HashMap::new();
         for commit in plan_commits(&self.header, &head, &history, true).commits {
-            ids.insert(commit.snapshot.position.snapshot_id);
+            let position = commit.snapshot.position;
+            let time_ms = Some(position.timestamp_ms).filter(|time_ms| *time_ms != 0);
+            times_ms.insert(position.snapshot_id, time_ms);
             if let Parent::Id(id) = commit.snapshot.parent {
-                ids.insert(id);
+                times_ms.entry(id).or_default();
             }
         }
-        Ok(ids)
+        Ok(times_ms)
     }
 }
 

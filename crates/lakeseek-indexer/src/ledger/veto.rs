@@ -7,10 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use lakeseek_cluster::{Cluster, HeadWatcher};
-use lakeseek_metadata::{GateState, LedgerId, LedgerPosition, StoredFormat, VersionManifest, Veto};
+use lakeseek_metadata::{
+    GateState, LedgerId, LedgerPosition, SnapshotRef, StoredFormat, VersionManifest, Veto,
+};
 use lakeseek_source::table::{LostCommit, ManifestSource};
 use lakeseek_source::{TableSource, TableState};
-
 use lakeseek_types::Version;
 use tokio::time::sleep;
 
@@ -86,21 +87,25 @@ impl IndexLedger {
         if root.has_permanent_hold() || !root.has_table(table) {
             return Ok(());
         }
-        // A log of numbered commits has one history, also where it has been cleaned up.
+        let find_snapshot = |veto| Some((veto, root.find_upcoming_snapshot(veto)?));
+        let vetoes = Vec::from_iter(vetoes.iter().filter_map(find_snapshot));
+        if vetoes.is_empty() {
+            return Ok(());
+        }
+        let history = self.open_history(table);
+        let upcoming = ledger.list_upcoming_snapshots(&history).await?;
+        // The replay of a numbered log stops at a cleanup, with a hold that names that cause.
         let is_numbered =
             (table.iter_history()).any(|it| matches!(it.manifests, ManifestSource::Derived));
         let trusts_gaps = is_numbered || !root.requires_proof_of_descent;
-        let mut unlisted = Vec::from_iter(vetoes.iter().filter_map(|veto| {
-            let snapshot = root.find_upcoming_snapshot(veto)?;
-            let is_listed =
-                table.has_ancestor(snapshot.id) || trusts_gaps && is_history_later(table, snapshot);
-            (!is_listed).then_some((veto, snapshot.id))
-        }));
-        if !unlisted.is_empty() {
-            let upcoming_ids = ledger.list_upcoming_ids(&self.open_history(table)).await?;
-            unlisted.retain(|(_, id)| !upcoming_ids.contains(id));
-        }
-        if let Some((veto, _)) = unlisted.first() {
+        let is_passed = |snapshot: SnapshotRef| match upcoming.get(&snapshot.id) {
+            // A restored log gives the id to another commit.
+            Some(time_ms) => time_ms.is_none_or(|time_ms| time_ms == snapshot.timestamp_ms),
+            None => {
+                table.has_ancestor(snapshot.id) || trusts_gaps && is_history_later(table, snapshot)
+            }
+        };
+        if let Some((veto, _)) = vetoes.iter().find(|(_, snapshot)| !is_passed(*snapshot)) {
             root.require_acceptance(HoldCause::new("veto", describe_veto(veto)));
         }
         Ok(())
