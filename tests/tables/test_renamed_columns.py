@@ -162,6 +162,36 @@ def test_a_reused_name_without_a_record_needs_a_field_id(local_lake, start_clust
     assert "of this index is field 5" in run_command("check", *config, check=False).stdout
 
 
+def test_a_node_that_missed_a_change_of_the_key_takes_the_new_column(local_lake, start_cluster):
+    rows = pa.table({"listener_id": [1], "played_at": [1], "new_id": [OTHER_ID]})
+    table = local_lake.create_table(schema=rows.schema)
+    table.append(rows)
+    cluster = start_cluster(local_lake.build_config(), node_count=2)
+    node, absent_node = cluster.nodes
+    wait_until((cluster.directory / "node-1/columns/history").exists, "the record of the columns")
+    absent_node.stop(signal.SIGTERM)
+
+    def has_new_key(node):
+        return node.send_get("/v1/indexes/history/rows", key=OTHER_ID).json().get("row_count") == 1
+
+    def restart_with_key(key_column):
+        node.stop(signal.SIGTERM)
+        cluster.write_config(local_lake.build_config(key_column=key_column))
+        node.start()
+        wait_until(lambda: has_new_key(node), f"the key {key_column}")
+
+    restart_with_key("new_id")
+    table.update_schema().rename_column("listener_id", "legacy_id").commit()
+    table.update_schema().rename_column("new_id", "listener_id").commit()
+    restart_with_key("listener_id")
+    # This one has never served the earlier column.
+    new_node = cluster.add_node()
+    wait_until(lambda: has_new_key(new_node), "the new node")
+    absent_node.start()
+    wait_until(lambda: all(map(has_new_key, reversed(cluster.nodes))), "answers of all nodes")
+    wait_until(lambda: not node.get_index_status()["blocked"], "the end of the ambiguity")
+
+
 def test_a_dropped_column_is_not_replaced_by_an_earlier_one_of_its_name(local_lake, start_cluster):
     table = create_table(local_lake)
     table.update_schema().rename_column("ms_played", "legacy").commit()

@@ -3,9 +3,10 @@
 //! After a loss of the index store, only the table's schemas show that a configured name has passed
 //! to another column, and a cleanup deletes those. The disks then make that name ambiguous, also
 //! if a leader has built the index from the other column before it heard of them. A node that finds
-//! such an index shares its record with all members, so that they refuse it too.
+//! such an index shares its record with all members, so that they refuse it too. A member that has
+//! followed the index away from that column replies with its own record, which ends the conflict.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,11 +26,14 @@ use crate::{IndexConfig, IndexHandle, IndexerContext};
 
 const SHARING_INTERVAL: Duration = Duration::from_secs(2);
 
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 struct ServedColumns {
     table_id: String,
     /// By configured name.
     field_ids: BTreeMap<String, i32>,
+    /// The columns that earlier records had, and that the index has left without a conflict.
+    #[serde(default)]
+    former_ids: BTreeSet<i32>,
 }
 
 impl StoredFormat for ServedColumns {
@@ -44,7 +48,50 @@ impl ServedColumns {
         Self {
             table_id: manifest.table_uuid.clone(),
             field_ids: columns.chain(definition.get_order_column()).collect(),
+            former_ids: BTreeSet::new(),
         }
+    }
+
+    /// Adds the columns of `earlier` that this record lacks to its `former_ids`.
+    fn add_former_ids(&mut self, earlier: Self) {
+        if earlier.table_id == self.table_id {
+            let ids = earlier.field_ids.into_values().chain(earlier.former_ids);
+            let ids = ids.filter(|id| self.field_ids.values().all(|own| own != id));
+            self.former_ids.extend(ids);
+        }
+    }
+
+    /// Returns whether the node with this record had the columns of `other` before its own. If each
+    /// has had the other's, their order is unknown.
+    fn supersedes(&self, other: &Self) -> bool {
+        let has_left = |later: &Self, earlier: &Self| {
+            earlier.field_ids.iter().all(|(name, id)| {
+                later.former_ids.contains(id) || later.field_ids.get(name).is_none_or(|it| it == id)
+            })
+        };
+        self.table_id == other.table_id && has_left(self, other) && !has_left(other, self)
+    }
+
+    /// Returns the record in the gate, which a full disk can lack, with the disk's `former_ids`.
+    async fn load_current(context: &IndexerContext, index: &IndexHandle) -> Option<Self> {
+        let mut record = Self::from_gate(index)?;
+        let stored = Self::read(context, index).await;
+        if let Some(stored) = stored.filter(|it| it.has_same_columns(&record)) {
+            record = stored;
+        }
+        Some(record)
+    }
+
+    fn from_gate(index: &IndexHandle) -> Option<Self> {
+        index.versions.gate.get_column_check().map(|check| Self {
+            table_id: check.table_id,
+            field_ids: check.served_ids,
+            former_ids: BTreeSet::new(),
+        })
+    }
+
+    fn has_same_columns(&self, other: &Self) -> bool {
+        (&self.table_id, &self.field_ids) == (&other.table_id, &other.field_ids)
     }
 
     fn to_check(&self, config: &IndexConfig) -> ColumnCheck {
@@ -88,23 +135,38 @@ async fn store_record(
     result.is_ok()
 }
 
-/// Makes a node replace its record by a peer's that contradicts the active version.
+/// Takes a peer's `record` if it shows a conflict with the active version, or ends one. Returns this
+/// node's record instead if that supersedes it.
+async fn merge_record(
+    context: &IndexerContext,
+    index: &IndexHandle,
+    record: &ServedColumns,
+) -> Option<ServedColumns> {
+    let own = ServedColumns::load_current(context, index).await;
+    if own.as_ref().is_some_and(|own| own.supersedes(record)) {
+        return own;
+    }
+    let (gate, check) = (&index.versions.gate, record.to_check(&index.config));
+    let active = index.versions.get_last_active()?;
+    let is_taken = match check.find_manifest_conflict(&active) {
+        Some(_) => gate.find_column_conflict(&active).is_none(),
+        None => own.is_some_and(|own| record.supersedes(&own)),
+    };
+    if is_taken {
+        gate.set_column_check(check);
+        store_record(context, index, record).await;
+    }
+    None
+}
+
 pub(crate) fn register_handler(cluster: &Cluster, indexes: StartedIndexes) {
     let handle_request = move |(index_name, record): (String, ServedColumns)| {
         let started = indexes.lock().get(&index_name).cloned();
         async move {
-            let Some((context, index)) = started else {
-                return Ok(());
-            };
-            let (gate, check) = (&index.versions.gate, record.to_check(&index.config));
-            if let Some(active) = index.versions.get_last_active()
-                && gate.find_column_conflict(&active).is_none()
-                && check.find_manifest_conflict(&active).is_some()
-            {
-                gate.set_column_check(check);
-                store_record(&context, &index, &record).await;
-            }
-            Ok(())
+            Ok(match started {
+                Some((context, index)) => merge_record(&context, &index, &record).await,
+                None => None,
+            })
         }
     };
     (cluster.rpc()).register_typed(SHARE_COLUMNS_METHOD, handle_request);
@@ -131,10 +193,7 @@ impl ColumnRecorder {
         let (gate, mut listed) = (&index.versions.gate, index.versions.subscribe());
         loop {
             let active = listed.borrow_and_update().active.clone();
-            let stored = gate.get_column_check().map(|check| ServedColumns {
-                table_id: check.table_id,
-                field_ids: check.served_ids,
-            });
+            let stored = ServedColumns::from_gate(index);
             let served = (active.as_ref())
                 .filter(|state| gate.find_column_conflict(&state.manifest).is_none())
                 .map(|state| ServedColumns::new(&state.manifest));
@@ -143,13 +202,24 @@ impl ColumnRecorder {
                 None => cluster.remove_status(&status_key),
             }
             let has_conflict = active.is_some() && served.is_none();
-            if let Some(stored) = stored.as_ref().filter(|_| has_conflict) {
-                self.share_record(stored).await;
+            if has_conflict && let Some(own) = ServedColumns::load_current(context, index).await {
+                // The members include this node, and others may just have taken its record.
+                if let Some(successor) = self.share_record(&own).await {
+                    self.share_record(&successor).await;
+                }
             }
-            if let Some(served) = served.filter(|served| stored.as_ref() != Some(served))
-                && store_record(context, index, &served).await
-            {
-                gate.set_column_check(served.to_check(&index.config));
+            let is_new = |served: &_| {
+                stored
+                    .as_ref()
+                    .is_none_or(|it| !it.has_same_columns(served))
+            };
+            if let Some(mut served) = served.filter(is_new) {
+                if let Some(earlier) = ServedColumns::load_current(context, index).await {
+                    served.add_former_ids(earlier);
+                }
+                if store_record(context, index, &served).await {
+                    gate.set_column_check(served.to_check(&index.config));
+                }
             }
             tokio::select! {
                 biased;
@@ -159,7 +229,8 @@ impl ColumnRecorder {
         }
     }
 
-    async fn share_record(&self, record: &ServedColumns) {
+    /// Returns a member's record that supersedes `record`.
+    async fn share_record(&self, record: &ServedColumns) -> Option<ServedColumns> {
         let (cluster, request) = (&self.context.cluster, (&self.index.config.name, record));
         let members = cluster.subscribe_members().borrow().clone();
         let calls = members.iter().map(|member| async {
@@ -170,9 +241,9 @@ impl ColumnRecorder {
                 &request,
                 SHARING_INTERVAL,
             );
-            call.await.unwrap_or(());
+            call.await.unwrap_or(None)
         });
-        join_all(calls).await;
+        join_all(calls).await.into_iter().flatten().next()
     }
 }
 
