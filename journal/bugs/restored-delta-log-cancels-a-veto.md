@@ -1,0 +1,13 @@
+# One commit to a restored Delta Lake log cancelled every veto
+
+**Found by** an independent review of [the fix for Iceberg](later-commits-cancel-a-veto.md).
+
+**Symptom.** A table's directory and the index store were restored together, with the disks kept. A writer committed before the nodes started. The erased rows were served, with `stale = false`. Without that commit, the index held.
+
+**Cause.** A veto counted as passed if the table's history had its snapshot id. A restored log gives the versions of its lost commits to the next ones.
+
+**Fix.** A commit passes a veto only if it also has its timestamp. That is compared before the replay, and afterwards if a node joins with a veto that is ahead of the ledger. A cursor whose commit has another time counts as detached, so a copy of the log, which changes all times, vetoes nothing that the ledger had passed.
+
+**Cost.** If the log is copied after the erasure and the index store is restored from before it, the index holds once. A veto has no hash of its commit, so that looks like a replaced one.
+
+**Test.** `tests/delta_lake/test_restored_logs.py`.
