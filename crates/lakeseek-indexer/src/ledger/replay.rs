@@ -9,7 +9,7 @@ use lakeseek_source::{TableSource, TableState};
 use tokio::time::Instant;
 
 use super::IndexLedger;
-use super::root::{HistoryEnd, HoldCause, LedgerHold};
+use super::root::{HistoryEnd, HoldCause, LedgerHold, has_other_time};
 use super::store::LedgerState;
 use crate::error::{IndexingError, Result};
 
@@ -33,7 +33,7 @@ impl IndexLedger {
         };
         let root = &mut state.root;
         if let Some(cursor) = root.get_snapshot()
-            && !table.has_ancestor(cursor.id)
+            && (!table.has_ancestor(cursor.id) || has_other_time(table, cursor))
         {
             root.detached_snapshot = Some(cursor);
         }

@@ -122,7 +122,7 @@ pub(super) struct LedgerRoot {
     /// `None` in a reserved ledger, which starts from the table at its first replay.
     pub cursor: Option<Cursor>,
     /// The last cursor of this table and epoch that the table's history did not show, because it
-    /// had expired or was rolled back.
+    /// had expired, was rolled back or got another time.
     pub detached_snapshot: Option<SnapshotRef>,
     /// The earlier values of `cursor.table_id`, oldest first.
     pub retired_table_ids: Vec<String>,
@@ -270,12 +270,14 @@ impl LedgerRoot {
                     LedgerPosition::hash_table(id, &self.reference) == served.table_hash
                 });
         }
+        let is_behind = own.is_behind(served);
         let Some(served) = served.snapshot else {
             return true;
         };
         let was_passed = |detached| detached == served || is_later(detached, served);
         // A history that spans `served` without it is that of a rollback or a restored catalog.
-        table.has_ancestor(served.id)
+        // A copy of a log also changes its times, but leaves no veto that is ahead of the ledger.
+        table.has_ancestor(served.id) && !(is_behind && has_other_time(table, served))
             || self.detached_snapshot.is_some_and(was_passed)
             || is_history_later(table, served)
     }
@@ -286,6 +288,12 @@ fn is_later(snapshot: SnapshotRef, other: SnapshotRef) -> bool {
         0 if snapshot.sequence_number == 0 => snapshot.timestamp_ms > other.timestamp_ms,
         number => snapshot.sequence_number > number,
     }
+}
+
+/// Returns whether the history of `table` has the id of `snapshot` with another timestamp.
+pub(super) fn has_other_time(table: &TableState, snapshot: SnapshotRef) -> bool {
+    let mut commits = table.iter_history();
+    commits.any(|it| it.snapshot_id == snapshot.id && it.timestamp_ms != snapshot.timestamp_ms)
 }
 
 pub(super) fn is_history_later(table: &TableState, served: SnapshotRef) -> bool {
