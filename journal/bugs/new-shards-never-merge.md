@@ -14,4 +14,4 @@ Counting skipped merges would report this cause only. `lakeseek_purge_overdue_sh
 
 **Test.** `tests/indexing/test_merging.py`.
 
-The watcher also knows a version that a read has activated while the store refuses writes of the head. Its shards are now merged and purged too, so `a_pending_generation_is_not_collected_while_the_store_refuses_its_activation` failed: it required the version's deltas. It now requires, for each shard, either those or the merged segments.
+The watcher also knows a version that a read has activated while the store refuses writes of the head. Its shards are now merged and purged too, so `a_pending_generation_is_not_collected_while_the_store_refuses_its_activation` failed: it required the version's deltas. Accepting merged segments in their place made it miss its original bug in 4 of 11 runs. It now makes the merges fail, and requires all deltas as before, which found that bug in 10 of 11 runs.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use lakeseek_metadata::{DamageReport, IndexPaths, VersionState, read_object};
 use lakeseek_test_support::wait_until;
 use lakeseek_test_support::world::HEAD_PATH;
+use lakeseek_test_support::world::{FaultEffect, Operation, PartialFault};
 
 use super::node::TestNode;
 use super::table::{INDEX_NAME, KEY_COUNT, TestTable};
@@ -304,21 +305,20 @@ async fn a_pending_generation_is_not_collected_while_the_store_refuses_its_activ
     wait_until("the rebuild is pending", is_pending).await;
 
     table.world.conditions.lock().refuses_head_writes = true;
+    // Without merges, the version needs all of its deltas.
+    let fault = PartialFault {
+        operation: Operation::Write,
+        path_part: "/shards/",
+        min_bytes: 0,
+        effect: FaultEffect::Error,
+    };
+    (table.world.conditions.lock().partial_faults).insert(node.process.node, fault);
     drop(indexer);
     let is_rebuilt = |state: &VersionState| state.paths != first.paths;
     let second = node.wait_for_state("a read activates it", is_rebuilt).await;
     tokio::time::sleep(Duration::from_secs(300)).await;
-    // Each shard has merged the version, or can still read its deltas.
-    for shard in lakeseek_types::Shard::list_all(second.manifest.shard_bits) {
-        let url = second.paths.shard_manifest_url(shard);
-        let stored = lakeseek_metadata::read_intact_object(&table.storage, &url).await;
-        let stored: lakeseek_metadata::ShardManifest = stored.unwrap().unwrap_or_default();
-        let is_merged = stored.floor == second.manifest.version;
-        assert!(!is_merged || !stored.segments.is_empty());
-        let deltas = second.manifest.deltas.iter().filter(|_| !is_merged);
-        for segment in deltas.chain(&stored.segments) {
-            let url = second.paths.object_url(&segment.name);
-            table.storage.get(&url).await.unwrap();
-        }
+    for delta in &second.manifest.deltas {
+        let url = second.paths.object_url(&delta.name);
+        table.storage.get(&url).await.unwrap();
     }
 }
