@@ -6,6 +6,7 @@ import signal
 
 import pytest
 from harness.delta_lake import DeltaLake, wait_for_hold_or_head
+from harness.known_issues import expect_known_issue, mark_known_issue
 from harness.lake import generate_history
 from harness.processes import wait_until
 from harness.scenario import is_held, look_up_erased_key
@@ -82,3 +83,20 @@ def test_a_served_commit_that_the_log_has_causes_no_hold(change, tmp_path, start
     node.start()
     assert not wait_for_hold_or_head(node, lake)
     lake.wait_until_served(node)
+
+
+@mark_known_issue("a node drops its veto once the restored ledger has a later revision")
+def test_a_node_that_joins_after_many_commits_holds_the_index(tmp_path, start_cluster):
+    lake, cluster = serve_erasure_after_backup(tmp_path, start_cluster)
+    [old_node] = cluster.nodes
+    restore_backup(tmp_path, "lake", "index")
+    new_node = cluster.add_node()
+    for _ in range(5):
+        append_commits(lake, 1)
+        lake.wait_until_served(new_node)
+    old_node.start()
+    wait_until(lambda: old_node.is_ready() or is_held(new_node), "the start of the node")
+    append_commits(lake, 1)
+    has_held = wait_for_hold_or_head(new_node, lake)
+    with expect_known_issue():
+        assert has_held
