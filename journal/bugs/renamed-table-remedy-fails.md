@@ -11,3 +11,5 @@
 **Not done.** Following the new name by its UUID alone. A registered copy has the same UUID and history, and lacks the original's later deletes.
 
 **Test.** `test_an_index_follows_a_renamed_table` runs the logged command.
+
+**Open.** The same check found that a join finds its `column` and `columns` by name, so its lookups get 422 after a rename, until the file is updated. A fix must store their field ids. I did not attempt it. `test_a_join_follows_a_renamed_column` is its expected failure.

@@ -75,3 +75,16 @@ def test_page_shows_the_spaces_of_a_value(local_lake, start_cluster, page):  # n
     text = page.locator("#rows td", has_text="spaces").inner_text()
     with expect_known_issue():
         assert row["track_id"] in text
+
+
+@mark_known_issue("a join finds its columns by their configured names, not by field id")
+def test_a_join_follows_a_renamed_column(local_lake, start_cluster):
+    _, config = create_joined_tables(local_lake)
+    [node] = start_cluster(config).nodes
+    wait_for_join_error(node, None)
+    history = local_lake.catalog.load_table("ravel.history")
+    history.update_schema().rename_column("track_id", "song_id").commit()
+    wait_until(lambda: "song_id" in node.get_rows(1)["rows"][0], "the new name")
+    response = node.send_get(ROWS, key=1, columns="track.title")
+    with expect_known_issue():
+        assert response.ok, response.text
