@@ -113,7 +113,7 @@ A new leader starts a stored plan before it loads the tracker, which only the st
 | Reusing early scans in a plan for the newest poll | File ids follow the order of the manifests, so later commits change them |
 | Keeping a small forecast, and publishing it with the next step | Built, and removed. The second step of a build is stored, so it counted as large and started another forecast. On a slow store, every build then had two steps |
 
-**What failed.** The first rule let every step of over a second overlap. In a simulation with small commits and slow reads, the index was then 10.0 commits behind instead of 9.6. That is within the noise, but it showed the third publication, and led to the rule for small steps. The history checker's first fault also delayed the leader's reads of data files by up to 1 s. A commit then took 39 s, against the 38.5 s that the test allows, although no step took 5 s and the newest commit of one version was 29 s old. So the time went before the step, probably to the ledger's reads for the missed commits. The fault now delays only the other workers, with the same bound.
+**What failed.** The first rule let every step of over a second overlap. In a simulation with small commits and slow reads, the index was then 10.0 commits behind instead of 9.6. That is within the noise, but it showed the third publication, and led to the rule for small steps. The history checker's first fault also delayed the leader's reads of data files by up to 1 s. A commit then took 39 s, against the 38.5 s that the test allows, although no step took 5 s and the newest commit of one version was 29 s old. So the time went before the step, probably to the ledger's reads for the missed commits. The fault now delays only the other workers, with the same bound. That hides a defect instead of fixing it: after later changes to the search for copied rows, the first form took 46 to 56 s in four runs. The search reads the files of one commit after another, which is a [known issue](../../docs/known-issues.md#indexing-falls-behind). Restore the first form with its fix.
 
 ## What is left
 
