@@ -10,6 +10,6 @@
 
 **Cost.** If the log is copied after the erasure and the index store is restored from before it, the index holds once. A veto has no hash of its commit, so that looks like a replaced one.
 
-**Open.** If the first nodes have no veto, and the restored ledger has been written more often than the lost one, a node that joins later drops its veto without announcing it. The erased rows then stay served. I did not try a fix. It needs every starting node to keep its veto until a leader has compared it, and a hash that tells a replaced commit from a copied one.
+**Open.** If the first nodes have no veto, and the restored ledger has been written more often than the lost one, a node that joins later drops its veto without announcing it. The erased rows then stay served. A starting node now announces its first veto for 2 minutes, whatever the ledger's revision. That holds an Iceberg table while its history spans the veto (`test_a_veto_holds_a_ledger_that_has_advanced_beyond_it`). Delta Lake also needs a hash in the veto, which tells a replaced commit from a copied one.
 
 **Test.** `tests/delta_lake/test_restored_logs.py`, with the expected failure `test_a_node_that_joins_after_many_commits_holds_the_index`.

@@ -1,6 +1,7 @@
 """Commits to a restored catalog do not outweigh the evidence of the commits that it has lost."""
 
 import os
+import signal
 from pathlib import Path
 
 import pytest
@@ -84,3 +85,17 @@ def test_a_lost_rollback_holds_behind_many_lost_appends(scenario):
         restore_backup(scenario, location)
         scenario.delete_disks()
     scenario.assert_held("a metadata file shows")
+
+
+def test_a_veto_holds_a_ledger_that_has_advanced_beyond_it(scenario):
+    location = serve_erasure_after_backup(scenario, 0)
+    old_node, lost_location = scenario.node, scenario.table.metadata_location
+    old_node.stop(signal.SIGTERM)
+    table = restore_backup(scenario, location)
+    os.unlink(lost_location.removeprefix("file://"))
+    new_node = scenario.cluster.add_node()
+    for _ in range(5):
+        append_commits(table, 1)
+        scenario.cluster.wait_for_snapshot(table, node=new_node)
+    old_node.start()
+    wait_until(lambda: is_held(new_node), "the hold")

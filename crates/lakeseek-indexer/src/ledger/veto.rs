@@ -23,9 +23,28 @@ use crate::error::Result;
 use crate::{IndexHandle, IndexerContext};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// Covers an election, and several polls of the table.
+const INITIAL_VETO_DURATION: Duration = Duration::from_secs(120);
 
 fn build_status_key(index: &IndexHandle) -> String {
     format!("veto/{}", index.config.name)
+}
+
+fn build_initial_status_key(index: &IndexHandle) -> String {
+    format!("initial-veto/{}", index.config.name)
+}
+
+/// Shows the leader the veto with which this node has started. A restored ledger that has advanced far
+/// enough looks like its successor, so only the table's history tells whether it has passed `veto`.
+async fn announce_initial_veto(cluster: &Cluster, index: &IndexHandle, veto: Option<Veto>) {
+    let Some(veto) = veto else { return };
+    let status_key = build_initial_status_key(index);
+    cluster.set_status(&status_key, veto.position.encode());
+    while cluster.get_leader().is_none() {
+        sleep(RETRY_INTERVAL).await;
+    }
+    sleep(INITIAL_VETO_DURATION).await;
+    cluster.remove_status(&status_key);
 }
 
 /// A disk of release 0.3.2 has served records instead, which give no veto.
@@ -67,7 +86,8 @@ pub(super) async fn list_vetoes(
     let head = cluster.open_head(&index.config.name);
     let mut vetoes = Box::pin(index.collect_vetoes(&head, ledger)).await?;
     vetoes.extend(load_veto(&head).await.map(|veto| veto.position));
-    let statuses = cluster.get_statuses(&build_status_key(index)).into_iter();
+    let keys = [build_status_key(index), build_initial_status_key(index)];
+    let statuses = keys.iter().flat_map(|key| cluster.get_statuses(key));
     let announced = statuses.filter_map(|(_, bytes)| LedgerPosition::decode("a veto", &bytes).ok());
     Ok(announced.chain(vetoes).collect())
 }
@@ -155,10 +175,27 @@ pub(crate) async fn maintain_veto(context: Arc<IndexerContext>, index: IndexHand
     }
     let Some(id) = ledger.id else {
         cluster.remove_status(&status_key);
+        cluster.remove_status(&build_initial_status_key(&index));
         return gate.set_state(GateState::default());
     };
+    let veto = find_strictest_veto(load_veto(&head).await, &vetoes, id);
+    tokio::join!(
+        announce_initial_veto(cluster, &index, veto),
+        follow_versions(cluster, &index, &ledger, veto)
+    );
+}
+
+/// Advances `veto` with each version, and announces it while the newest version has another position.
+async fn follow_versions(
+    cluster: &Cluster,
+    index: &IndexHandle,
+    ledger: &IndexLedger,
+    veto: Option<Veto>,
+) {
+    let (gate, status_key) = (&index.versions.gate, build_status_key(index));
+    let head = cluster.open_head(&index.config.name);
     let mut state = GateState {
-        veto: find_strictest_veto(load_veto(&head).await, &vetoes, id),
+        veto,
         min_version: 0,
     };
     let (mut listed, mut is_caught_up) = (index.versions.subscribe(), false);
@@ -180,7 +217,7 @@ pub(crate) async fn maintain_veto(context: Arc<IndexerContext>, index: IndexHand
         if is_caught_up {
             gate.set_state(state);
         } else if let Some(oldest) = oldest {
-            match is_outdated(&ledger, &oldest).await {
+            match is_outdated(ledger, &oldest).await {
                 Ok(is_outdated) => {
                     is_caught_up = !is_outdated;
                     state.min_version = match is_outdated {
