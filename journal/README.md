@@ -135,6 +135,7 @@ writes this page.
 - [An acceptance covered a rollback that the dry run had not seen](bugs/acceptance-of-unreviewed-rollback.md)
 - [An added index did not always hold as the others of its table did](bugs/added-index-decides-differently.md)
 - [An added index inherited from the wrong index, or too little](bugs/added-index-inherits-too-little.md)
+- [A job that cannot reach the index store never commits beside another writer](bugs/address-check-starves-commits.md)
 - [The Delta Lake script of `advise` duplicated rows and changed values](bugs/advised-delta-script-changes-rows.md)
 - [The advised merge script never merged after the advised change to months](bugs/advised-merge-uses-earlier-period.md)
 - [The scripts of `advise` changed rows](bugs/advised-scripts-change-rows.md)
@@ -146,10 +147,12 @@ writes this page.
 - [`from` and `to` with a UTC offset returned another day](bugs/bounds-ignore-column-without-zone.md)
 - [A build's purges came too late, or never ended](bugs/build-purge-schedule.md)
 - [A build took time in proportion to data files times equality deletes](bugs/build-time-files-times-deletes.md)
+- [The cap on `Retry-After` made transfers fail during the store's pause](bugs/capped-retry-after-fails-transfers.md)
 - [The documented catalog move refused lookups](bugs/catalog-move-refuses-lookups.md)
 - [Under frequent commits, the catalog did not end a start check](bugs/catalog-proof-under-commits.md)
 - [Catalog signatures ignored clock skew](bugs/catalog-signature-ignores-clock-skew.md)
 - [A catalog's token was sent with a byte order mark](bugs/catalog-token-has-bom.md)
+- [The check of missed commits deadlocked](bugs/catching-up-deadlocks.md)
 - [Catching up killed each leader in turn, and checked commits one at a time](bugs/catching-up-exceeds-max-memory.md)
 - [Catching up made nodes refuse lookups](bugs/catching-up-refuses-lookups.md)
 - [Change data gives `unknown` after a log cleanup](bugs/change-data-gives-unknown.md)
@@ -172,12 +175,14 @@ writes this page.
 - [The conversion drops a hold of 0.3.2](bugs/conversion-drops-hold.md)
 - [The conversion forgets the removals that an accepted rollback had undone](bugs/conversion-forgets-undone-removals.md)
 - [Records that were copied from another table evicted those of `write`](bugs/copied-write-records-evict-new-ones.md)
+- [An index on the copy of a Delta Lake table was held from its start](bugs/copy-of-delta-table-holds.md)
 - [A copied row passed as a reverted update](bugs/copy-passes-as-reverted-update.md)
 - [The search for copied rows exceeded `max_memory`](bugs/copy-search-exceeded-memory.md)
 - [A corrupt footer was read as a file with fewer row groups](bugs/corrupt-footer-drops-row-groups.md)
 - [A leader's corrupt reads started a rebuild](bugs/corrupt-reads-start-rebuild.md)
 - [Corrupted replies reported the index store as lost](bugs/corrupted-replies-report-store-as-lost.md)
 - [`get --format csv` changed text](bugs/csv-changes-text.md)
+- [A first build never ended after the loss of one of its objects](bugs/damaged-build-never-ends.md)
 - [A version with a damaged delta was published](bugs/damaged-delta-is-published.md)
 - [Some damaged value objects were never repaired](bugs/damaged-values-are-not-reported.md)
 - [The node without a lease check gave no old answer](bugs/defective-node-refuses.md)
@@ -203,6 +208,7 @@ writes this page.
 - [Distant times were recorded in the null partition](bugs/distant-times-in-null-partition.md)
 - [The time for a downgrade lasted 1-2 s](bugs/downgrade-window-closes-at-once.md)
 - [A drop and a rewrite in one poll inflated `included_bytes`](bugs/drop-with-rewrite-inflates-included-bytes.md)
+- [A dropped audit branch held the index of a ref that never moved (open after a restart)](bugs/dropped-branch-holds-other-ref.md)
 - [A dropped included column ended cursors](bugs/dropped-column-ends-cursors.md)
 - [A commit that dropped a delete file brought its rows back](bugs/dropped-delete-file.md)
 - [Inverted bounds and unknown targets dropped deletes](bugs/dropped-deletes.md)
@@ -248,10 +254,12 @@ writes this page.
 - [Generated clients sent a type's name as the key](bugs/generated-clients-send-type-name.md)
 - [A guessed row identity restored similar rows, and held correct updates](bugs/guessed-row-identity.md)
 - [A Hadoop table was served as fresh behind a missing version](bugs/hadoop-version-gap.md)
+- [A busy node starved new TLS connections, including its health checks](bugs/handshake-pacing-starves-new-connections.md)
 - [Hedges made a download time out](bugs/hedges-time-out-downloads.md)
 - [A held index kept erased values](bugs/held-index-keeps-erased-values.md)
 - [A held index never closed its gaps](bugs/held-index-keeps-its-gaps.md)
 - [A held index missed `purge_deadline`, and restarts postponed its purge](bugs/held-index-misses-short-purge-deadline.md)
+- [A held or blocked index refused every lookup after a restart (partly open)](bugs/held-index-refuses-after-restart.md)
 - [A held index did not retry a restored file](bugs/held-index-retries-no-file.md)
 - [An index held after its file tracker was lost](bugs/hold-during-tracker-reconstruction.md)
 - [The procedure for a hold deleted live keys, and served erased ones](bugs/hold-procedure-erased-live-keys.md)
@@ -267,6 +275,7 @@ writes this page.
 - [Indexing of included values exceeded `max_memory`](bugs/indexing-exceeds-max-memory.md)
 - [Parameters of a JDBC URI were ignored, and logged](bugs/jdbc-parameters-ignored.md)
 - [A job committed files that had been deleted](bugs/job-commits-deleted-files.md)
+- [A job copies a file that its index refuses as overwritten](bugs/job-copies-refused-bytes.md)
 - [`write` and `optimize` commit to a catalog that the index has left](bugs/jobs-commit-to-retired-catalog.md)
 - [A tenant's token read another tenant's row through a join](bugs/join-reads-another-tenant.md)
 - [The first load of a joined index outlasted its segments](bugs/joined-index-load-outlasts-its-segments.md)
@@ -285,6 +294,7 @@ writes this page.
 - [Served files that arrived after a rebuild were not compared](bugs/late-served-files.md)
 - [A rollback was followed although evidence of it survived](bugs/late-served-records.md)
 - [Commits to a restored catalog cancelled the evidence of lost ones](bugs/later-commits-cancel-a-veto.md)
+- [A leader that alone got status 503 kept its term](bugs/leader-with-status-503-keeps-its-term.md)
 - [The leadership check did not see what the leader saw](bugs/leadership-check-uses-other-client.md)
 - [The ledger repeated work for each file](bugs/ledger-repeats-work-for-each-file.md)
 - [A storage location did not cover its own directory](bugs/location-misses-its-own-directory.md)
@@ -314,6 +324,7 @@ writes this page.
 - [A configuration mismatch hid the hold for an earlier table](bugs/mismatch-hides-hold.md)
 - [`verify` and MCP took a misread key for the key](bugs/misread-keys-count-as-erased.md)
 - [A missing bucket counted as a deleted object](bugs/missing-bucket-counts-as-deleted.md)
+- [Commits of ClickHouse, Paimon and Sail were held as gaps](bugs/missing-parent-ids-hold-index.md)
 - [A mistyped file's bounds excluded its own keys](bugs/mistyped-bounds-exclude-keys.md)
 - [Nodes of 0.2.0 and later releases refuse each other's cursors](bugs/mixed-releases-refuse-cursors.md)
 - [A new index served the rows for which another one held](bugs/new-index-bypasses-hold.md)
@@ -328,9 +339,11 @@ writes this page.
 - [One denied indexer made all nodes refuse lookups](bugs/one-indexer-marks-files-unreadable.md)
 - [One node with corrupt reads discarded intact values](bugs/one-node-discards-intact-values.md)
 - [Plain `optimize` moved files out of an upsert writer's spec](bugs/optimize-breaks-upsert-writer.md)
+- [`optimize` drops a delete file that another partition needs](bugs/optimize-drops-shared-delete-file.md)
 - [`optimize` never commits on a large table whose inputs get deletes](bugs/optimize-never-commits-beside-deletes.md)
 - [`optimize` put old rows in place of a file that was added again](bugs/optimize-replaces-readded-file.md)
 - [A removed file returned under another spelling of its path](bugs/other-spelling-of-removed-file.md)
+- [One node with an old disk made the whole cluster refuse an index](bugs/outdated-column-record-refuses-all-lookups.md)
 - [An outdated source counted as current](bugs/outdated-source-counts-as-current.md)
 - [An overwrite was served once the file's commit had expired](bugs/overwrite-after-expired-commit.md)
 - [An overwritten file was served although the node's inputs showed the change](bugs/overwrite-before-first-read.md)
@@ -349,6 +362,7 @@ writes this page.
 - [Errors showed paths, partition values and passwords](bugs/paths-and-passwords-in-errors.md)
 - [A leader that was paused inside a local write was never replaced](bugs/paused-leader-keeps-local-lock.md)
 - [Replicas deleted a generation whose first version was pending](bugs/pending-generation-is-collected.md)
+- [Merged segments took every descriptor while they awaited their upload](bugs/pending-uploads-exhaust-descriptors.md)
 - [A short outage during a publication refused lookups until writes succeeded](bugs/pending-version-needs-a-write.md)
 - [A node got more shards than the load limit](bugs/placement-exceeds-load-limit.md)
 - [Cached plans exceeded `max_memory`](bugs/plan-caches-exceed-max-memory.md)
@@ -373,6 +387,7 @@ writes this page.
 - [A removed JWT section stayed in force](bugs/removed-jwt-section-stays-in-force.md)
 - [A rename selected another column of imported files](bugs/rename-selects-other-column.md)
 - [Names stood in for column identities](bugs/renamed-key-column.md)
+- [The logged remedy for a renamed table failed](bugs/renamed-table-remedy-fails.md)
 - [A repair made an archived file unreadable for all shards](bugs/repair-discards-archived-files.md)
 - [A repair from a copy with a lost value object never ended](bugs/repair-from-copy-never-ends.md)
 - [`--repartition` took an expired history for the absence of writers at risk](bugs/repartition-misses-expired-writers.md)
@@ -386,6 +401,7 @@ writes this page.
 - [A restore ended the hold of a reset branch or tag](bugs/restore-ends-hold-of-reset-ref.md)
 - [A restored backup ended a hold for files](bugs/restore-ends-hold.md)
 - [A restore lowers `version` with correct clocks (open)](bugs/restore-lowers-version.md)
+- [One commit to a restored Delta Lake log cancelled every veto](bugs/restored-delta-log-cancels-a-veto.md)
 - [A resumed node does not replace a lost manifest (open)](bugs/resumed-node-refuses-lost-manifest.md)
 - [Retries multiplied the throttled reads of the head](bugs/retried-head-reads.md)
 - [`Retry-After` turned half a second of 503 into 30 s of refusals](bugs/retry-after-outlasts-store-fault.md)
@@ -474,6 +490,7 @@ writes this page.
 - [An unused acceptance covered a later drop of the same delete](bugs/unused-acceptance.md)
 - [Unusual values and encodings were refused](bugs/unusual-values-are-refused.md)
 - [The bounds of an unreadable file gave partial answers](bugs/unverified-bounds.md)
+- [A dry run that cannot write its list counts as a review](bugs/unwritten-dry-run-counts-as-review.md)
 - [A merge-on-read update of restored rows ended their hold](bugs/update-ends-hold.md)
 - [An identity partition on a `uuid` failed with an Avro error](bugs/uuid-partition-fails-late.md)
 - [VACUUM, a log cleanup or a lost file held the index](bugs/vacuum-holds-index.md)
@@ -483,10 +500,12 @@ writes this page.
 - [Vended credentials ignored two stores, the catalog's endpoint and shorter prefixes](bugs/vending-ignores-stores-and-settings.md)
 - [`verify` failed, or stayed `unknown`, on healthy Delta Lake tables](bugs/verify-fails-on-healthy-delta-tables.md)
 - [`verify` failed on a corrupt delta that no version needs](bugs/verify-fails-on-unused-delta.md)
+- [`verify --key` says `erased` although a current manifest is lost](bugs/verify-ignores-lost-manifest.md)
 - [`verify` said `erased` while a copy remained](bugs/verify-misses-copies.md)
 - [`verify --key` ignored a removed index of a recreated table](bugs/verify-misses-index-of-earlier-table.md)
 - [`verify --key` said `erased` after the key column was replaced](bugs/verify-misses-replaced-key-column.md)
 - [`verify --key` said `erased` after the key column's type changed](bugs/verify-misses-retyped-key-column.md)
+- [`verify --key` says `erased` if rows move to the key column during its search](bugs/verify-misses-rows-that-change-column.md)
 - [`verify` omitted a stopped node after a loss of the index store](bugs/verify-misses-stopped-node.md)
 - [`verify --key` gives no result on a large, live table](bugs/verify-never-ends-on-a-large-live-table.md)
 - [`verify --key` required the key column in every equality delete](bugs/verify-requires-key-in-deletes.md)
@@ -495,6 +514,7 @@ writes this page.
 - [`verify --key` said `unknown` for every key beside a removed index](bugs/verify-skips-removed-index.md)
 - [`verify --key` stayed `unknown` beside an index by another key](bugs/verify-stays-unknown.md)
 - [`verify --key` took what it had not searched for free of the key](bugs/verify-takes-unsearched-for-absent.md)
+- [`verify --key` says `unknown` if an upsert's delete file is compacted during its search](bugs/verify-unknown-after-short-lived-delete.md)
 - [`write` and `optimize` failed after an upgrade from version 1 to 3](bugs/version-1-snapshot-fails-writers.md)
 - [Version numbers repeated after a restore](bugs/versions-repeat-after-restore.md)
 - [A rejected snapshot was published once its voter paused](bugs/vote-forgets-rejection.md)

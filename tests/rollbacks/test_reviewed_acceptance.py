@@ -35,6 +35,7 @@ def test_an_acceptance_fails_if_rows_have_returned_since_the_dry_run(change, sce
         compact_table(table)
     if change in ("rollback", "readded_file"):
         assert_outdated(run_acceptance(scenario))
+        scenario.wait_for_hold()
         # A list that cannot be written is no review.
         command = [BINARY, "accept-rollback", "--dry-run", "--config", scenario.cluster.config_path]
         with open("/dev/full", "w") as output:
