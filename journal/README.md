@@ -259,7 +259,7 @@ writes this page.
 - [A held index kept erased values](bugs/held-index-keeps-erased-values.md)
 - [A held index never closed its gaps](bugs/held-index-keeps-its-gaps.md)
 - [A held index missed `purge_deadline`, and restarts postponed its purge](bugs/held-index-misses-short-purge-deadline.md)
-- [A held or blocked index refused every lookup after a restart (partly open)](bugs/held-index-refuses-after-restart.md)
+- [A held or blocked index refused every lookup after a restart (open)](bugs/held-index-refuses-after-restart.md)
 - [A held index did not retry a restored file](bugs/held-index-retries-no-file.md)
 - [An index held after its file tracker was lost](bugs/hold-during-tracker-reconstruction.md)
 - [The procedure for a hold deleted live keys, and served erased ones](bugs/hold-procedure-erased-live-keys.md)

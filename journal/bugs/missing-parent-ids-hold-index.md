@@ -26,3 +26,5 @@
 **Test.** `tests/rollbacks/test_missing_parents.py`, and the model's `no_missing_parent_id_restores_a_row` and `commits_without_parent_ids_never_hold`. Twelve histories of ClickHouse 26 and two of Sail 0.7 were followed, and the former's rows compared. Paimon itself was not run.
 
 **Cost.** Such a commit reads its new manifests twice, and a compaction among them gets the full search for copied rows. The empty state between Sail's replacement and its first insert still holds, until that insert.
+
+**Follow-up.** An independent check hid a rollback behind a rewrite with no parent id, no counts and no record of its removal. Such a commit now passes only if it calls itself an append (`test_a_rewrite_without_counts_or_records_hides_no_rollback`).

@@ -34,3 +34,20 @@ def test_an_index_on_a_copy_holds_only_with_its_original(history, tmp_path, star
         wait_until(lambda: is_held(node, "copy"), "the hold of the copy")
     else:
         wait_for_version(node, int(history == "same"), "copy")
+
+
+def test_an_index_keeps_a_restored_ledger_when_it_moves_to_a_copy(tmp_path, start_cluster):
+    lake, copy, store = DeltaLake(tmp_path), tmp_path / "copy", tmp_path / "index/store"
+    lake.write_rows(generate_history(1))
+    shutil.copytree(lake.directory, copy)
+    lake.open_table().delete("listener_id = 5")
+    cluster = start_cluster(lake.build_config())
+    [node] = cluster.nodes
+    lake.wait_until_served(node)
+    node.stop(signal.SIGTERM)
+    shutil.rmtree(store / "indexes")
+    cluster.expect_error("the head was lost")
+    cluster.write_config(lake.build_config(delta_location=str(copy)))
+    cluster.format_store()
+    node.start()
+    wait_until(lambda: is_held(node), "the hold")

@@ -167,3 +167,23 @@ def test_a_rewritten_history_that_reuses_snapshot_ids_is_served_exactly(append_c
     # The files of the replaced table remain known.
     scenario.table.add_files([scenario.input_url])
     scenario.assert_held("adds a data file again")
+
+
+@pytest.mark.parametrize("operation", ["replace", "overwrite"])
+def test_a_rewrite_without_counts_or_records_hides_no_rollback(operation, scenario):
+    table, rows = scenario.recreate_table(), generate_history(1)
+    erased_rows = rows.filter(pc.field("listener_id") == ERASED_KEY)
+    table.append(erased_rows)
+    [task] = table.scan().plan_files()
+    table.append(rows.filter(pc.field("listener_id") != ERASED_KEY))
+    scenario.start()
+    first_id = get_snapshot_id(table)
+    scenario.drop_files(task.file)
+    scenario.wait_until_served()
+    with scenario.stop_nodes():
+        roll_back_table(table, first_id)
+        commit_files(table, [write_data_file(table, erased_rows)], [task.file.file_path], False)
+        remove_parents_and_logs(scenario)
+        with scenario.edit_metadata() as metadata:
+            metadata["snapshots"][-1]["summary"] = {"operation": operation}
+    assert "does not record which files it removes" in scenario.wait_for_hold()

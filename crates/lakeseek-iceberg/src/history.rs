@@ -163,6 +163,7 @@ impl<'a> HistorySearch<'a> {
             parent,
             is_expired: self.history.earlier_state_count > 0,
             stated_counts: snapshot.stated_counts,
+            is_append: snapshot.is_append,
             list_path: snapshot.get_list_path().map(String::from),
             metadata_path: metadata_path.into(),
         };

@@ -437,6 +437,7 @@ impl SnapshotJson {
             total_delete_file_count: parse_number(&summary.total_delete_files),
             total_record_count: parse_number(&summary.total_records),
             is_replace: summary.operation == "replace",
+            is_append: summary.operation == "append",
             stated_counts: summary.to_stated_counts(),
             is_encrypted: self.key_id.is_some(),
             manifests: evidence.summary.manifests.clone(),

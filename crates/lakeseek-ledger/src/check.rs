@@ -11,7 +11,7 @@ use roaring::RoaringTreemap;
 
 use crate::commit::{AddedFile, Commit, FileChange};
 use crate::files::{DeleteType, EntryPool, FileEntry, select_applied};
-use crate::history::{Origin, StatedCounts};
+use crate::history::{Origin, SnapshotInfo};
 use crate::missing_files::Deferral;
 use crate::{Hold, Ledger};
 
@@ -68,12 +68,19 @@ pub(crate) fn check(ledger: &Ledger, commit: &Commit) -> Result<Vec<Restoration>
 /// removals are optional, and a file without one may have had erased rows.
 pub(crate) fn check_recorded_removals(
     commit: &Commit,
-    stated_counts: Option<StatedCounts>,
+    snapshot: &SnapshotInfo,
 ) -> Result<(), Hold> {
     let (change, bases) = (&commit.change, commit.base_change.iter());
     let unrecorded = BTreeSet::from_iter(bases.flat_map(|base| &base.removed_files));
-    let is_recorded = match stated_counts.map(|it| it.removed_file_count) {
+    let is_recorded = match snapshot.stated_counts.map(|it| it.removed_file_count) {
         Some(0) => true,
+        // The added files may replace ones that a rollback has restored.
+        None if !snapshot.is_append
+            && change.count_additions() > 0
+            && change.count_removals() == 0 =>
+        {
+            false
+        }
         stated_count => {
             stated_count <= Some(change.count_removals())
                 && !(change.list_replaced_files().iter()).any(|file| unrecorded.contains(file))

@@ -46,27 +46,6 @@ pub enum Hold {
 }
 
 impl Hold {
-    /// Returns whether the hold ends if a file becomes readable, without a commit.
-    pub fn is_transient(&self) -> bool {
-        match self {
-            Self::UnreadableEvidence { .. } => true,
-            Self::Gap { reason, .. } => !reason.starts_with("they have expired"),
-            _ => false,
-        }
-    }
-
-    /// Returns the commit that restores rows, which no replay from its parent can pass.
-    pub fn get_rejected_id(&self) -> Option<i64> {
-        match *self {
-            Self::ReaddedFile { snapshot_id }
-            | Self::ReaddedWithoutDeletes { snapshot_id }
-            | Self::OldFile { snapshot_id }
-            | Self::DroppedDelete { snapshot_id }
-            | Self::CopiedRows { snapshot_id } => Some(snapshot_id),
-            _ => None,
-        }
-    }
-
     /// Returns the label of the cause in metrics.
     pub fn get_code(&self) -> &'static str {
         match self {

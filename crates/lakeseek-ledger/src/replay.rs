@@ -413,7 +413,7 @@ impl Ledger {
         };
         let deferred = check(self, &commit).map_err(Failure::Hold)?;
         if last.base == Base::Derived {
-            check_recorded_removals(&commit, last.snapshot.stated_counts).map_err(Failure::Hold)?;
+            check_recorded_removals(&commit, &last.snapshot).map_err(Failure::Hold)?;
         }
         // An expired file was readable, so any later commit can have copied its rows.
         let has_unknown_age = |it: &&Restoration| matches!(it.deferral, Some(Deferral::Age));

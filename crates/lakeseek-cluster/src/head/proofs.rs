@@ -92,12 +92,6 @@ impl HeadWatcher {
         self.0
             .progress
             .record_age(version, Duration::ZERO, started_at);
-        self.record_catalog_proof(version, started_at);
-    }
-
-    /// Reports that no commit after `version` can have been published, by a catalog read that began
-    /// on this node at `started_at`. The lag is unchanged.
-    pub fn record_catalog_proof(&self, version: Version, started_at: BootTime) {
         self.0.offer_proof(Proof {
             evidence: Evidence::CatalogRead(version),
             started_at,

@@ -22,7 +22,7 @@ pub const MAX_UNCONFIRMED_TIME: Duration = Duration::from_secs(3);
 pub enum Evidence {
     /// A node that has passed this check confirmed this head, or an operator accepted it.
     Confirmed(Head),
-    /// This version reflects a read of the index's source, or the last commit in it that can be published.
+    /// This version reflects a read of the index's source.
     CatalogRead(Version),
     /// This process was the publisher when the gap began, and no standby has used its grant since.
     SolePublisher { newest_proposal: Option<Version> },

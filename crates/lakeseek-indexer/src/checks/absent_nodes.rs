@@ -67,31 +67,21 @@ impl IndexHandle {
         };
         let mut vetoes = Vec::new();
         if let Some(cause) = cause {
-            let node_count;
-            (vetoes, node_count) = self.ask_for_vetoes(head).await?;
-            if node_count > 0 && !has_timed_out {
+            let mut node_ids = self.list_node_ids().await?;
+            for NodeReply { node, served } in head.ask_nodes(&node_ids).await {
+                node_ids.retain(|id| *id != node.id);
+                vetoes.extend(served.and_then(|it| LedgerPosition::decode("a veto", &it).ok()));
+            }
+            if !node_ids.is_empty() && !has_timed_out {
                 return Err(IndexingError::AbsentNodes {
                     cause,
-                    node_count,
+                    node_count: node_ids.len(),
                     timeout: VETO_TIMEOUT,
                 });
             }
         }
         *self.absent_nodes.last_result.lock() = Some((held_since, vetoes.clone()));
         Ok(vetoes)
-    }
-
-    /// Returns the vetoes of the nodes that the cluster has had, and how many did not reply.
-    pub(super) async fn ask_for_vetoes(
-        &self,
-        head: &HeadWatcher,
-    ) -> Result<(Vec<LedgerPosition>, usize)> {
-        let (mut node_ids, mut vetoes) = (self.list_node_ids().await?, Vec::new());
-        for NodeReply { node, served } in head.ask_nodes(&node_ids).await {
-            node_ids.retain(|id| *id != node.id);
-            vetoes.extend(served.and_then(|it| LedgerPosition::decode("a veto", &it).ok()));
-        }
-        Ok((vetoes, node_ids.len()))
     }
 
     /// Returns whether a starting node must wait for a successor of `version`, which matches the

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use lakeseek_cluster::{BootTime, HeadWatcher};
-use lakeseek_metadata::{LedgerPosition, VersionManifest};
+use lakeseek_metadata::VersionManifest;
 use lakeseek_runtime::RetryPolicy;
 use lakeseek_source::TableState;
 use tokio::time::{sleep, timeout};
@@ -12,27 +12,11 @@ use crate::{IndexHandle, IndexLedger};
 
 /// Bounds one read, and the wait for a version that reflects it.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(60);
-/// How long a node waits for a leader to report that indexing is blocked, before it reads the ledger.
-const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
-/// Bounds the rate of calls while a node waits for all others.
-const NODE_CALL_INTERVAL: Duration = Duration::from_millis(20);
-/// After a replay that has not confirmed a stored hold.
-const REPLAY_RETRY_DELAY: Duration = Duration::from_secs(20);
 const PUBLICATION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A read counts only if this node's source is the index's: a copy of the table, or another reference, may be
 /// as old as a backup.
 pub async fn run_catalog_checks(head: HeadWatcher, index: IndexHandle) {
-    tokio::join!(
-        repeat_while_held(&head, || check_catalog(&head, &index)),
-        repeat_while_held(&head, || Box::pin(check_blocked_version(&head, &index))),
-    );
-}
-
-async fn repeat_while_held<F>(head: &HeadWatcher, check: impl Fn() -> F)
-where
-    F: Future<Output = anyhow::Result<()>>,
-{
     let (mut holds, mut heads) = (head.subscribe_hold(), head.subscribe());
     let mut failure_count = 0;
     // A read counts only if it begins after the first head has arrived.
@@ -46,7 +30,7 @@ where
             if failure_count == 0 {
                 sleep(head.get_check_delay()).await;
             }
-            if let Ok(Err(error)) = timeout(ATTEMPT_TIMEOUT, check()).await {
+            if let Ok(Err(error)) = timeout(ATTEMPT_TIMEOUT, check_catalog(&head, &index)).await {
                 tracing::debug!(%error, "cannot compare the head with the catalog");
             }
             sleep(RetryPolicy::BACKGROUND.get_delay(failure_count + 1)).await;
@@ -98,7 +82,8 @@ async fn check_catalog(head: &HeadWatcher, index: &IndexHandle) -> anyhow::Resul
     let ledger = IndexLedger::new(storage, index_store, &index.definition, &index.config);
     // A leader would turn these into a hold before it advances the ledger.
     let vetoes = Box::pin(index.collect_vetoes(head, &ledger)).await?;
-    if is_vetoed(&manifest, &vetoes) || !Box::pin(ledger.is_table_passed(&table, source)).await? {
+    let is_vetoed = |veto| manifest.ledger.is_some_and(|it| it.is_behind(veto));
+    if vetoes.iter().any(is_vetoed) || !Box::pin(ledger.is_table_passed(&table, source)).await? {
         return Ok(());
     }
     while index.needs_new_version(head, manifest.version).await {
@@ -107,60 +92,6 @@ async fn check_catalog(head: &HeadWatcher, index: &IndexHandle) -> anyhow::Resul
     }
     head.record_catalog_read(manifest.version, started_at);
     Ok(())
-}
-
-/// Proves a version that cannot catch up with the catalog, because no later commit can be published.
-///
-/// The ledger shows that only for a backup that is newer than the last acceptance. An older one would
-/// restore every row that was erased since, so each node must also confirm that it served nothing later.
-async fn check_blocked_version(head: &HeadWatcher, index: &IndexHandle) -> anyhow::Result<()> {
-    let wait_for_report = async {
-        while head
-            .get_progress()
-            .is_none_or(|it| it.stale_reason.is_none())
-        {
-            sleep(PUBLICATION_POLL_INTERVAL).await;
-        }
-    };
-    let is_blocked = timeout(REPORT_TIMEOUT, wait_for_report).await.is_ok();
-    let (versions, source) = (&index.versions, &*index.source.table_source);
-    let (storage, index_store) = (&versions.storage, &versions.index_store_url);
-    let ledger = IndexLedger::new(storage, index_store, &index.definition, &index.config);
-    let Some(manifest) = versions.get_last_active() else {
-        return Ok(());
-    };
-    // These checks cost far less than a replay, and a call to every node.
-    let may_be_last = ledger.has_final_hold().await?
-        || is_blocked
-            && index.config.delta_location.is_some()
-            && (ledger.are_later_commits_invalid(&*source.load().await?, &manifest)).await?;
-    if !may_be_last {
-        return Ok(());
-    }
-    let started_at = BootTime::now();
-    let (vetoes, absent_count) = index.ask_for_vetoes(head).await?;
-    if absent_count > 0 || is_vetoed(&manifest, &vetoes) {
-        sleep(NODE_CALL_INTERVAL * vetoes.len() as u32).await;
-        return Ok(());
-    }
-    if !Box::pin(ledger.is_last_passed_state(&manifest, source)).await? {
-        sleep(REPLAY_RETRY_DELAY).await;
-        return Ok(());
-    }
-    let started_at = started_at.saturating_sub(source.get_proof_age());
-    index.source.check_version(&manifest).await?;
-    index.source.check_loaded_table()?;
-    if !is_vetoed(
-        &manifest,
-        &Box::pin(index.collect_vetoes(head, &ledger)).await?,
-    ) {
-        head.record_catalog_proof(manifest.version, started_at);
-    }
-    Ok(())
-}
-
-fn is_vetoed(manifest: &VersionManifest, vetoes: &[LedgerPosition]) -> bool {
-    (vetoes.iter()).any(|veto| manifest.ledger.is_some_and(|it| it.is_behind(veto)))
 }
 
 /// Returns whether the history of `second` has `snapshot_id`, and the snapshot of `first` before it.

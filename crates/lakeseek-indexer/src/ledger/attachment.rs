@@ -173,6 +173,7 @@ impl IndexLedger {
         if self.open_history(table).reuses_snapshot_ids()
             && other.root.hold.is_none()
             && !other.root.has_address(id, &self.address)
+            && !other.root.min_revisions.contains_key(&self.config.name)
             && let Some(ledger) = &other.ledger
             && !ledger.knows_any_file_of(&self.create_ledger(table).await?)
         {

@@ -4,13 +4,12 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use lakeseek_ledger::{ReplayEnd, StateHistory};
-use lakeseek_metadata::{LedgerPosition, VersionManifest};
-use lakeseek_source::table::ManifestSource;
-use lakeseek_source::{TableError, TableSource, TableState};
+use lakeseek_metadata::LedgerPosition;
+use lakeseek_source::{TableSource, TableState};
 use tokio::time::Instant;
 
 use super::IndexLedger;
-use super::root::{HistoryEnd, HoldCause, has_other_time};
+use super::root::{HistoryEnd, HoldCause, LedgerHold, has_other_time};
 use super::store::LedgerState;
 use crate::error::{IndexingError, Result};
 
@@ -40,8 +39,7 @@ impl IndexLedger {
         }
         if !root.has_permanent_hold() {
             let (mut history, position) = (self.open_history(table), root.to_position(id));
-            let is_current = is_head_proven && !served.iter().any(|veto| position.is_behind(veto));
-            if is_current {
+            if is_head_proven && !served.iter().any(|veto| position.is_behind(veto)) {
                 history.omit_detached_commits();
             }
             // The slice starts after the search of the history, which each slice repeats.
@@ -53,8 +51,7 @@ impl IndexLedger {
                 state.record_progress();
                 return Ok(false);
             };
-            state.record_progress();
-            state.root.set_replay_hold(hold.as_ref(), table, is_current);
+            root.hold = hold.map(|hold| LedgerHold::Replay(HoldCause::new(hold.get_code(), &hold)));
         }
         state.record_progress();
         let root = &mut state.root;
@@ -145,74 +142,6 @@ impl IndexLedger {
         let (mut state, table) = ledger.load_ledger_and_table(source).await?;
         ledger.simulate_poll(&mut state, &table).await?;
         Ok(state.root.hold.is_none())
-    }
-
-    /// Returns whether the stored root has a hold that may prove a head.
-    pub(crate) async fn has_final_hold(&self) -> Result<bool> {
-        let Some(store) = self.with_resolved_id().await?.open_own_store() else {
-            return Ok(false);
-        };
-        let root = store.read_root().await?.root;
-        Ok(root.is_some_and(|root| root.is_hold_final))
-    }
-
-    /// Returns whether no leader can have published another state of the table of `source` after
-    /// `manifest`, unless an operator has accepted it.
-    pub(crate) async fn is_last_passed_state(
-        &self,
-        manifest: &VersionManifest,
-        source: &dyn TableSource,
-    ) -> Result<bool> {
-        let mut ledger = self.with_resolved_id().await?;
-        let (Some(position), Some(snapshot), Some(_)) =
-            (manifest.ledger, manifest.snapshot, ledger.id)
-        else {
-            return Ok(false);
-        };
-        let (mut state, table) = ledger.load_ledger_and_table(source).await?;
-        let is_stopped = match ledger.simulate_poll(&mut state, &table).await {
-            Ok(()) => state.root.is_hold_final,
-            Err(IndexingError::Table(TableError::Corrupt { .. })) => {
-                state.record_progress();
-                state.root.hold.is_none()
-                    && state.root.get_snapshot() == Some(snapshot)
-                    && ledger.are_later_commits_invalid(&table, manifest).await?
-            }
-            Err(error) => return Err(error),
-        };
-        Ok(is_stopped
-            && state.root.has_checked_snapshot(snapshot.id)
-            && (Some(position.ledger_id), position.epoch) == (ledger.id, state.root.epoch)
-            && state.root.has_table(&table)
-            && manifest.table_uuid == table.table_uuid
-            && manifest.schema == table.schema)
-    }
-
-    /// Returns whether the log of `table` makes every commit after `manifest` invalid. A stored
-    /// manifest list does not count, because it may have been damaged after it was served.
-    pub(crate) async fn are_later_commits_invalid(
-        &self,
-        table: &TableState,
-        manifest: &VersionManifest,
-    ) -> Result<bool> {
-        let Some(snapshot_id) = manifest.snapshot.map(|it| it.id) else {
-            return Ok(false);
-        };
-        for commit in table.iter_history() {
-            if !matches!(commit.manifests, ManifestSource::Derived) {
-                break;
-            }
-            match table.list_manifests(&self.storage, Some(commit)).await {
-                Err(TableError::Corrupt { .. })
-                    if commit.parent_snapshot_id == Some(snapshot_id) =>
-                {
-                    return Ok(true);
-                }
-                Err(TableError::Corrupt { .. }) => {}
-                result => return Ok(result.map(|_| false)?),
-            }
-        }
-        Ok(false)
     }
 
     pub(super) fn open_history(&self, table: &Arc<TableState>) -> StateHistory {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use lakeseek_ledger::{Cursor, Hold};
+use lakeseek_ledger::Cursor;
 use lakeseek_metadata::{LedgerId, LedgerPosition, SnapshotRef, SourceAddress, StoredFormat};
 use lakeseek_source::TableState;
 use lakeseek_types::Version;
@@ -149,10 +149,6 @@ pub(super) struct LedgerRoot {
     /// By the id of a replaced table, which may get another index under another name.
     #[serde(default)]
     pub departures: BTreeMap<String, Departure>,
-    /// Whether `hold` shows that no leader has passed a state after `checked_history`, even if this
-    /// root is a backup. It lasts while the hold and the cursor are unchanged.
-    #[serde(default)]
-    pub is_hold_final: bool,
 }
 
 impl StoredFormat for LedgerRoot {
@@ -164,36 +160,13 @@ impl LedgerRoot {
     /// Waives every position so far. The wall clock orders the epochs of a lost ledger and its successor.
     pub fn start_epoch(&mut self) {
         self.epoch = get_unix_time_ms().max(self.epoch.max(self.vetoed_epoch) + 1);
-        (self.hold, self.detached_snapshot, self.is_hold_final) = (None, None, false);
+        (self.hold, self.detached_snapshot) = (None, None);
     }
 
     pub fn require_acceptance(&mut self, cause: HoldCause) {
         if !self.has_permanent_hold() {
-            (self.hold, self.is_hold_final) = (Some(LedgerHold::Permanent(cause)), false);
+            self.hold = Some(LedgerHold::Permanent(cause));
         }
-    }
-
-    /// Records the result of a replay of `table`. `is_current` is whether a restore of this root is
-    /// ruled out. The cursor must be set first.
-    pub fn set_replay_hold(&mut self, hold: Option<&Hold>, table: &TableState, is_current: bool) {
-        let cause = hold.map(|hold| LedgerHold::Replay(HoldCause::new(hold.get_code(), hold)));
-        let rejected = hold.and_then(|it| table.find_snapshot(it.get_rejected_id()?));
-        let is_first_commit_rejected = self.requires_proof_of_descent
-            && (rejected.and_then(|it| it.parent_snapshot_id)).is_some_and(|parent_id| {
-                self.has_checked_snapshot(parent_id)
-                    && self.get_snapshot().is_some_and(|it| it.id == parent_id)
-            });
-        self.is_hold_final = hold.is_some_and(|hold| !hold.is_transient())
-            && (is_current || is_first_commit_rejected || self.is_hold_final && self.hold == cause);
-        self.hold = cause;
-    }
-
-    /// Returns whether `snapshot_id` of the cursor's table is that of the last state that passed.
-    pub fn has_checked_snapshot(&self, snapshot_id: i64) -> bool {
-        let checked = self.checked_history.as_ref().zip(self.cursor.as_ref());
-        checked.is_some_and(|(checked, cursor)| {
-            checked.table_id == cursor.table_id && checked.snapshot_id == Some(snapshot_id)
-        })
     }
 
     pub fn has_permanent_hold(&self) -> bool {
@@ -201,7 +174,6 @@ impl LedgerRoot {
     }
 
     pub fn set_cursor(&mut self, cursor: &Cursor) {
-        self.is_hold_final &= self.cursor.as_ref() == Some(cursor);
         let retired = &mut self.retired_table_ids;
         let previous = self.cursor.replace(cursor.clone());
         if let Some(previous) = previous.filter(|it| it.table_id != cursor.table_id) {

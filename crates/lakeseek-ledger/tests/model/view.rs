@@ -155,6 +155,7 @@ impl View<'_> {
                 parent: self.find_parent(metadata, *id),
                 is_expired: !self.get_metadata().snapshots.contains(id),
                 stated_counts: Some(snapshot.counts),
+                is_append: false,
                 list_path: Some(format!("list/{id}")),
                 metadata_path: format!("metadata/{index}"),
             };

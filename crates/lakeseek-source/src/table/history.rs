@@ -51,6 +51,7 @@ impl History {
             parent: snapshot.parent_snapshot_id.map_or(Parent::Root, Parent::Id),
             is_expired: false,
             stated_counts: None,
+            is_append: false,
             list_path: Some(commit_path.into()),
             metadata_path: commit_path.into(),
         };
@@ -88,6 +89,8 @@ pub struct SnapshotInfo {
     /// Whether the current metadata lacks it.
     pub is_expired: bool,
     pub stated_counts: Option<StatedCounts>,
+    /// Whether the writer states that the commit only adds files.
+    pub is_append: bool,
     /// An object that was written after the snapshot's files, and before its commit.
     pub list_path: Option<String>,
     /// The oldest known metadata file that has the snapshot.

@@ -85,6 +85,8 @@ pub struct Snapshot {
     pub total_record_count: Option<u64>,
     /// Whether its summary says `replace`. See `TableFormat::is_rewrite`.
     pub is_replace: bool,
+    /// Whether its summary says `append`.
+    pub is_append: bool,
     pub stated_counts: Option<StatedCounts>,
     pub is_encrypted: bool,
     pub manifests: ManifestSource,
