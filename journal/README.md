@@ -241,6 +241,7 @@ writes this page.
 - [One failed write at start-up stopped a node](bugs/failed-start-check-stops-node.md)
 - [A fault test demanded answers from files that it had deleted](bugs/fault-test-expires-served-files.md)
 - [A fault test required recovery where the index must hold](bugs/fault-test-outlasts-retention.md)
+- [A shard's first merge takes several times the CPU time of 0.3.2 (open)](bugs/first-merge-takes-several-passes.md)
 - [A first page's cursor named a replaced joined version](bugs/first-page-has-replaced-join-digest.md)
 - [The fixed part of `max_memory` is not enforced](bugs/fixed-memory-part-is-not-enforced.md)
 - [Field ids of other writers selected wrong columns](bugs/foreign-field-ids.md)
