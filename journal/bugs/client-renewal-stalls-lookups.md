@@ -27,3 +27,5 @@ My first guess was the new budget for transfers, and my second that the connecti
 | p99, `main` | 57.05 ms | 57.05 ms |
 | p99.9, `main` without TLS | 63.4 ms | 63.7 ms |
 | p99.9, `long-history` | 66.6 ms | 65.8 ms |
+
+Four more alternating runs, of `841d72e4` and `c4f7f4f3`, include the later fixes of shedding, handshakes and descriptors. The medians were 471 and 471 us, and the p99 57.0 and 57.1 ms. The p99 of `long-history` was 46.4 and 51.9 ms, within the first build's range of 42.7 to 54.8.

@@ -25,3 +25,5 @@ The freeze of six nodes is not settled. Other jobs overloaded the machine, so 11
 **Tests.** `handshakes_take_turns_and_only_an_ejected_node_drops_their_backlog`, `a_few_waiting_requests_share_one_handshake`, `test_handshakes_are_limited_but_stalled_ones_admit_others`.
 
 **Cost.** None on an open connection. On a saturated node, a new connection waits longer. A client that suddenly needs up to 12 more connections opens them in more rounds.
+
+**On a quieter host** (`6aa1a7b7`). Alone, four freezes refused nothing, and a node went from about 310 to at most 467 connections. Beside another load test, one freeze still took a node from 309 to 1,284 connections, and refused 91% in one second. The reproduction passed, because it voids such an attempt. Five passes in a row have not been shown.
